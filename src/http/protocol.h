@@ -1,0 +1,86 @@
+// The read protocol that origins, replicas, proxies and workers share. See docs/protocol.md.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/hash.h"
+#include "http/message.h"
+
+namespace zenith {
+
+// Paths below a repository's base URL.
+inline constexpr std::string_view kManifestUrlPath = "/manifest";
+inline constexpr std::string_view kStatusUrlPath = "/status";
+// POST, through a Zenith proxy only, with a body from EncodePrefetchHints. The proxy answers 202 at
+// once and fetches the objects from that base URL, in order, after all demand.
+inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";
+
+// "1" on every response of a Zenith proxy. With it, 502 and 504 mean that the upstream failed, 404
+// that the upstream lacks the object, 403 that the upstream is not allowed, and 503 that the proxy
+// is overloaded.
+inline constexpr std::string_view kProxyHeader = "Zenith-Proxy";
+
+// On a proxy's object responses: kCacheMiss if the request waited for an upstream, else kCacheHit.
+inline constexpr std::string_view kCacheHeader = "Zenith-Cache";
+inline constexpr std::string_view kCacheHit = "hit";
+inline constexpr std::string_view kCacheMiss = "miss";
+
+// "1" on an object request that no reader waits for yet. On a miss it queues behind demand.
+inline constexpr std::string_view kSpeculativeHeader = "Zenith-Speculative";
+
+// On an object request to a proxy that does not own the object: the owner's URL. If the proxy is
+// configured with that sibling, it fills a miss from there instead of from the upstream.
+inline constexpr std::string_view kOwnerHeader = "Zenith-Owner";
+
+// "1" on an object response: the object is hot, so spread further requests over more proxies.
+inline constexpr std::string_view kHotHeader = "Zenith-Hot";
+
+// Returns "/objects/ab/cdef...".
+std::string MakeObjectUrlPath(const Hash& hash);
+
+struct ObjectUrlPath {
+  std::string_view prefix;  // What precedes "/objects/": the path of the base URL.
+  Hash hash;
+};
+std::optional<ObjectUrlPath> ParseObjectUrlPath(std::string_view path);
+
+// Returns an object, or the requested range of it, marked as cacheable forever.
+HttpResponse MakeObjectResponse(const HttpHeaders& request_headers, const HttpBody& object);
+
+// Returns a manifest, marked as cacheable for `lifetime`.
+HttpResponse MakeManifestResponse(HttpBody manifest, std::chrono::seconds lifetime);
+
+// A request for the manifest that is answered once the revision exceeds `after_revision`, or with
+// the current manifest after `wait`.
+struct LongPoll {
+  uint64_t after_revision = 0;
+  std::chrono::seconds wait{0};
+};
+inline constexpr std::chrono::seconds kMaxLongPollWait{60};
+
+// Returns "/manifest?after=REVISION&wait=SECONDS".
+std::string MakeLongPollUrlPath(const LongPoll& poll);
+
+// Returns std::nullopt unless both parameters are valid. Limits `wait` to kMaxLongPollWait.
+std::optional<LongPoll> ParseLongPoll(const HttpRequest& request);
+
+struct PrefetchHint {
+  Hash hash;
+  uint64_t size = 0;
+
+  bool operator==(const PrefetchHint&) const = default;
+};
+inline constexpr size_t kMaxHintsPerRequest = 4096;
+
+// One line per object: its hash in hexadecimal, a space, and its size.
+std::string EncodePrefetchHints(std::span<const PrefetchHint> hints);
+absl::StatusOr<std::vector<PrefetchHint>> DecodePrefetchHints(std::string_view text);
+
+}  // namespace zenith

@@ -1,0 +1,74 @@
+// A bounded cache on disk of byte strings named by their SHA-256.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/hash.h"
+
+namespace zenith {
+
+struct DiskCacheOptions {
+  std::string directory;  // Created if missing. Files that the cache did not write are left alone.
+  uint64_t max_bytes = uint64_t{10} << 30;
+  // The cache shrinks to leave this much free on its filesystem, or 2% of it if that is less.
+  uint64_t min_free_bytes = uint64_t{1} << 30;
+  // Bounds the index in memory, which takes 38 to 76 bytes per entry.
+  uint64_t max_entries = 1'750'000;
+  // How long Open waits for another process, such as one that is exiting, to release the directory.
+  std::chrono::milliseconds lock_timeout{5'000};
+};
+
+// The position of an entry in an open file. It stays readable, even if evicted, while `owner` lives.
+struct CacheExtent {
+  int descriptor = -1;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  std::shared_ptr<const void> owner;
+};
+
+struct DiskCacheStatistics {
+  uint64_t entry_count = 0;
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less room.
+  uint64_t evicted_bytes = 0;
+  uint64_t damaged_entry_count = 0;
+  uint64_t failed_write_count = 0;
+};
+
+// Entries are appended to a few hundred segment files, so an insert creates no file and a hit opens
+// none. The oldest segment is evicted whole; an entry that is read shortly before is copied to the
+// newest. Nothing is synced: a crash may lose or damage entries, which verification then drops.
+//
+// Thread-safe. One process uses a directory at a time.
+class DiskCache {
+ public:
+  // Returns FailedPrecondition if another process keeps the directory locked.
+  static absl::StatusOr<std::unique_ptr<DiskCache>> Open(DiskCacheOptions options);
+
+  virtual ~DiskCache() = default;
+
+  // Stores `bytes`, which the caller has verified to have the SHA-256 `hash`. Does nothing if the
+  // entry exists. An error (ResourceExhausted if eviction cannot make room) leaves the cache usable.
+  virtual absl::Status Put(const Hash& hash, std::string_view bytes) = 0;
+
+  // Reads and verifies an entry. One that is damaged or unreadable is dropped, and is a miss.
+  virtual std::optional<std::string> Get(const Hash& hash) = 0;
+
+  // Looks only at the index in memory.
+  virtual bool Contains(const Hash& hash) const = 0;
+
+  // For sendfile; does not wait for the disk. Returns an entry only if Put or Get has seen its bytes
+  // in this process, its file has not been modified from outside since, and it is not about to be
+  // evicted. Otherwise call Get, which restores those conditions or drops the entry.
+  virtual std::optional<CacheExtent> FindVerified(const Hash& hash) = 0;
+
+  virtual DiskCacheStatistics GetStatistics() const = 0;
+};
+
+}  // namespace zenith
