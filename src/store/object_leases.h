@@ -1,0 +1,65 @@
+// Protection of objects from garbage collection while no manifest reaches them yet.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/status/status.h"
+#include "base/hash.h"
+
+namespace zenith {
+
+// The leases of one repository, and the lock that orders them with a sweep. Leases are in memory
+// only; the grace period covers uploads across a restart. Thread-safe.
+class ObjectLeases {
+ public:
+  using LeaseCounts = absl::flat_hash_map<Hash, uint32_t>;
+
+  // Runs `sweep` once no SweepBlocker exists, and delays new ones and ObjectLease::Add meanwhile.
+  // The keys of its argument are the leased objects.
+  absl::Status RunSweep(const std::function<absl::Status(const LeaseCounts&)>& sweep);
+
+ private:
+  friend class ObjectLease;
+  friend class SweepBlocker;
+
+  std::mutex mutex_;
+  std::condition_variable unblocked_;
+  LeaseCounts lease_counts_;
+  int blocker_count_ = 0;
+};
+
+// A set of objects that no sweep deletes until this is destroyed. A lease on a complete catalog
+// also protects what the catalog reaches. Thread-safe.
+class ObjectLease {
+ public:
+  explicit ObjectLease(ObjectLeases* leases) : leases_(leases) {}
+  ObjectLease(const ObjectLease&) = delete;
+  ObjectLease& operator=(const ObjectLease&) = delete;
+  ~ObjectLease();
+
+  // Call this before storing the object or checking that it is present or complete.
+  void Add(const Hash& hash);
+
+ private:
+  ObjectLeases* const leases_;
+  absl::flat_hash_set<Hash> hashes_;  // Guarded by leases_->mutex_.
+};
+
+// Nothing is deleted while one of these exists. They may nest, and never wait for each other.
+class SweepBlocker {
+ public:
+  explicit SweepBlocker(ObjectLeases* leases);
+  SweepBlocker(const SweepBlocker&) = delete;
+  SweepBlocker& operator=(const SweepBlocker&) = delete;
+  ~SweepBlocker();
+
+ private:
+  ObjectLeases* const leases_;
+};
+
+}  // namespace zenith
