@@ -1,0 +1,54 @@
+cmake_minimum_required(VERSION 3.25)
+project(zenith VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
+option(ZENITH_BUILD_TESTS "Build the unit tests and the benchmark programs" ON)
+option(ZENITH_BUILD_FUZZERS "Build the libFuzzer targets (needs Clang)" OFF)
+set(ZENITH_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/libraries.cmake)
+
+# Each library may include only the libraries that it depends on, directly or not.
+zenith_add_library(base
+  PUBLIC absl::status absl::statusor absl::strings absl::time absl::flat_hash_map absl::flat_hash_set
+         absl::btree absl::cleanup absl::function_ref fmt::fmt Threads::Threads prometheus-cpp::core
+         nlohmann_json::nlohmann_json
+  PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog)
+zenith_add_library(format LAYERS base)
+zenith_add_library(store LAYERS format PUBLIC PkgConfig::lmdb)
+zenith_add_library(http LAYERS format PRIVATE Boost::headers CURL::libcurl)
+zenith_add_library(catalog LAYERS store http)
+zenith_add_library(fetch LAYERS store http)
+zenith_add_library(publish LAYERS catalog fetch PUBLIC LibArchive::LibArchive PkgConfig::sqlite3)
+zenith_add_library(replica LAYERS catalog fetch)
+zenith_add_library(proxy LAYERS catalog fetch)
+zenith_add_library(client LAYERS catalog fetch)
+zenith_add_library(origin LAYERS publish replica)
+zenith_add_library(fuse LAYERS client PUBLIC PkgConfig::fuse3)
+
+# Subcommands register themselves, so their objects go straight into the executable.
+file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
+add_executable(zenith ${cli_sources})
+target_compile_definitions(zenith PRIVATE ZENITH_VERSION="${PROJECT_VERSION}")
+target_link_libraries(zenith PRIVATE zenith_origin zenith_fuse zenith_proxy CLI11::CLI11
+                      tomlplusplus::tomlplusplus)
+
+if(ZENITH_BUILD_TESTS)
+  set_source_files_properties(src/base/testing/golden.cc PROPERTIES
+    COMPILE_DEFINITIONS ZENITH_GOLDEN_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/golden")
+endif()
+if(ZENITH_BUILD_TESTS AND EXISTS ${PROJECT_SOURCE_DIR}/bench/CMakeLists.txt)
+  add_subdirectory(bench)
+endif()
+if(ZENITH_BUILD_FUZZERS)
+  add_subdirectory(fuzz)
+endif()

@@ -1,0 +1,15 @@
+# Fails if a non-test file in DIRECTORY includes a project header outside ALLOWED (comma-separated).
+
+cmake_minimum_required(VERSION 3.25)
+string(REPLACE "," ";" allowed_libraries "${ALLOWED}")
+file(GLOB files ${DIRECTORY}/*.cc ${DIRECTORY}/*.h)
+list(FILTER files EXCLUDE REGEX "_test\\.cc$")
+foreach(file IN LISTS files)
+  file(STRINGS ${file} includes REGEX "^#include \"")
+  foreach(include IN LISTS includes)
+    string(REGEX MATCH "\"([a-z]+)/" _ "${include}")
+    if(IS_DIRECTORY ${DIRECTORY}/../${CMAKE_MATCH_1} AND NOT CMAKE_MATCH_1 IN_LIST allowed_libraries)
+      message(SEND_ERROR "${file}: ${include} breaks the layering; allowed libraries: ${ALLOWED}")
+    endif()
+  endforeach()
+endforeach()

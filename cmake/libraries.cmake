@@ -1,0 +1,61 @@
+# zenith_add_library(NAME [LAYERS name...] [PUBLIC target...] [PRIVATE target...])
+#
+# Builds src/NAME as zenith_NAME, src/NAME/testing as zenith_NAME_testing (code that tests share),
+# and src/NAME/*_test.cc as NAME_test. The build fails if a source file of the library includes a
+# header from outside LAYERS and their own dependencies.
+
+function(zenith_add_static_library target)
+  if(ARGN)
+    add_library(${target} STATIC ${ARGN})
+  else()
+    file(CONFIGURE OUTPUT empty.cc CONTENT "")
+    add_library(${target} STATIC ${PROJECT_BINARY_DIR}/empty.cc)
+  endif()
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+endfunction()
+
+function(zenith_add_library name)
+  cmake_parse_arguments(ARG "" "" "LAYERS;PUBLIC;PRIVATE" ${ARGN})
+  set(directory ${PROJECT_SOURCE_DIR}/src/${name})
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc ${directory}/*.h)
+  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+
+  set(allowed ${name})
+  foreach(layer IN LISTS ARG_LAYERS)
+    list(APPEND allowed ${zenith_${layer}_allowed})
+  endforeach()
+  list(REMOVE_DUPLICATES allowed)
+  set(zenith_${name}_allowed ${allowed} PARENT_SCOPE)
+  list(JOIN allowed "," allowed)
+  add_custom_command(
+    OUTPUT ${name}.layering
+    COMMAND ${CMAKE_COMMAND} -DDIRECTORY=${directory} -DALLOWED=${allowed}
+            -P ${PROJECT_SOURCE_DIR}/cmake/check_layering.cmake
+    COMMAND ${CMAKE_COMMAND} -E touch ${name}.layering
+    DEPENDS ${sources}
+    VERBATIM)
+
+  list(FILTER sources INCLUDE REGEX "\\.cc$")
+  list(TRANSFORM ARG_LAYERS PREPEND zenith_)
+  zenith_add_static_library(zenith_${name} ${sources})
+  target_sources(zenith_${name} PRIVATE ${name}.layering)
+  target_link_libraries(zenith_${name} PUBLIC ${ARG_LAYERS} ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
+
+  if(NOT ZENITH_BUILD_TESTS)
+    return()
+  endif()
+  file(GLOB testing_sources CONFIGURE_DEPENDS ${directory}/testing/*.cc)
+  list(TRANSFORM ARG_LAYERS APPEND _testing)
+  zenith_add_static_library(zenith_${name}_testing ${testing_sources})
+  target_link_libraries(zenith_${name}_testing
+    PUBLIC zenith_${name} ${ARG_LAYERS} GTest::gmock ${RAPIDCHECK_LIBRARY})
+
+  file(GLOB test_sources CONFIGURE_DEPENDS ${directory}/*_test.cc)
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_compile_options(${name}_test PRIVATE -O1)
+    target_link_libraries(${name}_test PRIVATE zenith_${name}_testing GTest::gmock_main ${ARG_PRIVATE})
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES TIMEOUT 600)
+  endif()
+endfunction()

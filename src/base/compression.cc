@@ -1,0 +1,38 @@
+#include "base/compression.h"
+
+#include <zstd.h>
+
+#include <memory>
+
+namespace zenith {
+
+std::string Compress(std::string_view data, int level) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  const size_t capacity = ZSTD_compressBound(data.size());
+  const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+  const size_t size =
+      ZSTD_compressCCtx(context.get(), buffer.get(), capacity, data.data(), data.size(), level);
+  ZENITH_CHECK(!ZSTD_isError(size));
+  return {buffer.get(), size};
+}
+
+Status DecompressInto(std::string_view frame, std::span<char> output) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  const size_t size =
+      ZSTD_decompressDCtx(context.get(), output.data(), output.size(), frame.data(), frame.size());
+  if (ZSTD_isError(size)) return DataLossError("invalid zstd frame: {}", ZSTD_getErrorName(size));
+  if (size != output.size()) {
+    return DataLossError("zstd frame holds {} bytes, expected {}", size, output.size());
+  }
+  return OkStatus();
+}
+
+StatusOr<std::string> Decompress(std::string_view frame, size_t content_size) {
+  std::string content(content_size, '\0');
+  ZENITH_RETURN_IF_ERROR(DecompressInto(frame, content));
+  return content;
+}
+
+}  // namespace zenith

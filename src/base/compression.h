@@ -1,0 +1,19 @@
+// zstd frames. Thread-safe: each thread keeps its own zstd contexts.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace zenith {
+
+// Returns `data` as one zstd frame.
+std::string Compress(std::string_view data, int level);
+
+// Fills `output` exactly. A malformed frame, or content of another size, is kDataLoss.
+Status DecompressInto(std::string_view frame, std::span<char> output);
+StatusOr<std::string> Decompress(std::string_view frame, size_t content_size);
+
+}  // namespace zenith

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <utility>
+
+namespace zenith {
+
+// Owns a file descriptor and closes it on destruction. Negative means none.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.Release()) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    Reset(other.Release());
+    return *this;
+  }
+  ~FileDescriptor() { Reset(); }
+
+  int get() const { return descriptor_; }
+  bool is_valid() const { return descriptor_ >= 0; }
+  int Release() { return std::exchange(descriptor_, -1); }
+  void Reset(int descriptor = -1) {
+    if (is_valid()) close(descriptor_);
+    descriptor_ = descriptor;
+  }
+
+ private:
+  int descriptor_ = -1;
+};
+
+}  // namespace zenith

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+namespace zenith {
+
+// An in-memory cache that evicts the least recently used values once their summed cost exceeds
+// `capacity`. The newest value always stays. Values are copied out, so use shared pointers for
+// large ones. Thread-safe.
+template <typename Key, typename Value>
+class LruCache {
+ public:
+  explicit LruCache(uint64_t capacity) : capacity_(capacity) {}
+
+  std::optional<Value> Find(const Key& key) {
+    const std::lock_guard lock(mutex_);
+    const auto found = index_.find(key);
+    if (found == index_.end()) return std::nullopt;
+    items_.splice(items_.begin(), items_, found->second);
+    return found->second->value;
+  }
+
+  // Does not count as a use.
+  bool Contains(const Key& key) const {
+    const std::lock_guard lock(mutex_);
+    return index_.contains(key);
+  }
+
+  // Replaces any value of `key`.
+  void Insert(const Key& key, Value value, uint64_t cost) {
+    ItemList removed;  // Destroyed after the lock is released.
+    const std::lock_guard lock(mutex_);
+    Unlink(key, removed);
+    items_.push_front({key, std::move(value), cost});
+    index_[key] = items_.begin();
+    total_cost_ += cost;
+    while (total_cost_ > capacity_ && items_.size() > 1) Unlink(items_.back().key, removed);
+  }
+
+  void Erase(const Key& key) {
+    ItemList removed;
+    const std::lock_guard lock(mutex_);
+    Unlink(key, removed);
+  }
+
+  uint64_t total_cost() const {
+    const std::lock_guard lock(mutex_);
+    return total_cost_;
+  }
+
+ private:
+  struct Item {
+    Key key;
+    Value value;
+    uint64_t cost;
+  };
+  using ItemList = std::list<Item>;
+
+  void Unlink(const Key& key, ItemList& removed) {
+    const auto found = index_.find(key);
+    if (found == index_.end()) return;
+    total_cost_ -= found->second->cost;
+    removed.splice(removed.end(), items_, found->second);
+    index_.erase(found);
+  }
+
+  const uint64_t capacity_;
+  mutable std::mutex mutex_;  // Guards every member below.
+  ItemList items_;            // Most recently used first.
+  absl::flat_hash_map<Key, typename ItemList::iterator> index_;
+  uint64_t total_cost_ = 0;
+};
+
+}  // namespace zenith

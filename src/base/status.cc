@@ -1,0 +1,57 @@
+#include "base/status.h"
+
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+#include "base/logging.h"
+
+namespace zenith {
+namespace {
+
+StatusCode GetErrnoCode(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return StatusCode::kNotFound;
+    case EEXIST:
+      return StatusCode::kAlreadyExists;
+    case ENOSPC:
+    case EDQUOT:
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+      return StatusCode::kResourceExhausted;
+    case EACCES:
+    case EPERM:
+    case EROFS:
+      return StatusCode::kPermissionDenied;
+    case EINVAL:
+    case ENAMETOOLONG:
+      return StatusCode::kInvalidArgument;
+    case EISDIR:
+    case ENOTDIR:
+    case ENOTEMPTY:
+      return StatusCode::kFailedPrecondition;
+    default:
+      return StatusCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+Status AddContext(const Status& status, std::string_view context) {
+  if (status.ok()) return status;
+  return {status.code(), fmt::format("{}: {}", context, status)};
+}
+
+Status ErrnoError(int error_number, std::string_view context) {
+  return {GetErrnoCode(error_number),
+          fmt::format("{}: {}", context, std::generic_category().message(error_number))};
+}
+
+void AbortOnFailedCheck(const char* file, int line, const char* message) {
+  LogError("{}:{}: check failed: {}", file, line, message);
+  std::abort();
+}
+
+}  // namespace zenith

@@ -1,0 +1,99 @@
+#include "base/thread_pool.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <atomic>
+
+namespace zenith {
+
+int GetCoreCount() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
+  return std::max<int>(1, std::thread::hardware_concurrency());
+}
+
+ThreadPool::ThreadPool(std::string name, int max_threads, size_t max_queued_tasks)
+    : name_(std::move(name)),
+      max_threads_(std::max(1, max_threads)),
+      max_queued_tasks_(max_queued_tasks) {}
+
+ThreadPool::~ThreadPool() {
+  WaitUntilIdle();
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  task_queued_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void ThreadPool::Submit(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  task_dequeued_.wait(lock, [this] { return tasks_.size() < max_queued_tasks_; });
+  Enqueue(std::move(task), std::move(lock));
+}
+
+bool ThreadPool::TrySubmit(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  if (tasks_.size() >= max_queued_tasks_) return false;
+  Enqueue(std::move(task), std::move(lock));
+  return true;
+}
+
+void ThreadPool::WaitUntilIdle() {
+  std::unique_lock lock(mutex_);
+  became_idle_.wait(lock, [this] { return tasks_.empty() && running_task_count_ == 0; });
+}
+
+void ThreadPool::Enqueue(std::function<void()> task, std::unique_lock<std::mutex> /*lock*/) {
+  if (stopping_) return;
+  tasks_.push_back(std::move(task));
+  if (threads_.size() < std::min(max_threads_, running_task_count_ + tasks_.size())) {
+    threads_.emplace_back([this] { RunTasks(); });
+  } else {
+    task_queued_.notify_one();
+  }
+}
+
+void ThreadPool::RunTasks() {
+  constexpr size_t kMaxThreadNameLength = 15;
+  pthread_setname_np(pthread_self(), name_.substr(0, kMaxThreadNameLength).c_str());
+  std::unique_lock lock(mutex_);
+  while (true) {
+    task_queued_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
+    if (tasks_.empty()) return;
+    std::function<void()> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    ++running_task_count_;
+    task_dequeued_.notify_one();
+    lock.unlock();
+    task();
+    task = nullptr;  // Its captures are destroyed outside the lock.
+    lock.lock();
+    if (--running_task_count_ == 0 && tasks_.empty()) became_idle_.notify_all();
+  }
+}
+
+Status RunInParallel(size_t count, int max_threads, const std::function<Status(size_t)>& function) {
+  std::atomic<size_t> next_index = 0;
+  std::mutex mutex;
+  Status first_error;
+  const auto run = [&] {
+    for (size_t index = 0; (index = next_index++) < count;) {
+      const Status status = function(index);
+      if (status.ok()) continue;
+      next_index = count;
+      const std::lock_guard lock(mutex);
+      first_error.Update(status);
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (size_t i = 1; i < std::min<size_t>(count, max_threads); ++i) threads.emplace_back(run);
+  run();
+  threads.clear();
+  return first_error;
+}
+
+}  // namespace zenith

@@ -1,0 +1,177 @@
+#include "cli/command.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <limits>
+#include <map>
+
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+struct RegisteredCommand {
+  const char* summary;
+  void (*define)(Command&);
+};
+
+std::map<std::string, RegisteredCommand>& GetRegisteredCommands() {
+  static std::map<std::string, RegisteredCommand> commands;
+  return commands;
+}
+
+// Returns a function that parses a number of at most `max_value` into `target`.
+template <typename Target>
+auto MakeNumberParser(Target& target, uint64_t max_value = std::numeric_limits<uint64_t>::max()) {
+  return [&target, max_value](const std::string& text) -> Status {
+    const std::optional<uint64_t> value = ParseUint64(text);
+    if (!value || *value > max_value) {
+      return InvalidArgumentError("expected an integer from 0 to {}, found {}", max_value,
+                                  Quote(text));
+    }
+    target = *value;
+    return OkStatus();
+  };
+}
+
+Option& SetDefaultText(Option& option, bool has_default, std::string text) {
+  if (has_default) option.default_text = std::move(text);
+  return option;
+}
+
+sigset_t GetTerminationSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+}  // namespace
+
+Option& Command::AddCustomOption(std::string names, std::string value_name, std::string description,
+                                 std::function<Status(const std::string&)> store) {
+  return options_.emplace_back(Option{.names = std::move(names),
+                                      .description = std::move(description),
+                                      .value_name = std::move(value_name),
+                                      .store = std::move(store)});
+}
+
+Option& Command::AddOption(std::string names, std::string& target, std::string description) {
+  const auto store = [&target](const std::string& text) {
+    target = text;
+    return OkStatus();
+  };
+  return SetDefaultText(AddCustomOption(std::move(names), "TEXT", std::move(description), store),
+                        true, target);
+}
+
+Option& Command::AddOption(std::string names, std::vector<std::string>& target,
+                           std::string description) {
+  Option& option = AddCustomOption(std::move(names), "TEXT", std::move(description),
+                                   [&target](const std::string& text) {
+                                     target.push_back(text);
+                                     return OkStatus();
+                                   });
+  option.is_repeatable = true;
+  return option;
+}
+
+Option& Command::AddOption(std::string names, uint64_t& target, std::string description) {
+  return SetDefaultText(
+      AddCustomOption(std::move(names), "N", std::move(description), MakeNumberParser(target)),
+      target != 0, std::to_string(target));
+}
+
+Option& Command::AddOption(std::string names, std::optional<uint64_t>& target,
+                           std::string description) {
+  return AddCustomOption(std::move(names), "N", std::move(description), MakeNumberParser(target));
+}
+
+Option& Command::AddOption(std::string names, int& target, std::string description) {
+  return SetDefaultText(AddCustomOption(std::move(names), "N", std::move(description),
+                                        MakeNumberParser(target, std::numeric_limits<int>::max())),
+                        target != 0, std::to_string(target));
+}
+
+Option& Command::AddOption(std::string names, Duration& target, std::string description) {
+  const auto store = [&target](const std::string& text) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(target, ParseDuration(text));
+    return OkStatus();
+  };
+  return SetDefaultText(
+      AddCustomOption(std::move(names), "DURATION", std::move(description), store),
+      target != Duration::zero(), absl::FormatDuration(absl::FromChrono(target)));
+}
+
+Option& Command::AddByteSizeOption(std::string names, uint64_t& target, std::string description) {
+  const auto store = [&target](const std::string& text) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(target, ParseByteSize(text));
+    return OkStatus();
+  };
+  return SetDefaultText(AddCustomOption(std::move(names), "SIZE", std::move(description), store),
+                        target != 0, FormatByteSize(target));
+}
+
+Option& Command::AddChoiceOption(std::string names, std::string& target,
+                                 std::vector<std::string> choices, std::string description) {
+  const std::string value_name = fmt::format("{}", fmt::join(choices, "|"));
+  const auto store = [&target, value_name, choices = std::move(choices)](const std::string& text) {
+    if (std::find(choices.begin(), choices.end(), text) == choices.end()) {
+      return InvalidArgumentError("expected {}, found {}", value_name, Quote(text));
+    }
+    target = text;
+    return OkStatus();
+  };
+  return SetDefaultText(
+      AddCustomOption(std::move(names), value_name, std::move(description), store), true, target);
+}
+
+Option& Command::AddFlag(std::string names, bool& target, std::string description) {
+  Option& option = AddCustomOption(
+      std::move(names), "", std::move(description), [&target](const std::string& text) {
+        if (text != "true" && text != "false") {
+          return InvalidArgumentError("expected true or false, found {}", Quote(text));
+        }
+        target = text == "true";
+        return OkStatus();
+      });
+  option.is_flag = true;
+  return option;
+}
+
+void Command::SetAction(std::function<Status()> action) {
+  action_ = [action = std::move(action)]() -> StatusOr<int> {
+    ZENITH_RETURN_IF_ERROR(action());
+    return 0;
+  };
+}
+
+CommandRegistration::CommandRegistration(const char* name, const char* summary,
+                                         void (*define)(Command&)) {
+  GetRegisteredCommands()[name] = {summary, define};
+}
+
+Command BuildRootCommand() {
+  Command root("zenith", "A read-only network filesystem for large, changing software trees");
+  for (const auto& [name, registered] : GetRegisteredCommands()) {
+    registered.define(root.AddSubcommand(name, registered.summary));
+  }
+  return root;
+}
+
+void BlockTerminationSignals() {
+  const sigset_t signals = GetTerminationSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void WaitForTerminationSignal() {
+  const sigset_t signals = GetTerminationSignals();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+}
+
+}  // namespace zenith

@@ -1,0 +1,116 @@
+// The interface between the option parser and the subcommands. It keeps CLI11 in one source file.
+//
+//   const CommandRegistration kRegistration("tag", "Name a revision", [](Command& command) {
+//     auto options = std::make_shared<TagOptions>();
+//     command.AddOption("ORIGIN_URL", options->url, "Base URL of the origin").SetRequired();
+//     command.AddFlag("--json", options->json, "Print the result as JSON");
+//     command.AddExample("zenith tag http://origin:8000 v1 --key publisher.key");
+//     command.SetAction([options] { return RunTag(*options); });
+//   });
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace zenith {
+
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitUsage = 2;
+inline constexpr int kExitUnconfirmed = 3;  // Committed, but not yet confirmed by the replicas.
+
+struct Option {
+  Option& SetRequired() {
+    required = true;
+    return *this;
+  }
+  // Names the value in help text, such as "URL" or "FILE".
+  Option& SetValueName(std::string name) {
+    value_name = std::move(name);
+    return *this;
+  }
+
+  // "--name" or "-n,--name" is an option; "NAME" is a positional argument.
+  std::string names;
+  std::string description;
+  std::string value_name;
+  std::string default_text;
+  bool required = false;
+  bool is_flag = false;
+  bool is_repeatable = false;
+  // Parses and stores one value. A flag receives "true" or "false".
+  std::function<Status(const std::string&)> store;
+};
+
+// Describes one subcommand. Each `target` must outlive the action; its value is the default.
+class Command {
+ public:
+  Command(std::string name, std::string summary)
+      : name_(std::move(name)), summary_(std::move(summary)) {}
+
+  Option& AddOption(std::string names, std::string& target, std::string description);
+  // A repeatable option, or a positional argument that takes the rest (also after "--").
+  Option& AddOption(std::string names, std::vector<std::string>& target, std::string description);
+  Option& AddOption(std::string names, uint64_t& target, std::string description);
+  Option& AddOption(std::string names, std::optional<uint64_t>& target, std::string description);
+  Option& AddOption(std::string names, int& target, std::string description);  // Non-negative.
+  Option& AddOption(std::string names, Duration& target, std::string description);
+  Option& AddByteSizeOption(std::string names, uint64_t& target, std::string description);
+  Option& AddChoiceOption(std::string names, std::string& target, std::vector<std::string> choices,
+                          std::string description);
+  Option& AddFlag(std::string names, bool& target, std::string description);
+  // For any other type. An error from `store` is a usage error that names the option.
+  Option& AddCustomOption(std::string names, std::string value_name, std::string description,
+                          std::function<Status(const std::string&)> store);
+
+  // Adds --config FILE: a TOML file whose keys are the long option names without dashes, and the
+  // positional names in lower case (MOUNTPOINT is mountpoint, CACHE_DIR is cache-dir).
+  void EnableConfigFile() { has_config_file_ = true; }
+  void AddExample(std::string command_line) { examples_.push_back(std::move(command_line)); }
+  Command& AddSubcommand(std::string name, std::string summary) {
+    return subcommands_.emplace_back(std::move(name), std::move(summary));
+  }
+
+  // An error is printed as "zenith NAME: message" and gives kExitFailure.
+  void SetAction(std::function<Status()> action);
+  void SetActionWithExitCode(std::function<StatusOr<int>()> action) { action_ = std::move(action); }
+
+  const std::string& name() const { return name_; }
+  const std::string& summary() const { return summary_; }
+  const std::list<Option>& options() const { return options_; }
+  const std::list<Command>& subcommands() const { return subcommands_; }
+  const std::vector<std::string>& examples() const { return examples_; }
+  bool has_config_file() const { return has_config_file_; }
+  const std::function<StatusOr<int>()>& action() const { return action_; }
+
+ private:
+  std::string name_;
+  std::string summary_;
+  std::list<Option> options_;
+  std::list<Command> subcommands_;
+  std::vector<std::string> examples_;
+  bool has_config_file_ = false;
+  std::function<StatusOr<int>()> action_;
+};
+
+// A constant of this type adds a subcommand to the program.
+class CommandRegistration {
+ public:
+  CommandRegistration(const char* name, const char* summary, void (*define)(Command&));
+};
+
+// Returns the "zenith" command with every registered subcommand, sorted by name.
+Command BuildRootCommand();
+
+// Blocks SIGINT and SIGTERM in this thread and in the threads that it starts later. A server calls
+// it before it starts any thread, and then calls WaitForTerminationSignal.
+void BlockTerminationSignals();
+void WaitForTerminationSignal();
+
+}  // namespace zenith

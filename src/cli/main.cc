@@ -1,0 +1,126 @@
+// Parses the command line with CLI11 and runs the selected subcommand.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+#include <map>
+#include <set>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/config_file.h"
+
+namespace zenith {
+namespace {
+
+class CommandLineParser {
+ public:
+  explicit CommandLineParser(const Command& root) : app_(root.summary(), root.name()) {
+    app_.set_version_flag("--version", "zenith " ZENITH_VERSION);
+    app_.get_formatter()->column_width(34);
+    DefineCommand(root, app_);
+  }
+
+  // Returns the exit code.
+  int Run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kExitUsage;
+    }
+    const CLI::App* app = &app_;
+    std::string name = app->get_name();
+    while (!app->get_subcommands().empty()) {
+      app = app->get_subcommands().front();
+      name += " " + app->get_name();
+    }
+    const Command& command = *commands_.at(app);
+    if (!command.action()) {
+      fmt::print(stderr, "{}", app->help());
+      return kExitUsage;
+    }
+    if (const Status status = StoreOptions(command); !status.ok()) {
+      fmt::print(stderr, "{0}: {1}\nRun '{0} --help' for usage.\n", name, status);
+      return kExitUsage;
+    }
+    StatusOr<int> exit_code = command.action()();
+    if (exit_code.ok() && std::fflush(stdout) != 0) {
+      exit_code = ErrnoError(errno, "cannot write to standard output");
+    }
+    if (exit_code.ok()) return *exit_code;
+    fmt::print(stderr, "{}: {}\n", name, EscapeControlCharacters(GetMessage(exit_code.status())));
+    return kExitFailure;
+  }
+
+ private:
+  void DefineCommand(const Command& command, CLI::App& app) {
+    commands_[&app] = &command;
+    for (const Option& option : command.options()) DefineOption(option, app);
+    if (command.has_config_file()) {
+      app.add_option("--config", config_path_,
+                     "TOML file of options; the command line overrides it")
+          ->type_name("FILE");
+    }
+    std::string footer = command.examples().empty() ? "" : "Examples:";
+    for (const std::string& example : command.examples()) footer += "\n  " + example;
+    app.footer(footer);
+    app.require_subcommand(0, 1);
+    for (const Command& subcommand : command.subcommands()) {
+      DefineCommand(subcommand, *app.add_subcommand(subcommand.name(), subcommand.summary()));
+    }
+  }
+
+  void DefineOption(const Option& option, CLI::App& app) {
+    std::string description = option.description;
+    if (option.required) description += " (required)";
+    if (!option.default_text.empty()) description += " (default: " + option.default_text + ")";
+    const bool is_positional = !option.names.starts_with('-');
+    CLI::Option* defined =
+        option.is_flag ? app.add_flag(option.names) : app.add_option(option.names);
+    defined->description(description);
+    if (!option.is_flag) defined->type_name(is_positional ? "" : option.value_name);
+    if (option.is_repeatable) defined->expected(1, -1)->allow_extra_args(is_positional)->take_all();
+    options_[&option] = defined;
+  }
+
+  // Values are stored after parsing, because a required one may come from the configuration file.
+  Status StoreOptions(const Command& command) {
+    std::set<const Option*> given_options;
+    for (const Option& option : command.options()) {
+      for (const std::string& value : options_.at(&option)->results()) {
+        ZENITH_RETURN_IF_ERROR(AddContext(option.store(value), option.names));
+        given_options.insert(&option);
+      }
+    }
+    if (!config_path_.empty()) {
+      ZENITH_RETURN_IF_ERROR(ApplyConfigFile(config_path_, command, given_options));
+    }
+    for (const Option& option : command.options()) {
+      if (!option.required || given_options.contains(&option)) continue;
+      if (config_path_.empty()) return InvalidArgumentError("{} is required", option.names);
+      return InvalidArgumentError("{} is required, or the key {} in {}", option.names,
+                                  Quote(GetConfigKey(option)), config_path_);
+    }
+    return OkStatus();
+  }
+
+  CLI::App app_;
+  std::map<const CLI::App*, const Command*> commands_;
+  std::map<const Option*, const CLI::Option*> options_;
+  std::string config_path_;
+};
+
+}  // namespace
+}  // namespace zenith
+
+int main(int argc, char** argv) {
+  // A closed socket becomes EPIPE. A handler, unlike SIG_IGN, is not inherited by executed
+  // programs.
+  std::signal(SIGPIPE, [](int) {});
+  try {
+    const zenith::Command root = zenith::BuildRootCommand();
+    return zenith::CommandLineParser(root).Run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "zenith: %s\n", error.what());
+    return zenith::kExitFailure;
+  }
+}
