@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/tree_reader.h"
+
+namespace zenith {
+
+struct RevisionRecord {
+  friend bool operator==(const RevisionRecord&, const RevisionRecord&) = default;
+
+  uint64_t revision = 0;
+  ObjectRef root;  // Its root catalog.
+  int64_t publish_unix_seconds = 0;
+  // Any bytes; publisher and publish_id up to 255 each, description up to 800.
+  std::string publisher;
+  std::string publish_id;
+  std::string description;
+};
+
+// A tag name is a valid file name without control characters that is not a number.
+Status ValidateTagName(std::string_view name);
+
+// The retained revisions and the tags. The index is itself a catalog tree that contains the root
+// catalog of every revision, so whatever walks catalogs also walks all retained revisions.
+//
+// An instance is a value: edits change only it. `reader` must outlive it, and be able to load what
+// the writers have received. Const methods are thread-safe.
+class RevisionIndex {
+ public:
+  static RevisionIndex CreateEmpty(const TreeReader& reader);
+  static StatusOr<RevisionIndex> Open(const TreeReader& reader, const ObjectRef& index);
+
+  StatusOr<std::optional<RevisionRecord>> FindRevision(uint64_t revision) const;
+  // Returns the newest `max_count` records, oldest first.
+  StatusOr<std::vector<RevisionRecord>> ListRevisions(uint64_t max_count = UINT64_MAX) const;
+  StatusOr<std::optional<uint64_t>> FindTag(std::string_view name) const;
+  StatusOr<std::map<std::string, uint64_t>> ListTags() const;
+
+  Status AddRevision(const ObjectWriter& writer, const RevisionRecord& record);
+  // The caller keeps tagged revisions.
+  Status RemoveRevisions(const ObjectWriter& writer, const std::vector<uint64_t>& revisions);
+  // Creates or moves a tag. Returns kNotFound if `revision` is not retained.
+  Status SetTag(const ObjectWriter& writer, const std::string& name, uint64_t revision);
+  // Returns kNotFound if there is no such tag.
+  Status RemoveTag(const ObjectWriter& writer, const std::string& name);
+
+  // Returns the reference for Manifest::revision_index.
+  StatusOr<ObjectRef> Write(const ObjectWriter& writer) const;
+
+ private:
+  RevisionIndex(const TreeReader& reader, Entry root) : reader_(&reader), root_(std::move(root)) {}
+
+  StatusOr<EntryPtr> FindEntry(const TreePath& path) const;
+  // Visits the last `max_count` children of the top-level directory `name`.
+  Status VisitChildren(std::string_view name, uint64_t max_count,
+                       absl::FunctionRef<Status(const Entry&)> visit) const;
+
+  const TreeReader* reader_;
+  Entry root_;
+};
+
+}  // namespace zenith

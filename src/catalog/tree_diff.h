@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "catalog/tree_reader.h"
+
+namespace zenith {
+
+// Receives the two entries at one name; at most one is null.
+using ChildVisitor = absl::FunctionRef<Status(const Entry* old_entry, const Entry* new_entry)>;
+
+// Visits, in name order, the children of two directories that are not equal (Entry::operator==),
+// and loads no shard that both share. A null or non-directory argument has no children.
+Status DiffDirectories(const TreeReader& reader, const Entry* old_directory,
+                       const Entry* new_directory, ChildVisitor visit);
+
+// Receives a path relative to the compared roots. Returns whether to descend below it.
+using DiffVisitor = absl::FunctionRef<StatusOr<bool>(const TreePath& path, const Entry* old_entry,
+                                                     const Entry* new_entry)>;
+
+// Visits, parents first, every path whose entries are not equal, starting with the empty path.
+// That includes directories that differ only below, and files whose content only moved to other
+// blocks; HaveSameAttributesAndContent tells those apart. With a null `old_root` it walks the whole
+// of `new_root`. The cost follows the difference.
+Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
+                 DiffVisitor visit);
+
+}  // namespace zenith

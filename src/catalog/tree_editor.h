@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+
+#include "catalog/tree_reader.h"
+
+namespace zenith {
+
+// Derives new trees from old ones, rewriting only the catalogs on the changed paths. Each method
+// returns the new root entry; WriteRootCatalog (catalog/listing_builder.h) stores it. The result
+// has the catalogs that TreeBuilder would give the same tree.
+//
+// Existing directories above a change keep their attributes. Missing ones are created with mode
+// 0755 and `new_directory_mtime`. A path through a file or symlink is kFailedPrecondition.
+// `reader` must outlive the editor, and be able to load what `writer` has received.
+class TreeEditor {
+ public:
+  TreeEditor(const TreeReader& reader, ObjectWriter writer, Timestamp new_directory_mtime)
+      : reader_(reader), writer_(std::move(writer)), new_directory_mtime_(new_directory_mtime) {}
+
+  // Replaces whatever is at `path` by `entry`, whose name is ignored. Also copies subtrees.
+  StatusOr<Entry> Put(const Entry& root, std::span<const std::string> path, const Entry& entry);
+  // Like Put, but where both sides have a directory, children that only the old one has stay.
+  // A directory of `entry` that meets an old symlink or file replaces it.
+  StatusOr<Entry> Overlay(const Entry& root, std::span<const std::string> path, const Entry& entry);
+  // Returns kFailedPrecondition if `path` does not exist. Removing the root empties it.
+  StatusOr<Entry> Remove(const Entry& root, std::span<const std::string> path);
+  // Removes the children `names` of the directory at `path` in one pass. Ignores absent names.
+  StatusOr<Entry> RemoveChildren(const Entry& root, std::span<const std::string> path,
+                                 std::vector<std::string> names);
+
+ private:
+  // Maps the old entry (null if absent) to the new one.
+  using Update = absl::FunctionRef<StatusOr<Entry>(const Entry* old_entry)>;
+  // Maps the old entry (null if absent) and a change of the same name to the new entry, if any.
+  using Combine = absl::FunctionRef<StatusOr<std::optional<Entry>>(const Entry* old_entry,
+                                                                   const Entry& change)>;
+
+  StatusOr<Entry> UpdatePath(const Entry& root, std::span<const std::string> path, Update update);
+  StatusOr<Entry> OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth);
+  StatusOr<ListingPtr> MergeListings(const ListingPtr& old_listing, const ListingPtr& changes,
+                                     Combine combine);
+
+  const TreeReader& reader_;
+  const ObjectWriter writer_;
+  const Timestamp new_directory_mtime_;
+};
+
+}  // namespace zenith

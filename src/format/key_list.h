@@ -1,0 +1,62 @@
+// The key list: the root key's signed statement of who may sign manifests and who may publish.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/signing.h"
+#include "format/object_ref.h"
+#include "format/path.h"
+
+namespace zenith {
+
+inline constexpr uint64_t kMaxKeyListBytes = kMiB;
+
+struct PublisherKey {
+  PublicKey key;
+  std::string name;                // Not empty.
+  std::vector<TreePath> prefixes;  // Not empty. The empty path permits the whole tree.
+
+  friend bool operator==(const PublisherKey&, const PublisherKey&) = default;
+};
+
+// Voids every manifest above `last_valid_revision` that `key` signed.
+struct RevokedSigningKey {
+  PublicKey key;
+  uint64_t last_valid_revision = 0;
+
+  friend bool operator==(const RevokedSigningKey&, const RevokedSigningKey&) = default;
+};
+
+// Holds no time, and signatures are deterministic, so repeating a change gives the same object.
+struct KeyList {
+  bool HasSigningKey(const PublicKey& key) const;
+  // Returns null if `key` is not listed.
+  const PublisherKey* FindPublisher(const PublicKey& key) const;
+
+  friend bool operator==(const KeyList&, const KeyList&) = default;
+
+  std::string repository_name;
+  uint64_t number = 1;
+  std::optional<ObjectRef> previous;  // Absent exactly in list 1.
+  PublicKey root_key;
+  // Present exactly if the previous list has another root key, which then signs this list too.
+  std::optional<PublicKey> previous_root_key;
+  std::vector<PublicKey> signing_keys;
+  std::vector<RevokedSigningKey> revoked_signing_keys;  // Later lists repeat these.
+  std::vector<PublisherKey> publisher_keys;
+};
+
+// `root_key` must match list.root_key, and `previous_root_key` list.previous_root_key.
+std::string EncodeKeyList(const KeyList& list, const PrivateKey& root_key,
+                          const PrivateKey* previous_root_key = nullptr);
+
+// Checks that the root keys named in the list signed it, but not that anyone trusts them.
+StatusOr<KeyList> DecodeKeyList(std::string_view bytes);
+
+// Returns kUnauthenticated unless `list` may directly follow `previous`.
+Status ValidateKeyListSuccession(const KeyList& previous, const KeyList& list);
+
+}  // namespace zenith

@@ -1,0 +1,48 @@
+// The rules by which a node that trusts a root key accepts manifests.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/key_list.h"
+#include "format/manifest.h"
+
+namespace zenith {
+
+struct VerifiedManifest {
+  Manifest manifest;
+  KeyList key_list;
+  std::string bytes;  // The manifest as stored.
+  // Stored key lists, from the manifest's own back to the newest that has the trusted root key.
+  std::vector<std::string> key_list_chain;
+};
+
+// Verifies the manifest `bytes` through its chain of key lists back to `trusted_root`. `previous`,
+// if not null, is the last manifest that this node accepted: the chain must then pass through its
+// key list, and `loader` is called only for newer lists. Use CompareManifests on the result.
+//
+// Errors: kDataLoss if malformed; kUnauthenticated if not trusted; kFailedPrecondition if its key
+// list is older than that of `previous`, as on a lagging replica; or the error of `loader`.
+StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKey& trusted_root,
+                                          const VerifiedManifest* previous,
+                                          const ObjectLoader& loader);
+
+enum class ManifestOrder {
+  kOlder,
+  kSame,
+  kNewer,
+  // The candidate's key list voids the current manifest, whatever their revision numbers.
+  kVoidsCurrent,
+  // Same revision number, different manifest. Only a stolen or misused signing key causes this.
+  kConflicting,
+};
+
+// Returns how `candidate` relates to `current`.
+ManifestOrder CompareManifests(const VerifiedManifest& candidate, const VerifiedManifest& current);
+
+// A self-contained record for a node's disk: decoding verifies it again, without the network.
+std::string EncodeTrustRecord(const VerifiedManifest& verified);
+StatusOr<VerifiedManifest> DecodeTrustRecord(std::string_view bytes, const PublicKey& trusted_root);
+
+}  // namespace zenith
