@@ -1,0 +1,51 @@
+#include "cli/client_options.h"
+
+#include <filesystem>
+
+namespace zenith {
+
+void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root) {
+  command
+      .AddCustomOption("URL", "URL[,URL...]", "Base URLs of the repository's replicas",
+                       [&options](const std::string& urls) {
+                         options.replica_urls.push_back(urls);
+                         return OkStatus();
+                       })
+      .SetRequired();
+  command
+      .AddCustomOption("--trust", "FILE", "The repository's public root key (root.pub)",
+                       [&trusted_root](const std::string& path) -> Status {
+                         ZENITH_ASSIGN_OR_RETURN(trusted_root, PublicKey::Load(path));
+                         return OkStatus();
+                       })
+      .SetRequired();
+  command.AddOption("--proxy", options.proxy_urls, "A site proxy; repeat to shard over several")
+      .SetValueName("URL");
+  command.AddFlag("--allow-direct", options.allow_direct,
+                  "Contact the replicas directly when every proxy has failed");
+  command.AddOption("--timeout", options.timeout,
+                    "How long a read keeps trying while no source sends data");
+}
+
+void AddClientOptions(Command& command, ClientOptions& options) {
+  AddSourceOptions(command, options.fetch, options.trusted_root);
+  command
+      .AddCustomOption("--cache", "DIR", "Directory of the disk cache",
+                       [&options](const std::string& path) {
+                         std::error_code error;
+                         options.cache_directory = std::filesystem::absolute(path, error);
+                         return error ? ErrnoError(error.value(), Quote(path)) : OkStatus();
+                       })
+      .SetRequired();
+  command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");
+  command
+      .AddCustomOption("--no-prefetch", "",
+                       "Fetch only what is read: no read-ahead, hints or access profiles",
+                       [&options](const std::string& value) {
+                         options.enable_speculation = value != "true";
+                         return OkStatus();
+                       })
+      .is_flag = true;
+}
+
+}  // namespace zenith

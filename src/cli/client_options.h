@@ -1,0 +1,16 @@
+// Options that the subcommands which read a repository share.
+#pragma once
+
+#include "cli/command.h"
+#include "client/client_options.h"
+
+namespace zenith {
+
+// Adds the positional URL[,URL...], so call it where that argument belongs, and --trust, --proxy,
+// --allow-direct and --timeout.
+void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root);
+
+// Adds the source options, and --cache (made absolute), --cache-size and --no-prefetch.
+void AddClientOptions(Command& command, ClientOptions& options);
+
+}  // namespace zenith

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/signing.h"
+#include "base/text.h"
+#include "fetch/fetcher_options.h"
+
+namespace zenith {
+
+struct ClientOptions {
+  FetcherOptions fetch;
+  PublicKey trusted_root;
+  std::string cache_directory;  // Created if missing.
+  uint64_t cache_bytes = 20 * kGiB;
+  // Read-ahead, catalog prefetch, hints and access profiles. See docs/prefetch.md.
+  bool enable_speculation = true;
+  // If the cache directory records a revision, start from it without asking any replica first. For
+  // the restart of a daemon whose readers are waiting.
+  bool start_from_record = false;
+};
+
+}  // namespace zenith

@@ -1,0 +1,112 @@
+// Verified downloads from a set of replicas, through a set of proxies.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "fetch/fetcher_options.h"
+#include "fetch/source_selector.h"
+#include "format/object_ref.h"
+#include "http/protocol.h"
+
+namespace zenith {
+
+enum class FetchPriority { kDemand, kSpeculative };
+
+// The position of a block in its pack, and the SHA-256 of those bytes.
+struct BlockRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  Hash hash;
+};
+
+// Verified bytes of an object: all of it, or a run of blocks that starts at `offset`.
+struct FetchedBytes {
+  std::shared_ptr<const std::string> bytes;
+  uint64_t offset = 0;
+  bool is_whole_object = true;
+  bool was_miss = false;  // A Zenith proxy had to wait for its upstream.
+};
+
+struct ManifestRequest {
+  int replica = 0;  // An index into FetcherOptions::replica_urls.
+  std::optional<LongPoll> long_poll;
+  bool bypass_cache = false;
+  bool allow_stale = false;  // A cache may answer with an expired copy.
+};
+
+// Not yet verified.
+struct FetchedManifest {
+  std::string text;
+  Duration age{0};  // The time that it spent in HTTP caches.
+  bool is_from_zenith_proxy = false;
+};
+
+struct FetchStatistics {
+  uint64_t request_count = 0;  // HTTP requests for objects, repeated ones included.
+  uint64_t fetched_bytes = 0;
+  uint64_t failed_request_count = 0;
+  uint64_t verification_failure_count = 0;
+  uint64_t hedged_request_count = 0;
+  uint64_t proxy_miss_count = 0;
+  uint64_t hinted_bytes = 0;
+};
+
+// A fetch tries proxies and replicas in the order of SourceSelector. Bad data is requested again
+// with caches bypassed, and then from other sources. A silent source is overtaken by a hedged
+// request. A fetch fails when every source has twice denied or corrupted the object (kNotFound only
+// if all denied it), or when FetcherOptions::timeout expires with no transfer making progress.
+// Concurrent fetches of the same bytes share one transfer, and no result is cached.
+//
+// Thread-safe. Every callback runs exactly once, normally on the network thread: it must not block,
+// but may start further fetches. During and after Stop() it gets kCancelled, on the calling thread.
+class Fetcher {
+ public:
+  using BytesCallback = std::function<void(const StatusOr<FetchedBytes>&)>;
+  using ManifestCallback = std::function<void(StatusOr<FetchedManifest>)>;
+
+  // Returns kInvalidArgument for a malformed URL or an empty list of replicas. Sends nothing.
+  static StatusOr<std::unique_ptr<Fetcher>> Create(FetcherOptions options);
+
+  // Calls Stop().
+  virtual ~Fetcher() = default;
+
+  virtual void FetchObject(const ObjectRef& object, FetchPriority priority,
+                           BytesCallback callback) = 0;
+
+  // Fetches `blocks`, which are adjacent in `pack` and in ascending order. Only a Zenith proxy is
+  // asked for a range; from any other source the result is the whole pack, verified by its own hash.
+  virtual void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
+                           FetchPriority priority, BytesCallback callback) = 0;
+
+  // Asks one replica, with failover among proxies but no retries. Successive calls take turns among
+  // the healthy proxies. After verifying the result, call sources().ReportReplicaRevision.
+  virtual void FetchManifest(const ManifestRequest& request, ManifestCallback callback) = 0;
+
+  // Asks the Zenith proxies that own `objects` to pull them over the WAN, in order. Best effort;
+  // does nothing for objects that another kind of source would serve.
+  virtual void SendHints(std::span<const ObjectRef> objects) = 0;
+
+  // Runs `task` on the network thread after `delay`, unless Stop() comes first.
+  virtual void Schedule(Duration delay, std::function<void()> task) = 0;
+
+  // Cancels every fetch and waits for the callbacks. Idempotent. Not for use in a callback.
+  virtual void Stop() = 0;
+
+  virtual SourceSelector& sources() = 0;
+  virtual FetchStatistics GetStatistics() const = 0;
+
+  // Blocking forms. Not for use in a callback.
+  StatusOr<std::string> GetObject(const ObjectRef& object);
+  StatusOr<FetchedBytes> GetBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks);
+  StatusOr<FetchedManifest> GetManifest(const ManifestRequest& request);
+};
+
+}  // namespace zenith

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace zenith {
+
+struct FetcherOptions {
+  // Base URLs as users type them. An element may be a comma-separated list.
+  std::vector<std::string> replica_urls;
+  std::vector<std::string> proxy_urls;
+  // Contact replicas directly when every proxy has failed. Off by default, because a whole site
+  // that bypasses its proxies overloads the WAN and the replicas (journal/failover.md). Turn it on
+  // for a few machines that must work without their proxy.
+  bool allow_direct = false;
+
+  // How long a fetch keeps trying while no source sends data.
+  Duration timeout = std::chrono::seconds(20);
+  // One request may take `timeout` plus the time that its size needs at this rate.
+  uint64_t min_bytes_per_second = 64 << 10;
+  // Further fetches wait in a queue, demand before speculation.
+  size_t max_concurrent_fetches = 256;
+
+  // Told of every failed request, also if a later one succeeds. Runs on the network thread.
+  std::function<void(const Status&)> on_request_error;
+};
+
+}  // namespace zenith

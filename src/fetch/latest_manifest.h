@@ -1,0 +1,31 @@
+// Finds the current revision of a repository.
+#pragma once
+
+#include <functional>
+
+#include "fetch/fetcher.h"
+#include "format/trust.h"
+
+namespace zenith {
+
+struct LatestManifestOptions {
+  // The last manifest that this node accepted, or null. The result is never older.
+  const VerifiedManifest* previous = nullptr;
+  bool bypass_cache = false;
+  // For how long to wait and retry while no replica answers.
+  Duration timeout = std::chrono::seconds(10);
+  // Called with each manifest before its key list is fetched, and so before it is trusted. It lets
+  // the caller fetch the root catalog in the same round trip.
+  std::function<void(const Manifest&)> on_unverified_manifest;
+};
+
+// Asks every replica at once, using every proxy, and returns the newest manifest that verifies. It
+// waits for a majority, which overlaps the replicas that confirmed any publish, but not for long
+// once it has an answer. Fails only if no replica gave a trusted manifest. Blocks.
+StatusOr<VerifiedManifest> FetchLatestManifest(Fetcher& fetcher, const PublicKey& trusted_root,
+                                               const LatestManifestOptions& options = {});
+
+// True if a node at `current` moves to `candidate`.
+bool ShouldReplaceManifest(const VerifiedManifest& candidate, const VerifiedManifest& current);
+
+}  // namespace zenith

@@ -1,0 +1,94 @@
+// What a node knows about its replicas and proxies, and the order in which to use them.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/hash.h"
+#include "base/status.h"
+
+namespace zenith {
+
+// The proxy index of a request that goes straight to a replica.
+inline constexpr int kDirect = -1;
+
+struct SourceStatus {
+  std::string url;
+  bool is_healthy = true;
+  std::string last_error;
+  bool is_zenith_proxy = false;                      // Proxies only.
+  std::optional<uint64_t> revision;                  // Replicas only.
+  std::optional<Duration> latency;  // Replicas only.
+};
+
+// A source that fails is ranked last, never excluded. It regains its rank when it delivers a
+// verified object, or when it answers a probe or a manifest poll after a backoff that doubles with
+// each failure. Does no I/O. Thread-safe.
+class SourceSelector {
+ public:
+  // The URLs are normalized. Without proxies, every request is direct.
+  SourceSelector(std::vector<std::string> replica_urls, std::vector<std::string> proxy_urls,
+                 bool allow_direct);
+
+  int replica_count() const { return static_cast<int>(replica_urls_.size()); }
+  int proxy_count() const { return static_cast<int>(proxy_urls_.size()); }
+  const std::string& replica_url(int replica) const { return replica_urls_[replica]; }
+  const std::string& proxy_url(int proxy) const { return proxy_urls_[proxy]; }
+
+  // Returns the healthy proxies in rendezvous order for `key`, then kDirect if it is allowed, then
+  // the failed proxies. Every worker of a site computes the same order.
+  std::vector<int> RankProxies(const Hash& key) const;
+
+  // Returns the replicas by health, then by whether they hold the highest reported revision, then
+  // by latency. Similar latencies keep the configured order, so that the workers of a site agree
+  // and a cache that is keyed by URL stores each object once.
+  std::vector<int> RankReplicas() const;
+
+  bool IsZenithProxy(int proxy) const;
+  bool IsProxyHealthy(int proxy) const;
+
+  // Returns the failed proxies whose backoff has expired.
+  std::vector<int> ListProxiesToProbe(MonotonicTime now) const;
+
+  void ReportProxyKind(int proxy, bool is_zenith_proxy);
+  void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now);
+  void ReportProxyAlive(int proxy, MonotonicTime now);
+  void ReportReplicaFailure(int replica, const Status& error, MonotonicTime now);
+  void ReportReplicaAlive(int replica, MonotonicTime now);
+  void ReportReplicaLatency(int replica, Duration latency);
+  // `revision` comes from a verified manifest.
+  void ReportReplicaRevision(int replica, uint64_t revision);
+  void ReportProxyDelivery(int proxy);
+  void ReportReplicaDelivery(int replica);
+
+  std::vector<SourceStatus> GetReplicaStatuses() const;
+  std::vector<SourceStatus> GetProxyStatuses() const;
+
+ private:
+  struct Source {
+    SourceStatus status;
+    int failure_count = 0;  // Since the last verified object.
+    MonotonicTime backoff_end;
+
+    void RecordFailure(const Status& error, MonotonicTime now);
+    void RecordAlive(MonotonicTime now);
+    void RecordDelivery();
+  };
+
+  static std::vector<SourceStatus> CopyStatuses(const std::vector<Source>& sources);
+
+  const std::vector<std::string> replica_urls_;
+  const std::vector<std::string> proxy_urls_;
+  const bool allow_direct_;
+  std::vector<uint64_t> proxy_seeds_;
+
+  mutable std::mutex mutex_;
+  std::vector<Source> replicas_;  // Guarded by mutex_.
+  std::vector<Source> proxies_;   // Guarded by mutex_.
+};
+
+}  // namespace zenith
