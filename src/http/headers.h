@@ -50,7 +50,8 @@ struct ByteRange {
 // satisfied.
 std::optional<ByteRange> ParseRangeHeader(std::string_view value, uint64_t body_size);
 
-// Parses a number made of decimal digits only.
-std::optional<uint64_t> ParseDecimal(std::string_view text);
+// Returns the value of `name` in a list such as "a=1, b" or "a=1&b=2", or "" if it has none.
+std::optional<std::string_view> FindListParameter(std::string_view list, char separator,
+                                                  std::string_view name);
 
 }  // namespace zenith

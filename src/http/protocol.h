@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "base/hash.h"
+#include "format/object_ref.h"
 #include "http/message.h"
 
 namespace zenith {
@@ -42,6 +42,9 @@ inline constexpr std::string_view kOwnerHeader = "Zenith-Owner";
 // "1" on an object response: the object is hot, so spread further requests over more proxies.
 inline constexpr std::string_view kHotHeader = "Zenith-Hot";
 
+// On a proxy's manifest responses: its shortest recent response time from that upstream.
+inline constexpr std::string_view kUpstreamLatencyHeader = "Zenith-Upstream-Latency-Ms";
+
 // Returns "/objects/ab/cdef...".
 std::string MakeObjectUrlPath(const Hash& hash);
 
@@ -71,12 +74,7 @@ std::string MakeLongPollUrlPath(const LongPoll& poll);
 // Returns std::nullopt unless both parameters are valid. Limits `wait` to kMaxLongPollWait.
 std::optional<LongPoll> ParseLongPoll(const HttpRequest& request);
 
-struct PrefetchHint {
-  Hash hash;
-  uint64_t size = 0;
-
-  bool operator==(const PrefetchHint&) const = default;
-};
+using PrefetchHint = ObjectRef;
 inline constexpr size_t kMaxHintsPerRequest = 4096;
 
 // One line per object: its hash in hexadecimal, a space, and its size.

@@ -71,6 +71,8 @@ struct HttpServerOptions {
   // A TCP congestion control algorithm to prefer if the kernel allows it; empty for the default.
   std::string congestion_control;
 
+  HttpHeaders response_headers;  // Added to every response.
+
   // Decides between status 200 and 503 for /health. Must not block. Unset means healthy.
   std::function<absl::Status()> check_health;
 };

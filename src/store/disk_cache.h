@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "base/file_system.h"
 #include "base/hash.h"
 
 namespace zenith {
@@ -22,9 +23,11 @@ struct DiskCacheOptions {
   uint64_t max_entries = 1'750'000;
   // How long Open waits for another process, such as one that is exiting, to release the directory.
   std::chrono::milliseconds lock_timeout{5'000};
+  FileSystem* file_system = &GetRealFileSystem();
 };
 
-// The position of an entry in an open file. It stays readable, even if evicted, while `owner` lives.
+// The position of an entry in an open file. It stays readable, even if evicted, while `owner`
+// lives.
 struct CacheExtent {
   int descriptor = -1;
   uint64_t offset = 0;
@@ -54,18 +57,23 @@ class DiskCache {
   virtual ~DiskCache() = default;
 
   // Stores `bytes`, which the caller has verified to have the SHA-256 `hash`. Does nothing if the
-  // entry exists. An error (ResourceExhausted if eviction cannot make room) leaves the cache usable.
+  // entry exists. An error (ResourceExhausted if eviction cannot make room) leaves the cache
+  // usable.
   virtual absl::Status Put(const Hash& hash, std::string_view bytes) = 0;
 
   // Reads and verifies an entry. One that is damaged or unreadable is dropped, and is a miss.
   virtual std::optional<std::string> Get(const Hash& hash) = 0;
 
+  // Reads a part of an entry without verifying it. If the caller finds it damaged, Get drops it.
+  virtual std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset,
+                                               uint64_t size) = 0;
+
   // Looks only at the index in memory.
   virtual bool Contains(const Hash& hash) const = 0;
 
-  // For sendfile; does not wait for the disk. Returns an entry only if Put or Get has seen its bytes
-  // in this process, its file has not been modified from outside since, and it is not about to be
-  // evicted. Otherwise call Get, which restores those conditions or drops the entry.
+  // For sendfile; does not wait for the disk. Returns an entry only if Put or Get has seen its
+  // bytes in this process, its file has not been modified from outside since, and it is not about
+  // to be evicted. Otherwise call Get, which restores those conditions or drops the entry.
   virtual std::optional<CacheExtent> FindVerified(const Hash& hash) = 0;
 
   virtual DiskCacheStatistics GetStatistics() const = 0;

@@ -1,0 +1,101 @@
+// One connection of the HTTP server. Internal to the server.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <mutex>
+#include <unordered_set>
+
+#include "http/server.h"
+#include "http/wire.h"
+
+namespace zenith {
+
+class Connection;
+
+// What all event loops of a server share.
+struct ServerState {
+  HttpServerOptions options;
+  HttpHandler handler;
+  std::atomic<size_t> connection_count{0};
+  std::atomic<uint64_t> total_body_bytes{0};
+};
+
+// The way into an event loop from other threads. Responders keep it after the loop is gone.
+struct LoopMailbox {
+  std::mutex mutex;
+  boost::asio::io_context* context = nullptr;  // Guarded by `mutex`. Null once the loop has ended.
+};
+
+// An event loop. Only its own thread touches `connections` and `is_stopping`.
+struct ServerLoop {
+  ServerState* server = nullptr;
+  boost::asio::io_context context{1};
+  std::shared_ptr<LoopMailbox> mailbox = std::make_shared<LoopMailbox>();
+  std::unordered_set<std::shared_ptr<Connection>> connections;
+  bool is_stopping = false;
+};
+
+// Reads a request, passes it to the handler, writes the response, and repeats. Used only on the
+// thread of its loop.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp,
+                                                  boost::asio::io_context::executor_type>;
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  Connection(ServerLoop* loop, Socket socket);
+
+  void Start();
+
+  // Closes the connection if it is past a timeout of the options, or idle for `idle_timeout`.
+  void CheckTimeouts(TimePoint now, std::chrono::milliseconds idle_timeout);
+
+  // Closes an idle connection and ends a long poll. Any other closes after its response.
+  void BeginStop();
+
+  void Close();
+
+ private:
+  class Exchange;
+  enum class State { kIdle, kReading, kHandling, kWriting, kDraining, kClosed };
+
+  void SetState(State state);
+  void Read();
+  void ParseInput();
+  bool ReserveBodyBytes();
+  void ReleaseBodyBytes();
+  void Reject(int status, std::string_view message);
+  void CallHandler();
+  void SetTimeoutCallback(std::chrono::milliseconds delay, std::function<void()> callback);
+  void Respond(HttpResponse response);
+  void Write();
+  ssize_t SendNextPart();
+  void FinishResponse();
+
+  ServerLoop& loop_;
+  Socket socket_;
+  std::string client_address_;
+  State state_ = State::kIdle;
+  TimePoint last_progress_time_;
+
+  std::string input_;  // The first `input_size_` bytes are received but not parsed.
+  size_t input_size_ = 0;
+  RequestParser parser_;
+  bool has_parsed_header_ = false;
+  uint64_t reserved_body_bytes_ = 0;
+
+  uint64_t request_number_ = 0;  // Tells the current request from earlier ones.
+  boost::asio::steady_timer timeout_timer_;
+  std::function<void()> timeout_callback_;
+
+  ResponseMode mode_;
+  std::string response_header_;
+  HttpBody response_body_;
+  uint64_t sent_size_ = 0;  // Of header and body together.
+};
+
+}  // namespace zenith

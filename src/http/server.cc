@@ -1,0 +1,247 @@
+#include "http/server.h"
+
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <boost/asio/post.hpp>
+#include <csignal>
+#include <thread>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/thread_pool.h"
+#include "http/connection.h"
+
+namespace zenith {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+constexpr milliseconds kSweepInterval{500};
+constexpr milliseconds kAcceptRetryInterval{20};
+// The idle timeout while the connection limit is reached.
+constexpr milliseconds kCrowdedIdleTimeout{1'000};
+
+// Raises the descriptor limit, and returns how many connections fit beside the process's files.
+size_t GetConnectionCapacity() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_max - std::min<size_t>(limit.rlim_max / 2, 4096);
+}
+
+HttpResponse MakeMetricsResponse() {
+  HttpResponse response = MakeTextResponse(200, "");
+  response.headers.Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+  response.body = HttpBody::FromString(SerializeMetrics());
+  return response;
+}
+
+// Answers the endpoints that every server has, unless the request is one for a proxy to forward.
+HttpHandler AddMonitoringEndpoints(HttpHandler handler,
+                                   std::function<absl::Status()> check_health) {
+  return [handler = std::move(handler), check_health = std::move(check_health)](
+             HttpRequest request, HttpResponder responder) {
+    if (request.origin.empty() && request.method == "GET") {
+      if (request.path == "/metrics") return responder.Send(MakeMetricsResponse());
+      if (request.path == "/health") {
+        const absl::Status health = check_health ? check_health() : absl::OkStatus();
+        return responder.Send(health.ok() ? MakeTextResponse(200, "ok")
+                                          : MakeTextResponse(503, std::string(health.message())));
+      }
+    }
+    handler(std::move(request), std::move(responder));
+  };
+}
+
+// A ServerLoop with its thread and the timer that checks its connections' timeouts.
+class LoopThread {
+ public:
+  explicit LoopThread(ServerState* server) : sweep_timer_(loop_.context) {
+    loop_.server = server;
+    loop_.mailbox->context = &loop_.context;
+    Sweep();
+    thread_ = std::thread([this] { Run(); });
+  }
+
+  // Thread-safe. The connection takes ownership of `descriptor`.
+  void AddConnection(tcp protocol, int descriptor) {
+    asio::post(loop_.context, [this, protocol, descriptor] {
+      Connection::Socket socket(loop_.context);
+      error_code error;
+      socket.assign(protocol, descriptor, error);
+      if (error) close(descriptor);  // Start() then fails and releases the connection's slot.
+      std::make_shared<Connection>(&loop_, std::move(socket))->Start();
+    });
+  }
+
+  void BeginStop() {
+    asio::post(loop_.context, [this] {
+      loop_.is_stopping = true;
+      stop_deadline_ = steady_clock::now() + loop_.server->options.stop_timeout;
+      for (const auto& connection : CopyConnections()) connection->BeginStop();
+      Sweep();
+    });
+  }
+
+  void Join() { thread_.join(); }
+
+ private:
+  void Run() {
+    pthread_setname_np(pthread_self(), "http-server");
+    sigset_t signals;  // Unlike send, sendfile has no flag that suppresses SIGPIPE.
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    loop_.context.run();
+    const std::lock_guard lock(loop_.mailbox->mutex);
+    loop_.mailbox->context = nullptr;
+  }
+
+  std::vector<std::shared_ptr<Connection>> CopyConnections() const {
+    return {loop_.connections.begin(), loop_.connections.end()};
+  }
+
+  void Sweep() {
+    const ServerState& server = *loop_.server;
+    const steady_clock::time_point now = steady_clock::now();
+    const milliseconds idle_timeout =
+        server.connection_count >= server.options.max_connections
+            ? std::min(kCrowdedIdleTimeout, server.options.idle_timeout)
+            : server.options.idle_timeout;
+    for (const auto& connection : CopyConnections()) {
+      connection->CheckTimeouts(now, idle_timeout);
+      if (now >= stop_deadline_) connection->Close();
+    }
+    if (loop_.is_stopping && loop_.connections.empty()) return loop_.context.stop();
+    sweep_timer_.expires_after(loop_.is_stopping ? milliseconds(5) : kSweepInterval);
+    sweep_timer_.async_wait([this](error_code error) {
+      if (!error) Sweep();
+    });
+  }
+
+  ServerLoop loop_;
+  asio::steady_timer sweep_timer_;
+  steady_clock::time_point stop_deadline_ = steady_clock::time_point::max();
+  std::thread thread_;
+};
+
+// One thread accepts, so that busy loops do not delay new connections, and deals them out in turn.
+class AsioServer final : public HttpServer {
+ public:
+  AsioServer(HttpServerOptions options, HttpHandler handler) {
+    state_.handler = AddMonitoringEndpoints(std::move(handler), options.check_health);
+    state_.options = std::move(options);
+    state_.options.max_connections =
+        std::min(state_.options.max_connections, GetConnectionCapacity());
+  }
+
+  ~AsioServer() override { AsioServer::Stop(); }
+
+  // Throws boost::system::system_error.
+  void Listen() {
+    const HostPort& address = state_.options.listen_address;
+    const tcp::resolver::results_type endpoints =
+        tcp::resolver(accept_context_)
+            .resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
+    endpoint_ = *endpoints.begin();
+    for (const auto& entry : endpoints) {  // "localhost" is expected to include 127.0.0.1.
+      if (entry.endpoint().address().is_v4() && endpoint_.address().is_v6()) endpoint_ = entry;
+    }
+    const int descriptor = socket(endpoint_.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (descriptor < 0) throw boost::system::system_error(errno, boost::system::system_category());
+    acceptor_.assign(endpoint_.protocol(), descriptor);
+    acceptor_.non_blocking(true);
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    // Accepted sockets inherit these. An algorithm that is not available leaves the default.
+    acceptor_.set_option(tcp::no_delay(true));
+    const std::string& algorithm = state_.options.congestion_control;
+    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
+               static_cast<socklen_t>(algorithm.size()));
+    acceptor_.bind(endpoint_);
+    acceptor_.listen(UINT16_MAX);  // The kernel lowers it to net.core.somaxconn.
+    endpoint_ = acceptor_.local_endpoint();
+  }
+
+  // Throws std::runtime_error.
+  void StartThreads() {
+    int thread_count = state_.options.thread_count;
+    if (thread_count <= 0) thread_count = std::min(GetCoreCount(), 32);
+    for (int index = 0; index < thread_count; ++index) {
+      loops_.push_back(std::make_unique<LoopThread>(&state_));
+    }
+    Accept();
+    accept_thread_ = std::thread([this] { accept_context_.run(); });
+  }
+
+  void Stop() override {
+    std::call_once(stop_flag_, [this] {
+      accept_context_.stop();
+      if (accept_thread_.joinable()) accept_thread_.join();
+      error_code ignored;
+      acceptor_.close(ignored);
+      for (const auto& loop : loops_) loop->BeginStop();
+      for (const auto& loop : loops_) loop->Join();
+      loops_.clear();
+      state_.handler = nullptr;
+    });
+  }
+
+  uint16_t port() const override { return endpoint_.port(); }
+
+  std::string url() const override {
+    return "http://" + HostPort{state_.options.listen_address.host, port()}.ToString();
+  }
+
+ private:
+  void Accept() {
+    const auto accept_again = [this](error_code /*error*/) { Accept(); };
+    while (state_.connection_count < state_.options.max_connections) {
+      const int descriptor = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC);
+      if (descriptor >= 0) {
+        ++state_.connection_count;
+        loops_[accepted_count_++ % loops_.size()]->AddConnection(endpoint_.protocol(), descriptor);
+      } else if (errno == EAGAIN) {
+        return acceptor_.async_wait(tcp::acceptor::wait_read, accept_again);
+      } else if (errno != ECONNABORTED) {
+        break;  // Out of descriptors or memory.
+      }
+    }
+    retry_timer_.expires_after(kAcceptRetryInterval);
+    retry_timer_.async_wait(accept_again);
+  }
+
+  ServerState state_;
+  std::vector<std::unique_ptr<LoopThread>> loops_;
+  asio::io_context accept_context_{1};
+  tcp::acceptor acceptor_{accept_context_};
+  asio::steady_timer retry_timer_{accept_context_};
+  tcp::endpoint endpoint_;
+  size_t accepted_count_ = 0;
+  std::thread accept_thread_;
+  std::once_flag stop_flag_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions options,
+                                                              HttpHandler handler) {
+  const std::string prefix = "cannot listen on " + options.listen_address.ToString() + ": ";
+  try {
+    auto server = std::make_unique<AsioServer>(std::move(options), std::move(handler));
+    server->Listen();
+    server->StartThreads();
+    return server;
+  } catch (const boost::system::system_error& error) {
+    return absl::UnavailableError(prefix + error.code().message());
+  } catch (const std::runtime_error& error) {
+    return absl::UnavailableError(prefix + error.what());
+  }
+}
+
+}  // namespace zenith

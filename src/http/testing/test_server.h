@@ -1,0 +1,64 @@
+// Servers and raw connections on the loopback interface, for tests.
+#pragma once
+
+#include <arpa/inet.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <chrono>
+#include <functional>
+#include <string>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "http/server.h"
+
+namespace zenith {
+
+inline std::unique_ptr<HttpServer> StartTestServer(HttpHandler handler,
+                                                   HttpServerOptions options = {}) {
+  if (options.thread_count == 0) options.thread_count = 2;
+  return HttpServer::Start(std::move(options), std::move(handler)).value();
+}
+
+// Returns false if `condition` has not become true within a minute.
+inline bool WaitUntil(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return true;
+}
+
+// A TCP connection that sends exactly the given bytes.
+class RawConnection {
+ public:
+  explicit RawConnection(uint16_t port) : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
+    ZENITH_CHECK(
+        connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
+  }
+
+  void Send(std::string_view bytes) {
+    send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
+
+  // Reads until the result contains `marker`, or until the server closes the connection.
+  std::string Receive(std::string_view marker = "") {
+    std::string received;
+    std::array<char, 65536> buffer;
+    while (marker.empty() || received.find(marker) == std::string::npos) {
+      const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+      if (size <= 0) break;
+      received.append(buffer.data(), static_cast<size_t>(size));
+    }
+    return received;
+  }
+
+ private:
+  FileDescriptor socket_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,327 @@
+#include "store/disk_cache.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "absl/container/flat_hash_map.h"
+#include "base/status.h"
+#include "store/disk_cache_segment.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr uint64_t kMaxSegmentBytes = uint64_t{1} << 30;  // And of an entry: offsets have 32 bits.
+constexpr uint64_t kSpaceCheckIntervalBytes = 1 << 20;
+// An entry that was unused for this long may have left the page cache, where sendfile would stall
+// an event loop, and may have decayed on disk. It has to be read and verified again.
+constexpr uint32_t kVerifiedIdleSeconds = 600;
+
+struct IndexEntry {
+  uint32_t segment_number = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  uint32_t verified_until_seconds = 0;  // On the clock of GetSeconds.
+};
+
+struct SegmentSlot {
+  std::shared_ptr<CacheSegment> segment;
+  uint64_t log_position = 0;  // The bytes that were appended to the cache before this segment.
+};
+
+struct Location {
+  std::shared_ptr<CacheSegment> segment;
+  IndexEntry entry;
+  bool is_near_eviction = false;
+};
+
+CacheKey MakeKey(const Hash& hash) {
+  CacheKey key;
+  std::memcpy(key.data(), hash.bytes.data(), sizeof key);
+  return key;
+}
+
+uint32_t GetSeconds() {
+  const auto uptime = steady_clock::now().time_since_epoch();
+  return static_cast<uint32_t>(std::chrono::duration_cast<std::chrono::seconds>(uptime).count());
+}
+
+class SegmentedCache final : public DiskCache {
+ public:
+  explicit SegmentedCache(DiskCacheOptions options) : options_(std::move(options)) {}
+
+  Status Load() {
+    ZENITH_RETURN_IF_ERROR(LockDirectory());
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers,
+                            CacheSegment::ListNumbers(*options_.file_system, options_.directory));
+    const std::lock_guard write_lock(write_mutex_);
+    for (const uint32_t number : numbers) {
+      ZENITH_RETURN_IF_ERROR(OpenSegment(number));
+      while (GetStatistics().entry_count > options_.max_entries) EvictOldestSegment();
+    }
+    UpdateCapacity();
+    MakeRoom(0).IgnoreError();
+    return OkStatus();
+  }
+
+  Status Put(const Hash& hash, std::string_view bytes) override {
+    return Store(MakeKey(hash), bytes);
+  }
+
+  std::optional<std::string> Get(const Hash& hash) override {
+    const CacheKey key = MakeKey(hash);
+    const std::optional<Location> location = Find(key);
+    if (!location) return std::nullopt;
+    DetectModification(*location->segment);
+    std::optional<std::string> bytes =
+        location->segment->Read(location->entry.offset, location->entry.size);
+    const bool is_intact = bytes && ComputeHash(*bytes) == hash;
+    RecordVerification(key, location->entry, is_intact);
+    if (!is_intact) return std::nullopt;
+    if (location->is_near_eviction) Store(key, *bytes).IgnoreError();
+    return bytes;
+  }
+
+  std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset, uint64_t size) override {
+    const std::optional<Location> location = Find(MakeKey(hash));
+    if (!location || size > location->entry.size || offset > location->entry.size - size) {
+      return std::nullopt;
+    }
+    if (location->is_near_eviction) Get(hash);
+    return location->segment->Read(location->entry.offset + offset, size);
+  }
+
+  bool Contains(const Hash& hash) const override {
+    const std::lock_guard lock(index_mutex_);
+    return index_.contains(MakeKey(hash));
+  }
+
+  std::optional<CacheExtent> FindVerified(const Hash& hash) override {
+    std::optional<Location> location = Find(MakeKey(hash));
+    if (!location || !IsReadyToSend(*location) || DetectModification(*location->segment)) {
+      return std::nullopt;
+    }
+    const int descriptor = location->segment->descriptor();
+    return CacheExtent{descriptor, location->entry.offset, location->entry.size,
+                       std::move(location->segment)};
+  }
+
+  DiskCacheStatistics GetStatistics() const override {
+    const std::lock_guard lock(index_mutex_);
+    DiskCacheStatistics statistics = statistics_;
+    statistics.entry_count = index_.size();
+    return statistics;
+  }
+
+ private:
+  static bool IsReadyToSend(const Location& location) {
+    return location.entry.verified_until_seconds != 0 && !location.is_near_eviction;
+  }
+
+  Status LockDirectory() {
+    ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
+    const steady_clock::time_point deadline = steady_clock::now() + options_.lock_timeout;
+    StatusOr<FileDescriptor> lock;
+    while (absl::IsFailedPrecondition(
+        (lock = LockFile(options_.directory + "/cache.lock")).status())) {
+      if (steady_clock::now() >= deadline) {
+        return FailedPreconditionError(
+            "cache directory {} is in use by another process; give each process its own",
+            options_.directory);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    ZENITH_ASSIGN_OR_RETURN(directory_lock_, std::move(lock));
+    return OkStatus();
+  }
+
+  // Counts as a use of the entry. In the result, `verified_until_seconds` is 0 unless it holds now.
+  std::optional<Location> Find(const CacheKey& key) {
+    const uint32_t now = GetSeconds();
+    const std::lock_guard lock(index_mutex_);
+    const auto found = index_.find(key);
+    if (found == index_.end()) return std::nullopt;
+    IndexEntry& entry = found->second;
+    entry.verified_until_seconds =
+        entry.verified_until_seconds > now ? now + kVerifiedIdleSeconds : 0;
+    const SegmentSlot& slot = segments_.at(entry.segment_number);
+    const uint64_t newer_bytes = log_size_ - (slot.log_position + entry.offset + entry.size);
+    const uint64_t eighth = statistics_.capacity_bytes / 8;
+    return Location{slot.segment, entry,
+                    newer_bytes > 6 * eighth && statistics_.used_bytes > 7 * eighth};
+  }
+
+  void RecordVerification(const CacheKey& key, const IndexEntry& checked, bool is_intact) {
+    const std::lock_guard lock(index_mutex_);
+    const auto found = index_.find(key);
+    if (found == index_.end() || found->second.segment_number != checked.segment_number ||
+        found->second.offset != checked.offset) {
+      return;  // Evicted or replaced meanwhile.
+    }
+    if (is_intact) {
+      found->second.verified_until_seconds = GetSeconds() + kVerifiedIdleSeconds;
+    } else {
+      index_.erase(found);
+      ++statistics_.damaged_entry_count;
+    }
+  }
+
+  // Returns true, and voids the segment's verifications, if another process has written to it. An
+  // append in progress looks the same, so the decision is then left to the next append or read.
+  bool DetectModification(CacheSegment& segment) {
+    if (segment.HasExpectedAttributes()) return false;
+    const std::unique_lock write_lock(write_mutex_, std::try_to_lock);
+    return write_lock.owns_lock() && DetectModificationLocked(segment);
+  }
+
+  // This and the following functions require `write_mutex_`, except for Store.
+  bool DetectModificationLocked(CacheSegment& segment) {
+    if (segment.HasExpectedAttributes()) return false;
+    segment.RecordAttributes();
+    const std::lock_guard lock(index_mutex_);
+    for (auto& [key, entry] : index_) {
+      if (entry.segment_number == segment.number()) entry.verified_until_seconds = 0;
+    }
+    return true;
+  }
+
+  Status Store(const CacheKey& key, std::string_view bytes) {
+    const std::lock_guard write_lock(write_mutex_);
+    if (const auto existing = Find(key); existing && IsReadyToSend(*existing)) {
+      return OkStatus();
+    }
+    Status status = Append(key, bytes);
+    // A user quota, or a lack of inodes, does not show as a lack of free space.
+    if (absl::IsResourceExhausted(status) && unchecked_bytes_ != 0 && EvictOldestSegment()) {
+      UpdateCapacity();
+      status = Append(key, bytes);
+    }
+    if (!status.ok()) {
+      const std::lock_guard lock(index_mutex_);
+      ++statistics_.failed_write_count;
+    }
+    return status;
+  }
+
+  Status Append(const CacheKey& key, std::string_view bytes) {
+    const uint64_t required_bytes =
+        bytes.size() + sizeof(CacheRecord) + CacheSegment::kOverheadBytes;
+    if (unchecked_bytes_ + required_bytes > kSpaceCheckIntervalBytes) UpdateCapacity();
+    if (Status status = MakeRoom(required_bytes); !status.ok()) {
+      UpdateCapacity();
+      return status;
+    }
+    unchecked_bytes_ += required_bytes;
+    if (NeedsNewSegment(bytes.size())) {
+      // Somebody may have emptied the cache by removing its directory.
+      ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
+      ZENITH_RETURN_IF_ERROR(OpenSegment(last_segment_number_ + 1));
+    }
+    CacheSegment& segment = *segments_.rbegin()->second.segment;
+    DetectModificationLocked(segment);
+    ZENITH_ASSIGN_OR_RETURN(const CacheRecord record, segment.Append(key, bytes));
+    const std::lock_guard lock(index_mutex_);
+    statistics_.used_bytes += bytes.size() + sizeof record;
+    log_size_ += bytes.size();
+    index_[key] = {segment.number(), record.offset, record.size,
+                   GetSeconds() + kVerifiedIdleSeconds};
+    return OkStatus();
+  }
+
+  // A cache has about 256 segments; a small one has at least 16, and a huge one has more.
+  bool NeedsNewSegment(uint64_t entry_size) const {
+    if (segments_.empty()) return true;
+    const uint64_t capacity = GetStatistics().capacity_bytes;
+    const uint64_t limit =
+        std::clamp(capacity / 256, std::min<uint64_t>(capacity / 16, 8 << 20), kMaxSegmentBytes);
+    const CacheSegment& newest = *segments_.rbegin()->second.segment;
+    return (newest.data_bytes() > 0 && newest.data_bytes() + entry_size > limit) ||
+           newest.record_count() > options_.max_entries / 16;
+  }
+
+  Status OpenSegment(uint32_t number) {
+    const auto segment =
+        std::make_shared<CacheSegment>(*options_.file_system, options_.directory, number);
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<CacheRecord> records, segment->Open());
+    if (!segments_.empty()) segments_.rbegin()->second.segment->Seal();
+    last_segment_number_ = number;
+    const std::lock_guard lock(index_mutex_);
+    for (const CacheRecord& record : records) {
+      index_[record.key] = {number, record.offset, record.size, 0};
+    }
+    statistics_.used_bytes += segment->GetDiskBytes();
+    segments_[number] = {segment, log_size_};
+    log_size_ += segment->data_bytes();
+    return OkStatus();
+  }
+
+  void UpdateCapacity() {
+    const StatusOr<DiskSpace> space = options_.file_system->GetDiskSpace(options_.directory);
+    unchecked_bytes_ = 0;
+    const std::lock_guard lock(index_mutex_);
+    statistics_.capacity_bytes = options_.max_bytes;
+    if (!space.ok() || space->total_bytes == 0) return;
+    const uint64_t available = statistics_.used_bytes + space->available_bytes;
+    const uint64_t reserve =
+        std::min({options_.min_free_bytes, space->total_bytes / 50, available / 2});
+    statistics_.capacity_bytes = std::min(options_.max_bytes, available - reserve);
+  }
+
+  Status MakeRoom(uint64_t required_bytes) {
+    DiskCacheStatistics statistics = GetStatistics();
+    const uint64_t capacity = statistics.capacity_bytes;
+    const bool can_fit = required_bytes <= std::min(capacity, kMaxSegmentBytes);
+    while ((statistics.used_bytes + (can_fit ? required_bytes : 0) > capacity ||
+            statistics.entry_count >= options_.max_entries) &&
+           EvictOldestSegment()) {
+      statistics = GetStatistics();
+    }
+    if (can_fit) return OkStatus();
+    return ResourceExhaustedError("cannot store {} bytes in cache {}, which has room for {}",
+                                  required_bytes, options_.directory, capacity);
+  }
+
+  bool EvictOldestSegment() {
+    if (segments_.empty()) return false;
+    const std::shared_ptr<CacheSegment> segment = segments_.begin()->second.segment;
+    segment->RemoveFiles();
+    const std::lock_guard lock(index_mutex_);
+    absl::erase_if(index_, [number = segment->number()](const auto& item) {
+      return item.second.segment_number == number;
+    });
+    statistics_.used_bytes -= segment->GetDiskBytes();
+    statistics_.evicted_bytes += segment->data_bytes();
+    segments_.erase(segments_.begin());
+    return true;
+  }
+
+  const DiskCacheOptions options_;
+  FileDescriptor directory_lock_;
+
+  // Serializes appends, as the kernel would for one file. Acquired before `index_mutex_`.
+  std::mutex write_mutex_;
+  uint32_t last_segment_number_ = 0;
+  uint64_t unchecked_bytes_ = 0;  // Appended since UpdateCapacity.
+
+  // Guards the members below and is never held during I/O. Changing `segments_` requires both
+  // mutexes, so either allows reading it.
+  mutable std::mutex index_mutex_;
+  absl::flat_hash_map<CacheKey, IndexEntry> index_;
+  std::map<uint32_t, SegmentSlot> segments_;
+  uint64_t log_size_ = 0;
+  DiskCacheStatistics statistics_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<DiskCache>> DiskCache::Open(DiskCacheOptions options) {
+  auto cache = std::make_unique<SegmentedCache>(std::move(options));
+  ZENITH_RETURN_IF_ERROR(cache->Load());
+  return cache;
+}
+
+}  // namespace zenith

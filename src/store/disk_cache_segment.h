@@ -1,0 +1,81 @@
+// One segment of the disk cache: a file of concatenated entries and a file that lists them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/status.h"
+
+namespace zenith {
+
+// The first 128 bits of an entry's hash.
+using CacheKey = std::array<uint64_t, 2>;
+
+// Stored as it is in memory: a cache never moves between machines, and every entry is verified.
+struct CacheRecord {
+  CacheKey key{};
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+// After Open, Read, HasExpectedAttributes, number and descriptor are thread-safe. Callers serialize
+// the rest.
+class CacheSegment {
+ public:
+  // Allows for the last, partial filesystem blocks of both files.
+  static constexpr uint64_t kOverheadBytes = 8192;
+
+  // Returns the numbers of the segments in `directory`, in ascending order.
+  static StatusOr<std::vector<uint32_t>> ListNumbers(FileSystem& file_system,
+                                                     const std::string& directory);
+
+  CacheSegment(FileSystem& file_system, const std::string& directory, uint32_t number);
+
+  // Returns the entries. Files that are missing, or of another version, give an empty segment.
+  StatusOr<std::vector<CacheRecord>> Open();
+
+  StatusOr<CacheRecord> Append(const CacheKey& key, std::string_view bytes);
+
+  // Releases the descriptor that only Append needs.
+  void Seal() { index_.reset(); }
+
+  // The data stays readable until this object is destroyed.
+  void RemoveFiles();
+
+  std::optional<std::string> Read(uint64_t offset, uint64_t size) const;
+
+  // Returns whether the data file's size and modification time are as this object left them.
+  bool HasExpectedAttributes() const { return ComputeAttributeDigest() == attribute_digest_; }
+  void RecordAttributes() { attribute_digest_ = ComputeAttributeDigest(); }
+
+  uint64_t GetDiskBytes() const {
+    return kOverheadBytes + data_bytes_ + record_count_ * sizeof(CacheRecord);
+  }
+
+  uint32_t number() const { return number_; }
+  int descriptor() const { return data_->descriptor(); }
+  uint64_t data_bytes() const { return data_bytes_; }
+  uint64_t record_count() const { return record_count_; }
+
+ private:
+  static uint64_t GetRecordOffset(uint64_t record_index);
+  uint64_t ComputeAttributeDigest() const;
+
+  FileSystem& file_system_;
+  const std::string path_prefix_;
+  const uint32_t number_;
+  std::unique_ptr<File> data_;
+  std::unique_ptr<File> index_;
+  uint64_t data_bytes_ = 0;
+  uint64_t record_count_ = 0;
+  std::atomic<uint64_t> attribute_digest_{0};
+};
+
+}  // namespace zenith

@@ -1,0 +1,184 @@
+#include "store/disk_cache.h"
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "base/testing/faulty_file_system.h"
+#include "base/testing/status_matchers.h"
+#include "base/text.h"
+#include "base/thread_pool.h"
+
+namespace zenith {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string MakeContent(uint64_t number) {
+  return std::to_string(number) + std::string(10'000, static_cast<char>(number));
+}
+
+Hash MakeHash(uint64_t number) { return ComputeHash(MakeContent(number)); }
+
+class DiskCacheTest : public testing::Test {
+ protected:
+  void SetUp() override { Reopen(); }
+
+  void Reopen() {
+    cache_.reset();
+    ASSERT_OK_AND_ASSIGN(cache_, DiskCache::Open(options_));
+  }
+
+  void PutRange(uint64_t begin, uint64_t end) {
+    for (uint64_t number = begin; number < end; ++number) {
+      ASSERT_OK(cache_->Put(MakeHash(number), MakeContent(number)));
+    }
+  }
+
+  std::vector<fs::path> ListFiles() const {
+    return {fs::directory_iterator(options_.directory), fs::directory_iterator()};
+  }
+
+  uint64_t SumFileSizes() const {
+    uint64_t total_size = 0;
+    for (const fs::path& path : ListFiles()) total_size += fs::file_size(path);
+    return total_size;
+  }
+
+  static void OverwriteByte(const fs::path& path, uint64_t offset) {
+    std::fstream(path, std::ios::in | std::ios::out).seekp(static_cast<int64_t>(offset)).put('!');
+  }
+
+  const TemporaryDirectory directory_;
+  FaultyFileSystem file_system_;
+  DiskCacheOptions options_{.directory = directory_.GetPath("cache"),
+                            .max_bytes = 2 * kMiB,
+                            .lock_timeout = std::chrono::milliseconds(20),
+                            .file_system = &file_system_};
+  std::unique_ptr<DiskCache> cache_;
+};
+
+TEST_F(DiskCacheTest, EntriesSurviveARestartButNeedVerificationBeforeSendfile) {
+  PutRange(0, 50);
+  EXPECT_TRUE(cache_->FindVerified(MakeHash(7)));
+  Reopen();
+  EXPECT_TRUE(cache_->Contains(MakeHash(7)));
+  EXPECT_FALSE(cache_->FindVerified(MakeHash(7)));
+  EXPECT_EQ(cache_->Get(MakeHash(7)), MakeContent(7));
+  EXPECT_EQ(cache_->FindVerified(MakeHash(7))->size, MakeContent(7).size());
+  EXPECT_EQ(cache_->ReadRange(MakeHash(42), 1, 2), "2*");
+  EXPECT_FALSE(cache_->ReadRange(MakeHash(42), 10'000, 3));
+  EXPECT_FALSE(cache_->Get(MakeHash(50)));
+}
+
+TEST_F(DiskCacheTest, NoticesModificationWhileOpen) {
+  PutRange(0, 2);
+  const fs::path path = options_.directory + "/0000000001.cache-data";
+  OverwriteByte(path, 5);
+  fs::last_write_time(path, fs::last_write_time(path) + std::chrono::seconds(1));  // Coarse clocks.
+  EXPECT_FALSE(cache_->FindVerified(MakeHash(0)));
+  EXPECT_FALSE(cache_->Get(MakeHash(0)));
+  EXPECT_EQ(cache_->Get(MakeHash(1)), MakeContent(1));
+  EXPECT_EQ(cache_->GetStatistics().damaged_entry_count, 1);
+  PutRange(0, 1);
+  Reopen();
+  EXPECT_EQ(cache_->Get(MakeHash(0)), MakeContent(0));
+}
+
+TEST_F(DiskCacheTest, RandomDamageCausesOnlyMisses) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 40; ++round) {
+    for (uint64_t number = 0; number < 100; ++number) {
+      if (!cache_->Get(MakeHash(number))) PutRange(number, number + 1);
+      ASSERT_EQ(cache_->Get(MakeHash(number)), MakeContent(number));
+    }
+    cache_.reset();
+    for (const fs::path& path : ListFiles()) {
+      const uint64_t offset = random() % (fs::file_size(path) + 1);
+      const uint64_t action = random() % 8;
+      if (action == 0) fs::remove(path);
+      if (action == 1) fs::resize_file(path, offset);
+      if (action == 2) OverwriteByte(path, offset);
+    }
+    Reopen();
+  }
+}
+
+TEST_F(DiskCacheTest, StaysWithinItsQuotaAndKeepsWhatIsRead) {
+  for (uint64_t number = 0; number < 1000; number += 10) {
+    PutRange(number, number + 10);
+    ASSERT_TRUE(cache_->Get(MakeHash(0)));
+    ASSERT_LE(SumFileSizes(), options_.max_bytes);
+  }
+  EXPECT_FALSE(cache_->Contains(MakeHash(1)));
+  EXPECT_GT(SumFileSizes(), options_.max_bytes * 3 / 4);
+  options_.max_bytes /= 4;
+  Reopen();
+  EXPECT_LE(SumFileSizes(), options_.max_bytes);
+  EXPECT_TRUE(cache_->Get(MakeHash(999)));
+}
+
+TEST_F(DiskCacheTest, BoundsTheEntryCount) {
+  options_.max_entries = 32;
+  Reopen();
+  PutRange(0, 100);
+  EXPECT_THAT(cache_->GetStatistics().entry_count,
+              testing::AllOf(testing::Le(32), testing::Ge(24)));
+}
+
+TEST_F(DiskCacheTest, RefusesAnEntryLargerThanItselfWithoutEvicting) {
+  PutRange(0, 10);
+  const std::string content(options_.max_bytes, 'x');
+  EXPECT_THAT(cache_->Put(ComputeHash(content), content),
+              HasError(StatusCode::kResourceExhausted, options_.directory));
+  EXPECT_EQ(cache_->GetStatistics().entry_count, 10);
+}
+
+TEST_F(DiskCacheTest, ShrinksWhenTheFilesystemIsFull) {
+  PutRange(0, 150);
+  file_system_.SetDiskSpace({.total_bytes = kGiB, .available_bytes = 0});
+  Reopen();
+  EXPECT_LT(SumFileSizes(), 800'000);
+  EXPECT_TRUE(cache_->Get(MakeHash(149)));
+}
+
+TEST_F(DiskCacheTest, RecoversFromAFailureAtEveryStep) {
+  for (uint64_t step = 0; step < 60; ++step) {
+    file_system_.FailAfter(static_cast<int64_t>(step % 7), UnavailableError("injected"));
+    const Status status = cache_->Put(MakeHash(step), MakeContent(step));
+    file_system_.SetFaultHook(nullptr);
+    EXPECT_EQ(cache_->Get(MakeHash(step)).has_value(), status.ok());
+    PutRange(step, step + 1);
+  }
+  Reopen();
+  for (uint64_t step = 0; step < 60; ++step) EXPECT_TRUE(cache_->Get(MakeHash(step))) << step;
+}
+
+TEST_F(DiskCacheTest, AnExtentStaysReadableAfterEviction) {
+  PutRange(0, 2);
+  const CacheExtent extent = cache_->FindVerified(MakeHash(1)).value();
+  PutRange(2, 500);
+  ASSERT_FALSE(cache_->Contains(MakeHash(1)));
+  std::string bytes(extent.size, '\0');
+  ASSERT_GT(pread(extent.descriptor, bytes.data(), bytes.size(), static_cast<off_t>(extent.offset)),
+            0);
+  EXPECT_EQ(bytes, MakeContent(1));
+}
+
+TEST_F(DiskCacheTest, RefusesASecondUser) {
+  EXPECT_THAT(DiskCache::Open(options_), HasError(StatusCode::kFailedPrecondition, "in use"));
+}
+
+TEST_F(DiskCacheTest, ConcurrentUseWithEvictionDamagesNothing) {
+  EXPECT_OK(RunInParallel(5000, 8, [&](size_t index) {
+    const uint64_t number = MixBits(index) % 300;
+    cache_->FindVerified(MakeHash(number));
+    if (cache_->Get(MakeHash(number))) return OkStatus();
+    return cache_->Put(MakeHash(number), MakeContent(number));
+  }));
+  EXPECT_EQ(cache_->GetStatistics().damaged_entry_count, 0);
+  EXPECT_GT(cache_->GetStatistics().evicted_bytes, 0);
+}
+
+}  // namespace
+}  // namespace zenith
