@@ -1,0 +1,237 @@
+#include "proxy/manifest_cache.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "format/manifest.h"
+#include "proxy/metrics.h"
+#include "proxy/upstream_error.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::ceil;
+using std::chrono::floor;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr size_t kMaxUpstreams = 1024;
+constexpr seconds kFetchTimeout{5};
+constexpr seconds kMaxPollWait{20};
+constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
+constexpr seconds kMinPollingPeriod{120};  // Polling lasts this long after a worker's request.
+
+struct ManifestCopy {
+  Duration GetAge() const { return GetMonotonicTime() - receive_time + initial_age; }
+
+  HttpBody body;
+  std::optional<uint64_t> revision;  // Unset if the manifest is damaged or of a newer format.
+  seconds lifetime = kMinPollInterval;
+  seconds initial_age{0};
+  MonotonicTime receive_time = GetMonotonicTime();
+};
+
+ManifestCopy MakeCopy(HttpClientResponse response) {
+  ManifestCopy copy;
+  if (const StatusOr<Manifest> manifest = DecodeManifest(response.body); manifest.ok()) {
+    const std::optional<uint64_t> max_age =
+        ParseUint64(response.headers.GetCacheDirective("max-age").value_or(""));
+    copy.revision = manifest->revision;
+    copy.lifetime = seconds(std::min(manifest->lifetime_seconds, max_age.value_or(UINT64_MAX)));
+  }
+  copy.initial_age =
+      seconds(std::min(response.headers.GetNumber("Age").value_or(0), kMaxLifetimeSeconds));
+  copy.body = HttpBody::FromString(std::move(response.body));
+  return copy;
+}
+
+}  // namespace
+
+struct ManifestCache::Waiter {
+  HttpResponder responder;
+  bool accepts_stale = false;
+  uint64_t after_revision = 0;  // Long polls only.
+};
+
+struct ManifestCache::Upstream {
+  bool IsFresh() const { return last_result.ok() && copy && copy->GetAge() < copy->lifetime; }
+
+  // Sends the copy whatever its age, or the last error.
+  void Answer(const Waiter& waiter) const {
+    if (!copy || !(last_result.ok() || waiter.accepts_stale)) {
+      return waiter.responder.Send(MakeUpstreamErrorResponse(last_result));
+    }
+    HttpResponse response = MakeManifestResponse(copy->body, copy->lifetime);
+    response.headers.Add("Age", std::to_string(floor<seconds>(copy->GetAge()).count()));
+    if (latency) {
+      response.headers.Add(kUpstreamLatencyHeader,
+                           std::to_string(floor<milliseconds>(*latency).count()));
+    }
+    waiter.responder.Send(std::move(response));
+  }
+
+  std::string url;
+  std::optional<ManifestCopy> copy;
+  Status last_result = UnavailableError("the manifest has not been fetched yet");
+  std::optional<Duration> latency;
+  MonotonicTime last_request_time;
+
+  bool is_fetching = false;
+  std::vector<Waiter> fetch_waiters;
+  std::vector<Waiter> no_cache_waiters;  // They need a fetch that starts after they arrived.
+
+  bool is_polling = false;  // A poll is in progress or scheduled.
+  std::shared_ptr<HttpCall> poll_call;
+  std::map<uint64_t, Waiter> long_polls;  // Of workers, by serial number.
+};
+
+void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpRequest& request,
+                                  const HttpResponder& responder) {
+  const std::optional<LongPoll> poll = ParseLongPoll(request);
+  Waiter waiter{responder, request.headers.GetCacheDirective("max-stale").has_value()};
+  const std::lock_guard lock(mutex_);
+  const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
+  if (!upstream) return responder.Send(MakeTextResponse(503, "too many repositories are in use"));
+  upstream->last_request_time = GetMonotonicTime();
+
+  if (request.headers.GetCacheDirective("no-cache") && !poll) {
+    upstream->no_cache_waiters.push_back(std::move(waiter));
+    return StartFetch(upstream);
+  }
+  if (!poll || (upstream->IsFresh() && upstream->copy->revision > poll->after_revision)) {
+    return ServeWaiter(upstream, std::move(waiter));
+  }
+  const uint64_t number = ++long_poll_count_;
+  waiter.after_revision = poll->after_revision;
+  upstream->long_polls.emplace(number, std::move(waiter));
+  responder.CallAfter(poll->wait, [this, upstream, number] {
+    const std::lock_guard timeout_lock(mutex_);
+    if (auto node = upstream->long_polls.extract(number)) ServeWaiter(upstream, node.mapped());
+  });
+  upstream->IsFresh() ? StartPoll(upstream) : StartFetch(upstream);
+}
+
+std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<UpstreamStatus> statuses;
+  for (const auto& [url, upstream] : upstreams_) {
+    statuses.push_back(
+        {url, upstream->copy ? upstream->copy->revision : std::nullopt, upstream->last_result});
+  }
+  return statuses;
+}
+
+void ManifestCache::Stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+}
+
+ManifestCache::UpstreamPointer ManifestCache::FindOrAddUpstream(const std::string& url) {
+  if (const auto found = upstreams_.find(url); found != upstreams_.end()) return found->second;
+  if (upstreams_.size() >= kMaxUpstreams) {
+    std::erase_if(upstreams_, [](const auto& item) {
+      return !item.second->is_fetching && !item.second->is_polling;
+    });
+    if (upstreams_.size() >= kMaxUpstreams) return nullptr;
+  }
+  return upstreams_[url] = std::make_shared<Upstream>(Upstream{.url = url});
+}
+
+void ManifestCache::ServeWaiter(const UpstreamPointer& upstream, Waiter waiter) {
+  if (upstream->IsFresh()) {
+    upstream->Answer(waiter);
+    return StartPoll(upstream);
+  }
+  upstream->fetch_waiters.push_back(std::move(waiter));
+  StartFetch(upstream);
+}
+
+void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
+  if (is_stopped_ || std::exchange(upstream->is_fetching, true)) return;
+  HttpClientRequest request{.url = upstream->url + std::string(kManifestUrlPath),
+                            .max_response_bytes = kMaxManifestBytes,
+                            .total_timeout = kFetchTimeout};
+  if (!upstream->no_cache_waiters.empty()) request.headers.Add("Cache-Control", "no-cache");
+  for (Waiter& waiter : std::exchange(upstream->no_cache_waiters, {})) {
+    upstream->fetch_waiters.push_back(std::move(waiter));
+  }
+  client_.Start(std::move(request), [this, upstream, start_time = GetMonotonicTime()](
+                                        StatusOr<HttpClientResponse> result) {
+    const std::lock_guard lock(mutex_);
+    upstream->is_fetching = false;
+    if (result.ok()) {
+      upstream->latency = std::min<Duration>(upstream->latency.value_or(Duration::max()),
+                                             result->time_to_first_byte);
+    }
+    RecordResult(upstream, start_time, std::move(result));
+    for (const Waiter& waiter : std::exchange(upstream->fetch_waiters, {}))
+      upstream->Answer(waiter);
+    if (!upstream->no_cache_waiters.empty()) StartFetch(upstream);
+    StartPoll(upstream);
+  });
+}
+
+void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
+  if (is_stopped_ || upstream->is_polling || !upstream->last_result.ok()) return;
+  const ManifestCopy& copy = *upstream->copy;
+  const MonotonicTime start_time = GetMonotonicTime();
+  if (start_time - upstream->last_request_time > std::max(kMinPollingPeriod, 2 * copy.lifetime)) {
+    return;
+  }
+  const LongPoll poll{copy.revision.value_or(0),
+                      std::clamp(copy.lifetime / 2, kMinPollInterval, kMaxPollWait)};
+  upstream->is_polling = true;
+  const auto handle_result = [this, upstream, start_time,
+                              old_revision = copy.revision](StatusOr<HttpClientResponse> result) {
+    const std::lock_guard lock(mutex_);
+    if (!absl::IsCancelled(result.status())) RecordResult(upstream, start_time, std::move(result));
+    const Duration delay = upstream->copy->revision > old_revision
+                               ? Duration(0)
+                               : start_time + kMinPollInterval - GetMonotonicTime();
+    client_.Schedule(ceil<milliseconds>(delay), [this, upstream] {
+      const std::lock_guard poll_lock(mutex_);
+      upstream->is_polling = false;
+      StartPoll(upstream);
+    });
+  };
+  const std::string path =
+      copy.revision ? MakeLongPollUrlPath(poll) : std::string(kManifestUrlPath);
+  upstream->poll_call = client_.Start({.url = upstream->url + path,
+                                       .max_response_bytes = kMaxManifestBytes,
+                                       .total_timeout = poll.wait + kFetchTimeout},
+                                      handle_result);
+}
+
+void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
+                                 StatusOr<HttpClientResponse> result) {
+  if (is_stopped_) return;
+  const Status status = CheckUpstreamResult(upstream->url + std::string(kManifestUrlPath), result);
+  // A fetch and a poll may overlap. The one that started first must not undo the other's result.
+  const bool is_overtaken = upstream->copy && upstream->copy->receive_time > start_time;
+  if (status.ok()) {
+    ManifestCopy copy = MakeCopy(*std::move(result));
+    const bool is_older = upstream->copy && copy.revision < upstream->copy->revision;
+    if (is_older && is_overtaken && upstream->last_result.ok()) return;
+    // The poll in progress waits for a revision that this upstream no longer has.
+    if (is_older && upstream->poll_call) upstream->poll_call->Cancel();
+    upstream->copy = std::move(copy);
+  } else {
+    ProxyMetrics::Get().fetch_failures.Increment();
+    if (upstream->last_result.code() != status.code() || !upstream->copy) LogWarning("{}", status);
+    upstream->latency.reset();
+  }
+  upstream->last_result = status;
+  ReleaseLongPolls(upstream);
+}
+
+void ManifestCache::ReleaseLongPolls(const UpstreamPointer& upstream) {
+  std::erase_if(upstream->long_polls, [&](const auto& item) {
+    const Waiter& waiter = item.second;
+    const bool keeps_waiting = upstream->last_result.ok() && upstream->copy->revision &&
+                               upstream->copy->revision <= waiter.after_revision;
+    if (!keeps_waiting) upstream->Answer(waiter);
+    return !keeps_waiting;
+  });
+}
+
+}  // namespace zenith

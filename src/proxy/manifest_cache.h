@@ -1,0 +1,63 @@
+// The proxy's copies of its upstreams' manifests.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "http/client.h"
+#include "http/protocol.h"
+#include "http/server.h"
+
+namespace zenith {
+
+// Keeps one manifest per base URL, and long-polls that upstream for as long as workers ask for it,
+// so that their polls are answered from memory and are at most one WAN trip behind. A copy is
+// served with its Age until its lifetime ends or a poll fails. It is not authenticated here:
+// workers do that.
+//
+// Thread-safe. Call Stop, then stop `client`, before destroying it.
+class ManifestCache {
+ public:
+  explicit ManifestCache(HttpClient* client) : client_(*client) {}
+
+  // Answers a request for the manifest of `upstream_url`. Never blocks.
+  void HandleRequest(const std::string& upstream_url, const HttpRequest& request,
+                     const HttpResponder& responder);
+
+  struct UpstreamStatus {
+    std::string url;
+    std::optional<uint64_t> revision;
+    Status last_result;
+  };
+  std::vector<UpstreamStatus> GetUpstreamStatuses() const;
+
+  void Stop();
+
+ private:
+  struct Upstream;
+  struct Waiter;
+  using UpstreamPointer = std::shared_ptr<Upstream>;
+
+  // These require `mutex_`.
+  UpstreamPointer FindOrAddUpstream(const std::string& url);
+  void ServeWaiter(const UpstreamPointer& upstream, Waiter waiter);
+  void StartFetch(const UpstreamPointer& upstream);
+  void StartPoll(const UpstreamPointer& upstream);
+  void RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
+                    StatusOr<HttpClientResponse> result);
+  void ReleaseLongPolls(const UpstreamPointer& upstream);
+
+  HttpClient& client_;
+  mutable std::mutex mutex_;  // Guards the members below and every Upstream.
+  std::map<std::string, UpstreamPointer> upstreams_;
+  uint64_t long_poll_count_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace zenith

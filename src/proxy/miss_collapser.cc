@@ -1,0 +1,262 @@
+#include "proxy/miss_collapser.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "http/protocol.h"
+#include "proxy/metrics.h"
+#include "proxy/upstream_error.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Hints are dropped beyond this. Requests are bounded by the server's connections.
+constexpr size_t kMaxPendingObjects = 32768;
+// An attempt no longer holds back those for other routes once it has received less than
+// kMinProgressBytes in one kProgressInterval.
+constexpr milliseconds kProgressInterval{1'500};
+constexpr uint64_t kMinProgressBytes = 32 * kKiB;
+constexpr seconds kUpstreamStallTimeout{10};
+constexpr seconds kSiblingStallTimeout{2};
+constexpr seconds kFetchTimeout{300};
+
+HttpClientRequest MakeObjectRequest(const Hash& hash, const FetchRoute& route) {
+  HttpClientRequest request{
+      .url = route.upstream_url + MakeObjectUrlPath(hash),
+      .proxy_url = route.sibling_url,
+      .max_response_bytes = kMaxObjectBytes,
+      .stall_timeout = route.sibling_url.empty() ? kUpstreamStallTimeout : kSiblingStallTimeout,
+      .total_timeout = kFetchTimeout};
+  if (route.bypasses_caches) request.headers.Add("Cache-Control", "no-cache");
+  return request;
+}
+
+Status VerifyResult(const Hash& hash, const FetchRoute& route,
+                    const StatusOr<HttpClientResponse>& result) {
+  ProxyMetrics& metrics = ProxyMetrics::Get();
+  const std::string url = route.upstream_url + MakeObjectUrlPath(hash);
+  ZENITH_RETURN_IF_ERROR(CheckUpstreamResult(url, result));
+  if (route.sibling_url.empty()) {
+    metrics.upstream_bytes.Increment(static_cast<double>(result->body.size()));
+  }
+  if (ComputeHash(result->body) != hash) {
+    metrics.verification_failures.Increment();
+    return DataLossError("{}: the {} bytes received do not match the hash", url,
+                         result->body.size());
+  }
+  metrics.fetch_seconds.Observe(ToSeconds(result->total_time));
+  return OkStatus();
+}
+
+}  // namespace
+
+struct MissCollapser::Attempt {
+  enum class State { kDeferred, kQueued, kRunning, kStalled, kEnded };
+
+  const std::string& GetSourceUrl() const {
+    return route.sibling_url.empty() ? route.upstream_url : route.sibling_url;
+  }
+
+  Hash hash;
+  FetchRoute route;
+  FetchPriority priority = FetchPriority::kHint;
+  State state = State::kDeferred;
+  std::vector<Callback> callbacks;
+  std::shared_ptr<HttpCall> call;  // Set while bytes are expected.
+  uint64_t watched_bytes = 0;
+};
+
+MissCollapser::MissCollapser(ObjectCache* cache, HttpClient* client)
+    : cache_(*cache),
+      client_(*client),
+      pool_("proxy-store", std::max(4, GetCoreCount()), SIZE_MAX) {}
+
+void MissCollapser::Fetch(const Hash& hash, const FetchRoute& route, FetchPriority priority,
+                          Callback callback) {
+  const std::lock_guard lock(mutex_);
+  if (!pending_objects_.contains(hash) && cache_.Contains(hash)) {
+    pending_objects_[hash].is_loading = true;
+    pool_.Submit([this, hash] { LoadFromDisk(hash); });
+  }
+  JoinAttempt(hash, route, priority)->callbacks.push_back(std::move(callback));
+  StartQueuedAttempts();
+}
+
+void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects) {
+  for (const ObjectRef& object : objects) {
+    if (cache_.Contains(object.hash)) continue;  // The usual case in a storm needs no `mutex_`.
+    const std::lock_guard lock(mutex_);
+    if (pending_objects_.contains(object.hash) || cache_.Contains(object.hash)) continue;
+    if (pending_objects_.size() >= kMaxPendingObjects) {
+      ProxyMetrics::Get().dropped_hints.Increment();
+      continue;
+    }
+    JoinAttempt(object.hash, {upstream_url}, FetchPriority::kHint);
+    StartQueuedAttempts();
+  }
+}
+
+void MissCollapser::Stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+}
+
+MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const FetchRoute& route,
+                                                         FetchPriority priority) {
+  std::vector<AttemptPointer>& attempts = pending_objects_[hash].attempts;
+  const auto found = std::ranges::find(attempts, route, &Attempt::route);
+  if (found == attempts.end()) {
+    attempts.push_back(std::make_shared<Attempt>(Attempt{hash, route, priority}));
+    Enqueue(attempts.back());
+    return attempts.back();
+  }
+  if (priority < (*found)->priority) {
+    (*found)->priority = priority;
+    // Whichever of its queue entries is reached first starts it.
+    if ((*found)->state == Attempt::State::kQueued) Enqueue(*found);
+  }
+  return *found;
+}
+
+void MissCollapser::Enqueue(const AttemptPointer& attempt) {
+  if (MustDefer(*attempt)) {
+    attempt->state = Attempt::State::kDeferred;
+    return;
+  }
+  attempt->state = Attempt::State::kQueued;
+  sources_[attempt->GetSourceUrl()].queues[static_cast<size_t>(attempt->priority)].push_back(
+      attempt);
+}
+
+void MissCollapser::ResumeDeferredAttempts(const PendingObject& object) {
+  for (const AttemptPointer& attempt : object.attempts) {
+    if (attempt->state == Attempt::State::kDeferred) Enqueue(attempt);
+  }
+  StartQueuedAttempts();
+}
+
+bool MissCollapser::MustDefer(const Attempt& attempt) const {
+  const PendingObject& object = pending_objects_.at(attempt.hash);
+  return object.is_loading ||
+         std::ranges::any_of(object.attempts, [&](const AttemptPointer& other) {
+           return other->state == Attempt::State::kRunning &&
+                  (other->route.sibling_url.empty() || !attempt.route.sibling_url.empty());
+         });
+}
+
+void MissCollapser::StartQueuedAttempts() {
+  if (is_stopped_) return;
+  for (auto& [url, source] : sources_) {
+    for (const FetchPriority priority :
+         {FetchPriority::kDemand, FetchPriority::kSpeculative, FetchPriority::kHint}) {
+      auto& queue = source.queues[static_cast<size_t>(priority)];
+      for (; !queue.empty() && source.window.HasRoom(priority); queue.pop_front()) {
+        const AttemptPointer attempt = queue.front().lock();
+        if (attempt && attempt->state == Attempt::State::kQueued) StartAttempt(attempt, source);
+      }
+    }
+  }
+  std::erase_if(sources_, [](const auto& item) { return item.second.window.IsIdle(); });
+  ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
+}
+
+void MissCollapser::StartAttempt(const AttemptPointer& attempt, Source& source) {
+  if (MustDefer(*attempt)) {
+    attempt->state = Attempt::State::kDeferred;
+    return;
+  }
+  ProxyMetrics& metrics = ProxyMetrics::Get();
+  (attempt->route.sibling_url.empty() ? metrics.upstream_fetches : metrics.sibling_fetches)
+      .Increment();
+  source.window.RecordStart();
+  attempt->state = Attempt::State::kRunning;
+  attempt->call =
+      client_.Start(MakeObjectRequest(attempt->hash, attempt->route),
+                    [this, attempt](StatusOr<HttpClientResponse> result) {
+                      pool_.Submit([this, attempt, result = std::move(result)]() mutable {
+                        FinishAttempt(attempt, std::move(result));
+                      });
+                    });
+  client_.Schedule(kProgressInterval,
+                   [this, weak = std::weak_ptr(attempt)] { WatchAttempt(weak); });
+}
+
+void MissCollapser::LoadFromDisk(const Hash& hash) {
+  if (const std::optional<HttpBody> body = cache_.Load(hash))
+    return DeliverObject(hash, *body, true);
+  const std::lock_guard lock(mutex_);
+  const auto found = pending_objects_.find(hash);
+  if (found == pending_objects_.end()) return;
+  found->second.is_loading = false;
+  ResumeDeferredAttempts(found->second);
+}
+
+// The window stays occupied until the object is stored, so a slow disk slows the fetches down.
+void MissCollapser::FinishAttempt(const AttemptPointer& attempt,
+                                  StatusOr<HttpClientResponse> result) {
+  const Status status = VerifyResult(attempt->hash, attempt->route, result);
+  if (status.ok()) {
+    DeliverObject(attempt->hash, cache_.Store(attempt->hash, std::move(result->body)), false);
+  } else {
+    FailAttempt(attempt, status);
+  }
+  const std::lock_guard lock(mutex_);
+  sources_.at(attempt->GetSourceUrl()).window.RecordFinish();
+  StartQueuedAttempts();
+}
+
+void MissCollapser::DeliverObject(const Hash& hash, const HttpBody& body, bool is_hit) {
+  std::vector<Callback> callbacks;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto node = pending_objects_.extract(hash);
+    if (!node) return;
+    for (const AttemptPointer& attempt : node.mapped().attempts) {
+      attempt->state = Attempt::State::kEnded;
+      if (attempt->call) attempt->call->Cancel();
+      std::ranges::move(attempt->callbacks, std::back_inserter(callbacks));
+    }
+  }
+  for (const Callback& callback : callbacks) callback(body, is_hit);
+}
+
+void MissCollapser::FailAttempt(const AttemptPointer& attempt, const Status& error) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(attempt->state, Attempt::State::kEnded) == Attempt::State::kEnded) return;
+  if (!is_stopped_ && GetMonotonicTime() - last_warning_time_ > seconds(1)) {
+    last_warning_time_ = GetMonotonicTime();
+    LogWarning("{}", error);
+  }
+  ProxyMetrics::Get().fetch_failures.Increment();
+  std::vector<Callback> callbacks = std::move(attempt->callbacks);
+  std::erase(pending_objects_.at(attempt->hash).attempts, attempt);
+  if (!attempt->route.sibling_url.empty()) {
+    const AttemptPointer fallback =
+        JoinAttempt(attempt->hash, {attempt->route.upstream_url}, attempt->priority);
+    std::ranges::move(callbacks, std::back_inserter(fallback->callbacks));
+    callbacks.clear();
+  }
+  const PendingObject& object = pending_objects_.at(attempt->hash);
+  ResumeDeferredAttempts(object);
+  if (object.attempts.empty()) pending_objects_.erase(attempt->hash);
+  lock.unlock();
+  for (const Callback& callback : callbacks) callback(error, false);
+}
+
+void MissCollapser::WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt) {
+  const std::lock_guard lock(mutex_);
+  const AttemptPointer attempt = weak_attempt.lock();
+  if (!attempt || attempt->state != Attempt::State::kRunning) return;
+  const uint64_t received_bytes = attempt->call->GetReceivedBytes();
+  if (received_bytes - std::exchange(attempt->watched_bytes, received_bytes) >= kMinProgressBytes) {
+    return client_.Schedule(kProgressInterval,
+                            [this, weak_attempt] { WatchAttempt(weak_attempt); });
+  }
+  attempt->state = Attempt::State::kStalled;
+  ResumeDeferredAttempts(pending_objects_.at(attempt->hash));
+}
+
+}  // namespace zenith

@@ -1,0 +1,98 @@
+// Turns any number of concurrent cache misses for one object into one fetch.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "base/clock.h"
+#include "base/status.h"
+#include "base/thread_pool.h"
+#include "format/object_ref.h"
+#include "http/client.h"
+#include "proxy/fetch_window.h"
+#include "proxy/object_cache.h"
+
+namespace zenith {
+
+// Where a request wants its object from.
+struct FetchRoute {
+  std::string upstream_url;
+  std::string sibling_url;  // If set, that proxy is asked first.
+  bool bypasses_caches = false;
+
+  bool operator==(const FetchRoute&) const = default;
+};
+
+// Requests for one object are grouped by route into attempts, of which one runs at a time. Its
+// success answers them all. Its failure answers only its own, since another replica may have the
+// object, and the next attempt starts. It also starts if the running one stalls.
+//
+// An attempt at an upstream never waits for an attempt at a sibling, and a request to a sibling
+// names no further sibling. So proxies cannot wait for each other in a cycle.
+//
+// Thread-safe. Call Stop, then stop `client`, before destroying it.
+class MissCollapser {
+ public:
+  // `is_hit` is true if the object was on disk after all. Must not block.
+  using Callback = std::function<void(const StatusOr<HttpBody>& object, bool is_hit)>;
+
+  MissCollapser(ObjectCache* cache, HttpClient* client);
+
+  // Verifies the cached copy if there is one, and fetches the object otherwise. Never blocks.
+  void Fetch(const Hash& hash, const FetchRoute& route, FetchPriority priority, Callback callback);
+
+  // Queues the objects that are not cached, as far as the queue has room. Never blocks.
+  void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects);
+
+  void Stop();
+
+ private:
+  struct Attempt;
+  using AttemptPointer = std::shared_ptr<Attempt>;
+
+  struct PendingObject {
+    bool is_loading = false;  // From the disk; attempts wait for the result.
+    std::vector<AttemptPointer> attempts;
+  };
+
+  // The attempts at one upstream or sibling. A failing source cannot use up another's window.
+  struct Source {
+    std::array<std::deque<std::weak_ptr<Attempt>>, 3> queues;  // By FetchPriority.
+    FetchWindow window;
+  };
+
+  // These require `mutex_`.
+  AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, FetchPriority priority);
+  void Enqueue(const AttemptPointer& attempt);
+  void ResumeDeferredAttempts(const PendingObject& object);
+  bool MustDefer(const Attempt& attempt) const;
+  void StartQueuedAttempts();
+  void StartAttempt(const AttemptPointer& attempt, Source& source);
+
+  void LoadFromDisk(const Hash& hash);
+  void FinishAttempt(const AttemptPointer& attempt, StatusOr<HttpClientResponse> result);
+  void DeliverObject(const Hash& hash, const HttpBody& body, bool is_hit);
+  void FailAttempt(const AttemptPointer& attempt, const Status& error);
+  void WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt);
+
+  ObjectCache& cache_;
+  HttpClient& client_;
+
+  std::mutex mutex_;  // Guards the members below, except for `pool_`, and every Attempt.
+  absl::flat_hash_map<Hash, PendingObject> pending_objects_;
+  std::map<std::string, Source> sources_;
+  MonotonicTime last_warning_time_;
+  bool is_stopped_ = false;
+
+  ThreadPool pool_;  // Hashing and disk I/O. Destroyed first.
+};
+
+}  // namespace zenith

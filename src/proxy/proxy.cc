@@ -1,0 +1,206 @@
+#include "proxy/proxy.h"
+
+#include <algorithm>
+
+#include "base/json.h"
+#include "http/protocol.h"
+#include "proxy/allow_list.h"
+#include "proxy/hot_object_detector.h"
+#include "proxy/manifest_cache.h"
+#include "proxy/metrics.h"
+#include "proxy/miss_collapser.h"
+#include "proxy/upstream_error.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxStatusRequests = 64;
+constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
+
+class SiteProxy final : public Proxy {
+ public:
+  SiteProxy(const ProxyOptions& options, std::unique_ptr<DiskCache> disk_cache,
+            std::unique_ptr<HttpClient> client)
+      : allow_list_(options.allowed_upstreams),
+        hot_objects_(options.hot_bytes_per_second),
+        cache_(std::move(disk_cache)),
+        client_(std::move(client)) {
+    for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
+    ReportCacheMetrics({});
+  }
+
+  ~SiteProxy() override {
+    server_.reset();
+    manifests_.Stop();
+    misses_.Stop();
+    client_->Stop();
+  }
+
+  Status Listen(const ProxyOptions& options) {
+    HttpServerOptions server_options{.listen_address = options.listen_address,
+                                     .thread_count = options.thread_count,
+                                     .max_connections = options.max_connections};
+    server_options.response_headers.Add(kProxyHeader, "1");
+    ZENITH_ASSIGN_OR_RETURN(server_, HttpServer::Start(std::move(server_options),
+                                                       std::bind_front(&SiteProxy::Route, this)));
+    return OkStatus();
+  }
+
+  std::string url() const override { return server_->url(); }
+
+ private:
+  void Route(const HttpRequest& request, const HttpResponder& responder) {
+    if (request.origin.empty()) return responder.Send(AnswerDirectRequest(request));
+    const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
+    const std::string_view path = request.path;
+    const std::string_view prefix = object ? object->prefix : path.substr(0, path.rfind('/'));
+    const std::string_view resource = path.substr(prefix.size());
+    std::optional<std::string> upstream_url = allow_list_.ResolveUrl(request.origin, prefix);
+    if (!upstream_url) {
+      metrics_.refused_requests.Increment();
+      return responder.Send(MakeTextResponse(
+          403,
+          Quote(request.origin + request.path) + " is not below an --allow URL of this proxy"));
+    }
+    if (request.method == "POST" && resource == kPrefetchUrlPath) {
+      return responder.Send(AcceptHints(*upstream_url, request));
+    }
+    if (request.method != "GET") {
+      HttpResponse response = MakeTextResponse(405, "this proxy forwards only GET and HEAD");
+      response.headers.Add("Allow", "GET, HEAD");
+      return responder.Send(std::move(response));
+    }
+    if (object) return ServeObject(*std::move(upstream_url), object->hash, request, responder);
+    if (resource == kManifestUrlPath)
+      return manifests_.HandleRequest(*upstream_url, request, responder);
+    if (resource == kStatusUrlPath || resource == "/health") {
+      return ForwardStatusRequest(upstream_url->append(resource), responder);
+    }
+    responder.Send(MakeTextResponse(404, Quote(path) + " is not a part of a repository"));
+  }
+
+  HttpResponse AnswerDirectRequest(const HttpRequest& request) const {
+    if (request.path != kStatusUrlPath) {
+      return MakeTextResponse(
+          404, "this is a forward proxy: pass its URL to --proxy, not as a repository URL");
+    }
+    std::optional<uint64_t> highest_revision;
+    nlohmann::json upstreams = nlohmann::json::array();
+    for (const ManifestCache::UpstreamStatus& status : manifests_.GetUpstreamStatuses()) {
+      nlohmann::json& upstream = upstreams.emplace_back(nlohmann::json{{"url", status.url}});
+      if (status.revision) upstream["revision"] = *status.revision;
+      if (!status.last_result.ok()) upstream["error"] = GetMessage(status.last_result);
+      highest_revision = std::max(highest_revision, status.revision);
+    }
+    const DiskCacheStatistics cache = cache_.GetStatistics();
+    return MakeJsonResponse(
+        200,
+        SerializeJson({{"role", "proxy"},
+                       {"revision", highest_revision ? nlohmann::json(*highest_revision) : nullptr},
+                       {"upstreams", upstreams},
+                       {"cache_objects", cache.entry_count},
+                       {"cache_used_bytes", cache.used_bytes},
+                       {"cache_capacity_bytes", cache.capacity_bytes}}));
+  }
+
+  HttpResponse AcceptHints(const std::string& upstream_url, const HttpRequest& request) {
+    const StatusOr<std::vector<PrefetchHint>> hints = DecodePrefetchHints(request.body);
+    if (!hints.ok()) return MakeErrorResponse(hints.status());
+    misses_.Prefetch(upstream_url, *hints);
+    return MakeTextResponse(202, "accepted");
+  }
+
+  void ServeObject(std::string upstream_url, const Hash& hash, const HttpRequest& request,
+                   const HttpResponder& responder) {
+    const bool bypasses_caches = request.headers.GetCacheDirective("no-cache").has_value();
+    if (!bypasses_caches) {
+      if (const std::optional<HttpBody> object = cache_.Find(hash)) {
+        return responder.Send(MakeResponse(hash, request.headers, *object, true));
+      }
+    }
+    FetchRoute route{std::move(upstream_url), "", bypasses_caches};
+    const auto owner = std::ranges::find(sibling_urls_, request.headers.Get(kOwnerHeader));
+    if (owner != sibling_urls_.end() && !bypasses_caches) route.sibling_url = *owner;
+    misses_.Fetch(hash, route,
+                  request.headers.Contains(kSpeculativeHeader) ? FetchPriority::kSpeculative
+                                                               : FetchPriority::kDemand,
+                  [this, hash, headers = request.headers, responder](
+                      const StatusOr<HttpBody>& object, bool is_hit) {
+                    if (!object.ok()) metrics_.errors.Increment();
+                    responder.Send(object.ok() ? MakeResponse(hash, headers, *object, is_hit)
+                                               : MakeUpstreamErrorResponse(object.status()));
+                  });
+  }
+
+  HttpResponse MakeResponse(const Hash& hash, const HttpHeaders& request_headers,
+                            const HttpBody& object, bool is_hit) {
+    (is_hit ? metrics_.hits : metrics_.misses).Increment();
+    HttpResponse response = MakeObjectResponse(request_headers, object);
+    response.headers.Add(kCacheHeader, is_hit ? kCacheHit : kCacheMiss);
+    if (!sibling_urls_.empty() &&
+        hot_objects_.RecordResponse(hash, response.body.size(), GetMonotonicTime())) {
+      response.headers.Add(kHotHeader, "1");
+    }
+    return response;
+  }
+
+  void ForwardStatusRequest(const std::string& url, const HttpResponder& responder) {
+    if (++status_request_count_ > kMaxStatusRequests) {
+      --status_request_count_;
+      return responder.Send(MakeTextResponse(503, "too many status requests are in progress"));
+    }
+    client_->Start(
+        {.url = url, .max_response_bytes = kMiB, .total_timeout = std::chrono::seconds(10)},
+        [this, url, responder](StatusOr<HttpClientResponse> result) {
+          --status_request_count_;
+          if (const Status status = CheckUpstreamResult(url, result); !status.ok()) {
+            return responder.Send(MakeUpstreamErrorResponse(status));
+          }
+          HttpResponse response = MakeJsonResponse(200, std::move(result->body));
+          if (const auto type = result->headers.Get("Content-Type")) {
+            response.headers.Set("Content-Type", *type);
+          }
+          responder.Send(std::move(response));
+        });
+  }
+
+  void ReportCacheMetrics(const DiskCacheStatistics& previous) {
+    const DiskCacheStatistics current = cache_.GetStatistics();
+    const auto get_increase = [&](uint64_t DiskCacheStatistics::*field) {
+      return static_cast<double>(current.*field - previous.*field);
+    };
+    metrics_.cache_used_bytes.Set(static_cast<double>(current.used_bytes));
+    metrics_.cache_capacity_bytes.Set(static_cast<double>(current.capacity_bytes));
+    metrics_.cache_evicted_bytes.Increment(get_increase(&DiskCacheStatistics::evicted_bytes));
+    metrics_.cache_damaged_entries.Increment(
+        get_increase(&DiskCacheStatistics::damaged_entry_count));
+    metrics_.cache_write_failures.Increment(get_increase(&DiskCacheStatistics::failed_write_count));
+    client_->Schedule(kCacheMetricsInterval, [this, current] { ReportCacheMetrics(current); });
+  }
+
+  ProxyMetrics& metrics_ = ProxyMetrics::Get();
+  const AllowList allow_list_;
+  std::vector<std::string> sibling_urls_;
+  HotObjectDetector hot_objects_;
+  std::atomic<int> status_request_count_{0};
+  ObjectCache cache_;
+  const std::unique_ptr<HttpClient> client_;
+  ManifestCache manifests_{client_.get()};
+  MissCollapser misses_{&cache_, client_.get()};
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
+                                                       .max_bytes = options.cache_bytes,
+                                                       .max_entries = 14'000'000}));
+  ZENITH_ASSIGN_OR_RETURN(
+      auto client, HttpClient::Create({.max_idle_connections = 1024, .ca_file = options.ca_file}));
+  auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client));
+  ZENITH_RETURN_IF_ERROR(proxy->Listen(options));
+  return proxy;
+}
+
+}  // namespace zenith

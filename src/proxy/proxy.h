@@ -1,0 +1,37 @@
+// A site proxy: an HTTP forward proxy that verifies and caches objects by their hash.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/text.h"
+#include "http/url.h"
+
+namespace zenith {
+
+struct ProxyOptions {
+  std::string cache_directory;
+  uint64_t cache_bytes = 100 * kGiB;
+  HostPort listen_address{"127.0.0.1", 0};
+  std::vector<Url> allowed_upstreams;
+  // The site's other proxies; this one may be listed too. Without any, hot objects are not spread.
+  std::vector<Url> siblings;
+  uint64_t hot_bytes_per_second = 256 * kMiB;
+  int thread_count = 0;  // 0: one per core.
+  uint64_t max_connections = 65536;
+  std::string ca_file;  // For HTTPS upstreams. Empty: the system's certificates.
+};
+
+// Serves until it is destroyed, which lets responses in progress finish.
+class Proxy {
+ public:
+  static StatusOr<std::unique_ptr<Proxy>> Start(const ProxyOptions& options);
+
+  virtual ~Proxy() = default;
+
+  virtual std::string url() const = 0;  // "http://HOST:PORT".
+};
+
+}  // namespace zenith

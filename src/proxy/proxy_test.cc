@@ -1,0 +1,195 @@
+#include <fstream>
+
+#include "proxy/allow_list.h"
+#include "proxy/fetch_window.h"
+#include "proxy/testing/proxy_fixture.h"
+
+namespace zenith {
+namespace {
+
+using testing::HasSubstr;
+
+class ProxyTest : public ProxyFixture {
+ protected:
+  int SendHints(const FakeUpstream& upstream, const std::vector<PrefetchHint>& hints) {
+    return StartRequest({.method = "POST",
+                         .url = upstream.url() + std::string(kPrefetchUrlPath),
+                         .body = EncodePrefetchHints(hints)})
+        .get()
+        .status;
+  }
+
+  const std::string content_ = "0123456789" + std::string(300'000, 'x');
+  const std::string path_ = first_.AddObject(content_);
+};
+
+TEST(AllowListTest, AllowsOnlyPlainPathsBelowABaseUrl) {
+  const AllowList list({*ParseUrl("http://host/repo"), *ParseUrl("https://other:8443")});
+  EXPECT_EQ(list.ResolveUrl("http://HOST:80", "/repo"), "http://host/repo");
+  EXPECT_EQ(list.ResolveUrl("https://other:8443", "/a/b"), "https://other:8443/a/b");
+  for (const char* path : {"", "/repository", "/repo/..", "/repo/%2e%2e", "/repo/a\\b", "/repo#"}) {
+    EXPECT_EQ(list.ResolveUrl("http://host", path), std::nullopt) << path;
+  }
+  for (const char* origin : {"http://host:81", "https://host", "http://host@x", "http://host.x"}) {
+    EXPECT_EQ(list.ResolveUrl(origin, "/repo"), std::nullopt) << origin;
+  }
+}
+
+TEST_F(ProxyTest, CachesByHashWhicheverUpstreamIsNamed) {
+  const HttpClientResponse miss =
+      StartRequest({.url = first_.url() + path_, .range = {{2, 3}}}).get();
+  EXPECT_EQ(miss.body, "234");
+  EXPECT_EQ(miss.headers.Get(kCacheHeader), kCacheMiss);
+  EXPECT_EQ(miss.headers.Get(kProxyHeader), "1");
+  RestartProxy();
+  const HttpClientResponse hit = Get(second_.url() + path_);
+  EXPECT_TRUE(hit.body == content_);
+  EXPECT_EQ(hit.headers.Get(kCacheHeader), kCacheHit);
+  EXPECT_EQ(first_.CountRequests(path_) + second_.CountRequests(path_), 1);
+}
+
+TEST_F(ProxyTest, CollapsesConcurrentMissesDespiteAVanishedReader) {
+  first_.HoldRequests(path_);
+  RawConnection(ParseUrl(proxy_->url())->authority.port)
+      .Send("GET " + first_.url() + path_ + " HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(path_) > 0; }));
+  std::vector<std::future<HttpClientResponse>> responses;
+  for (int index = 0; index < 100; ++index)
+    responses.push_back(StartRequest({.url = first_.url() + path_}));
+  EXPECT_EQ(Get(first_.url() + first_.AddObject("other")).body, "other");
+  first_.AddObject(content_);
+  for (auto& response : responses) EXPECT_TRUE(response.get().body == content_);
+  EXPECT_EQ(first_.CountRequests(path_), 1);
+}
+
+TEST_F(ProxyTest, NeitherServesNorCachesAFailure) {
+  for (const auto& [upstream_status, expected_status] :
+       std::map<int, int>{{200, 502}, {206, 502}, {302, 502}, {403, 502}, {404, 404}, {503, 502}}) {
+    first_.SetResponse(path_, MakeTextResponse(upstream_status, "not the object"));
+    EXPECT_EQ(Get(first_.url() + path_).status, expected_status) << upstream_status;
+  }
+  first_.AddObject(content_);
+  EXPECT_TRUE(Get(first_.url() + path_).body == content_);
+}
+
+TEST_F(ProxyTest, AFailureIsNotPassedToAWaiterThatNamedAnotherUpstream) {
+  first_.HoldRequests(path_);
+  second_.HoldRequests(path_);
+  auto lagging = StartRequest({.url = first_.url() + path_});
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(path_) > 0; }));
+  auto other = StartRequest({.url = second_.url() + path_});
+  Get(second_.url() + second_.AddObject("lets the previous request arrive"));
+  first_.SetResponse(path_, MakeTextResponse(404, "lagging"));
+  EXPECT_EQ(lagging.get().status, 404);
+  second_.AddObject(content_);
+  EXPECT_TRUE(other.get().body == content_);
+}
+
+TEST_F(ProxyTest, AStalledFetchIsOvertakenByOneFromAnotherUpstream) {
+  first_.HoldRequests(path_);
+  second_.AddObject(content_);
+  auto stalled = StartRequest({.url = first_.url() + path_});
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(path_) > 0; }));
+  EXPECT_TRUE(Get(second_.url() + path_).body == content_);
+  EXPECT_TRUE(stalled.get().body == content_);
+}
+
+TEST_F(ProxyTest, RefetchesOnlyADamagedCopy) {
+  const HttpHeaders no_cache = MakeHeaders("Cache-Control", "no-cache");
+  Get(first_.url() + path_);
+  EXPECT_TRUE(Get(first_.url() + path_, no_cache).body == content_);
+  EXPECT_EQ(first_.CountRequests(path_), 1);
+  std::fstream(options_.cache_directory + "/0000000001.cache-data") << "damage";
+  EXPECT_TRUE(Get(first_.url() + path_, no_cache).body == content_);
+  EXPECT_EQ(first_.CountRequests(path_), 2);
+
+  proxy_.reset();
+  std::fstream(options_.cache_directory + "/0000000001.cache-data") << content_ << "damage";
+  RestartProxy();
+  EXPECT_TRUE(Get(first_.url() + path_).body == content_);
+  EXPECT_EQ(first_.CountRequests(path_), 3);
+}
+
+TEST_F(ProxyTest, ServesFromMemoryWhatTheDiskCannotTake) {
+  options_.cache_bytes = 1000;
+  RestartProxy();
+  for (int index = 0; index < 3; ++index) EXPECT_TRUE(Get(first_.url() + path_).body == content_);
+  EXPECT_EQ(first_.CountRequests(path_), 1);
+}
+
+TEST_F(ProxyTest, RefusesOtherUpstreamsMethodsAndPaths) {
+  FakeUpstream unlisted;
+  unlisted.AddObject(content_);
+  Get(first_.url() + path_);
+  EXPECT_EQ(Get(unlisted.url() + path_).status, 403);
+  EXPECT_EQ(SendHints(unlisted, {MakeObjectRef(content_)}), 403);
+  EXPECT_EQ(unlisted.CountRequests(path_), 0);
+  EXPECT_EQ(StartRequest({.method = "PUT", .url = first_.url() + path_}).get().status, 405);
+  EXPECT_EQ(Get(first_.url() + "/publish").status, 404);
+  EXPECT_EQ(first_.CountRequests("/publish"), 0);
+  EXPECT_THAT(client_->Send({.url = proxy_->url() + "/manifest"})->body, HasSubstr("--proxy"));
+}
+
+TEST_F(ProxyTest, ForwardsStatusRequestsUncached) {
+  for (const char* status : {"1", "2"}) {
+    first_.SetResponse("/status", MakeJsonResponse(200, status));
+    EXPECT_EQ(Get(first_.url() + "/status").body, status);
+  }
+}
+
+TEST_F(ProxyTest, DemandOvertakesQueuedHintsWhichAreAllFetchedOnce) {
+  std::vector<PrefetchHint> hints;
+  for (int index = 0; index < 2 * FetchWindow::kMaxFetches; ++index) {
+    hints.push_back({ComputeHash(std::to_string(index)), 2 * kMiB});
+    first_.HoldRequests(MakeObjectUrlPath(hints.back().hash));
+  }
+  hints.push_back(MakeObjectRef(content_));
+  EXPECT_EQ(SendHints(first_, hints), 202);
+  EXPECT_EQ(SendHints(first_, hints), 202);
+  EXPECT_TRUE(Get(first_.url() + path_).body == content_);
+  EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(hints[FetchWindow::kMaxFetches].hash)), 0);
+
+  for (size_t index = 0; index + 1 < hints.size(); ++index) first_.AddObject(std::to_string(index));
+  ASSERT_TRUE(WaitUntil([&] {
+    return client_->Send({.url = proxy_->url() + "/status"})
+               ->body.find(fmt::format("\"cache_objects\":{},", hints.size())) != std::string::npos;
+  }));
+  for (const PrefetchHint& hint : hints)
+    EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(hint.hash)), 1);
+}
+
+TEST_F(ProxyTest, FillsAHotObjectFromAListedOwnerAndFallsBackToTheUpstream) {
+  std::unique_ptr<Proxy> owner = std::move(proxy_);
+  options_.cache_directory += "2";
+  options_.siblings = {*ParseUrl(owner->url())};
+  options_.hot_bytes_per_second = 1000;
+  RestartProxy();
+  const HttpHeaders from_owner = MakeHeaders(kOwnerHeader, owner->url());
+  const HttpClientResponse response = Get(first_.url() + path_, from_owner);
+  EXPECT_TRUE(response.body == content_);
+  EXPECT_EQ(response.headers.Get(kHotHeader), "1");
+  EXPECT_EQ(StartRequest({.url = first_.url() + path_, .proxy_url = owner->url()}).get().status,
+            200);
+  EXPECT_EQ(first_.CountRequests(path_), 1);
+
+  owner.reset();
+  EXPECT_EQ(Get(first_.url() + first_.AddObject("a"), from_owner).body, "a");
+  const std::string path = first_.AddObject("b");
+  EXPECT_EQ(Get(first_.url() + path, MakeHeaders(kOwnerHeader, second_.url())).body, "b");
+  EXPECT_EQ(second_.CountRequests(path), 0);
+}
+
+TEST_F(ProxyTest, ASiblingsRequestDoesNotWaitForAFillFromThatSibling) {
+  options_.siblings = {*ParseUrl(second_.url())};
+  RestartProxy();
+  second_.HoldRequests(path_);
+  auto filling = StartRequest(
+      {.url = first_.url() + path_, .headers = MakeHeaders(kOwnerHeader, second_.url())});
+  ASSERT_TRUE(WaitUntil([&] { return second_.CountRequests(path_) > 0; }));
+  EXPECT_TRUE(Get(first_.url() + path_).body == content_);
+  EXPECT_TRUE(filling.get().body == content_);
+  EXPECT_EQ(first_.CountRequests(path_), 1);
+}
+
+}  // namespace
+}  // namespace zenith
