@@ -70,6 +70,12 @@ class ByteReader {
   std::string_view ReadString(uint64_t max_size = std::numeric_limits<uint64_t>::max()) {
     return ReadBytes(ReadVarint(max_size));
   }
+  // Consumes the terminator, and returns the bytes before it.
+  std::string_view ReadNulTerminated() {
+    const std::string_view bytes = ReadBytes(rest_.find('\0'));
+    ReadBytes(1);
+    return bytes;
+  }
   Hash ReadHash() {
     const std::string_view raw = ReadBytes(Hash::kSize);
     return failed_ ? Hash() : Hash::FromBytes(raw);

@@ -1,0 +1,42 @@
+#include "catalog/listing_cursor.h"
+
+namespace zenith {
+
+ListingCursor::ListingCursor(const TreeReader& reader, ListingPtr listing) : reader_(reader) {
+  if (listing != nullptr && listing->name_count() > 0) stack_.push_back({std::move(listing)});
+}
+
+StatusOr<const Entry*> ListingCursor::LoadEntry() {
+  while (GetShard() != nullptr) ZENITH_RETURN_IF_ERROR(EnterShard());
+  return GetEntry();
+}
+
+void ListingCursor::Advance() {
+  for (; !stack_.empty(); stack_.pop_back()) {
+    Frame& frame = stack_.back();
+    if (++frame.index < frame.listing->entries().size() + frame.listing->shards().size()) return;
+  }
+}
+
+const Entry* ListingCursor::GetEntry() const {
+  if (IsAtEnd() || stack_.back().listing->entries().empty()) return nullptr;
+  return &stack_.back().listing->entries()[stack_.back().index];
+}
+
+const Shard* ListingCursor::GetShard() const {
+  if (IsAtEnd() || stack_.back().listing->shards().empty()) return nullptr;
+  return &stack_.back().listing->shards()[stack_.back().index];
+}
+
+const std::string& ListingCursor::GetName() const {
+  const Shard* shard = GetShard();
+  return shard != nullptr ? shard->first_name : GetEntry()->name;
+}
+
+Status ListingCursor::EnterShard() {
+  ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader_.LoadShard(*GetShard()));
+  stack_.push_back({std::move(listing)});
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,170 @@
+#include "catalog/revision_index.h"
+
+#include <algorithm>
+
+#include "catalog/listing_builder.h"
+#include "catalog/tree_editor.h"
+
+namespace zenith {
+namespace {
+
+constexpr char kRevisionsDirectory[] = "revisions";
+constexpr char kTagsDirectory[] = "tags";
+
+// Zero-padded, so that names sort as numbers do.
+std::string GetRevisionName(uint64_t revision) { return fmt::format("{:020}", revision); }
+
+Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listing) {
+  Entry tree = MakeDirectoryEntry("tree");
+  tree.listing = Listing::FromShards({MakeShard(record.root, root_listing)});
+  const std::string details =
+      fmt::format("{},{},{}", PercentEncode(record.publisher), PercentEncode(record.publish_id),
+                  PercentEncode(record.description));
+  Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
+  entry.listing = Listing::FromEntries({MakeSymlinkEntry("details", details), std::move(tree)});
+  return entry;
+}
+
+StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entry& entry) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr details, reader.LookUp(entry, "details"));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree, reader.LookUp(entry, "tree"));
+  const std::optional<uint64_t> revision = ParseUint64(entry.name);
+  if (revision && details && tree && tree->is_directory() && tree->listing->shards().size() == 1) {
+    std::vector<std::string> fields;
+    for (const std::string_view field : SplitText(details->symlink_target, ',')) {
+      fields.push_back(PercentDecode(field).value_or(std::string(field)));
+    }
+    if (fields.size() >= 3) {
+      return RevisionRecord{*revision,           tree->listing->shards().front().catalog,
+                            entry.mtime.seconds, fields[0],
+                            fields[1],           fields[2]};
+    }
+  }
+  return DataLossError("the revision index has an invalid record {}", Quote(entry.name));
+}
+
+StatusOr<uint64_t> ParseTagEntry(const Entry& entry) {
+  if (const std::optional<uint64_t> revision = ParseUint64(entry.symlink_target)) return *revision;
+  return DataLossError("the revision index has an invalid tag {}", Quote(entry.name));
+}
+
+}  // namespace
+
+Status ValidateTagName(std::string_view name) {
+  if (IsValidName(name) && EscapeControlCharacters(name) == name && !ParseUint64(name)) {
+    return OkStatus();
+  }
+  return InvalidArgumentError(
+      "invalid tag name {}: expected 1 to 255 bytes without '/' or control characters, and not a "
+      "number",
+      Quote(name));
+}
+
+RevisionIndex RevisionIndex::CreateEmpty(const TreeReader& reader) {
+  Entry root = MakeDirectoryEntry("");
+  root.listing = Listing::FromEntries(
+      {MakeDirectoryEntry(kRevisionsDirectory), MakeDirectoryEntry(kTagsDirectory)});
+  return {reader, std::move(root)};
+}
+
+StatusOr<RevisionIndex> RevisionIndex::Open(const TreeReader& reader, const ObjectRef& index) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(index));
+  return RevisionIndex(reader, *root);
+}
+
+StatusOr<std::optional<RevisionRecord>> RevisionIndex::FindRevision(uint64_t revision) const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                          FindEntry({kRevisionsDirectory, GetRevisionName(revision)}));
+  if (entry == nullptr) return std::nullopt;
+  return ParseRevisionEntry(*reader_, *entry);
+}
+
+StatusOr<std::vector<RevisionRecord>> RevisionIndex::ListRevisions(uint64_t max_count) const {
+  std::vector<RevisionRecord> records;
+  ZENITH_RETURN_IF_ERROR(
+      VisitChildren(kRevisionsDirectory, max_count, [&](const Entry& entry) -> Status {
+        ZENITH_ASSIGN_OR_RETURN(records.emplace_back(), ParseRevisionEntry(*reader_, entry));
+        return OkStatus();
+      }));
+  return records;
+}
+
+StatusOr<std::optional<uint64_t>> RevisionIndex::FindTag(std::string_view name) const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, FindEntry({kTagsDirectory, std::string(name)}));
+  if (entry == nullptr) return std::nullopt;
+  return ParseTagEntry(*entry);
+}
+
+StatusOr<std::map<std::string, uint64_t>> RevisionIndex::ListTags() const {
+  std::map<std::string, uint64_t> tags;
+  ZENITH_RETURN_IF_ERROR(
+      VisitChildren(kTagsDirectory, UINT64_MAX, [&](const Entry& entry) -> Status {
+        ZENITH_ASSIGN_OR_RETURN(tags[entry.name], ParseTagEntry(entry));
+        return OkStatus();
+      }));
+  return tags;
+}
+
+Status RevisionIndex::AddRevision(const ObjectWriter& writer, const RevisionRecord& record) {
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr root_listing, reader_->LoadCatalog(record.root));
+  const TreePath path = {kRevisionsDirectory, GetRevisionName(record.revision)};
+  ZENITH_ASSIGN_OR_RETURN(
+      root_,
+      TreeEditor(*reader_, writer, {}).Put(root_, path, MakeRevisionEntry(record, *root_listing)));
+  return OkStatus();
+}
+
+Status RevisionIndex::RemoveRevisions(const ObjectWriter& writer,
+                                      const std::vector<uint64_t>& revisions) {
+  std::vector<std::string> names(revisions.size());
+  std::ranges::transform(revisions, names.begin(), GetRevisionName);
+  ZENITH_ASSIGN_OR_RETURN(
+      root_,
+      TreeEditor(*reader_, writer, {}).RemoveChildren(root_, TreePath{kRevisionsDirectory}, names));
+  return OkStatus();
+}
+
+Status RevisionIndex::SetTag(const ObjectWriter& writer, const std::string& name,
+                             uint64_t revision) {
+  ZENITH_RETURN_IF_ERROR(ValidateTagName(name));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, FindRevision(revision));
+  if (!record) return NotFoundError("revision {} does not exist or has expired", revision);
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {})
+                                     .Put(root_, TreePath{kTagsDirectory, name},
+                                          MakeSymlinkEntry(name, std::to_string(revision))));
+  return OkStatus();
+}
+
+Status RevisionIndex::RemoveTag(const ObjectWriter& writer, const std::string& name) {
+  const TreePath path = {kTagsDirectory, name};
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, FindEntry(path));
+  if (entry == nullptr) return NotFoundError("tag {} does not exist", Quote(name));
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Remove(root_, path));
+  return OkStatus();
+}
+
+StatusOr<ObjectRef> RevisionIndex::Write(const ObjectWriter& writer) const {
+  return WriteRootCatalog(writer, root_);
+}
+
+StatusOr<EntryPtr> RevisionIndex::FindEntry(const TreePath& path) const {
+  return reader_->LookUpPath(std::make_shared<Entry>(root_), path);
+}
+
+Status RevisionIndex::VisitChildren(std::string_view name, uint64_t max_count,
+                                    absl::FunctionRef<Status(const Entry&)> visit) const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, reader_->LookUp(root_, name));
+  if (directory == nullptr || !directory->is_directory()) {
+    return DataLossError("the revision index has no directory {}", Quote(name));
+  }
+  const uint64_t count = directory->listing->name_count();
+  Status status;
+  ZENITH_RETURN_IF_ERROR(reader_->ListDirectory(*directory, count - std::min(count, max_count),
+                                                [&](const Entry& entry) {
+                                                  status = visit(entry);
+                                                  return status.ok();
+                                                }));
+  return status;
+}
+
+}  // namespace zenith

@@ -1,0 +1,150 @@
+#include "catalog/tree_editor.h"
+
+#include <algorithm>
+
+#include "catalog/listing_builder.h"
+#include "catalog/listing_cursor.h"
+
+namespace zenith {
+namespace {
+
+// Copies the items of `cursor` that sort before `change`, or all if it is null. Stored leaves are
+// reused without loading them wherever chunking them again would give the same leaf.
+Status CopyItemsBefore(const Entry* change, const Listing& old_listing, ListingCursor& cursor,
+                       ListingBuilder& builder) {
+  while (!cursor.IsAtEnd()) {
+    if (change != nullptr && cursor.GetName() > change->name) break;
+    const Shard* shard = cursor.GetShard();
+    if (shard == nullptr) {
+      if (change != nullptr && cursor.GetName() == change->name) break;
+      ZENITH_RETURN_IF_ERROR(builder.AddEntry(*cursor.GetEntry()));
+      cursor.Advance();
+      continue;
+    }
+    // The last leaf need not end at a boundary, and alone it may be small enough to inline.
+    const bool is_last = shard->last_name == old_listing.shards().back().last_name;
+    const bool is_unchanged = change == nullptr ? !(is_last && builder.IsEmpty())
+                                                : !is_last && shard->last_name < change->name;
+    if (shard->level == 0 && builder.IsAtBoundary() && is_unchanged) {
+      builder.AddLeaf(*shard);
+      cursor.Advance();
+    } else {
+      ZENITH_RETURN_IF_ERROR(cursor.EnterShard());
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<Entry> TreeEditor::Put(const Entry& root, std::span<const std::string> path,
+                                const Entry& entry) {
+  return UpdatePath(root, path, [&](const Entry*) -> StatusOr<Entry> { return entry; });
+}
+
+StatusOr<Entry> TreeEditor::Overlay(const Entry& root, std::span<const std::string> path,
+                                    const Entry& entry) {
+  return UpdatePath(root, path, [&](const Entry* old_entry) {
+    return OverlayEntry(old_entry, entry, path.size());
+  });
+}
+
+StatusOr<Entry> TreeEditor::Remove(const Entry& root, std::span<const std::string> path) {
+  if (path.empty()) {
+    Entry emptied = root;
+    emptied.listing = Listing::FromEntries({});
+    return emptied;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                          reader_.LookUpPath(std::make_shared<Entry>(root), path));
+  if (entry == nullptr) {
+    return FailedPreconditionError("{} does not exist", Quote(FormatTreePath(path)));
+  }
+  return RemoveChildren(root, path.first(path.size() - 1), {path.back()});
+}
+
+StatusOr<Entry> TreeEditor::RemoveChildren(const Entry& root, std::span<const std::string> path,
+                                           std::vector<std::string> names) {
+  std::ranges::sort(names);
+  std::vector<Entry> changes;
+  for (std::string& name : names) changes.push_back({.name = std::move(name)});
+  return UpdatePath(root, path, [&](const Entry* old_entry) -> StatusOr<Entry> {
+    if (old_entry == nullptr || !old_entry->is_directory()) {
+      return FailedPreconditionError("{} is not a directory", Quote(FormatTreePath(path)));
+    }
+    Entry directory = *old_entry;
+    ZENITH_ASSIGN_OR_RETURN(
+        directory.listing,
+        MergeListings(directory.listing, Listing::FromEntries(std::move(changes)),
+                      [](const Entry*, const Entry&) { return std::optional<Entry>(); }));
+    return directory;
+  });
+}
+
+StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::string> path,
+                                       Update update) {
+  // old_entries[i] is the entry at the first i names, or null.
+  std::vector<EntryPtr> old_entries = {std::make_shared<Entry>(root)};
+  for (size_t i = 0; i < path.size(); ++i) {
+    if (old_entries[i] == nullptr) {
+      old_entries[i] = std::make_shared<Entry>(MakeDirectoryEntry("", new_directory_mtime_));
+    } else if (!old_entries[i]->is_directory()) {
+      return FailedPreconditionError("{} is a {}, not a directory",
+                                     Quote(FormatTreePath(path.first(i))),
+                                     old_entries[i]->is_symlink() ? "symlink" : "file");
+    }
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader_.LookUp(*old_entries[i], path[i]));
+    old_entries.push_back(std::move(child));
+  }
+  ZENITH_ASSIGN_OR_RETURN(Entry entry, update(old_entries.back().get()));
+  for (size_t i = path.size(); i-- > 0;) {
+    entry.name = path[i];
+    const ListingPtr changes = Listing::FromEntries({std::exchange(entry, *old_entries[i])});
+    ZENITH_ASSIGN_OR_RETURN(
+        entry.listing, MergeListings(entry.listing, changes, [](const Entry*, const Entry& change) {
+          return std::optional(change);
+        }));
+  }
+  if (!entry.is_directory()) return FailedPreconditionError("the root must be a directory");
+  entry.name = root.name;
+  return entry;
+}
+
+StatusOr<Entry> TreeEditor::OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth) {
+  if (old_entry == nullptr || !old_entry->is_directory() || !entry.is_directory() ||
+      *old_entry->listing == *entry.listing) {
+    return entry;
+  }
+  // This recursion uses about 2 KiB of stack per level.
+  constexpr size_t kMaxOverlayDepth = 1024;
+  if (depth > kMaxOverlayDepth) {
+    return InvalidArgumentError("cannot overlay directory {}: it is deeper than {} levels",
+                                Quote(entry.name), kMaxOverlayDepth);
+  }
+  Entry merged = entry;
+  const auto combine = [&](const Entry* old_child,
+                           const Entry& child) -> StatusOr<std::optional<Entry>> {
+    return OverlayEntry(old_child, child, depth + 1);
+  };
+  ZENITH_ASSIGN_OR_RETURN(merged.listing,
+                          MergeListings(old_entry->listing, entry.listing, combine));
+  return merged;
+}
+
+StatusOr<ListingPtr> TreeEditor::MergeListings(const ListingPtr& old_listing,
+                                               const ListingPtr& changes, Combine combine) {
+  ListingBuilder builder(writer_);
+  ListingCursor old_cursor(reader_, old_listing);
+  for (ListingCursor change_cursor(reader_, changes);; change_cursor.Advance()) {
+    ZENITH_ASSIGN_OR_RETURN(const Entry* change, change_cursor.LoadEntry());
+    ZENITH_RETURN_IF_ERROR(CopyItemsBefore(change, *old_listing, old_cursor, builder));
+    if (change == nullptr) return builder.Finish();
+    const Entry* old_entry = old_cursor.GetEntry();
+    if (old_entry != nullptr && old_entry->name != change->name) old_entry = nullptr;
+    ZENITH_ASSIGN_OR_RETURN(std::optional<Entry> combined, combine(old_entry, *change));
+    if (combined) ZENITH_RETURN_IF_ERROR(builder.AddEntry(*std::move(combined)));
+    if (old_entry != nullptr) old_cursor.Advance();
+  }
+}
+
+}  // namespace zenith

@@ -1,0 +1,137 @@
+#include "format/trust.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/byte_stream.h"
+
+namespace zenith {
+namespace {
+
+// Bounds the work that an untrusted chain of key lists can cause.
+constexpr uint64_t kMaxChainLength = 1024;
+constexpr uint64_t kMaxChainBytes = 64 * kMiB;
+constexpr std::string_view kTrustRecordMagic = "ZTRU";
+constexpr uint64_t kTrustRecordVersion = 1;
+
+// Returns a loader that answers from `objects`, and otherwise from `fallback`.
+ObjectLoader MakeLoader(std::span<const std::string> objects, ObjectLoader fallback) {
+  std::map<ObjectRef, std::string> known;
+  for (const std::string& bytes : objects) known[MakeObjectRef(bytes)] = bytes;
+  return [known = std::move(known), fallback = std::move(fallback)](const ObjectRef& ref) {
+    const auto found = known.find(ref);
+    return found == known.end() ? fallback(ref) : found->second;
+  };
+}
+
+// Walks back from the manifest's key list until it has met both the trusted root key and the list
+// of `previous`, and fills in the key_list and key_list_chain of `verified`.
+Status VerifyKeyListChain(const PublicKey& trusted_root, const VerifiedManifest* previous,
+                          const ObjectLoader& loader, VerifiedManifest& verified) {
+  bool met_trusted_root = false;
+  bool met_previous = previous == nullptr;
+  std::optional<KeyList> successor;
+  uint64_t chain_bytes = 0;
+  ObjectRef ref = verified.manifest.key_list;
+  for (uint64_t length = 0; length < kMaxChainLength && chain_bytes < kMaxChainBytes; ++length) {
+    ZENITH_ASSIGN_OR_RETURN(std::string bytes, LoadVerifiedObject(loader, ref));
+    ZENITH_ASSIGN_OR_RETURN(KeyList list, DecodeKeyList(bytes));
+    chain_bytes += bytes.size();
+    if (successor) {
+      ZENITH_RETURN_IF_ERROR(ValidateKeyListSuccession(list, *successor));
+    } else {
+      verified.key_list = list;
+    }
+    if (!met_trusted_root) verified.key_list_chain.push_back(std::move(bytes));
+    met_trusted_root |= list.root_key == trusted_root;
+    met_previous = met_previous || ref == previous->manifest.key_list;
+    if (met_trusted_root && met_previous) return OkStatus();
+    if (!met_previous && list.number <= previous->key_list.number) {
+      return UnauthenticatedError("key list {} does not descend from the recorded key list {}",
+                                  verified.key_list.number, previous->key_list.number);
+    }
+    if (!list.previous) {
+      return UnauthenticatedError("repository {} is not signed by the trusted root key {}",
+                                  list.repository_name, trusted_root.ToHex());
+    }
+    ref = *list.previous;
+    successor = std::move(list);
+  }
+  return UnauthenticatedError("the trusted root key is not in the newest {} key lists",
+                              kMaxChainLength);
+}
+
+bool IsVoidedBy(const Manifest& manifest, const KeyList& list) {
+  return std::ranges::any_of(list.revoked_signing_keys, [&](const RevokedSigningKey& revoked) {
+    return revoked.key == manifest.signing_key && manifest.revision > revoked.last_valid_revision;
+  });
+}
+
+}  // namespace
+
+StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKey& trusted_root,
+                                          const VerifiedManifest* previous,
+                                          const ObjectLoader& loader) {
+  if (previous != nullptr && bytes == previous->bytes) return *previous;
+  VerifiedManifest verified{.bytes = std::string(bytes)};
+  ZENITH_ASSIGN_OR_RETURN(verified.manifest, DecodeManifest(bytes));
+  const Manifest& manifest = verified.manifest;
+  if (previous != nullptr && manifest.key_list_number < previous->key_list.number) {
+    return FailedPreconditionError("revision {} has key list {}, older than the recorded list {}",
+                                   manifest.revision, manifest.key_list_number,
+                                   previous->key_list.number);
+  }
+  ZENITH_RETURN_IF_ERROR(VerifyKeyListChain(
+      trusted_root, previous,
+      previous == nullptr ? loader : MakeLoader(previous->key_list_chain, loader), verified));
+  if (manifest.key_list_number != verified.key_list.number ||
+      manifest.repository_name != verified.key_list.repository_name) {
+    return UnauthenticatedError("the manifest of revision {} does not match its key list",
+                                manifest.revision);
+  }
+  if (!verified.key_list.HasSigningKey(manifest.signing_key)) {
+    return UnauthenticatedError("revision {} is signed by {}, which key list {} does not permit",
+                                manifest.revision, manifest.signing_key.ToHex(),
+                                verified.key_list.number);
+  }
+  return verified;
+}
+
+ManifestOrder CompareManifests(const VerifiedManifest& candidate, const VerifiedManifest& current) {
+  if (candidate.manifest == current.manifest) return ManifestOrder::kSame;
+  if (candidate.key_list.number < current.key_list.number) return ManifestOrder::kOlder;
+  if (IsVoidedBy(current.manifest, candidate.key_list)) return ManifestOrder::kVoidsCurrent;
+  if (candidate.manifest.revision == current.manifest.revision) return ManifestOrder::kConflicting;
+  return candidate.manifest.revision < current.manifest.revision ? ManifestOrder::kOlder
+                                                                 : ManifestOrder::kNewer;
+}
+
+std::string EncodeTrustRecord(const VerifiedManifest& verified) {
+  ByteWriter writer;
+  writer.WriteBytes(kTrustRecordMagic);
+  writer.WriteVarint(kTrustRecordVersion);
+  writer.WriteString(verified.bytes);
+  writer.WriteVarint(verified.key_list_chain.size());
+  for (const std::string& key_list : verified.key_list_chain) writer.WriteString(key_list);
+  return writer.TakeBytes();
+}
+
+StatusOr<VerifiedManifest> DecodeTrustRecord(std::string_view bytes,
+                                             const PublicKey& trusted_root) {
+  ByteReader reader(bytes);
+  if (reader.ReadBytes(kTrustRecordMagic.size()) != kTrustRecordMagic ||
+      reader.ReadVarint() != kTrustRecordVersion) {
+    return DataLossError("not a trust record of version {}", kTrustRecordVersion);
+  }
+  const std::string_view manifest = reader.ReadString();
+  std::vector<std::string> key_lists(reader.ReadVarint(kMaxChainLength));
+  for (std::string& key_list : key_lists) key_list = reader.ReadString();
+  if (!reader.IsFullyConsumed()) return DataLossError("the trust record is malformed");
+  return VerifyManifest(manifest, trusted_root, nullptr,
+                        MakeLoader(key_lists, [](const ObjectRef& ref) -> StatusOr<std::string> {
+                          return UnauthenticatedError("the trust record lacks key list {}",
+                                                      ref.hash);
+                        }));
+}
+
+}  // namespace zenith
