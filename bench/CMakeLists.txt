@@ -1,0 +1,10 @@
+# zenith-bench: the tree generator, the job runner and the WAN delay line.
+
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+file(GLOB tool_sources CONFIGURE_DEPENDS tool/*.cc)
+add_executable(zenith-bench ${tool_sources})
+target_include_directories(zenith-bench PRIVATE ${PROJECT_SOURCE_DIR})
+target_compile_definitions(zenith-bench PRIVATE XXH_INLINE_ALL)
+target_link_libraries(zenith-bench PRIVATE zenith_base CLI11::CLI11 LibArchive::LibArchive
+                      PkgConfig::xxhash)
+set_target_properties(zenith-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

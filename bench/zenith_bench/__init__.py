@@ -1,0 +1,1 @@
+"""Orchestration of the Zenith benchmarks. The entry point is bench/run."""

@@ -1,0 +1,60 @@
+"""Installs the real corpus: conda-forge environments and the jobs that run from them."""
+
+import argparse
+import concurrent.futures
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+SCIPY_PACKAGES = ["python=3.12", "numpy", "scipy", "matplotlib-base", "sympy", "h5py"]
+
+# Maps a top-level directory of the corpus to its packages, in the order of publication.
+ENVIRONMENTS = {
+    "scipy-previous": [*SCIPY_PACKAGES, "pandas<2.3", "scikit-learn<1.7"],
+    "scipy": [*SCIPY_PACKAGES, "pandas", "scikit-learn"],
+    "torch": ["python=3.12", "pytorch-cpu"],
+    "root": ["root_base"],
+    "gcc": ["gxx_linux-64", "libboost-headers", "eigen", "cmake"],
+    # Held out: these two are measured but never used to choose a parameter.
+    "r": ["r-base", "r-ggplot2", "r-dplyr"],
+    "java": ["openjdk", "maven"],
+}
+
+
+def compile_bytecode(prefix: Path) -> None:
+    """Rewrites every .pyc file, because installation leaves some with a stale source mtime."""
+    interpreter = prefix / "bin" / "python"
+    if interpreter.exists():
+        # The exit status is ignored: packages ship test files with deliberate syntax errors.
+        subprocess.run([interpreter, "-W", "ignore", "-m", "compileall", "-f", "-qq", "-j", "8",
+                        prefix / "lib"], check=False)
+
+
+def install_corpus(corpus_directory: Path, names: list[str]) -> None:
+    """Installs each missing environment in `names` with copied files, never links."""
+    missing = [name for name in names if not (corpus_directory / name).exists()]
+    corpus_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=corpus_directory.parent) as package_cache, \
+            concurrent.futures.ThreadPoolExecutor() as executor:
+        compilations = []
+        for name in missing:
+            subprocess.run(
+                ["micromamba", "create", "--yes", "--quiet", "--always-copy", "--no-pyc",
+                 "--override-channels", "--channel", "conda-forge",
+                 "--prefix", corpus_directory / name, *ENVIRONMENTS[name]],
+                env={**os.environ, "MAMBA_ROOT_PREFIX": package_cache}, check=True)
+            compilations.append(executor.submit(compile_bytecode, corpus_directory / name))
+            print(f"installed {corpus_directory / name}", flush=True)
+        for compilation in compilations:
+            compilation.result()
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path, help="install prefix; it cannot be moved later")
+    parser.add_argument("--environment", action="append", choices=ENVIRONMENTS,
+                        help="install only this environment (repeatable; default: all)")
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    install_corpus(arguments.directory.resolve(), arguments.environment or list(ENVIRONMENTS))

@@ -1,0 +1,135 @@
+"""The jobs: real programs from the corpus, and plans that `zenith-bench job` executes."""
+
+import argparse
+import dataclasses
+import os
+import random
+import re
+from pathlib import Path
+
+from . import trees
+from .processes import BenchmarkError, Command, run_checked
+from .trees import Tree
+from .workspace import BENCH_DIRECTORY, Workspace
+
+PROGRAMS = BENCH_DIRECTORY / "programs"
+
+# Maps a job, which is named after its environment, to a command from that environment's bin.
+REAL_JOBS: dict[str, Command] = {
+    "scipy": ["python", PROGRAMS / "start_scipy.py"],
+    "scipy-previous": ["python", PROGRAMS / "start_scipy.py"],
+    "torch": ["python", "-c", "import torch; print(torch.ones(3).sum())"],
+    "root": ["python", "-c",
+             "import ROOT; histogram = ROOT.TH1F('h', 'h', 10, 0, 1); histogram.Fill(0.5); "
+             "print(histogram.GetEntries(), ROOT.RDataFrame(100).Count().GetValue())"],
+    "gcc": ["sh", "-c", 'x86_64-conda-linux-gnu-g++ -fsyntax-only -I"$CONDA_PREFIX/include" '
+            '-I"$CONDA_PREFIX/include/eigen3" -include boost/asio.hpp '
+            "-include boost/spirit/include/qi.hpp -include Eigen/Dense -x c++ /dev/null"],
+    "r": ["Rscript", PROGRAMS / "start_plot.R"],
+    "java": ["java", PROGRAMS / "Start.java"],
+}
+
+# Maps a job to the pattern of its plan, which reads the corpus.
+CORPUS_PLANS = {"scatter": ["--pattern=scatter", "--files=300"],
+                "sparse-mmap": ["--pattern=sparse-mmap", "--files=12"]}
+
+JOB_NAMES = [*REAL_JOBS, *CORPUS_PLANS, "synthetic", "find", "open-rate"]
+
+OPENED_PATH = re.compile(r'= \d+<(.*)>$|execve\("([^"]*)"', re.MULTILINE)
+
+
+@dataclasses.dataclass
+class Job:
+    name: str
+    tree: Tree
+    # The variants of the job, most popular first.
+    commands: list[Command]
+    # The release whose files the job reads, if there is only one.
+    release: str | None = None
+    # Checks every byte of the files that a real program opens. Plans check as they read.
+    verify_command: Command | None = None
+    expected_output: str | None = None
+
+    def choose_commands(self, worker_index: int, count: int) -> list[Command]:
+        """Returns `count` different variants, or one that is drawn from a Zipf distribution."""
+        if count > 1:
+            return [self.commands[index % len(self.commands)] for index in range(count)]
+        weights = [1 / rank for rank in range(1, len(self.commands) + 1)]
+        return random.Random(worker_index).choices(self.commands, weights)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("job")
+    group.add_argument("--variants", type=int, default=1,
+                       help="partly overlapping variants of a planned job, drawn by Zipf's law")
+    group.add_argument("--job-threads", type=int, default=1,
+                       help="threads of a planned job or of open-rate")
+    trees.add_arguments(parser)
+
+
+def build_job_environment(home_directory: Path) -> dict[str, str]:
+    return {"PATH": "/usr/bin:/bin", "LANG": "C.UTF-8", "HOME": str(home_directory),
+            "TMPDIR": str(home_directory), "PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
+
+
+def create_real_job(workspace: Workspace, name: str) -> Job:
+    tree = trees.open_corpus(workspace)
+    prefix = tree.directory / name
+    if name not in tree.releases:
+        raise BenchmarkError(f"{prefix} is missing; run: bench/run corpus {tree.directory}")
+    command = ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}",
+               *REAL_JOBS[name]]
+
+    def record_reference(directory: Path) -> None:
+        home_directory = workspace.make_directory("home")
+        trace = home_directory / "trace"
+        (directory / "output").write_text(run_checked(
+            ["strace", "-fzy", "--seccomp-bpf", "--trace=open,openat,execve", "-o", trace,
+             *command], environment=build_job_environment(home_directory)))
+        paths = {Path(os.path.realpath(opened or executed))
+                 for opened, executed in OPENED_PATH.findall(trace.read_text())}
+        listing = "".join(f"{path.relative_to(prefix)}\n" for path in sorted(paths)
+                          if path.is_relative_to(prefix) and path.is_file())
+        (directory / "plan").write_text(
+            run_checked([workspace.tool, "plan", prefix, "--pattern=listed"], listing))
+
+    reference = workspace.get_cached(f"references/{name}", record_reference)
+    return Job(name, tree, [command], name,
+               [workspace.tool, "job", prefix, reference / "plan", "--threads=16"],
+               (reference / "output").read_text())
+
+
+def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Namespace) -> Job:
+    if name in CORPUS_PLANS:
+        tree, release, options = trees.open_corpus(workspace), None, CORPUS_PLANS[name]
+    else:
+        tree = trees.open_generated_tree(workspace, arguments)
+        release, options = tree.releases[0], ["--pattern=packages", f"--files={arguments.files}"]
+    directory = tree.directory / (release or "")
+    commands: list[Command] = []
+    for variant in range(arguments.variants):
+        plan = workspace.make_directory("plan") / "plan"
+        plan.write_text(run_checked([workspace.tool, "plan", directory, *options,
+                                     f"--seed={arguments.seed * 1000 + variant}"]))
+        commands.append([workspace.tool, "job", directory, plan,
+                         f"--threads={arguments.job_threads}"])
+    return Job(name, tree, commands, release)
+
+
+def create_job(workspace: Workspace, name: str, arguments: argparse.Namespace) -> Job:
+    if name in REAL_JOBS:
+        return create_real_job(workspace, name)
+    if name == "find":
+        tree = trees.open_corpus(workspace)
+        # CernVM-FS lists its catalog markers.
+        command: Command = ["sh", "-c", 'find "$0" ! -name .cvmfscatalog | wc -l', tree.directory]
+        return Job(name, tree, [command], expected_output=run_checked(command))
+    if name == "open-rate":
+        tree = trees.open_corpus(workspace)
+        plan = workspace.make_directory("plan") / "plan"
+        plan.write_text(run_checked([workspace.tool, "plan", tree.directory / "gcc",
+                                     "--pattern=scatter", "--files=1000", "--max-size=4096"]))
+        return Job(name, tree, [[workspace.tool, "job", tree.directory / "gcc", plan,
+                                 f"--threads={arguments.job_threads}",
+                                 f"--passes={200 * arguments.job_threads}"]])
+    return create_planned_job(workspace, name, arguments)

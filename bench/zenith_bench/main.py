@@ -1,0 +1,27 @@
+"""The command line of bench/run."""
+
+import argparse
+import sys
+
+from . import corpus, results, start
+from .processes import BenchmarkError
+
+COMMANDS = {
+    "start": (start.add_arguments, start.run_command, "measure job start on this machine"),
+    "corpus": (corpus.add_arguments, corpus.run_command, "install the real corpus"),
+    "table": (results.add_arguments, results.run_command, "print result files as one table"),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="bench/run", description="Zenith's benchmarks.")
+    subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
+    for name, (add_arguments, run_command, description) in COMMANDS.items():
+        subparser = subparsers.add_parser(name, help=description, description=description)
+        add_arguments(subparser)
+        subparser.set_defaults(run_command=run_command)
+    arguments = parser.parse_args()
+    try:
+        arguments.run_command(arguments)
+    except BenchmarkError as error:
+        sys.exit(f"bench/run: {error}")
