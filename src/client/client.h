@@ -51,7 +51,8 @@ class Client {
   // shows it must not switch, and has to be mounted again.
   virtual bool IsRevisionVoided(const Revision& revision) const = 0;
 
-  // Asks the replicas now, bypassing caches, and returns the adopted revision. Fails if none answers.
+  // Asks the replicas now, bypassing caches, and returns the adopted revision. Fails if none
+  // answers.
   virtual StatusOr<Revision> Refresh() = 0;
 
   // Both block, refresh once if needed, and return kNotFound if there is no such revision or tag.

@@ -39,7 +39,8 @@ struct ManifestRequest {
   int replica = 0;  // An index into FetcherOptions::replica_urls.
   std::optional<LongPoll> long_poll;
   bool bypass_cache = false;
-  bool allow_stale = false;  // A cache may answer with an expired copy.
+  std::optional<Duration> timeout;  // Instead of FetcherOptions::timeout; excludes the long poll.
+  bool allow_stale = false;         // A cache may answer with an expired copy.
 };
 
 // Not yet verified.
@@ -82,7 +83,8 @@ class Fetcher {
                            BytesCallback callback) = 0;
 
   // Fetches `blocks`, which are adjacent in `pack` and in ascending order. Only a Zenith proxy is
-  // asked for a range; from any other source the result is the whole pack, verified by its own hash.
+  // asked for a range; from any other source the result is the whole pack, verified by its own
+  // hash.
   virtual void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                            FetchPriority priority, BytesCallback callback) = 0;
 

@@ -25,7 +25,12 @@ struct LatestManifestOptions {
 StatusOr<VerifiedManifest> FetchLatestManifest(Fetcher& fetcher, const PublicKey& trusted_root,
                                                const LatestManifestOptions& options = {});
 
-// True if a node at `current` moves to `candidate`.
-bool ShouldReplaceManifest(const VerifiedManifest& candidate, const VerifiedManifest& current);
+// Verifies the manifest `text` that `replica` sent, and tells the source selector the outcome.
+// Returns it if it replaces `current`, which may be null, and std::nullopt if it is no newer.
+// Blocks while it fetches a new key list.
+StatusOr<std::optional<VerifiedManifest>> CheckReplicaManifest(Fetcher& fetcher, int replica,
+                                                               std::string_view text,
+                                                               const PublicKey& trusted_root,
+                                                               const VerifiedManifest* current);
 
 }  // namespace zenith

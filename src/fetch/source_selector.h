@@ -20,9 +20,9 @@ struct SourceStatus {
   std::string url;
   bool is_healthy = true;
   std::string last_error;
-  bool is_zenith_proxy = false;                      // Proxies only.
-  std::optional<uint64_t> revision;                  // Replicas only.
-  std::optional<Duration> latency;  // Replicas only.
+  bool is_zenith_proxy = false;      // Proxies only.
+  std::optional<uint64_t> revision;  // Replicas only.
+  std::optional<Duration> latency;   // Replicas only.
 };
 
 // A source that fails is ranked last, never excluded. It regains its rank when it delivers a

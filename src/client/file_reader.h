@@ -1,0 +1,44 @@
+// Assembles a range of a file from its blocks.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "catalog/tree_reader.h"
+#include "client/block_cache.h"
+#include "fetch/fetch_counters.h"
+
+namespace zenith {
+
+// Returns the blocks of `extents` in order, without immediate repetitions.
+std::vector<BlockRef> ListBlocks(std::span<const FileExtent> extents);
+
+struct ReadCounters {
+  InstanceCounter reads{"zenith_client_reads_total", "Reads that the kernel's cache passed on."};
+  InstanceCounter read_bytes{"zenith_client_read_bytes_total", "Bytes that those reads returned."};
+  InstanceCounter read_misses{"zenith_client_read_misses_total",
+                              "Reads that waited for the network."};
+};
+
+// Thread-safe.
+class FileReader {
+ public:
+  FileReader(BlockFetcher& fetcher, BlockCache& cache) : fetcher_(fetcher), cache_(cache) {}
+
+  // Starts to fetch and decompress what CopyExtents will need, all at once. Returns a would-block
+  // error if `mode` is kNonBlocking and that takes more than a moment.
+  Status StartLoading(std::span<const FileExtent> extents, FetchMode mode);
+
+  // Fills `output` with the file's bytes from `offset`, which `extents` cover.
+  Status CopyExtents(std::span<const FileExtent> extents, uint64_t offset, std::span<char> output,
+                     FetchMode mode);
+
+  const ReadCounters& counters() const { return counters_; }
+
+ private:
+  BlockFetcher& fetcher_;
+  BlockCache& cache_;
+  ReadCounters counters_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,100 @@
+#include "client/manifest_poller.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr seconds kWatchInterval{1};
+constexpr seconds kLongPollWait{5};
+constexpr seconds kMaxDelayAfterFailure{5};
+constexpr seconds kMinTimeout{2};
+constexpr seconds kMaxTimeout{10};
+constexpr std::chrono::milliseconds kMinPollInterval{250};
+
+}  // namespace
+
+ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, ErrorLog& errors)
+    : fetcher_(fetcher),
+      tracker_(tracker),
+      errors_(errors),
+      pool_("manifest", fetcher.sources().replica_count() + 1) {}
+
+void ManifestPoller::Start() {
+  // The age of the answers that the mount saw is not known here, so the first round comes early.
+  const Duration delay = std::min<Duration>(GetLifetime() / 2, kMaxDelayAfterFailure);
+  for (int replica = 0; replica < fetcher_.sources().replica_count(); ++replica) {
+    ScheduleReplicaPoll(replica, delay, false);
+  }
+  ScheduleWatch(tracker_.GetLastContactTime() ? kMinPollInterval : Duration(0), false);
+}
+
+Duration ManifestPoller::GetLifetime() const {
+  return seconds(tracker_.GetManifest()->manifest.lifetime_seconds);
+}
+
+void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache) {
+  fetcher_.Schedule(delay, [this, replica, bypass_cache] {
+    Poll({.replica = replica, .bypass_cache = bypass_cache}, [=, this](const Outcome& outcome) {
+      const Duration lifetime = GetLifetime();
+      const Duration next_delay = outcome.is_trusted
+                                      ? std::min(lifetime / 2, lifetime - outcome.age)
+                                      : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
+      // A cache that serves a manifest past its lifetime, or a damaged one, is made to refetch.
+      ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
+                          outcome.was_rejected || outcome.age >= lifetime);
+    });
+  });
+}
+
+void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
+  fetcher_.Schedule(delay, [this, bypass_cache] {
+    const SourceSelector& sources = fetcher_.sources();
+    const uint64_t revision = tracker_.GetRevision().number;
+    ManifestRequest request{.replica = sources.RankReplicas().front(),
+                            .bypass_cache = bypass_cache};
+    // Another kind of proxy would cache each query string separately, or not at all.
+    bool can_long_poll = true;
+    for (int proxy = 0; proxy < sources.proxy_count(); ++proxy) {
+      can_long_poll &= sources.IsZenithProxy(proxy) || !sources.IsProxyHealthy(proxy);
+    }
+    if (can_long_poll && !bypass_cache) {
+      const seconds half_lifetime = std::chrono::ceil<seconds>(GetLifetime() / 2);
+      request.long_poll = {revision, std::min(kLongPollWait, half_lifetime)};
+    }
+    Poll(request, [=, this, start_time = GetMonotonicTime()](const Outcome& outcome) {
+      const Duration remaining = start_time + kWatchInterval - GetMonotonicTime();
+      const bool has_advanced = tracker_.GetRevision().number != revision;
+      ScheduleWatch(has_advanced ? Duration(0) : std::max(remaining, Duration(0)),
+                    outcome.was_rejected && !bypass_cache);
+    });
+  });
+}
+
+void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done) {
+  static Counter& rejections = GetCounter("zenith_client_rejected_manifests_total",
+                                          "Manifests that failed verification or adoption.");
+  static Gauge& contact_time = GetGauge("zenith_client_last_contact_timestamp_seconds",
+                                        "When a replica last confirmed a trusted manifest.");
+  // A request that a partition swallowed must not hold up polling for longer than a lifetime.
+  request.timeout = std::clamp<Duration>(GetLifetime() / 2, kMinTimeout, kMaxTimeout);
+  fetcher_.FetchManifest(request, [=, this](StatusOr<FetchedManifest> fetched) {
+    if (!fetched.ok()) return on_done({});
+    pool_.Submit([=, this, manifest = *std::move(fetched)] {
+      const Status status = tracker_.OfferManifest(request.replica, manifest);
+      if (status.ok()) {
+        contact_time.Set(static_cast<double>(GetUnixSeconds()));
+      } else if (!absl::IsCancelled(status)) {
+        rejections.Increment();
+        errors_.AddWarning(std::string(GetMessage(status)));
+      }
+      on_done({.is_trusted = status.ok(), .was_rejected = !status.ok(), .age = manifest.age});
+    });
+  });
+}
+
+}  // namespace zenith

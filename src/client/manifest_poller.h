@@ -1,0 +1,42 @@
+// Keeps a client fresh by polling the replicas for manifests.
+#pragma once
+
+#include "base/thread_pool.h"
+#include "client/revision_tracker.h"
+
+namespace zenith {
+
+// Two kinds of polling run side by side:
+// - Every replica is polled at least twice per manifest lifetime, less the age of a cached answer.
+//   That alone bounds staleness, whichever replicas are frozen and whatever caches lie between.
+// - The preferred replica is watched with long polls, which bring a publish in one round trip.
+//   Where the server or proxy cannot hold a request, it is polled every second instead.
+//
+// Stop the fetcher before destroying this object.
+class ManifestPoller {
+ public:
+  ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, ErrorLog& errors);
+
+  void Start();
+
+ private:
+  struct Outcome {
+    bool is_trusted = false;
+    bool was_rejected = false;  // A manifest arrived, but did not verify or could not be adopted.
+    Duration age{0};
+  };
+
+  void ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache);
+  void ScheduleWatch(Duration delay, bool bypass_cache);
+  void Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done);
+  Duration GetLifetime() const;
+
+  Fetcher& fetcher_;
+  RevisionTracker& tracker_;
+  ErrorLog& errors_;
+  // Verification may fetch a key list, which must not happen on the network thread. One thread per
+  // poll keeps a replica that names unavailable objects from delaying the others.
+  ThreadPool pool_;
+};
+
+}  // namespace zenith

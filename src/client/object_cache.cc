@@ -1,0 +1,81 @@
+#include "client/object_cache.h"
+
+#include <future>
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMaxUnwrittenBytes = 32 * kMiB;
+constexpr uint64_t kMaxQueuedWriteBytes = 48 * kMiB;
+
+}  // namespace
+
+ObjectCache::ObjectCache(Fetcher& fetcher, DiskCache& disk, ErrorLog& errors)
+    : fetcher_(fetcher), disk_(disk), errors_(errors), unwritten_(kMaxUnwrittenBytes) {}
+
+StatusOr<std::string> ObjectCache::Load(const ObjectRef& object, FetchMode mode) {
+  if (const auto bytes = unwritten_.Find(object.hash)) return **bytes;
+  if (auto bytes = disk_.Get(object.hash)) return *std::move(bytes);
+  if (mode == FetchMode::kNonBlocking) {
+    StartFetch(object, FetchPriority::kDemand);
+    return MakeWouldBlockError();
+  }
+  const auto promise = std::make_shared<std::promise<StatusOr<FetchedBytes>>>();
+  auto future = promise->get_future();
+  fetcher_.FetchObject(object, FetchPriority::kDemand,
+                       [this, object, promise](const StatusOr<FetchedBytes>& fetched) {
+                         if (fetched.ok()) Insert(object.hash, fetched->bytes);
+                         promise->set_value(fetched);
+                       });
+  const StatusOr<FetchedBytes> fetched = future.get();
+  if (!fetched.ok()) return ConvertFetchError(fetched.status());
+  return *fetched->bytes;
+}
+
+void ObjectCache::StartFetch(const ObjectRef& object, FetchPriority priority,
+                             std::function<void(const Status&)> on_done) {
+  if (Contains(object.hash)) {
+    if (on_done) on_done(OkStatus());
+    return;
+  }
+  fetcher_.FetchObject(
+      object, priority,
+      [this, object, on_done = std::move(on_done)](const StatusOr<FetchedBytes>& fetched) {
+        if (fetched.ok()) Insert(object.hash, fetched->bytes);
+        if (on_done) on_done(fetched.status());
+      });
+}
+
+std::optional<std::string> ObjectCache::ReadRange(const Hash& hash, uint64_t offset,
+                                                  uint64_t size) {
+  if (const auto bytes = unwritten_.Find(hash); bytes && offset <= (*bytes)->size()) {
+    return (*bytes)->substr(offset, size);
+  }
+  return disk_.ReadRange(hash, offset, size);
+}
+
+void ObjectCache::Insert(const Hash& hash, const BytesPtr& bytes) {
+  if (Contains(hash)) return;
+  unwritten_.Insert(hash, bytes, bytes->size());
+  SubmitWrite(bytes->size(), [this, hash, bytes] {
+    if (WriteToDisk(hash, *bytes)) unwritten_.Erase(hash);
+  });
+}
+
+bool ObjectCache::SubmitWrite(uint64_t byte_count, std::function<void()> write) {
+  const bool is_submitted = (queued_write_bytes_ += byte_count) <= kMaxQueuedWriteBytes &&
+                            writer_pool_.TrySubmit([this, byte_count, write = std::move(write)] {
+                              write();
+                              queued_write_bytes_ -= byte_count;
+                            });
+  if (!is_submitted) queued_write_bytes_ -= byte_count;
+  return is_submitted;
+}
+
+bool ObjectCache::WriteToDisk(const Hash& hash, std::string_view bytes) {
+  const Status status = disk_.Put(hash, bytes);
+  if (!status.ok()) errors_.AddWarning(fmt::format("cannot write to the disk cache: {}", status));
+  return status.ok();
+}
+
+}  // namespace zenith

@@ -1,0 +1,44 @@
+#include "fetch/hint_sender.h"
+
+#include <map>
+#include <vector>
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxUnansweredRequests = 64;
+constexpr std::chrono::seconds kHintTimeout{5};
+
+}  // namespace
+
+void HintSender::Send(std::span<const ObjectRef> objects) {
+  std::map<int, std::vector<PrefetchHint>> hints_by_proxy;
+  for (const ObjectRef& object : objects) {
+    const int proxy = selector_.RankProxies(object.hash).front();
+    if (!selector_.IsZenithProxy(proxy) || !selector_.IsProxyHealthy(proxy)) continue;
+    std::vector<PrefetchHint>& hints = hints_by_proxy[proxy];
+    hints.push_back({object.hash, object.size});
+    if (hints.size() < kMaxHintsPerRequest) continue;
+    SendToProxy(proxy, hints);
+    hints_by_proxy.erase(proxy);
+  }
+  for (const auto& [proxy, hints] : hints_by_proxy) SendToProxy(proxy, hints);
+}
+
+void HintSender::SendToProxy(int proxy, std::span<const PrefetchHint> hints) {
+  if (unanswered_count_ >= kMaxUnansweredRequests) return;
+  ++unanswered_count_;
+  for (const PrefetchHint& hint : hints) counters_.hinted_bytes.Add(hint.size);
+  HttpClientRequest request;
+  request.method = "POST";
+  request.url = selector_.replica_url(selector_.RankReplicas().front());
+  request.url += kPrefetchUrlPath;
+  request.proxy_url = selector_.proxy_url(proxy);
+  request.body = EncodePrefetchHints(hints);
+  request.max_response_bytes = 4 << 10;
+  request.total_timeout = kHintTimeout;
+  http_.Start(std::move(request),
+              [this](const StatusOr<HttpClientResponse>&) { --unanswered_count_; });
+}
+
+}  // namespace zenith

@@ -1,0 +1,32 @@
+// Sends prefetch hints to the proxies that own the objects. Internal to the fetch library.
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "fetch/fetch_counters.h"
+#include "fetch/source_selector.h"
+#include "format/object_ref.h"
+#include "http/client.h"
+#include "http/protocol.h"
+
+namespace zenith {
+
+// Hints are never retried, and are dropped while many are unanswered. Thread-safe.
+class HintSender {
+ public:
+  HintSender(HttpClient& http, const SourceSelector& selector, FetchCounters& counters)
+      : http_(http), selector_(selector), counters_(counters) {}
+
+  void Send(std::span<const ObjectRef> objects);
+
+ private:
+  void SendToProxy(int proxy, std::span<const PrefetchHint> hints);
+
+  HttpClient& http_;
+  const SourceSelector& selector_;
+  FetchCounters& counters_;
+  std::atomic<int> unanswered_count_ = 0;
+};
+
+}  // namespace zenith

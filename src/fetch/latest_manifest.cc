@@ -1,0 +1,203 @@
+#include "fetch/latest_manifest.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <set>
+
+namespace zenith {
+namespace {
+
+constexpr std::chrono::milliseconds kWaitForMajority{1000};
+constexpr std::chrono::milliseconds kWaitAfterMajority{50};
+constexpr std::chrono::milliseconds kFirstRetryDelay{100};
+constexpr int kMaxRetryDoublings = 4;
+
+struct Reply {
+  ManifestRequest request;
+  StatusOr<FetchedManifest> manifest;
+  int retry_count = 0;
+};
+
+// Outlives the search, since slow replicas answer after it has ended.
+struct ReplyQueue {
+  std::mutex mutex;
+  std::condition_variable became_non_empty;
+  std::deque<Reply> replies;  // Guarded by mutex.
+};
+
+bool IsTransient(const Status& error) {
+  return absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) ||
+         absl::IsResourceExhausted(error);
+}
+
+class ManifestSearch {
+ public:
+  ManifestSearch(Fetcher& fetcher, const PublicKey& trusted_root,
+                 const LatestManifestOptions& options)
+      : fetcher_(fetcher), trusted_root_(trusted_root), options_(options) {}
+
+  StatusOr<VerifiedManifest> Run();
+
+ private:
+  void SendRequest(const ManifestRequest& request, int retry_count);
+  std::optional<Reply> WaitForReply(MonotonicTime deadline);
+  void HandleReply(Reply reply);
+  Status VerifyReply(int replica, const std::string& text);
+
+  Fetcher& fetcher_;
+  const PublicKey& trusted_root_;
+  const LatestManifestOptions& options_;
+  const std::shared_ptr<ReplyQueue> queue_ = std::make_shared<ReplyQueue>();
+  MonotonicTime deadline_ = GetMonotonicTime() + options_.timeout;
+  int unanswered_count_ = 0;
+  std::multimap<MonotonicTime, Reply> retries_;
+  std::set<int> verified_replicas_;
+  std::set<int> failed_replicas_;
+  std::optional<VerifiedManifest> newest_;
+  Status error_;
+};
+
+StatusOr<VerifiedManifest> ManifestSearch::Run() {
+  const SourceSelector& sources = fetcher_.sources();
+  // A request through every proxy tells which of them serve ranges, and opens their connections.
+  for (int index = 0; index < std::max(sources.replica_count(), sources.proxy_count()); ++index) {
+    SendRequest({.replica = index % sources.replica_count(), .bypass_cache = options_.bypass_cache},
+                0);
+  }
+  while (unanswered_count_ > 0 || (!newest_ && !retries_.empty())) {
+    const bool is_retry_next = !retries_.empty() && retries_.begin()->first < deadline_;
+    if (auto reply = WaitForReply(is_retry_next ? retries_.begin()->first : deadline_)) {
+      HandleReply(*std::move(reply));
+    } else if (is_retry_next) {
+      const Reply failed = std::move(retries_.extract(retries_.begin()).mapped());
+      SendRequest(failed.request, failed.retry_count + 1);
+    } else {
+      break;
+    }
+    if (newest_ &&
+        std::ssize(verified_replicas_) + std::ssize(failed_replicas_) >= sources.replica_count()) {
+      break;
+    }
+  }
+  if (newest_) return *std::move(newest_);
+  if (!error_.ok()) return error_;
+  return DeadlineExceededError("{}{}: no response within {:g} s", sources.replica_url(0),
+                               kManifestUrlPath, ToSeconds(options_.timeout));
+}
+
+void ManifestSearch::SendRequest(const ManifestRequest& request, int retry_count) {
+  ++unanswered_count_;
+  fetcher_.FetchManifest(request,
+                         [queue = queue_, request, retry_count](StatusOr<FetchedManifest> result) {
+                           const std::lock_guard lock(queue->mutex);
+                           queue->replies.push_back({request, std::move(result), retry_count});
+                           queue->became_non_empty.notify_one();
+                         });
+}
+
+std::optional<Reply> ManifestSearch::WaitForReply(MonotonicTime deadline) {
+  std::unique_lock lock(queue_->mutex);
+  if (!queue_->became_non_empty.wait_until(lock, deadline,
+                                           [&] { return !queue_->replies.empty(); })) {
+    return std::nullopt;
+  }
+  Reply reply = std::move(queue_->replies.front());
+  queue_->replies.pop_front();
+  --unanswered_count_;
+  return reply;
+}
+
+void ManifestSearch::HandleReply(Reply reply) {
+  const int replica = reply.request.replica;
+  const MonotonicTime arrival_time = GetMonotonicTime();
+  const Status status =
+      reply.manifest.ok() ? VerifyReply(replica, reply.manifest->text) : reply.manifest.status();
+  if (status.ok()) {
+    verified_replicas_.insert(replica);
+    failed_replicas_.erase(replica);
+    const bool has_majority =
+        2 * std::ssize(verified_replicas_) > fetcher_.sources().replica_count();
+    deadline_ =
+        std::min(deadline_, arrival_time + (has_majority ? kWaitAfterMajority : kWaitForMajority));
+    return;
+  }
+  // A refusal to trust explains more than the outage of another replica.
+  if (!absl::IsUnauthenticated(error_)) error_ = status;
+  if (reply.manifest.ok() && reply.retry_count < std::max(1, fetcher_.sources().proxy_count())) {
+    return SendRequest({.replica = replica, .bypass_cache = true}, reply.retry_count + 1);
+  }
+  if (!verified_replicas_.contains(replica)) failed_replicas_.insert(replica);
+  if (!IsTransient(status) || options_.previous != nullptr) return;
+  // With no revision at all, a proxy's expired copy is better than none.
+  reply.request.allow_stale = true;
+  const auto delay = kFirstRetryDelay * (1 << std::min(reply.retry_count, kMaxRetryDoublings));
+  retries_.emplace(GetMonotonicTime() + delay, std::move(reply));
+}
+
+Status ManifestSearch::VerifyReply(int replica, const std::string& text) {
+  if (options_.on_unverified_manifest) {
+    if (const auto manifest = DecodeManifest(text); manifest.ok()) {
+      options_.on_unverified_manifest(*manifest);
+    }
+  }
+  const VerifiedManifest* current = newest_ ? &*newest_ : options_.previous;
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer,
+                          CheckReplicaManifest(fetcher_, replica, text, trusted_root_, current));
+  if (newer) {
+    newest_ = std::move(newer);
+  } else if (!newest_) {
+    newest_ = *options_.previous;
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<VerifiedManifest> FetchLatestManifest(Fetcher& fetcher, const PublicKey& trusted_root,
+                                               const LatestManifestOptions& options) {
+  return ManifestSearch(fetcher, trusted_root, options).Run();
+}
+
+StatusOr<std::optional<VerifiedManifest>> CheckReplicaManifest(Fetcher& fetcher, int replica,
+                                                               std::string_view text,
+                                                               const PublicKey& trusted_root,
+                                                               const VerifiedManifest* current) {
+  SourceSelector& sources = fetcher.sources();
+  if (current != nullptr && text == current->bytes) {
+    sources.ReportReplicaRevision(replica, current->manifest.revision);
+    return std::nullopt;
+  }
+  StatusOr<VerifiedManifest> candidate = VerifyManifest(
+      text, trusted_root, current, [&](const ObjectRef& list) { return fetcher.GetObject(list); });
+  if (absl::IsFailedPrecondition(candidate.status())) {
+    // Its key list is outdated, so its revision number is not to be believed either.
+    sources.ReportReplicaRevision(replica, 0);
+    return std::nullopt;
+  }
+  const ManifestOrder order = candidate.ok() && current != nullptr
+                                  ? CompareManifests(*candidate, *current)
+                                  : ManifestOrder::kNewer;
+  if (order == ManifestOrder::kConflicting) {
+    candidate = UnauthenticatedError("a second, different manifest has revision number {}",
+                                     current->manifest.revision);
+  }
+  if (!candidate.ok()) {
+    const Status error = AddContext(candidate.status(),
+                                    sources.replica_url(replica) + std::string(kManifestUrlPath));
+    sources.ReportReplicaFailure(replica, error, GetMonotonicTime());
+    return error;
+  }
+  if (order == ManifestOrder::kVoidsCurrent) {
+    for (int other = 0; other < sources.replica_count(); ++other) {
+      sources.ReportReplicaRevision(other, 0);
+    }
+  }
+  sources.ReportReplicaRevision(replica, candidate->manifest.revision);
+  if (order != ManifestOrder::kNewer && order != ManifestOrder::kVoidsCurrent) return std::nullopt;
+  return *std::move(candidate);
+}
+
+}  // namespace zenith

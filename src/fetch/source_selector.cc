@@ -1,0 +1,174 @@
+#include "fetch/source_selector.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+#include <utility>
+
+namespace zenith {
+namespace {
+
+constexpr std::chrono::milliseconds kFirstBackoff{500};
+constexpr int kMaxBackoffDoublings = 6;
+
+// Latencies up to 1.5 times the lowest plus this margin count as equal.
+constexpr std::chrono::milliseconds kLatencyMargin{15};
+
+}  // namespace
+
+void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime now) {
+  status.last_error = GetMessage(error);
+  // Concurrent requests that fail together are one failure.
+  if (!status.is_healthy && now < backoff_end) return;
+  status.is_healthy = false;
+  backoff_end = now + kFirstBackoff * (1 << failure_count);
+  failure_count = std::min(failure_count + 1, kMaxBackoffDoublings);
+}
+
+void SourceSelector::Source::RecordAlive(MonotonicTime now) {
+  if (now >= backoff_end) status.is_healthy = true;
+}
+
+void SourceSelector::Source::RecordDelivery() {
+  status.is_healthy = true;
+  failure_count = 0;
+  backoff_end = {};
+}
+
+SourceSelector::SourceSelector(std::vector<std::string> replica_urls,
+                               std::vector<std::string> proxy_urls, bool allow_direct)
+    : replica_urls_(std::move(replica_urls)),
+      proxy_urls_(std::move(proxy_urls)),
+      allow_direct_(allow_direct || proxy_urls_.empty()) {
+  for (const std::string& url : replica_urls_) replicas_.emplace_back().status.url = url;
+  for (const std::string& url : proxy_urls_) {
+    proxies_.emplace_back().status.url = url;
+    proxy_seeds_.push_back(ComputeHash(url).GetPrefix());
+  }
+}
+
+std::vector<int> SourceSelector::RankProxies(const Hash& key) const {
+  std::vector<int> order(proxy_urls_.size());
+  std::iota(order.begin(), order.end(), 0);
+  const uint64_t prefix = key.GetPrefix();
+  const std::lock_guard lock(mutex_);
+  const auto is_healthy = [&](int proxy) { return proxies_[proxy].status.is_healthy; };
+  std::ranges::sort(order, std::greater(), [&](int proxy) {
+    return std::pair(is_healthy(proxy), MixBits(prefix ^ proxy_seeds_[proxy]));
+  });
+  if (allow_direct_) order.insert(std::ranges::partition_point(order, is_healthy), kDirect);
+  return order;
+}
+
+std::vector<int> SourceSelector::RankReplicas() const {
+  std::vector<int> order(replica_urls_.size());
+  std::iota(order.begin(), order.end(), 0);
+  const std::lock_guard lock(mutex_);
+  uint64_t highest_revision = 0;
+  for (const Source& replica : replicas_) {
+    highest_revision = std::max(highest_revision, replica.status.revision.value_or(0));
+  }
+  const auto get_tier = [&](int replica) {
+    const SourceStatus& status = replicas_[replica].status;
+    return std::pair(!status.is_healthy, status.revision != highest_revision);
+  };
+  const auto best_tier = get_tier(std::ranges::min(order, {}, get_tier));
+  Duration lowest_latency = std::chrono::hours(1);
+  for (const int replica : order) {
+    if (get_tier(replica) != best_tier) continue;
+    lowest_latency =
+        std::min(lowest_latency, replicas_[replica].status.latency.value_or(lowest_latency));
+  }
+  const Duration near_latency = lowest_latency * 3 / 2 + kLatencyMargin;
+  std::ranges::stable_sort(order, {}, [&](int replica) {
+    const Duration latency = replicas_[replica].status.latency.value_or(near_latency);
+    return std::pair(get_tier(replica), std::max(latency, near_latency));
+  });
+  return order;
+}
+
+bool SourceSelector::IsZenithProxy(int proxy) const {
+  const std::lock_guard lock(mutex_);
+  return proxy != kDirect && proxies_[proxy].status.is_zenith_proxy;
+}
+
+bool SourceSelector::IsProxyHealthy(int proxy) const {
+  const std::lock_guard lock(mutex_);
+  return proxy == kDirect || proxies_[proxy].status.is_healthy;
+}
+
+std::vector<int> SourceSelector::ListProxiesToProbe(MonotonicTime now) const {
+  std::vector<int> result;
+  const std::lock_guard lock(mutex_);
+  for (int proxy = 0; proxy < proxy_count(); ++proxy) {
+    const Source& source = proxies_[proxy];
+    if (!source.status.is_healthy && now >= source.backoff_end) result.push_back(proxy);
+  }
+  return result;
+}
+
+void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
+  const std::lock_guard lock(mutex_);
+  proxies_[proxy].status.is_zenith_proxy = is_zenith_proxy;
+}
+
+void SourceSelector::ReportProxyFailure(int proxy, const Status& error, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  proxies_[proxy].RecordFailure(error, now);
+}
+
+void SourceSelector::ReportProxyAlive(int proxy, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  proxies_[proxy].RecordAlive(now);
+}
+
+void SourceSelector::ReportProxyDelivery(int proxy) {
+  const std::lock_guard lock(mutex_);
+  proxies_[proxy].RecordDelivery();
+}
+
+void SourceSelector::ReportReplicaFailure(int replica, const Status& error, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  replicas_[replica].RecordFailure(error, now);
+}
+
+void SourceSelector::ReportReplicaAlive(int replica, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  replicas_[replica].RecordAlive(now);
+}
+
+void SourceSelector::ReportReplicaDelivery(int replica) {
+  const std::lock_guard lock(mutex_);
+  replicas_[replica].RecordDelivery();
+}
+
+void SourceSelector::ReportReplicaLatency(int replica, Duration latency) {
+  const std::lock_guard lock(mutex_);
+  std::optional<Duration>& estimate = replicas_[replica].status.latency;
+  // Noise only ever adds delay, so a lower sample is taken as it is and a higher one is averaged.
+  estimate = std::min(latency, (latency + estimate.value_or(latency)) / 2);
+}
+
+void SourceSelector::ReportReplicaRevision(int replica, uint64_t revision) {
+  const std::lock_guard lock(mutex_);
+  replicas_[replica].status.revision = revision;
+}
+
+std::vector<SourceStatus> SourceSelector::CopyStatuses(const std::vector<Source>& sources) {
+  std::vector<SourceStatus> result;
+  result.reserve(sources.size());
+  for (const Source& source : sources) result.push_back(source.status);
+  return result;
+}
+
+std::vector<SourceStatus> SourceSelector::GetReplicaStatuses() const {
+  const std::lock_guard lock(mutex_);
+  return CopyStatuses(replicas_);
+}
+
+std::vector<SourceStatus> SourceSelector::GetProxyStatuses() const {
+  const std::lock_guard lock(mutex_);
+  return CopyStatuses(proxies_);
+}
+
+}  // namespace zenith
