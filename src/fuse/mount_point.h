@@ -1,0 +1,45 @@
+// Mounting, unmounting and finding the kernel's side of a Zenith mount.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+namespace zenith {
+
+// A line of /proc/PID/mountinfo that describes a Zenith mount.
+struct MountInfo {
+  dev_t device_number;
+  std::string root;  // The directory of the file system that is mounted: "/" unless it is a bind mount.
+  std::string mount_point;
+};
+
+// Returns the Zenith mounts of a process, bottom first. `process` is a PID or "self".
+StatusOr<std::vector<MountInfo>> ListMounts(const std::string& process);
+
+// Returns the topmost Zenith mount at the canonical path `mount_point`, or kNotFound.
+StatusOr<MountInfo> FindMount(const std::string& mount_point);
+
+// Returns the canonical path of `path`, which must be a directory with no working Zenith mount on
+// it. A Zenith mount whose processes are all gone is unmounted.
+StatusOr<std::string> PrepareMountPoint(const std::string& path);
+
+// Mounts read-only, nosuid and nodev, and returns the /dev/fuse descriptor. Uses fusermount3 if the
+// caller may not mount. `source` is what `df` shows. Root's mounts always admit other users.
+StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::string& mount_point,
+                                         bool allow_other_users);
+
+// Returns the st_dev of `path` without a request to its file system.
+StatusOr<dev_t> GetDeviceNumber(const std::string& path);
+
+// Sets the kernel's read-ahead window for the mount. Only root may; call before the INIT reply.
+Status SetKernelReadAhead(dev_t device_number, uint64_t read_ahead_bytes);
+
+// Detaches the mount at `mount_point` even if it is in use, provided it is device `device_number`.
+Status UnmountFileSystem(const std::string& mount_point, dev_t device_number);
+
+}  // namespace zenith

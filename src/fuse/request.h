@@ -1,0 +1,51 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <cstring>
+#include <span>
+#include <string_view>
+
+namespace zenith {
+
+// One message read from /dev/fuse. Refers to the bytes and does not own them.
+class Request {
+ public:
+  // `bytes` holds at least a fuse_in_header.
+  explicit Request(std::span<const char> bytes) : bytes_(bytes) {
+    std::memcpy(&header_, bytes.data(), sizeof(header_));
+  }
+
+  const fuse_in_header& header() const { return header_; }
+  std::span<const char> bytes() const { return bytes_; }
+
+  // Returns the structure at `offset` after the header. Fields that an older
+  // kernel does not send are zero.
+  template <typename Argument>
+  Argument GetArgument(size_t offset = 0) const {
+    Argument argument{};
+    const std::span<const char> rest = bytes_.subspan(std::min(bytes_.size(), sizeof(header_) + offset));
+    std::memcpy(&argument, rest.data(), std::min(rest.size(), sizeof(argument)));
+    return argument;
+  }
+
+  // Returns the NUL-terminated name that follows the header.
+  std::string_view GetName() const {
+    const std::span<const char> rest = bytes_.subspan(sizeof(header_));
+    return {rest.data(), strnlen(rest.data(), rest.size())};
+  }
+
+ private:
+  std::span<const char> bytes_;
+  fuse_in_header header_;
+};
+
+// Returns the object representation of a protocol structure.
+template <typename Structure>
+std::string_view GetStructureBytes(const Structure& structure) {
+  return {reinterpret_cast<const char*>(&structure), sizeof(structure)};
+}
+
+}  // namespace zenith

@@ -1,0 +1,151 @@
+#include "fuse/request_loop.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/logging.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxBlockedRequestsPerPool = 256;
+constexpr int kMaxBlockedControlRequests = 32;
+// Decompressing this much takes longer than waking a second reader.
+constexpr uint32_t kLargeReadBytes = 64 * 1024;
+// A reader that finds a request queued this many times in a row cannot keep up alone.
+constexpr int kBacklogRequestCount = 4;
+
+bool IsLargeRead(const Request& request) {
+  return request.header().opcode == FUSE_READ && request.GetArgument<fuse_read_in>().size >= kLargeReadBytes;
+}
+
+}  // namespace
+
+RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal, Duration max_poll_time,
+                         RequestHandler handler, std::function<void()> on_disconnect)
+    : channel_(channel),
+      journal_(journal),
+      handler_(std::move(handler)),
+      on_disconnect_(std::move(on_disconnect)),
+      max_reader_count_(std::clamp<size_t>(GetCoreCount(), 1, kMaxReaderCount)),
+      max_poll_time_(GetCoreCount() > 1 ? max_poll_time : Duration(0)),
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
+      metadata_pool_("fuse-metadata", kMaxBlockedRequestsPerPool),
+      control_pool_("fuse-control", kMaxBlockedControlRequests) {}
+
+RequestLoop::~RequestLoop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  reader_needed_.notify_all();
+  eventfd_write(stop_event_.get(), 1);
+  for (std::thread& reader : readers_) reader.join();
+}
+
+void RequestLoop::Start() {
+  fcntl(channel_.descriptor(), F_SETFL, O_NONBLOCK);
+  for (const size_t slot_index : journal_.RecoverRequests()) SubmitSlot(slot_index);
+  WakeReader();
+}
+
+void RequestLoop::RunReader(size_t reader_index) {
+  pthread_setname_np(pthread_self(), "fuse-reader");
+  const std::span<char> buffer = journal_.PrepareReceiveBuffer(reader_index);
+  {
+    const std::lock_guard lock(mutex_);
+    is_wakeup_pending_ = false;
+  }
+  int backlog_count = 0;
+  while (!is_stopping_) {
+    size_t size = TryReadRequest(buffer);
+    backlog_count = size == 0 ? 0 : backlog_count + 1;
+    if (size == 0) size = WaitForRequest(buffer);
+    if (size == 0) continue;
+    const Request request(buffer.first(size));
+    if (backlog_count >= kBacklogRequestCount || IsLargeRead(request)) {
+      backlog_count = 0;
+      if (!has_listener_) WakeReader();
+    }
+    DispatchRequest(request);
+    RequestJournal::ClearBuffer(buffer);
+  }
+}
+
+size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
+  const ssize_t size = read(channel_.descriptor(), buffer.data(), buffer.size());
+  if (size >= static_cast<ssize_t>(sizeof(fuse_in_header))) return size;
+  if (size < 0 && (errno == ENODEV || errno == ECONNABORTED)) {
+    if (!is_stopping_.exchange(true)) on_disconnect_();
+  } else if (size >= 0 || (errno != EAGAIN && errno != EINTR && errno != ENOENT)) {
+    LogError("{}", ErrnoError(errno, "read /dev/fuse"));
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  return 0;
+}
+
+size_t RequestLoop::WaitForRequest(std::span<char> buffer) {
+  if (!has_listener_.exchange(true)) {
+    const size_t size = ListenForRequest(buffer);
+    has_listener_ = false;
+    return size;
+  }
+  std::unique_lock lock(mutex_);
+  // The listener may have left since, having found no parked reader to wake.
+  if (!has_listener_) return 0;
+  ++parked_reader_count_;
+  reader_needed_.wait(lock, [this] { return is_wakeup_pending_ || is_stopping_; });
+  --parked_reader_count_;
+  is_wakeup_pending_ = false;
+  return 0;
+}
+
+size_t RequestLoop::ListenForRequest(std::span<char> buffer) {
+  const MonotonicTime poll_deadline = GetMonotonicTime() + max_poll_time_;
+  std::array<pollfd, 2> events = {{{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
+  while (!is_stopping_) {
+    if (GetMonotonicTime() >= poll_deadline) poll(events.data(), events.size(), -1);
+    if (const size_t size = TryReadRequest(buffer); size > 0) return size;
+  }
+  return 0;
+}
+
+void RequestLoop::WakeReader() {
+  std::unique_lock lock(mutex_);
+  if (is_wakeup_pending_ || is_stopping_) return;
+  if (parked_reader_count_ > 0) {
+    is_wakeup_pending_ = true;
+    lock.unlock();
+    reader_needed_.notify_one();
+  } else if (readers_.size() < max_reader_count_) {
+    is_wakeup_pending_ = true;
+    readers_.emplace_back(&RequestLoop::RunReader, this, readers_.size());
+  }
+}
+
+void RequestLoop::DispatchRequest(const Request& request) {
+  if (handler_(request, /*may_block=*/false)) return;
+  if (const std::optional<size_t> slot_index = journal_.StoreRequest(request)) {
+    SubmitSlot(*slot_index);
+    return;
+  }
+  WakeReader();
+  handler_(request, /*may_block=*/true);
+}
+
+void RequestLoop::SubmitSlot(size_t slot_index) {
+  const uint32_t opcode = journal_.GetRequest(slot_index).header().opcode;
+  ThreadPool& pool = opcode == FUSE_READ ? data_pool_ : opcode == FUSE_IOCTL ? control_pool_ : metadata_pool_;
+  pool.Submit([this, slot_index] {
+    handler_(journal_.GetRequest(slot_index), /*may_block=*/true);
+    journal_.ReleaseSlot(slot_index);
+  });
+}
+
+}  // namespace zenith

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file_descriptor.h"
+#include "base/thread_pool.h"
+#include "fuse/channel.h"
+#include "fuse/request_journal.h"
+
+namespace zenith {
+
+// Answers `request` and returns true. If `may_block` is false and the answer has to wait for the
+// network or a switch, it returns false instead and is called again with `may_block` set.
+using RequestHandler = std::function<bool(const Request& request, bool may_block)>;
+
+// Reads the requests of a mount and runs the handler on them.
+//
+// A request is first tried on the thread that read it, so one that needs no fetch costs no thread
+// handoff. The others go to pools, so a slow fetch delays no request that does not need it. One
+// reader listens at a time; more are started while requests queue up or large reads are in progress.
+class RequestLoop {
+ public:
+  // `max_poll_time` bounds how long a reader polls for the next request before it sleeps.
+  // `on_disconnect` is called, on a reader thread, when the file system has been unmounted.
+  RequestLoop(const Channel& channel, JournalStorage* journal, Duration max_poll_time,
+              RequestHandler handler, std::function<void()> on_disconnect);
+  // Waits for the handlers that are running or queued.
+  ~RequestLoop();
+
+  // Answers the requests that the previous worker left unanswered, and starts to read new ones.
+  void Start();
+
+ private:
+  void RunReader(size_t reader_index);
+  // These return the size of the request read into `buffer`. The first returns 0 if none is
+  // queued, and the second if the loop is stopping.
+  size_t TryReadRequest(std::span<char> buffer);
+  size_t WaitForRequest(std::span<char> buffer);
+  size_t ListenForRequest(std::span<char> buffer);
+  void WakeReader();
+  void DispatchRequest(const Request& request);
+  void SubmitSlot(size_t slot_index);
+
+  const Channel& channel_;
+  RequestJournal journal_;
+  const RequestHandler handler_;
+  const std::function<void()> on_disconnect_;
+  const size_t max_reader_count_;
+  const Duration max_poll_time_;
+  FileDescriptor stop_event_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_listener_ = false;
+
+  std::mutex mutex_;  // Guards the four members below.
+  std::condition_variable reader_needed_;
+  std::vector<std::thread> readers_;
+  size_t parked_reader_count_ = 0;
+  bool is_wakeup_pending_ = false;
+
+  // Separate pools, so that stalled reads leave threads for lookups and for `zenith status`.
+  ThreadPool data_pool_;
+  ThreadPool metadata_pool_;
+  ThreadPool control_pool_;
+};
+
+}  // namespace zenith
