@@ -49,9 +49,19 @@ RequestLoop::~RequestLoop() {
   for (std::thread& reader : readers_) reader.join();
 }
 
-void RequestLoop::Start() {
+void RequestLoop::Start(bool fail_pending_requests) {
   fcntl(channel_.descriptor(), F_SETFL, O_NONBLOCK);
-  for (const size_t slot_index : journal_.RecoverRequests()) SubmitSlot(slot_index);
+  for (const size_t slot_index : journal_.RecoverRequests()) {
+    if (!fail_pending_requests) {
+      SubmitSlot(slot_index);
+      continue;
+    }
+    const Request request = journal_.GetRequest(slot_index);
+    LogError("EIO for FUSE opcode {} on node {}: the worker crashed repeatedly while it was pending",
+             request.header().opcode, request.header().nodeid);
+    channel_.SendError(request, EIO);
+    journal_.ReleaseSlot(slot_index);
+  }
   WakeReader();
 }
 

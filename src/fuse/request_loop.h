@@ -34,8 +34,9 @@ class RequestLoop {
   // Waits for the handlers that are running or queued.
   ~RequestLoop();
 
-  // Answers the requests that the previous worker left unanswered, and starts to read new ones.
-  void Start();
+  // Answers the requests that the previous worker left unanswered, with EIO if
+  // `fail_pending_requests` is set, and starts to read new ones.
+  void Start(bool fail_pending_requests);
 
  private:
   void RunReader(size_t reader_index);

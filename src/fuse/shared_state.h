@@ -19,7 +19,8 @@ inline constexpr uint64_t kSharedStateVersion = 1;
 struct SharedState {
   uint64_t version;
   uint64_t device_number;  // The st_dev of the mount.
-  uint64_t restart_count;
+  uint64_t restart_count;  // Workers that replaced another.
+  uint64_t failed_reload_count;
   bool has_started;                    // A worker has served the mount.
   std::array<char, 2048> start_error;  // Why the last worker did not start; NUL-terminated.
   JournalStorage journal;

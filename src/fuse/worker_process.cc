@@ -1,0 +1,55 @@
+#include "fuse/worker_process.h"
+
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "base/logging.h"
+
+namespace zenith {
+namespace {
+
+// The supervisor has blocked these signals, and the worker inherits its mask.
+constexpr int kSupervisorDeathSignal = SIGUSR1;
+constexpr int kUnmountSignal = SIGUSR2;
+
+}  // namespace
+
+sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid, bool is_crash_looping)
+    : handover_(std::move(handover)), state_(*state), supervisor_pid_(supervisor_pid), is_crash_looping_(is_crash_looping) {
+  handover_.worker_pid = 0;
+  prctl(PR_SET_NAME, "zenith");
+  prctl(PR_SET_PDEATHSIG, kSupervisorDeathSignal);
+  const sigset_t signals = MakeSignalSet({SIGTERM});
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+void WorkerProcess::WaitForUnmount(const std::function<void()>& run_maintenance) const {
+  std::atomic_ref(state_.has_started).store(true);
+  if (getppid() == supervisor_pid_) kill(supervisor_pid_, SIGUSR1);
+  const sigset_t signals = MakeSignalSet({kSupervisorDeathSignal, kUnmountSignal});
+  const timespec maintenance_interval = {.tv_sec = 1, .tv_nsec = 0};
+  while (sigtimedwait(&signals, nullptr, &maintenance_interval) != kUnmountSignal) {
+    if (getppid() != supervisor_pid_) {
+      LogWarning("supervisor {} is gone; taking over", supervisor_pid_);
+      LogError("{}", ExecuteWithHandover("/proc/self/exe", handover_));
+    }
+    run_maintenance();
+  }
+}
+
+void WorkerProcess::ReportUnmount() { kill(getpid(), kUnmountSignal); }
+
+void WorkerProcess::RequestReload() const {
+  if (getppid() == supervisor_pid_) kill(supervisor_pid_, SIGHUP);
+}
+
+}  // namespace zenith
