@@ -5,7 +5,9 @@
 #include <sys/vfs.h>
 
 #include <cerrno>
+#include <thread>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "fuse/control_message.h"
@@ -14,6 +16,7 @@ namespace zenith {
 namespace {
 
 constexpr int kMaxAttemptCount = 8;
+constexpr Duration kReloadTimeout = std::chrono::seconds(60);
 
 // Returns the reply, or nullopt if the worker was replaced between two of its parts.
 StatusOr<std::optional<std::string>> ExchangeMessages(int descriptor, const std::string& request) {
@@ -55,6 +58,19 @@ StatusOr<nlohmann::json> SendControlRequest(const std::string& path, const nlohm
     if (reply->has_value()) return ParseReply(**reply);
   }
   return UnavailableError("{}: the mount's worker process keeps restarting", Quote(path));
+}
+
+StatusOr<nlohmann::json> ReloadMount(const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(nlohmann::json before, SendControlRequest(path, {{"command", "reload"}}));
+  for (const MonotonicTime deadline = GetMonotonicTime() + kReloadTimeout; GetMonotonicTime() < deadline;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    ZENITH_ASSIGN_OR_RETURN(nlohmann::json after, SendControlRequest(path, {{"command", "status"}}));
+    if (after["failed_reload_count"] != before["failed_reload_count"]) {
+      return FailedPreconditionError("the installed program cannot take over {}, so the running one stays; the mount's log has the cause", Quote(path));
+    }
+    if (after["restart_count"] != before["restart_count"]) return after;
+  }
+  return DeadlineExceededError("{} was not reloaded within {} s", Quote(path), ToSeconds(kReloadTimeout));
 }
 
 }  // namespace zenith

@@ -11,4 +11,8 @@ namespace zenith {
 // the reply. Blocks until the mount answers.
 StatusOr<nlohmann::json> SendControlRequest(const std::string& path, const nlohmann::json& request);
 
+// Makes the mount at `path` execute the installed program and read its options again, and returns
+// the status of the new worker.
+StatusOr<nlohmann::json> ReloadMount(const std::string& path);
+
 }  // namespace zenith

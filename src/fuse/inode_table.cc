@@ -18,9 +18,9 @@ constexpr size_t kMaxAttributeRequestCounts = 65536;
 
 }  // namespace
 
-InodeTable::InodeTable(NodeStorage* storage, const RevisionRoot& first_revision)
+InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision)
     : storage_(*storage), graph_(storage) {
-  if (GetHistoryEntry(storage_.sequence).catalog_size == 0) storage_.history[0] = first_revision;
+  if (GetHistoryEntry(storage_.sequence).root.size == 0) storage_.history[0] = first_revision;
 }
 
 Node InodeTable::GetNode(NodeId id) const {
@@ -37,13 +37,24 @@ Node InodeTable::GetNode(NodeId id) const {
   node.revision = node.is_live() ? GetHistoryEntry(node.sequence) : GetStoredRevision(node.revision_id);
   node.listing_version =
       record.listing_version > node.sequence ? record.previous_listing_version : record.listing_version;
+  node.previous_listing_version = record.previous_listing_version;
   node.is_switching = is_caching_suspended_;
   return node;
 }
 
-RevisionRoot InodeTable::GetLiveRevision() const {
+Revision InodeTable::GetLiveRevision() const {
   const std::lock_guard lock(mutex_);
   return GetHistoryEntry(storage_.sequence);
+}
+
+uint32_t InodeTable::GetSequence() const {
+  const std::lock_guard lock(mutex_);
+  return storage_.sequence;
+}
+
+NodeId InodeTable::FindNode(const NodeKey& key) const {
+  const std::lock_guard lock(mutex_);
+  return graph_.FindNode(key);
 }
 
 size_t InodeTable::GetNodeCount() const {
@@ -81,7 +92,7 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   return {id, is_cacheable, !record.is_settling};
 }
 
-NodeId InodeTable::AddRevisionLookup(const RevisionRoot& revision) {
+NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
   const std::lock_guard lock(mutex_);
   const NodeId id = FindOrAddRevision(revision);
   if (id != 0) ++graph_.GetRecord(id).lookup_count;
@@ -127,7 +138,7 @@ bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
   return !record.is_settling;
 }
 
-std::optional<RevisionRoot> InodeTable::FindListingRevision(NodeId id, uint32_t version,
+std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t version,
                                                             uint32_t version_mask) const {
   const std::lock_guard lock(mutex_);
   const NodeRecord& record = graph_.GetRecord(id);
@@ -142,14 +153,14 @@ std::optional<RevisionRoot> InodeTable::FindListingRevision(NodeId id, uint32_t 
   return GetHistoryEntry(storage_.sequence - age);
 }
 
-std::vector<RevisionRoot> InodeTable::ListRevisions() const {
+std::vector<Revision> InodeTable::ListRevisions() const {
   const std::lock_guard lock(mutex_);
-  std::vector<RevisionRoot> revisions;
+  std::vector<Revision> revisions;
   for (const NodeId id : graph_.ListNodes(NodeKind::kRevision)) revisions.push_back(GetStoredRevision(id));
   return revisions;
 }
 
-void InodeTable::SetFileRevision(NodeId id, const RevisionRoot& revision) {
+void InodeTable::SetFileRevision(NodeId id, const Revision& revision) {
   const std::lock_guard lock(mutex_);
   if (const NodeId revision_id = FindOrAddRevision(revision)) graph_.SetRevision(id, revision_id);
 }
@@ -181,7 +192,7 @@ void InodeTable::SuspendCaching() {
   is_caching_suspended_ = true;
 }
 
-void InodeTable::CommitSwitch(const RevisionRoot& next, std::span<const NodeId> invalidated_ids,
+void InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
                               std::span<const NodeId> changed_directory_ids) {
   const std::lock_guard lock(mutex_);
   const NodeId old_revision_id = FindOrAddRevision(GetHistoryEntry(storage_.sequence));
@@ -206,20 +217,20 @@ void InodeTable::EndSwitch() {
   graph_.SetFreesDeferred(false);
 }
 
-const RevisionRoot& InodeTable::GetHistoryEntry(uint32_t sequence) const {
+const Revision& InodeTable::GetHistoryEntry(uint32_t sequence) const {
   return storage_.history[sequence % NodeStorage::kHistorySize];
 }
 
-RevisionRoot InodeTable::GetStoredRevision(NodeId revision_id) const {
-  RevisionRoot revision;
+Revision InodeTable::GetStoredRevision(NodeId revision_id) const {
+  Revision revision;
   std::memcpy(&revision, graph_.GetRecord(revision_id).name().data(), sizeof(revision));
   return revision;
 }
 
-NodeId InodeTable::FindOrAddRevision(const RevisionRoot& revision) {
+NodeId InodeTable::FindOrAddRevision(const Revision& revision) {
   NodeRecord initial = {};
   initial.kind = NodeKind::kRevision;
-  initial.key = {MixBits(revision.number + 1), revision.catalog_hash.GetPrefix()};
+  initial.key = {MixBits(revision.number + 1), revision.root.hash.GetPrefix()};
   return graph_.FindOrAddNode(initial, GetStructureBytes(revision));
 }
 

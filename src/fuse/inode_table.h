@@ -21,10 +21,11 @@ struct Node {
   NodeKey key = {};
   std::string path;            // From the root of its tree, without a leading slash.
   uint64_t parent_inode_number = 0;
-  RevisionRoot revision;       // The revision to read it from.
+  Revision revision;       // The revision to read it from.
   NodeId revision_id = 0;      // 0 if it follows the live revision.
   uint32_t sequence = 0;       // The number of switches so far.
   uint32_t listing_version = 0;
+  uint32_t previous_listing_version = 0;
   bool is_switching = false;
 
   bool is_live() const { return revision_id == 0; }
@@ -56,16 +57,19 @@ class InodeTable {
   static constexpr size_t kMaxNegativeCount = 1 << 18;
 
   // `first_revision` becomes the live one if `storage` is empty.
-  InodeTable(NodeStorage* storage, const RevisionRoot& first_revision);
+  InodeTable(NodeStorage* storage, const Revision& first_revision);
 
   Node GetNode(NodeId id) const;
-  RevisionRoot GetLiveRevision() const;
+  Revision GetLiveRevision() const;
+  uint32_t GetSequence() const;
+  // Returns 0 if there is no such node.
+  NodeId FindNode(const NodeKey& key) const;
   size_t GetNodeCount() const;
 
   // Counts one lookup of the child `name`. The ID is 0 if the table is full.
   LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind, const NodeKey& key);
   // Counts one lookup of the root of a pinned tree.
-  NodeId AddRevisionLookup(const RevisionRoot& revision);
+  NodeId AddRevisionLookup(const Revision& revision);
   // Returns true if the kernel may cache the absence of the child `name`.
   bool AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key);
   void ForgetLookups(NodeId id, uint64_t lookup_count);
@@ -75,12 +79,12 @@ class InodeTable {
 
   // Returns the revision in which live directory `id` had the listing of version `version`,
   // compared under `version_mask`, or nullopt if that is too many switches ago.
-  std::optional<RevisionRoot> FindListingRevision(NodeId id, uint32_t version, uint32_t version_mask) const;
+  std::optional<Revision> FindListingRevision(NodeId id, uint32_t version, uint32_t version_mask) const;
 
   // Returns the revisions that nodes are read from, other than the live one.
-  std::vector<RevisionRoot> ListRevisions() const;
+  std::vector<Revision> ListRevisions() const;
   // Makes file `id` read from `revision`, which must hold the same file.
-  void SetFileRevision(NodeId id, const RevisionRoot& revision);
+  void SetFileRevision(NodeId id, const Revision& revision);
 
   // The steps of a switch, in order; one switch at a time. EndSwitch may follow any step.
   //
@@ -93,15 +97,15 @@ class InodeTable {
   void SuspendCaching();
   // Makes `next` the live revision. The kernel must have dropped the dentries of
   // `invalidated_ids`, and the attributes and listings of `changed_directory_ids`.
-  void CommitSwitch(const RevisionRoot& next, std::span<const NodeId> invalidated_ids,
+  void CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
                     std::span<const NodeId> changed_directory_ids);
   void EndSwitch();
 
  private:
   // These require mutex_.
-  const RevisionRoot& GetHistoryEntry(uint32_t sequence) const;
-  RevisionRoot GetStoredRevision(NodeId revision_id) const;
-  NodeId FindOrAddRevision(const RevisionRoot& revision);
+  const Revision& GetHistoryEntry(uint32_t sequence) const;
+  Revision GetStoredRevision(NodeId revision_id) const;
+  NodeId FindOrAddRevision(const Revision& revision);
   bool IsCacheable(const Node& node) const;
   KnownChild GetKnownChild(NodeId id) const;
   void MarkDirectoryChanged(NodeId id);

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "format/entry.h"
+
 namespace zenith {
 
 inline constexpr int kMaxLinkStage = 3;
@@ -13,6 +15,11 @@ struct ChangedLink {
   std::string path;    // From the root of the tree, without a leading slash.
   std::string target;  // In the old revision.
 };
+
+// True if `old_entry` is a symbolic link and `new_entry`, which may be null, is none with that target.
+inline bool IsLinkRedirected(const Entry& old_entry, const EntryPtr& new_entry) {
+  return old_entry.is_symlink() && (new_entry == nullptr || new_entry->symlink_target != old_entry.symlink_target);
+}
 
 // Returns a stage from 0 to kMaxLinkStage for each link, such that a path walk
 // through several of them meets them in increasing stage. A switch holds lookups

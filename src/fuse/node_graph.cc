@@ -54,8 +54,13 @@ std::vector<NodeId> NodeGraph::ListNodes(NodeKind kind) const {
   return ids;
 }
 
+NodeId NodeGraph::FindNode(const NodeKey& key) const {
+  const auto found = ids_by_key_.find(key);
+  return found == ids_by_key_.end() ? 0 : *found;
+}
+
 NodeId NodeGraph::FindOrAddNode(const NodeRecord& record, std::string_view name) {
-  if (const auto found = ids_by_key_.find(record.key); found != ids_by_key_.end()) return *found;
+  if (const NodeId id = FindNode(record.key)) return id;
   const NodeId id = allocator_.AllocateRecord(record, name);
   if (id != 0) IndexNode(id);
   return id;

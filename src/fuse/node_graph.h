@@ -23,6 +23,8 @@ class NodeGraph {
   std::vector<NodeId> ListChildren(NodeId id) const;
   std::vector<NodeId> ListNodes(NodeKind kind) const;
 
+  // Returns 0 if there is no such node.
+  NodeId FindNode(const NodeKey& key) const;
   // Returns the node with the key of `record`, which is added if there is none. Returns 0 if the
   // storage is full.
   NodeId FindOrAddNode(const NodeRecord& record, std::string_view name);

@@ -4,11 +4,11 @@
 
 #include <array>
 #include <cstdint>
-#include <span>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
-#include "base/hash.h"
+#include "client/client.h"
 
 namespace zenith {
 
@@ -19,20 +19,15 @@ inline constexpr NodeId kRootNodeId = 1;
 // A digest of what makes an inode distinct; its first word is the inode number that users see.
 using NodeKey = std::array<uint64_t, 2>;
 
-// All that is needed to read a revision.
-struct RevisionRoot {
-  uint64_t number = 0;
-  int64_t publish_time_s = 0;
-  Hash catalog_hash;
-  uint64_t catalog_size = 0;
-};
+static_assert(std::is_trivially_copyable_v<Revision> && sizeof(Revision) == 56,
+ "Revision is part of the layout that kSharedStateVersion names");
 
 enum class NodeKind : uint8_t {
   kFree,
   kDirectory,
   kFile,      // A regular file or a symbolic link. Immutable, and shared between revisions.
   kNegative,  // A name that the kernel has cached as absent from a live directory.
-  kRevision,  // The root of a pinned tree. Its name holds the bytes of a RevisionRoot.
+  kRevision,  // The root of a pinned tree. Its name holds the bytes of a Revision.
 };
 
 // Followed by `name_size` bytes of name. Each field is updated by a single store, and every state
@@ -66,7 +61,7 @@ struct NodeStorage {
   // Counts the switches; storing it is the switch. Indexes `history` modulo kHistorySize.
   uint32_t sequence;
   uint32_t end_id;
-  std::array<RevisionRoot, kHistorySize> history;
+  std::array<Revision, kHistorySize> history;
   std::array<uint64_t, kMaxWordCount> words;
 };
 

@@ -19,7 +19,17 @@ Status WriteProcessFile(const std::string& name, const std::string& content) {
   return file->WriteAt(0, content);
 }
 
-Status EnterMountNamespace() {
+// The working directory may be in the live tree, which the bind mount has only covered.
+Status ReenterWorkingDirectory(const std::string& mount_point, uint64_t revision) {
+  std::error_code error;
+  const std::string directory = std::filesystem::current_path(error);
+  if (error || !(directory + "/").starts_with(mount_point + "/") || chdir(directory.c_str()) == 0) return OkStatus();
+  return ErrnoError(errno, fmt::format("working directory {} in revision {}", Quote(directory), revision));
+}
+
+}  // namespace
+
+Status EnterMountNamespace(const std::string& mount_point) {
   if (unshare(CLONE_NEWNS) != 0) {
     const uid_t user_id = geteuid();
     const gid_t group_id = getegid();
@@ -30,18 +40,9 @@ Status EnterMountNamespace() {
     ZENITH_RETURN_IF_ERROR(WriteProcessFile("uid_map", fmt::format("{0} {0} 1", user_id)));
     ZENITH_RETURN_IF_ERROR(WriteProcessFile("gid_map", fmt::format("{0} {0} 1", group_id)));
   }
-  return OkStatus();
+  if (mount(nullptr, mount_point.c_str(), nullptr, MS_SLAVE, nullptr) == 0) return OkStatus();
+  return ErrnoError(errno, fmt::format("{} must be a mount point", Quote(mount_point)));
 }
-
-// The working directory may be in the live tree, which the bind mount has only covered.
-Status ReenterWorkingDirectory(const std::string& mount_point, uint64_t revision) {
-  std::error_code error;
-  const std::string directory = std::filesystem::current_path(error);
-  if (error || !(directory + "/").starts_with(mount_point + "/") || chdir(directory.c_str()) == 0) return OkStatus();
-  return ErrnoError(errno, fmt::format("working directory {} in revision {}", Quote(directory), revision));
-}
-
-}  // namespace
 
 StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point, const RevisionSelector& selector) {
   nlohmann::json request = {{"command", "pin"}};
@@ -55,10 +56,8 @@ StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point, const Revisi
   const std::string target = std::filesystem::canonical(mount_point, error);
   if (error) return ErrnoError(error.value(), Quote(mount_point));
   const std::string source = fmt::format("{}/.zenith/revisions/{}", target, revision);
-  ZENITH_RETURN_IF_ERROR(EnterMountNamespace());
-  // As a slave, the mount does not pass the bind mount on to other namespaces.
-  if (mount(nullptr, target.c_str(), nullptr, MS_SLAVE, nullptr) != 0 ||
-      mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) != 0) {
+  ZENITH_RETURN_IF_ERROR(EnterMountNamespace(target));
+  if (      mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) != 0) {
     return ErrnoError(errno, fmt::format("mount revision {} on {}", revision, Quote(target)));
   }
   ZENITH_RETURN_IF_ERROR(ReenterWorkingDirectory(target, revision));

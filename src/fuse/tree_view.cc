@@ -23,11 +23,21 @@ NodeKey FinishKey(const ByteWriter& writer) {
 }  // namespace
 
 StatusOr<EntryPtr> TreeView::FindEntry(std::string_view path) const {
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LoadRoot({revision_.catalog_hash, revision_.catalog_size}));
-  for (size_t start = 0; start < path.size() && entry != nullptr;) {
-    const size_t end = std::min(path.find('/', start), path.size());
-    ZENITH_ASSIGN_OR_RETURN(entry, FindChild(path.substr(0, start == 0 ? 0 : start - 1), entry, path.substr(start, end - start)));
-    start = end + 1;
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, WalkPath(path));
+  return path.empty() ? std::move(entry) : nullptr;
+}
+
+StatusOr<EntryPtr> TreeView::FindDirectoryOrObstacle(std::string_view path) const { return WalkPath(path); }
+
+StatusOr<EntryPtr> TreeView::WalkPath(std::string_view& path) const {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LoadRoot(revision_.root));
+  const char* const start = path.data();
+  std::string_view directory_path;
+  while (!path.empty() && entry != nullptr && entry->is_directory()) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    ZENITH_ASSIGN_OR_RETURN(entry, FindChild(directory_path, entry, name));
+    directory_path = {start, name.data() + name.size()};
+    path.remove_prefix(std::min(name.size() + 1, path.size()));
   }
   return entry;
 }
@@ -40,7 +50,7 @@ StatusOr<EntryPtr> TreeView::FindChild(std::string_view directory_path, const En
 }
 
 EntryPtr TreeView::MakeReservedDirectory() const {
-  const Timestamp publish_time = {.seconds = revision_.publish_time_s};
+  const Timestamp publish_time = {.seconds = revision_.publish_unix_seconds};
   const std::string content = FormatRevisionFile(revision_);
   std::vector<Entry> children(1);
   children[0].name = "revision";
@@ -62,7 +72,7 @@ std::string JoinPath(std::string_view directory_path, std::string_view name) {
   return path;
 }
 
-std::string FormatRevisionFile(const RevisionRoot& revision) { return fmt::format("{}\n", revision.number); }
+std::string FormatRevisionFile(const Revision& revision) { return fmt::format("{}\n", revision.number); }
 
 NodeKey ComputeFileKey(std::string_view path, const Entry& entry) {
   ByteWriter writer = StartKey(NodeKind::kFile, path);
@@ -74,11 +84,11 @@ NodeKey ComputeFileKey(std::string_view path, const Entry& entry) {
   return FinishKey(writer);
 }
 
-NodeKey ComputeDirectoryKey(std::string_view path, const RevisionRoot& revision, bool is_live) {
+NodeKey ComputeDirectoryKey(std::string_view path, const Revision& revision, bool is_live) {
   ByteWriter writer = StartKey(NodeKind::kDirectory, path);
   if (!is_live) {
     writer.WriteVarint(revision.number);
-    writer.WriteHash(revision.catalog_hash);
+    writer.WriteHash(revision.root.hash);
   }
   return FinishKey(writer);
 }

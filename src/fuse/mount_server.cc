@@ -1,0 +1,52 @@
+#include "fuse/mount_server.h"
+
+#include <functional>
+
+#include "base/metrics.h"
+
+namespace zenith {
+
+MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor, SharedState* state,
+                         MountServerOptions options)
+    : options_(std::move(options)),
+      context_{*client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}},
+      gate_(options_.mount_point, options_.drain_time),
+      switcher_(&context_, &gate_),
+      reaper_(&context_, state->device_number, options_.min_tree_idle_time),
+      control_(&context_, &switcher_, &reaper_, options_.hooks),
+      dispatcher_(&context_, &gate_, &reaper_, &control_),
+      loop_(context_.channel, &state->journal, options_.max_poll_time,
+            std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
+      background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1) {
+  loop_.Start(options_.fail_pending_requests);
+  client->SetAdoptionCallback([this](const Revision&) {
+    if (options_.switch_automatically) ScheduleBackgroundWork();
+  });
+  RunMaintenance();
+}
+
+MountServer::~MountServer() {
+  context_.client.SetAdoptionCallback([](const Revision&) {});
+  context_.client.Stop();
+}
+
+void MountServer::RunMaintenance() {
+  static Gauge& revision = GetGauge("zenith_mount_revision", "The revision that the live tree shows.");
+  static Gauge& inode_count = GetGauge("zenith_mount_inodes", "Inodes and absent names that the kernel knows.");
+  const Revision live = context_.table.GetLiveRevision();
+  revision.Set(static_cast<double>(live.number));
+  inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
+  const bool is_behind = options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
+  if (is_behind || reaper_.HasExcessTrees()) ScheduleBackgroundWork();
+}
+
+void MountServer::ScheduleBackgroundWork() {
+  // If the queue is full, the task in it does this work.
+  background_thread_.TrySubmit([this] {
+    // The switcher logs a failure, and RunMaintenance retries.
+    if (options_.switch_automatically) switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
+    if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
+  });
+}
+
+}  // namespace zenith

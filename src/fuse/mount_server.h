@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/thread_pool.h"
+#include "fuse/request_dispatcher.h"
+#include "fuse/request_loop.h"
+#include "fuse/shared_state.h"
+
+namespace zenith {
+
+struct MountServerOptions {
+  std::string mount_point;  // Canonical.
+  bool switch_automatically = true;
+  Duration max_poll_time = std::chrono::microseconds(100);  // See RequestLoop.
+  Duration drain_time = std::chrono::milliseconds(20);      // See LinkGate.
+  Duration min_tree_idle_time = std::chrono::seconds(10);   // See RevisionReaper.
+  bool fail_pending_requests = false;                       // See RequestLoop::Start.
+  ControlHooks hooks;
+  std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
+};
+
+// Serves a mounted FUSE connection from a Client, from construction until destruction. It carries on
+// where the last server of `state` stopped or was killed. Thread-safe.
+class MountServer {
+ public:
+  // `first_revision` is shown if `state` has not been served before. `client` and `state` must
+  // outlive the server.
+  MountServer(Client* client, const Revision& first_revision, int device_descriptor, SharedState* state,
+              MountServerOptions options);
+  // Stops `client`, so that the requests in progress end.
+  ~MountServer();
+
+  // Call about once a second. Retries a failed switch, drops unused pinned trees and updates the
+  // metrics. Never blocks.
+  void RunMaintenance();
+
+  RevisionSwitcher& switcher() { return switcher_; }
+  const InodeTable& table() const { return context_.table; }
+
+ private:
+  void ScheduleBackgroundWork();
+
+  const MountServerOptions options_;
+  MountContext context_;
+  LinkGate gate_;
+  RevisionSwitcher switcher_;
+  RevisionReaper reaper_;
+  ControlServer control_;
+  RequestDispatcher dispatcher_;
+  RequestLoop loop_;
+  // After loop_, because a switch in progress needs the requests in flight to be answered.
+  ThreadPool background_thread_;
+};
+
+}  // namespace zenith
