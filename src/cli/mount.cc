@@ -15,10 +15,13 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
   command.AddChoiceOption("--switch", *switch_mode, {"auto", "manual"},
                           "Move to each new revision at once, or only on `zenith switch`");
-  command.AddFlag("--foreground", launch.stay_in_foreground, "Stay in the foreground and log to standard error");
+  command.AddFlag("--foreground", launch.stay_in_foreground,
+                  "Stay in the foreground and log to standard error");
   command.AddFlag("--allow-other", launch.allow_other_users,
                   "Let other users read an ordinary user's mount; root's mounts always do");
-  command.AddOption("--log-file", launch.log_path, "Log of a background mount (default: mount.log in --cache)")
+  command
+      .AddOption("--log-file", launch.log_path,
+                 "Log of a background mount (default: mount.log in --cache)")
       .SetValueName("FILE");
   command.AddOption("--metrics-listen", options->metrics_address, "Serve /metrics and /health")
       .SetValueName("HOST:PORT");
@@ -27,7 +30,9 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.AddOption("--poll-time", options->server.max_poll_time,
                     "How long an idle core may poll for the kernel's next request; 0 never polls");
   command.EnableConfigFile();
-  command.AddExample("zenith mount http://replica1:8000,http://replica2:8000 /sw --trust root.pub --cache /var/cache/zenith --proxy http://proxy:3128");
+  command.AddExample(
+      "zenith mount http://replica1:8000,http://replica2:8000 /sw --trust root.pub --cache "
+      "/var/cache/zenith --proxy http://proxy:3128");
   command.SetAction([options, switch_mode] {
     options->server.switch_automatically = *switch_mode == "auto";
     return RunMountDaemon(*options);

@@ -13,15 +13,18 @@ Status RunProbe(const ProbeOptions& options) {
   return OkStatus();
 }
 
-const CommandRegistration kRegistration("probe", "Check that a mount is fit to run jobs", [](Command& command) {
-  auto options = std::make_shared<ProbeOptions>();
-  command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount").SetRequired();
-  command.AddOption("--read", options->paths, "Also read this file, relative to MOUNTPOINT").SetValueName("PATH");
-  command.AddOption("--timeout", options->timeout, "Fail if the mount takes longer to answer");
-  command.AddOption("--max-age", options->max_age, "Fail if no replica has answered for this long");
-  command.AddExample("zenith probe /sw --read gcc/13/bin/gcc --max-age 1h");
-  command.SetAction([options] { return RunProbe(*options); });
-});
+const CommandRegistration kRegistration(
+    "probe", "Check that a mount is fit to run jobs", [](Command& command) {
+      auto options = std::make_shared<ProbeOptions>();
+      command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount").SetRequired();
+      command.AddOption("--read", options->paths, "Also read this file, relative to MOUNTPOINT")
+          .SetValueName("PATH");
+      command.AddOption("--timeout", options->timeout, "Fail if the mount takes longer to answer");
+      command.AddOption("--max-age", options->max_age,
+                        "Fail if no replica has answered for this long");
+      command.AddExample("zenith probe /sw --read gcc/13/bin/gcc --max-age 1h");
+      command.SetAction([options] { return RunProbe(*options); });
+    });
 
 }  // namespace
 }  // namespace zenith

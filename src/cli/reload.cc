@@ -13,7 +13,8 @@ Status RunReload(const std::string& mount_point) {
 }
 
 const CommandRegistration kRegistration(
-    "reload", "Hand a mount to the installed program and reread its options, without unmounting", [](Command& command) {
+    "reload", "Hand a mount to the installed program and reread its options, without unmounting",
+    [](Command& command) {
       auto mount_point = std::make_shared<std::string>();
       command.AddOption("MOUNTPOINT", *mount_point, "A Zenith mount").SetRequired();
       command.AddExample("zenith reload /sw");

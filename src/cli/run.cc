@@ -26,7 +26,8 @@ StatusOr<int> RunPinned(RunOptions& options) {
     fmt::print(stderr, "zenith run: --revision and --tag exclude each other\n");
     return kExitUsage;
   }
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, EnterPinnedMount(options.mount_point, options.selector));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
+                          EnterPinnedMount(options.mount_point, options.selector));
   setenv("ZENITH_REVISION", std::to_string(revision).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
   std::vector<char*> arguments;
   for (std::string& argument : options.command_line) arguments.push_back(argument.data());
@@ -37,16 +38,20 @@ StatusOr<int> RunPinned(RunOptions& options) {
   return error_number == ENOENT ? kExitNotFound : kExitNotExecutable;
 }
 
-const CommandRegistration kRegistration("run", "Run a job that sees one revision for its whole life", [](Command& command) {
-  auto options = std::make_shared<RunOptions>();
-  command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount").SetRequired();
-  command.AddOption("COMMAND", options->command_line, "The job and its arguments, after --").SetRequired();
-  command.AddOption("--revision", options->selector.number, "This revision instead of the newest");
-  command.AddOption("--tag", options->selector.tag, "The revision with this tag").SetValueName("NAME");
-  command.AddExample("zenith run /sw -- /sw/python/3.12/bin/python analysis.py");
-  command.AddExample("zenith run /sw --tag production -- ./job.sh");
-  command.SetActionWithExitCode([options] { return RunPinned(*options); });
-});
+const CommandRegistration kRegistration(
+    "run", "Run a job that sees one revision for its whole life", [](Command& command) {
+      auto options = std::make_shared<RunOptions>();
+      command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount").SetRequired();
+      command.AddOption("COMMAND", options->command_line, "The job and its arguments, after --")
+          .SetRequired();
+      command.AddOption("--revision", options->selector.number,
+                        "This revision instead of the newest");
+      command.AddOption("--tag", options->selector.tag, "The revision with this tag")
+          .SetValueName("NAME");
+      command.AddExample("zenith run /sw -- /sw/python/3.12/bin/python analysis.py");
+      command.AddExample("zenith run /sw --tag production -- ./job.sh");
+      command.SetActionWithExitCode([options] { return RunPinned(*options); });
+    });
 
 }  // namespace
 }  // namespace zenith

@@ -24,7 +24,8 @@ std::string FormatValue(const nlohmann::json& value) {
   if (!value.is_object()) return SerializeJson(value);
   std::string text;
   for (const auto& [key, field] : value.items()) {
-    text += fmt::format("{}{}={}", text.empty() ? "" : " ", EscapeControlCharacters(key), FormatValue(field));
+    text += fmt::format("{}{}={}", text.empty() ? "" : " ", EscapeControlCharacters(key),
+                        FormatValue(field));
   }
   return text;
 }
@@ -33,7 +34,8 @@ void PrintField(std::string name, const nlohmann::json& value) {
   std::ranges::replace(name, '_', ' ');
   name = EscapeControlCharacters(name) + ":";
   for (const nlohmann::json& item : value.is_array() ? value : nlohmann::json::array({value})) {
-    if (const std::string text = FormatValue(item); !text.empty()) fmt::print("{:<24} {}\n", std::exchange(name, ""), text);
+    if (const std::string text = FormatValue(item); !text.empty())
+      fmt::print("{:<24} {}\n", std::exchange(name, ""), text);
   }
 }
 
@@ -49,8 +51,10 @@ void PrintStatus(const nlohmann::json& status, bool as_json) {
 }
 
 Status ShowMountStatus(const StatusOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json reply,
-                          SendControlRequest(options.targets.front(), {{"command", options.metrics ? "metrics" : "status"}}));
+  ZENITH_ASSIGN_OR_RETURN(
+      const nlohmann::json reply,
+      SendControlRequest(options.targets.front(),
+                         {{"command", options.metrics ? "metrics" : "status"}}));
   if (options.metrics) {
     fmt::print("{}", reply.value("metrics", ""));
   } else {
@@ -63,27 +67,32 @@ void PrintServerList(const std::vector<nlohmann::json>& statuses, bool as_json) 
   const nlohmann::json none;
   if (as_json) {
     nlohmann::json newest_revision;
-    for (const nlohmann::json& status : statuses) newest_revision = std::max(newest_revision, status.value("revision", none));
+    for (const nlohmann::json& status : statuses)
+      newest_revision = std::max(newest_revision, status.value("revision", none));
     PrintStatus({{"revision", newest_revision}, {"servers", statuses}}, as_json);
     return;
   }
   fmt::print("{:>10} {:>6}  {}\n", "REVISION", "LAG", "URL");
   for (const nlohmann::json& status : statuses) {
-    fmt::print("{:>10} {:>6}  {}{}\n", FormatValue(status.value("revision", none)), FormatValue(status.value("lag", none)),
-               FormatValue(status["url"]), status.contains("error") ? "  " + FormatValue(status["error"]) : "");
+    fmt::print("{:>10} {:>6}  {}{}\n", FormatValue(status.value("revision", none)),
+               FormatValue(status.value("lag", none)), FormatValue(status["url"]),
+               status.contains("error") ? "  " + FormatValue(status["error"]) : "");
   }
 }
 
 Status ShowServerStatuses(const StatusOptions& options) {
-  if (options.metrics) return InvalidArgumentError("--metrics is for a mount; a server has URL/metrics");
+  if (options.metrics)
+    return InvalidArgumentError("--metrics is for a mount; a server has URL/metrics");
   std::vector<std::string> urls;
   for (const std::string& target : options.targets) {
     for (const std::string_view url : SplitText(target, ',')) {
       if (!url.empty()) urls.emplace_back(url);
     }
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<nlohmann::json> statuses, FetchServerStatuses(urls, options.timeout));
-  const auto failed = std::ranges::find_if(statuses, [](const nlohmann::json& status) { return status.contains("error"); });
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<nlohmann::json> statuses,
+                          FetchServerStatuses(urls, options.timeout));
+  const auto failed = std::ranges::find_if(
+      statuses, [](const nlohmann::json& status) { return status.contains("error"); });
   if (statuses.size() != 1) {
     PrintServerList(statuses, options.json);
   } else if (failed == statuses.end()) {
@@ -93,19 +102,25 @@ Status ShowServerStatuses(const StatusOptions& options) {
   return UnavailableError("{}: {}", FormatValue((*failed)["url"]), FormatValue((*failed)["error"]));
 }
 
-const CommandRegistration kRegistration("status", "Show the state of a mount or of servers", [](Command& command) {
-  auto options = std::make_shared<StatusOptions>();
-  command.AddOption("TARGET", options->targets, "A mount point, or the URLs of one or more servers").SetRequired();
-  command.AddFlag("--json", options->json, "Print JSON");
-  command.AddFlag("--metrics", options->metrics, "Print a mount's Prometheus metrics");
-  command.AddOption("--timeout", options->timeout, "How long to wait for a server");
-  command.AddExample("zenith status /sw");
-  command.AddExample("zenith status http://origin:8000 http://replica1:8000 http://replica2:8000");
-  command.SetAction([options] {
-    const bool is_mount = options->targets.size() == 1 && options->targets.front().find("://") == std::string::npos;
-    return is_mount ? ShowMountStatus(*options) : ShowServerStatuses(*options);
-  });
-});
+const CommandRegistration kRegistration(
+    "status", "Show the state of a mount or of servers", [](Command& command) {
+      auto options = std::make_shared<StatusOptions>();
+      command
+          .AddOption("TARGET", options->targets,
+                     "A mount point, or the URLs of one or more servers")
+          .SetRequired();
+      command.AddFlag("--json", options->json, "Print JSON");
+      command.AddFlag("--metrics", options->metrics, "Print a mount's Prometheus metrics");
+      command.AddOption("--timeout", options->timeout, "How long to wait for a server");
+      command.AddExample("zenith status /sw");
+      command.AddExample(
+          "zenith status http://origin:8000 http://replica1:8000 http://replica2:8000");
+      command.SetAction([options] {
+        const bool is_mount = options->targets.size() == 1 &&
+                              options->targets.front().find("://") == std::string::npos;
+        return is_mount ? ShowMountStatus(*options) : ShowServerStatuses(*options);
+      });
+    });
 
 }  // namespace
 }  // namespace zenith

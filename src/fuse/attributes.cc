@@ -36,14 +36,16 @@ uint32_t AttributeEncoder::IdMap::MapId(uint32_t id) const {
 AttributeEncoder::AttributeEncoder()
     : user_ids_("/proc/self/uid_map", geteuid()), group_ids_("/proc/self/gid_map", getegid()) {}
 
-fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, const NodeKey& key, bool may_cache) const {
+fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, const NodeKey& key,
+                                                 bool may_cache) const {
   fuse_attr_out reply = {};
   reply.attr_valid = GetTimeoutSeconds(may_cache);
   fuse_attr& attributes = reply.attr;
   attributes.ino = key[0];
   attributes.size = entry.is_directory() ? kBlockBytes : entry.size;
   attributes.blocks = (attributes.size + kSectorBytes - 1) / kSectorBytes;
-  attributes.atime = attributes.mtime = attributes.ctime = static_cast<uint64_t>(entry.mtime.seconds);
+  attributes.atime = attributes.mtime = attributes.ctime =
+      static_cast<uint64_t>(entry.mtime.seconds);
   attributes.atimensec = attributes.mtimensec = attributes.ctimensec = entry.mtime.nanoseconds;
   attributes.mode = GetFileType(entry) | entry.mode;
   // For a directory, 1 tells `find` that the number of subdirectories is unknown.
@@ -54,7 +56,8 @@ fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, const NodeK
   return reply;
 }
 
-fuse_entry_out AttributeEncoder::EncodeEntry(const Entry& entry, const NodeKey& key, const LookupResult& result) const {
+fuse_entry_out AttributeEncoder::EncodeEntry(const Entry& entry, const NodeKey& key,
+                                             const LookupResult& result) const {
   fuse_entry_out reply = {};
   reply.nodeid = result.id;
   reply.generation = static_cast<uint32_t>(key[1]);

@@ -12,14 +12,16 @@ namespace zenith {
 
 // Converts entries to the kernel's structures. Immutable.
 //
-// Owners are shown as published where the mounting user's namespace can represent them and that user
-// is root. Otherwise the mounting user owns the entry, since no one else could use its owner bits.
+// Owners are shown as published where the mounting user's namespace can represent them and that
+// user is root. Otherwise the mounting user owns the entry, since no one else could use its owner
+// bits.
 class AttributeEncoder {
  public:
   AttributeEncoder();
 
   fuse_attr_out EncodeAttributes(const Entry& entry, const NodeKey& key, bool may_cache) const;
-  fuse_entry_out EncodeEntry(const Entry& entry, const NodeKey& key, const LookupResult& result) const;
+  fuse_entry_out EncodeEntry(const Entry& entry, const NodeKey& key,
+                             const LookupResult& result) const;
   static fuse_entry_out EncodeAbsence(bool may_cache);
 
  private:

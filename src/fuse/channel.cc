@@ -19,7 +19,9 @@ constexpr std::string_view kBarrierName = "..";
 
 std::string EncodeNotification(fuse_notify_code code, std::string_view payload) {
   const fuse_out_header header = {
-      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + payload.size()), .error = code, .unique = 0};
+      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + payload.size()),
+      .error = code,
+      .unique = 0};
   return std::string(GetStructureBytes(header)).append(payload);
 }
 
@@ -34,14 +36,16 @@ int WriteNotification(int descriptor, const std::string& message) {
 }
 
 // Runs in the child of a multi-threaded process: async-signal-safe calls only.
-[[noreturn]] void WriteNotificationsAndExit(int descriptor, const InvalidationBatch& batch, pid_t parent_pid) {
+[[noreturn]] void WriteNotificationsAndExit(int descriptor, const InvalidationBatch& batch,
+                                            pid_t parent_pid) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent_pid) _exit(ESRCH);
   // The sockets and locks of a killed parent must not outlive it.
   close_range(0, descriptor - 1, 0);
   close_range(descriptor + 1, ~0U, 0);
   for (const std::string& message : batch.messages()) {
-    if (const int error_number = WriteNotification(descriptor, message); error_number != 0) _exit(error_number);
+    if (const int error_number = WriteNotification(descriptor, message); error_number != 0)
+      _exit(error_number);
   }
   _exit(0);
 }
@@ -59,23 +63,34 @@ void InvalidationBatch::AddEntry(uint64_t parent_id, std::string_view name) {
 
 void InvalidationBatch::AddBarrier(uint64_t directory_id) { AddEntry(directory_id, kBarrierName); }
 
-void InvalidationBatch::AddInode(uint64_t node_id) { messages_.push_back(EncodeInodeInvalidation(node_id)); }
+void InvalidationBatch::AddInode(uint64_t node_id) {
+  messages_.push_back(EncodeInodeInvalidation(node_id));
+}
 
-void Channel::SendReply(const Request& request, std::string_view payload) const { WriteReply(request, 0, payload); }
+void Channel::SendReply(const Request& request, std::string_view payload) const {
+  WriteReply(request, 0, payload);
+}
 
-void Channel::SendError(const Request& request, int error_number) const { WriteReply(request, error_number, {}); }
+void Channel::SendError(const Request& request, int error_number) const {
+  WriteReply(request, error_number, {});
+}
 
 void Channel::WriteReply(const Request& request, int error_number, std::string_view payload) const {
   fuse_out_header header = {.len = static_cast<uint32_t>(sizeof(fuse_out_header) + payload.size()),
                             .error = -error_number,
                             .unique = request.header().unique};
-  const std::array<iovec, 2> vectors = {{{&header, sizeof(header)}, {const_cast<char*>(payload.data()), payload.size()}}};
-  if (writev(descriptor_, vectors.data(), payload.empty() ? 1 : 2) < 0 && errno != ENOENT && errno != ENODEV) {
-    LogError("{}", ErrnoError(errno, fmt::format("reply to FUSE opcode {}", request.header().opcode)));
+  const std::array<iovec, 2> vectors = {
+      {{&header, sizeof(header)}, {const_cast<char*>(payload.data()), payload.size()}}};
+  if (writev(descriptor_, vectors.data(), payload.empty() ? 1 : 2) < 0 && errno != ENOENT &&
+      errno != ENODEV) {
+    LogError("{}",
+             ErrnoError(errno, fmt::format("reply to FUSE opcode {}", request.header().opcode)));
   }
 }
 
-void Channel::InvalidateInode(uint64_t node_id) const { WriteNotification(descriptor_, EncodeInodeInvalidation(node_id)); }
+void Channel::InvalidateInode(uint64_t node_id) const {
+  WriteNotification(descriptor_, EncodeInodeInvalidation(node_id));
+}
 
 Status Channel::ApplyInvalidations(const InvalidationBatch& batch) const {
   if (batch.messages().empty()) return OkStatus();

@@ -24,13 +24,15 @@ struct ControlHooks {
 // Thread-safe.
 class ControlServer {
  public:
-  ControlServer(MountContext* context, RevisionSwitcher* switcher, RevisionReaper* reaper, ControlHooks hooks);
+  ControlServer(MountContext* context, RevisionSwitcher* switcher, RevisionReaper* reaper,
+                ControlHooks hooks);
 
   // Answers an IOCTL request for kControlIoctl. Blocks.
   void HandleRequest(const Request& request, const Node& node);
 
  private:
-  StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node, uint32_t user_id);
+  StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node,
+                                      uint32_t user_id);
   nlohmann::json GetStatus(const Node& node) const;
   StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node);
   StatusOr<nlohmann::json> SwitchRevision(const Node& node);

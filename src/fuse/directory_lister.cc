@@ -13,8 +13,8 @@ struct Cookie {
   uint64_t index : 27;  // Of the next entry; "." and ".." are the first two.
   // How full the last page of the kernel's cache of this listing is, in 8-byte words.
   uint64_t page_word_count : 13;
-  // Not 0 if the kernel must not keep the listing. The kernel caches a chain of matching cookies, so
-  // the value keeps two such listings from completing each other's chain.
+  // Not 0 if the kernel must not keep the listing. The kernel caches a chain of matching cookies,
+  // so the value keeps two such listings from completing each other's chain.
   uint64_t nonce : 7;
   uint64_t version : 16;  // The low bits of the directory's listing version.
   uint64_t sign : 1;
@@ -30,23 +30,31 @@ constexpr size_t kMaxNodeCountForListings = 500'000;
 class ListingReply {
  public:
   ListingReply(size_t max_size, bool has_attributes, Cookie cookie)
-      : max_size_(max_size), prefix_size_(has_attributes ? sizeof(fuse_entry_out) : 0), cookie_(cookie) {}
+      : max_size_(max_size),
+        prefix_size_(has_attributes ? sizeof(fuse_entry_out) : 0),
+        cookie_(cookie) {}
 
   bool HasRoom(std::string_view name) const {
     return bytes_.size() + prefix_size_ + GetDirentSize(name) <= max_size_;
   }
   void SkipEntry() { ++cookie_.index; }
 
-  void AddEntry(std::string_view name, uint64_t inode_number, uint32_t file_type, const fuse_entry_out& lookup = {}) {
+  void AddEntry(std::string_view name, uint64_t inode_number, uint32_t file_type,
+                const fuse_entry_out& lookup = {}) {
     static const size_t kPageBytes = sysconf(_SC_PAGESIZE);
     const size_t size = GetDirentSize(name);
     const size_t page_size_used = cookie_.page_word_count * size_t{8} + size;
-    cookie_.page_word_count = (page_size_used > kPageBytes ? size : page_size_used % kPageBytes) / 8;
+    cookie_.page_word_count =
+        (page_size_used > kPageBytes ? size : page_size_used % kPageBytes) / 8;
     ++cookie_.index;
-    const fuse_dirent dirent = {.ino = inode_number, .off = std::bit_cast<uint64_t>(cookie_),
-                                .namelen = static_cast<uint32_t>(name.size()), .type = file_type >> 12};
+    const fuse_dirent dirent = {.ino = inode_number,
+                                .off = std::bit_cast<uint64_t>(cookie_),
+                                .namelen = static_cast<uint32_t>(name.size()),
+                                .type = file_type >> 12};
     const size_t end = bytes_.size() + prefix_size_ + size;
-    bytes_.append(GetStructureBytes(lookup).substr(0, prefix_size_)).append(GetStructureBytes(dirent)).append(name);
+    bytes_.append(GetStructureBytes(lookup).substr(0, prefix_size_))
+        .append(GetStructureBytes(dirent))
+        .append(name);
     bytes_.resize(end);
   }
 
@@ -54,7 +62,9 @@ class ListingReply {
   const std::string& bytes() const { return bytes_; }
 
  private:
-  static size_t GetDirentSize(std::string_view name) { return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size()); }
+  static size_t GetDirentSize(std::string_view name) {
+    return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
+  }
 
   size_t max_size_;
   size_t prefix_size_;
@@ -63,35 +73,39 @@ class ListingReply {
 };
 
 // Returns the directory that `cookie` lists, or null if that listing is no longer known.
-StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node, Cookie cookie, FetchMode mode) {
+StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node, Cookie cookie,
+                                       FetchMode mode) {
   std::optional<Revision> revision = node.revision;
   if (node.is_live() && cookie.version != (node.listing_version & kVersionMask)) {
     revision = context.table.FindListingRevision(node.id, cookie.version, kVersionMask);
     if (!revision) return nullptr;
   }
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, context.GetTreeView(*revision, node.is_live(), mode).FindEntry(node.path));
+  ZENITH_ASSIGN_OR_RETURN(
+      EntryPtr entry, context.GetTreeView(*revision, node.is_live(), mode).FindEntry(node.path));
   return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr;
 }
 
-Status AddEntries(MountContext& context, const Node& node, const Entry& directory, bool adds_lookups, FetchMode mode,
-                  ListingReply& reply) {
+Status AddEntries(MountContext& context, const Node& node, const Entry& directory,
+                  bool adds_lookups, FetchMode mode, ListingReply& reply) {
   if (directory.listing->name_count() > kMaxIndex - kDotEntryCount) {
-    return ResourceExhaustedError("the directory has more than {} entries", kMaxIndex - kDotEntryCount);
+    return ResourceExhaustedError("the directory has more than {} entries",
+                                  kMaxIndex - kDotEntryCount);
   }
   if (reply.cookie().index == 0) reply.AddEntry(".", node.key[0], S_IFDIR);
   if (reply.cookie().index == 1) reply.AddEntry("..", node.parent_inode_number, S_IFDIR);
   const uint64_t first_index = reply.cookie().index - kDotEntryCount;
-  return context.client.GetTreeReader(mode).ListDirectory(directory, first_index, [&](const Entry& entry) {
-    if (!reply.HasRoom(entry.name)) return false;
-    if (node.path.empty() && entry.name == kReservedDirectoryPath) {
-      reply.SkipEntry();
-      return true;
-    }
-    const NodeKey key = ComputeChildKey(node, entry);
-    reply.AddEntry(entry.name, key[0], GetFileType(entry),
-                   adds_lookups ? context.AddEntryLookup(node, entry, key) : fuse_entry_out{});
-    return true;
-  });
+  return context.client.GetTreeReader(mode).ListDirectory(
+      directory, first_index, [&](const Entry& entry) {
+        if (!reply.HasRoom(entry.name)) return false;
+        if (node.path.empty() && entry.name == kReservedDirectoryPath) {
+          reply.SkipEntry();
+          return true;
+        }
+        const NodeKey key = ComputeChildKey(node, entry);
+        reply.AddEntry(entry.name, key[0], GetFileType(entry),
+                       adds_lookups ? context.AddEntryLookup(node, entry, key) : fuse_entry_out{});
+        return true;
+      });
 }
 
 // The kernel marks its cache of a listing complete at the end of that listing, and discards a
@@ -99,7 +113,8 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
 // ends exactly at a page boundary: a reader of an older listing that searches such a cache for its
 // cookie takes the end of the search for the end of the directory.
 bool MustDiscardListing(const Node& node, Cookie end_cookie) {
-  return node.is_live() && (end_cookie.nonce != 0 || (end_cookie.page_word_count == 0 && node.listing_version > 0));
+  return node.is_live() &&
+         (end_cookie.nonce != 0 || (end_cookie.page_word_count == 0 && node.listing_version > 0));
 }
 
 }  // namespace
@@ -123,15 +138,18 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node, 
     context_.channel.SendError(request, ESTALE);
     return OkStatus();
   }
-  const bool is_current = !node.is_live() || (!node.is_switching && cookie.version == current_version);
+  const bool is_current =
+      !node.is_live() || (!node.is_switching && cookie.version == current_version);
   if (is_start && !is_current) cookie.nonce = 1 + next_nonce_++ % kMaxNonce;
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
-  const bool adds_lookups = has_attributes && is_current && context_.table.GetNodeCount() < kMaxNodeCountForListings;
+  const bool adds_lookups =
+      has_attributes && is_current && context_.table.GetNodeCount() < kMaxNodeCountForListings;
   ListingReply reply(argument.size, has_attributes, cookie);
   const Status status = AddEntries(context_, node, *directory, adds_lookups, mode, reply);
   // Entries whose lookups are counted must reach the kernel, which then asks for the rest.
-  if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount)) return status;
+  if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))
+    return status;
   if (!status.ok() && reply.bytes().empty()) return status;
   if (reply.bytes().empty() && MustDiscardListing(node, cookie)) {
     if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();

@@ -14,6 +14,7 @@ Status UseFileEntry(MountContext& context, const Node& node, FetchMode mode,
                     absl::FunctionRef<Status(const Entry& file, const Revision& revision)> use);
 
 // Answers READ. Sends the reply unless it returns an error.
-Status ReadFileContent(MountContext& context, const Request& request, const Node& node, FetchMode mode);
+Status ReadFileContent(MountContext& context, const Request& request, const Node& node,
+                       FetchMode mode);
 
 }  // namespace zenith

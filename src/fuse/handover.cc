@@ -26,7 +26,9 @@ std::optional<Handover> TakeHandover() {
   // NOLINTEND(concurrency-mt-unsafe)
   const std::vector<std::string_view> fields = SplitText(text, ' ');
   if (fields.size() < kFieldCount) return std::nullopt;
-  const auto get_number = [&](size_t index) { return static_cast<int>(ParseUint64(fields[index]).value_or(0)); };
+  const auto get_number = [&](size_t index) {
+    return static_cast<int>(ParseUint64(fields[index]).value_or(0));
+  };
   const auto get_path = [&](size_t index) { return PercentDecode(fields[index]).value_or(""); };
   Handover handover = {get_number(0), get_number(1), get_number(2), get_number(3) != 0,
                        get_path(4),   get_path(5),   get_path(6)};
@@ -36,16 +38,18 @@ std::optional<Handover> TakeHandover() {
 }
 
 Status ExecuteWithHandover(const std::string& program, const Handover& handover) {
-  ZENITH_ASSIGN_OR_RETURN(std::string command_line, ReadFile(GetRealFileSystem(), "/proc/self/cmdline", kMiB));
+  ZENITH_ASSIGN_OR_RETURN(std::string command_line,
+                          ReadFile(GetRealFileSystem(), "/proc/self/cmdline", kMiB));
   std::vector<char*> arguments;
   for (size_t start = 0; start < command_line.size(); start = command_line.find('\0', start) + 1) {
     arguments.push_back(&command_line[start]);
   }
   arguments.push_back(nullptr);
   std::string variable =
-      fmt::format("{}={} {} {} {:d} {} {} {}", kVariableName, handover.device_descriptor, handover.state_descriptor,
-                  handover.worker_pid, handover.is_trial, PercentEncode(handover.mount_point),
-                  PercentEncode(handover.program_path), PercentEncode(handover.start_directory));
+      fmt::format("{}={} {} {} {:d} {} {} {}", kVariableName, handover.device_descriptor,
+                  handover.state_descriptor, handover.worker_pid, handover.is_trial,
+                  PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
+                  PercentEncode(handover.start_directory));
   std::vector<char*> environment = {variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);

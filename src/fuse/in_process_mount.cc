@@ -5,14 +5,18 @@
 
 namespace zenith {
 
-StatusOr<std::unique_ptr<InProcessMount>> InProcessMount::Start(Client* client, const Revision& revision,
+StatusOr<std::unique_ptr<InProcessMount>> InProcessMount::Start(Client* client,
+                                                                const Revision& revision,
                                                                 MountServerOptions options) {
   ZENITH_ASSIGN_OR_RETURN(SharedStateFile state_file, SharedStateFile::Create());
   SharedState& state = state_file.state();
-  ZENITH_ASSIGN_OR_RETURN(FileDescriptor device, MountFileSystem("zenith", options.mount_point, /*allow_other_users=*/false));
+  ZENITH_ASSIGN_OR_RETURN(FileDescriptor device, MountFileSystem("zenith", options.mount_point,
+                                                                 /*allow_other_users=*/false));
   ZENITH_ASSIGN_OR_RETURN(state.device_number, GetDeviceNumber(options.mount_point));
-  std::unique_ptr<InProcessMount> mount(new InProcessMount(options.mount_point, std::move(state_file), std::move(device)));
-  mount->server_ = std::make_unique<MountServer>(client, revision, mount->device_.get(), &state, std::move(options));
+  std::unique_ptr<InProcessMount> mount(
+      new InProcessMount(options.mount_point, std::move(state_file), std::move(device)));
+  mount->server_ = std::make_unique<MountServer>(client, revision, mount->device_.get(), &state,
+                                                 std::move(options));
   return mount;
 }
 

@@ -19,7 +19,9 @@ class InProcessMount {
 
  private:
   InProcessMount(std::string mount_point, SharedStateFile state_file, FileDescriptor device)
-      : mount_point_(std::move(mount_point)), state_file_(std::move(state_file)), device_(std::move(device)) {}
+      : mount_point_(std::move(mount_point)),
+        state_file_(std::move(state_file)),
+        device_(std::move(device)) {}
 
   std::string mount_point_;
   SharedStateFile state_file_;

@@ -34,9 +34,10 @@ Node InodeTable::GetNode(NodeId id) const {
   node.parent_inode_number = graph_.GetRecord(record.parent_id == 0 ? id : record.parent_id).key[0];
   node.revision_id = record.kind == NodeKind::kRevision ? id : record.revision_id;
   node.sequence = storage_.sequence;
-  node.revision = node.is_live() ? GetHistoryEntry(node.sequence) : GetStoredRevision(node.revision_id);
-  node.listing_version =
-      record.listing_version > node.sequence ? record.previous_listing_version : record.listing_version;
+  node.revision =
+      node.is_live() ? GetHistoryEntry(node.sequence) : GetStoredRevision(node.revision_id);
+  node.listing_version = record.listing_version > node.sequence ? record.previous_listing_version
+                                                                : record.listing_version;
   node.previous_listing_version = record.previous_listing_version;
   node.is_switching = is_caching_suspended_;
   return node;
@@ -62,7 +63,8 @@ size_t InodeTable::GetNodeCount() const {
   return graph_.node_count();
 }
 
-LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind, const NodeKey& key) {
+LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind,
+                                   const NodeKey& key) {
   const std::lock_guard lock(mutex_);
   const bool is_cacheable = IsCacheable(parent);
   NodeRecord initial = {};
@@ -133,13 +135,14 @@ bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
   if (!IsCacheable(node)) return false;
   NodeRecord& record = graph_.GetRecord(node.id);
   if (!record.is_settling) return true;
-  if (attribute_request_counts_.size() >= kMaxAttributeRequestCounts) attribute_request_counts_.clear();
+  if (attribute_request_counts_.size() >= kMaxAttributeRequestCounts)
+    attribute_request_counts_.clear();
   record.is_settling = ++attribute_request_counts_[{node.id, thread_id}] < kSettlingRequestCount;
   return !record.is_settling;
 }
 
 std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t version,
-                                                            uint32_t version_mask) const {
+                                                        uint32_t version_mask) const {
   const std::lock_guard lock(mutex_);
   const NodeRecord& record = graph_.GetRecord(id);
   uint32_t age = (storage_.sequence - version) & version_mask;
@@ -156,7 +159,8 @@ std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t vers
 std::vector<Revision> InodeTable::ListRevisions() const {
   const std::lock_guard lock(mutex_);
   std::vector<Revision> revisions;
-  for (const NodeId id : graph_.ListNodes(NodeKind::kRevision)) revisions.push_back(GetStoredRevision(id));
+  for (const NodeId id : graph_.ListNodes(NodeKind::kRevision))
+    revisions.push_back(GetStoredRevision(id));
   return revisions;
 }
 
@@ -198,7 +202,8 @@ void InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> inva
   const NodeId old_revision_id = FindOrAddRevision(GetHistoryEntry(storage_.sequence));
   for (const NodeId id : invalidated_ids) {
     NodeRecord& record = graph_.GetRecord(id);
-    if (record.kind == NodeKind::kFile && record.revision_id == 0) graph_.SetRevision(id, old_revision_id);
+    if (record.kind == NodeKind::kFile && record.revision_id == 0)
+      graph_.SetRevision(id, old_revision_id);
     std::atomic_ref(record.is_cached).store(false, std::memory_order_release);
     graph_.FreeIfUnused(id);
   }

@@ -19,11 +19,11 @@ struct Node {
   NodeId id = 0;
   NodeKind kind = NodeKind::kFree;
   NodeKey key = {};
-  std::string path;            // From the root of its tree, without a leading slash.
+  std::string path;  // From the root of its tree, without a leading slash.
   uint64_t parent_inode_number = 0;
   Revision revision;       // The revision to read it from.
-  NodeId revision_id = 0;      // 0 if it follows the live revision.
-  uint32_t sequence = 0;       // The number of switches so far.
+  NodeId revision_id = 0;  // 0 if it follows the live revision.
+  uint32_t sequence = 0;   // The number of switches so far.
   uint32_t listing_version = 0;
   uint32_t previous_listing_version = 0;
   bool is_switching = false;
@@ -67,7 +67,8 @@ class InodeTable {
   size_t GetNodeCount() const;
 
   // Counts one lookup of the child `name`. The ID is 0 if the table is full.
-  LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind, const NodeKey& key);
+  LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
+                         const NodeKey& key);
   // Counts one lookup of the root of a pinned tree.
   NodeId AddRevisionLookup(const Revision& revision);
   // Returns true if the kernel may cache the absence of the child `name`.
@@ -79,7 +80,8 @@ class InodeTable {
 
   // Returns the revision in which live directory `id` had the listing of version `version`,
   // compared under `version_mask`, or nullopt if that is too many switches ago.
-  std::optional<Revision> FindListingRevision(NodeId id, uint32_t version, uint32_t version_mask) const;
+  std::optional<Revision> FindListingRevision(NodeId id, uint32_t version,
+                                              uint32_t version_mask) const;
 
   // Returns the revisions that nodes are read from, other than the live one.
   std::vector<Revision> ListRevisions() const;

@@ -10,7 +10,9 @@ namespace {
 // Absolute paths, each with a trailing slash.
 using PathSet = std::set<std::string, std::less<>>;
 
-std::string NormalizeWithSlash(const std::filesystem::path& path) { return (path / "").lexically_normal().string(); }
+std::string NormalizeWithSlash(const std::filesystem::path& path) {
+  return (path / "").lexically_normal().string();
+}
 
 // Returns true if `paths` holds `path`, an ancestor of it or a descendant of it.
 bool ContainsRelatedPath(const PathSet& paths, std::string_view path) {
@@ -24,7 +26,8 @@ bool ContainsRelatedPath(const PathSet& paths, std::string_view path) {
 
 }  // namespace
 
-std::vector<int> AssignLinkStages(std::span<const ChangedLink> links, const std::string& mount_point) {
+std::vector<int> AssignLinkStages(std::span<const ChangedLink> links,
+                                  const std::string& mount_point) {
   std::vector<std::string> paths;
   std::vector<std::string> targets;
   for (const ChangedLink& link : links) {

@@ -32,7 +32,8 @@ struct MountContext {
 
 inline NodeKey ComputeChildKey(const Node& parent, const Entry& entry) {
   const std::string path = JoinPath(parent.path, entry.name);
-  return entry.is_directory() ? ComputeDirectoryKey(path, parent.revision, parent.is_live()) : ComputeFileKey(path, entry);
+  return entry.is_directory() ? ComputeDirectoryKey(path, parent.revision, parent.is_live())
+                              : ComputeFileKey(path, entry);
 }
 
 }  // namespace zenith

@@ -15,9 +15,14 @@ namespace {
 // The worker would wait for itself if it used a file under its own mount.
 Status CheckOutsideMount(const std::string& path, const std::string& mount_point) {
   std::error_code error;
-  const std::filesystem::path directory = std::filesystem::absolute(mount_point, error).lexically_normal() / "";
-  if (!(std::filesystem::path(path).lexically_normal() / "").string().starts_with(directory.string())) return OkStatus();
-  return InvalidArgumentError("{} must not be under the mount point {}", Quote(path), Quote(mount_point));
+  const std::filesystem::path directory =
+      std::filesystem::absolute(mount_point, error).lexically_normal() / "";
+  if (!(std::filesystem::path(path).lexically_normal() / "")
+           .string()
+           .starts_with(directory.string()))
+    return OkStatus();
+  return InvalidArgumentError("{} must not be under the mount point {}", Quote(path),
+                              Quote(mount_point));
 }
 
 StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address) {
@@ -26,13 +31,16 @@ StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& addr
   ZENITH_ASSIGN_OR_RETURN(options.listen_address, ParseHostPort(address));
   options.thread_count = 1;
   options.max_connections = 64;
-  return HttpServer::Start(std::move(options), [](const HttpRequest&, const HttpResponder& responder) {
-    responder.Send(MakeTextResponse(404, "a mount serves only /metrics and /health"));
-  });
+  return HttpServer::Start(
+      std::move(options), [](const HttpRequest&, const HttpResponder& responder) {
+        responder.Send(MakeTextResponse(404, "a mount serves only /metrics and /health"));
+      });
 }
 
-ControlHooks MakeControlHooks(const WorkerProcess& process, bool switch_automatically, std::string metrics_url) {
-  const auto add_status = [&process, switch_automatically, metrics_url = std::move(metrics_url)](nlohmann::json& status) {
+ControlHooks MakeControlHooks(const WorkerProcess& process, bool switch_automatically,
+                              std::string metrics_url) {
+  const auto add_status = [&process, switch_automatically,
+                           metrics_url = std::move(metrics_url)](nlohmann::json& status) {
     status["mount_point"] = process.mount_point();
     status["switch_mode"] = switch_automatically ? "auto" : "manual";
     status["supervisor_pid"] = process.supervisor_pid();
@@ -49,19 +57,24 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
   GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
   options.client.start_from_record = is_restart;
-  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Open(std::move(options.client)));
-  const StatusOr<std::unique_ptr<HttpServer>> metrics_server = StartMetricsServer(options.metrics_address);
-  if (!metrics_server.ok() && !is_restart) return AddContext(metrics_server.status(), "--metrics-listen");
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
+                          Client::Open(std::move(options.client)));
+  const StatusOr<std::unique_ptr<HttpServer>> metrics_server =
+      StartMetricsServer(options.metrics_address);
+  if (!metrics_server.ok() && !is_restart)
+    return AddContext(metrics_server.status(), "--metrics-listen");
   if (!metrics_server.ok()) LogError("no metrics are served: {}", metrics_server.status());
 
   options.server.mount_point = process.mount_point();
   options.server.fail_pending_requests = process.is_crash_looping();
   options.server.on_unmount = &WorkerProcess::ReportUnmount;
-  options.server.hooks = MakeControlHooks(process, options.server.switch_automatically,
-                                          metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
-  MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(), &process.state(),
-                     std::move(options.server));
-  LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number, Quote(process.mount_point()));
+  options.server.hooks =
+      MakeControlHooks(process, options.server.switch_automatically,
+                       metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
+  MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(),
+                     &process.state(), std::move(options.server));
+  LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
+          Quote(process.mount_point()));
   process.WaitForUnmount([&] {
     server.RunMaintenance();
     RotateLogFile(options.launch.log_path);
@@ -75,12 +88,17 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
 Status RunMountDaemon(MountOptions options) {
   std::string& log_path = options.launch.log_path;
   std::error_code error;
-  log_path = log_path.empty() ? options.client.cache_directory + "/mount.log" : std::filesystem::absolute(log_path, error).string();
+  log_path = log_path.empty() ? options.client.cache_directory + "/mount.log"
+                              : std::filesystem::absolute(log_path, error).string();
   if (options.launch.mount_point.empty()) return InvalidArgumentError("the mount point is empty");
-  ZENITH_RETURN_IF_ERROR(CheckOutsideMount(options.client.cache_directory, options.launch.mount_point));
+  ZENITH_RETURN_IF_ERROR(
+      CheckOutsideMount(options.client.cache_directory, options.launch.mount_point));
   ZENITH_RETURN_IF_ERROR(CheckOutsideMount(log_path, options.launch.mount_point));
-  options.launch.source = options.client.fetch.replica_urls.empty() ? "zenith" : options.client.fetch.replica_urls.front();
-  return LaunchMount(options.launch, [&](const WorkerProcess& process) { return RunWorker(options, process); });
+  options.launch.source = options.client.fetch.replica_urls.empty()
+                              ? "zenith"
+                              : options.client.fetch.replica_urls.front();
+  return LaunchMount(options.launch,
+                     [&](const WorkerProcess& process) { return RunWorker(options, process); });
 }
 
 }  // namespace zenith

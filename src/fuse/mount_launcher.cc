@@ -25,14 +25,16 @@ Status SuperviseMount(const Handover& handover, SharedState& state, const Worker
 }
 
 Status ResumeMount(const Handover& handover, const WorkerMain& worker_main) {
-  ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file, SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
+  ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
+                          SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (handover.is_trial) return OkStatus();
   return SuperviseMount(handover, state_file.state(), worker_main, nullptr);
 }
 
 StatusOr<FileDescriptor> OpenLogFile(const std::string& path) {
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().CreateDirectories(GetParentPath(path)));
-  FileDescriptor log_file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, 0640));
+  FileDescriptor log_file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, 0640));
   if (!log_file.is_valid()) return ErrnoError(errno, fmt::format("log file {}", Quote(path)));
   return log_file;
 }
@@ -54,8 +56,8 @@ Status WaitForBackgroundMount(int pipe_descriptor) {
   return message == kReadyMessage ? OkStatus() : UnavailableError("{}", message);
 }
 
-Status SuperviseInBackground(const Handover& handover, SharedState& state, const WorkerMain& worker_main,
-                             FileDescriptor log_file) {
+Status SuperviseInBackground(const Handover& handover, SharedState& state,
+                             const WorkerMain& worker_main, FileDescriptor log_file) {
   std::array<int, 2> pipe_ends{};
   const pid_t pid = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (pid < 0) {
@@ -74,10 +76,12 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state, const
   reader.Reset();
   DetachFromTerminal(std::move(log_file));
   const auto send_message = [&writer](std::string_view message) {
-    if (writer.is_valid()) std::ignore = write(writer.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF));
+    if (writer.is_valid())
+      std::ignore = write(writer.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF));
     writer.Reset();
   };
-  Status status = SuperviseMount(handover, state, worker_main, [&] { send_message(kReadyMessage); });
+  Status status =
+      SuperviseMount(handover, state, worker_main, [&] { send_message(kReadyMessage); });
   send_message(GetMessage(status));
   return status;
 }
@@ -85,7 +89,8 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state, const
 }  // namespace
 
 Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) {
-  if (const std::optional<Handover> inherited = TakeHandover()) return ResumeMount(*inherited, worker_main);
+  if (const std::optional<Handover> inherited = TakeHandover())
+    return ResumeMount(*inherited, worker_main);
 
   Handover handover;
   std::error_code error;
@@ -100,16 +105,20 @@ Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) 
   }
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file, SharedStateFile::Create());
   Supervisor::BlockSignals();
-  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device,
-                          MountFileSystem(options.source, handover.mount_point, options.allow_other_users));
+  ZENITH_ASSIGN_OR_RETURN(
+      const FileDescriptor device,
+      MountFileSystem(options.source, handover.mount_point, options.allow_other_users));
   handover.device_descriptor = device.get();
   handover.state_descriptor = state_file.descriptor();
   SharedState& state = state_file.state();
   ZENITH_ASSIGN_OR_RETURN(state.device_number, GetDeviceNumber(handover.mount_point));
-  if (const Status status = SetKernelReadAhead(state.device_number, options.kernel_read_ahead_bytes); !status.ok()) {
+  if (const Status status =
+          SetKernelReadAhead(state.device_number, options.kernel_read_ahead_bytes);
+      !status.ok()) {
     LogDebug("the kernel's default read-ahead stays: {}", status);
   }
-  if (!options.stay_in_foreground) return SuperviseInBackground(handover, state, worker_main, std::move(log_file));
+  if (!options.stay_in_foreground)
+    return SuperviseInBackground(handover, state, worker_main, std::move(log_file));
   return SuperviseMount(handover, state, worker_main, [&] {
     fmt::print("mounted on {}\n", handover.mount_point);
     std::fflush(stdout);
@@ -118,11 +127,14 @@ Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) 
 
 void RotateLogFile(const std::string& log_path) {
   struct stat attributes = {};
-  if (fstat(STDERR_FILENO, &attributes) != 0 || static_cast<uint64_t>(attributes.st_size) < kMaxLogBytes) return;
+  if (fstat(STDERR_FILENO, &attributes) != 0 ||
+      static_cast<uint64_t>(attributes.st_size) < kMaxLogBytes)
+    return;
   std::error_code error;
   if (!std::filesystem::equivalent("/proc/self/fd/2", log_path, error)) return;
   // A rename would not move the supervisor's standard error to the new file.
-  std::filesystem::copy_file(log_path, log_path + ".old", std::filesystem::copy_options::overwrite_existing, error);
+  std::filesystem::copy_file(log_path, log_path + ".old",
+                             std::filesystem::copy_options::overwrite_existing, error);
   std::ignore = ftruncate(STDERR_FILENO, 0);
 }
 

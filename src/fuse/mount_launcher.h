@@ -16,8 +16,8 @@ struct LaunchOptions {
   uint64_t kernel_read_ahead_bytes = 128 * kKiB;
 };
 
-// Mounts and supervises a file system that `worker_main` serves; in a process that was executed with
-// a Handover, takes that mount over instead. In the foreground it returns after the unmount.
+// Mounts and supervises a file system that `worker_main` serves; in a process that was executed
+// with a Handover, takes that mount over instead. In the foreground it returns after the unmount.
 // Otherwise it returns once the mount is usable, and a new session carries on. The process must
 // have one thread. `worker_main` runs with the working directory "/".
 Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main);

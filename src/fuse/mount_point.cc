@@ -38,17 +38,20 @@ std::string UnescapeMountPath(std::string_view field) {
 std::optional<MountInfo> ParseMountLine(std::string_view line) {
   const std::vector<std::string_view> fields = SplitText(line, ' ');
   const auto separator = std::ranges::find(fields, "-");
-  if (fields.size() < 8 || fields.end() - separator < 2 || separator[1] != kFileSystemType) return std::nullopt;
+  if (fields.size() < 8 || fields.end() - separator < 2 || separator[1] != kFileSystemType)
+    return std::nullopt;
   const std::vector<std::string_view> device = SplitText(fields[2], ':');
-  return MountInfo{makedev(ParseUint64(device.front()).value_or(0), ParseUint64(device.back()).value_or(0)),
-                   UnescapeMountPath(fields[3]), UnescapeMountPath(fields[4])};
+  return MountInfo{
+      makedev(ParseUint64(device.front()).value_or(0), ParseUint64(device.back()).value_or(0)),
+      UnescapeMountPath(fields[3]), UnescapeMountPath(fields[4])};
 }
 
 Status RunFusermountUnmount(const std::string& mount_point) {
-  const std::array<const char*, 6> arguments = {"fusermount3", "-u", "-z", "--", mount_point.c_str(), nullptr};
+  const std::array<const char*, 6> arguments = {"fusermount3",       "-u",   "-z", "--",
+                                                mount_point.c_str(), nullptr};
   pid_t pid = 0;
-  const int error_number =
-      posix_spawnp(&pid, arguments[0], nullptr, nullptr, const_cast<char* const*>(arguments.data()), environ);
+  const int error_number = posix_spawnp(&pid, arguments[0], nullptr, nullptr,
+                                        const_cast<char* const*>(arguments.data()), environ);
   if (error_number != 0) return ErrnoError(error_number, "run fusermount3");
   int wait_status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0 || wait_status != 0) {
@@ -62,7 +65,8 @@ StatusOr<std::string> GetCanonicalPath(const std::string& path) {
   const FileDescriptor directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_valid()) return ErrnoError(errno, fmt::format("mount point {}", Quote(path)));
   std::error_code error;
-  std::string canonical = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  std::string canonical =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
   if (error) return ErrnoError(error.value(), "read /proc/self/fd");
   return canonical;
 }
@@ -82,8 +86,10 @@ StatusOr<std::vector<MountInfo>> ListMounts(const std::string& process) {
 
 StatusOr<MountInfo> FindMount(const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(const std::vector<MountInfo> mounts, ListMounts("self"));
-  const auto found = std::ranges::find(mounts.rbegin(), mounts.rend(), mount_point, &MountInfo::mount_point);
-  if (found == mounts.rend()) return NotFoundError("{} is not a Zenith mount point", Quote(mount_point));
+  const auto found =
+      std::ranges::find(mounts.rbegin(), mounts.rend(), mount_point, &MountInfo::mount_point);
+  if (found == mounts.rend())
+    return NotFoundError("{} is not a Zenith mount point", Quote(mount_point));
   return *found;
 }
 
@@ -108,20 +114,24 @@ StatusOr<std::string> PrepareMountPoint(const std::string& path) {
 
 StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::string& mount_point,
                                          bool allow_other_users) {
-  std::string options = fmt::format("-oro,nosuid,nodev,default_permissions,subtype=zenith,fsname={}",
-                                    absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));
+  std::string options =
+      fmt::format("-oro,nosuid,nodev,default_permissions,subtype=zenith,fsname={}",
+                  absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));
   if (allow_other_users || geteuid() == 0) options += ",allow_other";
   std::string program_name = "zenith";
   std::array<char*, 2> argument_values = {program_name.data(), options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
   const fuse_lowlevel_ops no_operations = {};
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session(
-      fuse_session_new(&arguments, &no_operations, sizeof(no_operations), nullptr), fuse_session_destroy);
+      fuse_session_new(&arguments, &no_operations, sizeof(no_operations), nullptr),
+      fuse_session_destroy);
   fuse_opt_free_args(&arguments);
   // libfuse has written the cause to standard error.
   if (session == nullptr || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
-    return PermissionDeniedError("cannot mount {}: mounting needs access to /dev/fuse, and either root, fusermount3 or a user namespace",
-                                 Quote(mount_point));
+    return PermissionDeniedError(
+        "cannot mount {}: mounting needs access to /dev/fuse, and either root, fusermount3 or a "
+        "user namespace",
+        Quote(mount_point));
   }
   FileDescriptor device(fcntl(fuse_session_fd(session.get()), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
   if (!device.is_valid()) return ErrnoError(errno, "duplicate the /dev/fuse descriptor");
@@ -137,8 +147,10 @@ StatusOr<dev_t> GetDeviceNumber(const std::string& path) {
 }
 
 Status SetKernelReadAhead(dev_t device_number, uint64_t read_ahead_bytes) {
-  const std::string path = fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number));
-  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, GetRealFileSystem().OpenFile(path, OpenMode::kReadWrite));
+  const std::string path =
+      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number));
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                          GetRealFileSystem().OpenFile(path, OpenMode::kReadWrite));
   return file->WriteAt(0, std::to_string(read_ahead_bytes / kKiB));
 }
 

@@ -14,7 +14,8 @@ namespace zenith {
 // A line of /proc/PID/mountinfo that describes a Zenith mount.
 struct MountInfo {
   dev_t device_number;
-  std::string root;  // The directory of the file system that is mounted: "/" unless it is a bind mount.
+  std::string
+      root;  // The directory of the file system that is mounted: "/" unless it is a bind mount.
   std::string mount_point;
 };
 

@@ -6,8 +6,8 @@
 
 namespace zenith {
 
-MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor, SharedState* state,
-                         MountServerOptions options)
+MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor,
+                         SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
       context_{*client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}},
       gate_(options_.mount_point, options_.drain_time),
@@ -31,12 +31,15 @@ MountServer::~MountServer() {
 }
 
 void MountServer::RunMaintenance() {
-  static Gauge& revision = GetGauge("zenith_mount_revision", "The revision that the live tree shows.");
-  static Gauge& inode_count = GetGauge("zenith_mount_inodes", "Inodes and absent names that the kernel knows.");
+  static Gauge& revision =
+      GetGauge("zenith_mount_revision", "The revision that the live tree shows.");
+  static Gauge& inode_count =
+      GetGauge("zenith_mount_inodes", "Inodes and absent names that the kernel knows.");
   const Revision live = context_.table.GetLiveRevision();
   revision.Set(static_cast<double>(live.number));
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
-  const bool is_behind = options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
+  const bool is_behind =
+      options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
   if (is_behind || reaper_.HasExcessTrees()) ScheduleBackgroundWork();
 }
 
@@ -44,7 +47,8 @@ void MountServer::ScheduleBackgroundWork() {
   // If the queue is full, the task in it does this work.
   background_thread_.TrySubmit([this] {
     // The switcher logs a failure, and RunMaintenance retries.
-    if (options_.switch_automatically) switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
+    if (options_.switch_automatically)
+      switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
     if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
   });
 }

@@ -22,14 +22,14 @@ struct MountServerOptions {
   std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
 };
 
-// Serves a mounted FUSE connection from a Client, from construction until destruction. It carries on
-// where the last server of `state` stopped or was killed. Thread-safe.
+// Serves a mounted FUSE connection from a Client, from construction until destruction. It carries
+// on where the last server of `state` stopped or was killed. Thread-safe.
 class MountServer {
  public:
   // `first_revision` is shown if `state` has not been served before. `client` and `state` must
   // outlive the server.
-  MountServer(Client* client, const Revision& first_revision, int device_descriptor, SharedState* state,
-              MountServerOptions options);
+  MountServer(Client* client, const Revision& first_revision, int device_descriptor,
+              SharedState* state, MountServerOptions options);
   // Stops `client`, so that the requests in progress end.
   ~MountServer();
 

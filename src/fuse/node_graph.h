@@ -46,7 +46,9 @@ class NodeGraph {
     const NodeKey& GetKey(NodeId id) const { return allocator->GetRecord(id).key; }
     static const NodeKey& GetKey(const NodeKey& key) { return key; }
     size_t operator()(const auto& node) const { return GetKey(node)[0]; }
-    bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
+    bool operator()(const auto& left, const auto& right) const {
+      return GetKey(left) == GetKey(right);
+    }
     const NodeAllocator* allocator;
   };
 

@@ -20,7 +20,7 @@ inline constexpr NodeId kRootNodeId = 1;
 using NodeKey = std::array<uint64_t, 2>;
 
 static_assert(std::is_trivially_copyable_v<Revision> && sizeof(Revision) == 56,
- "Revision is part of the layout that kSharedStateVersion names");
+              "Revision is part of the layout that kSharedStateVersion names");
 
 enum class NodeKind : uint8_t {
   kFree,

@@ -23,8 +23,10 @@ Status WriteProcessFile(const std::string& name, const std::string& content) {
 Status ReenterWorkingDirectory(const std::string& mount_point, uint64_t revision) {
   std::error_code error;
   const std::string directory = std::filesystem::current_path(error);
-  if (error || !(directory + "/").starts_with(mount_point + "/") || chdir(directory.c_str()) == 0) return OkStatus();
-  return ErrnoError(errno, fmt::format("working directory {} in revision {}", Quote(directory), revision));
+  if (error || !(directory + "/").starts_with(mount_point + "/") || chdir(directory.c_str()) == 0)
+    return OkStatus();
+  return ErrnoError(errno,
+                    fmt::format("working directory {} in revision {}", Quote(directory), revision));
 }
 
 }  // namespace
@@ -34,7 +36,9 @@ Status EnterMountNamespace(const std::string& mount_point) {
     const uid_t user_id = geteuid();
     const gid_t group_id = getegid();
     if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) {
-      return ErrnoError(errno, "create a user namespace (a pinned mount needs root or unprivileged user namespaces)");
+      return ErrnoError(
+          errno,
+          "create a user namespace (a pinned mount needs root or unprivileged user namespaces)");
     }
     ZENITH_RETURN_IF_ERROR(WriteProcessFile("setgroups", "deny"));
     ZENITH_RETURN_IF_ERROR(WriteProcessFile("uid_map", fmt::format("{0} {0} 1", user_id)));
@@ -44,7 +48,8 @@ Status EnterMountNamespace(const std::string& mount_point) {
   return ErrnoError(errno, fmt::format("{} must be a mount point", Quote(mount_point)));
 }
 
-StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point, const RevisionSelector& selector) {
+StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point,
+                                    const RevisionSelector& selector) {
   nlohmann::json request = {{"command", "pin"}};
   if (selector.number) request["revision"] = *selector.number;
   if (!selector.tag.empty()) request["tag"] = selector.tag;
@@ -57,7 +62,7 @@ StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point, const Revisi
   if (error) return ErrnoError(error.value(), Quote(mount_point));
   const std::string source = fmt::format("{}/.zenith/revisions/{}", target, revision);
   ZENITH_RETURN_IF_ERROR(EnterMountNamespace(target));
-  if (      mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) != 0) {
+  if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) != 0) {
     return ErrnoError(errno, fmt::format("mount revision {} on {}", revision, Quote(target)));
   }
   ZENITH_RETURN_IF_ERROR(ReenterWorkingDirectory(target, revision));

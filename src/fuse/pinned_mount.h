@@ -22,6 +22,7 @@ Status EnterMountNamespace(const std::string& mount_point);
 // Enters a new mount namespace in which
 // `mount_point` shows only the selected revision, and returns its number. If `mount_point`
 // is already pinned, only that revision can be selected.
-StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point, const RevisionSelector& selector);
+StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point,
+                                    const RevisionSelector& selector);
 
 }  // namespace zenith

@@ -24,30 +24,37 @@ Status ReadFirstBytes(const std::string& path) {
 }
 
 StatusOr<uint64_t> RunChecks(const ProbeOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, SendControlRequest(options.mount_point, {{"command", "status"}}));
+  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status,
+                          SendControlRequest(options.mount_point, {{"command", "status"}}));
   const uint64_t revision = status.value("revision", uint64_t{0});
-  if (status.value("voided", false)) return FailedPreconditionError("a key revocation has voided revision {}", revision);
-  if (const std::string error = status.value("switch_error", ""); !error.empty()) return UnavailableError("{}", error);
+  if (status.value("voided", false))
+    return FailedPreconditionError("a key revocation has voided revision {}", revision);
+  if (const std::string error = status.value("switch_error", ""); !error.empty())
+    return UnavailableError("{}", error);
   if (options.max_age > Duration::zero()) {
     const nlohmann::json age = status.value("manifest_age_seconds", nlohmann::json());
-    if (!age.is_number()) return UnavailableError("no replica has answered since the mount started");
+    if (!age.is_number())
+      return UnavailableError("no replica has answered since the mount started");
     if (age.get<double>() > ToSeconds(options.max_age)) {
-      return UnavailableError("no replica has answered for {:.0f} s; --max-age is {:.0f} s", age.get<double>(), ToSeconds(options.max_age));
+      return UnavailableError("no replica has answered for {:.0f} s; --max-age is {:.0f} s",
+                              age.get<double>(), ToSeconds(options.max_age));
     }
   }
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
-  for (const std::string& path : options.paths) ZENITH_RETURN_IF_ERROR(ReadFirstBytes(options.mount_point + "/" + path));
+  for (const std::string& path : options.paths)
+    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(options.mount_point + "/" + path));
   return revision;
 }
 
-// Writes the revision or an error message. The child may stay blocked in the kernel after its parent
-// has given up, so it must not keep the caller's pipes open.
+// Writes the revision or an error message. The child may stay blocked in the kernel after its
+// parent has given up, so it must not keep the caller's pipes open.
 [[noreturn]] void RunChecksAndExit(const ProbeOptions& options, int result_descriptor) {
   dup2(result_descriptor, STDOUT_FILENO);
   close(STDIN_FILENO);
   close_range(STDERR_FILENO, ~0U, 0);
   const StatusOr<uint64_t> revision = RunChecks(options);
-  const std::string result = revision.ok() ? std::to_string(*revision) : std::string(GetMessage(revision.status()));
+  const std::string result =
+      revision.ok() ? std::to_string(*revision) : std::string(GetMessage(revision.status()));
   _exit(write(STDOUT_FILENO, result.data(), std::min<size_t>(result.size(), PIPE_BUF)) < 0 ? 1 : 0);
 }
 
@@ -67,10 +74,12 @@ StatusOr<uint64_t> ProbeMount(const ProbeOptions& options) {
   const int64_t timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(options.timeout).count();
   if (poll(&event, 1, static_cast<int>(std::min<int64_t>(timeout_ms, INT_MAX))) <= 0) {
     kill(pid, SIGKILL);
-    return DeadlineExceededError("{} did not answer within {:g} s", Quote(options.mount_point), ToSeconds(options.timeout));
+    return DeadlineExceededError("{} did not answer within {:g} s", Quote(options.mount_point),
+                                 ToSeconds(options.timeout));
   }
   std::array<char, PIPE_BUF> buffer{};
-  const std::string_view result(buffer.data(), std::max<ssize_t>(read(reader.get(), buffer.data(), buffer.size()), 0));
+  const std::string_view result(
+      buffer.data(), std::max<ssize_t>(read(reader.get(), buffer.data(), buffer.size()), 0));
   waitpid(pid, nullptr, 0);
   if (const std::optional<uint64_t> revision = ParseUint64(result)) return *revision;
   return UnavailableError("{}", result.empty() ? "the probe process failed" : result);

@@ -26,7 +26,8 @@ class Request {
   template <typename Argument>
   Argument GetArgument(size_t offset = 0) const {
     Argument argument{};
-    const std::span<const char> rest = bytes_.subspan(std::min(bytes_.size(), sizeof(header_) + offset));
+    const std::span<const char> rest =
+        bytes_.subspan(std::min(bytes_.size(), sizeof(header_) + offset));
     std::memcpy(&argument, rest.data(), std::min(rest.size(), sizeof(argument)));
     return argument;
   }

@@ -24,8 +24,9 @@ fuse_init_out MakeInitReply(const fuse_init_in& offer) {
   reply.major = FUSE_KERNEL_VERSION;
   reply.minor = kProtocolMinorVersion;
   reply.max_readahead = UINT32_MAX;
-  reply.flags = offer.flags & (FUSE_ASYNC_READ | FUSE_DO_READDIRPLUS | FUSE_READDIRPLUS_AUTO | FUSE_PARALLEL_DIROPS |
-                               FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS | FUSE_EXPLICIT_INVAL_DATA);
+  reply.flags = offer.flags & (FUSE_ASYNC_READ | FUSE_DO_READDIRPLUS | FUSE_READDIRPLUS_AUTO |
+                               FUSE_PARALLEL_DIROPS | FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS |
+                               FUSE_EXPLICIT_INVAL_DATA);
   reply.max_background = kMaxBackgroundRequestCount;
   reply.congestion_threshold = kMaxBackgroundRequestCount;
   // The minimum, so that every request fits a receive buffer of the journal.
@@ -37,7 +38,8 @@ fuse_init_out MakeInitReply(const fuse_init_in& offer) {
 
 void CountRequest(uint32_t opcode) {
   const auto get_counter = [](const char* operation) {
-    return &GetCounter("zenith_mount_requests_total", "Requests from the kernel.", {{"operation", operation}});
+    return &GetCounter("zenith_mount_requests_total", "Requests from the kernel.",
+                       {{"operation", operation}});
   };
   static const absl::flat_hash_map<uint32_t, Counter*> kCounters = {
       {FUSE_LOOKUP, get_counter("lookup")},     {FUSE_GETATTR, get_counter("getattr")},
@@ -50,7 +52,9 @@ void CountRequest(uint32_t opcode) {
 
 // Returns the errno for an operation on a live directory that a switch has removed, given what is
 // in its way now. ESTALE makes the kernel repeat the path walk, which then meets that entry.
-int GetRemovedDirectoryError(const EntryPtr& obstacle) { return obstacle == nullptr ? ENOENT : ESTALE; }
+int GetRemovedDirectoryError(const EntryPtr& obstacle) {
+  return obstacle == nullptr ? ENOENT : ESTALE;
+}
 
 }  // namespace
 
@@ -58,11 +62,13 @@ bool RequestDispatcher::HandleRequest(const Request& request, bool may_block) {
   if (!may_block) CountRequest(request.header().opcode);
   if (HandleWithoutNode(request)) return true;
   const Node node = context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
-  const Status status = HandleWithNode(request, node, may_block ? FetchMode::kBlocking : FetchMode::kNonBlocking);
+  const Status status =
+      HandleWithNode(request, node, may_block ? FetchMode::kBlocking : FetchMode::kNonBlocking);
   if (status.ok()) return true;
   if (!may_block) return false;
   const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
-  context_.client.ReportIoError("/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status);
+  context_.client.ReportIoError(
+      "/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status);
   context_.channel.SendError(request, EIO);
   return true;
 }
@@ -85,13 +91,15 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
       context_.channel.SendError(request, ENOTTY);
       return true;
     case FUSE_FORGET:
-      context_.table.ForgetLookups(static_cast<NodeId>(request.header().nodeid), request.GetArgument<fuse_forget_in>().nlookup);
+      context_.table.ForgetLookups(static_cast<NodeId>(request.header().nodeid),
+                                   request.GetArgument<fuse_forget_in>().nlookup);
       return true;
     case FUSE_BATCH_FORGET:
       ForgetBatch(request);
       return true;
     case FUSE_INIT:
-      context_.channel.SendReply(request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>())));
+      context_.channel.SendReply(
+          request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>())));
       return true;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
@@ -108,7 +116,8 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
 void RequestDispatcher::ForgetBatch(const Request& request) {
   const uint32_t count = request.GetArgument<fuse_batch_forget_in>().count;
   for (size_t index = 0; index < count; ++index) {
-    const auto item = request.GetArgument<fuse_forget_one>(sizeof(fuse_batch_forget_in) + index * sizeof(fuse_forget_one));
+    const auto item = request.GetArgument<fuse_forget_one>(sizeof(fuse_batch_forget_in) +
+                                                           index * sizeof(fuse_forget_one));
     context_.table.ForgetLookups(static_cast<NodeId>(item.nodeid), item.nlookup);
   }
 }
@@ -162,8 +171,8 @@ Status RequestDispatcher::LookUp(const Request& request, Node parent, FetchMode 
   }
   fuse_entry_out reply;
   if (entry == nullptr) {
-    reply = AttributeEncoder::EncodeAbsence(
-        context_.table.AddNegativeLookup(parent, name, ComputeNegativeKey(JoinPath(parent.path, name))));
+    reply = AttributeEncoder::EncodeAbsence(context_.table.AddNegativeLookup(
+        parent, name, ComputeNegativeKey(JoinPath(parent.path, name))));
   } else {
     reply = context_.AddEntryLookup(parent, *entry, ComputeChildKey(parent, *entry));
     if (reply.nodeid == 0) return ResourceExhaustedError("the inode table is full");
@@ -173,17 +182,20 @@ Status RequestDispatcher::LookUp(const Request& request, Node parent, FetchMode 
 }
 
 bool RequestDispatcher::PassLinkGate(const Node& parent, const Entry& link) {
-  if (const std::optional<Revision> next = gate_.GetNextRevision(); next && *next != parent.revision) {
+  if (const std::optional<Revision> next = gate_.GetNextRevision();
+      next && *next != parent.revision) {
     std::string path = JoinPath(parent.path, link.name);
     // A link whose new version is not in the cache is taken to change.
-    const StatusOr<EntryPtr> new_entry = context_.GetTreeView(*next, /*is_live=*/true, FetchMode::kNonBlocking).FindEntry(path);
+    const StatusOr<EntryPtr> new_entry =
+        context_.GetTreeView(*next, /*is_live=*/true, FetchMode::kNonBlocking).FindEntry(path);
     const bool is_redirected = !new_entry.ok() || IsLinkRedirected(link, *new_entry);
     if (is_redirected && !gate_.TryPass({std::move(path), link.symlink_target})) return false;
   }
   return context_.table.GetSequence() == parent.sequence;
 }
 
-Status RequestDispatcher::LookUpRevision(const Request& request, const Node& parent, FetchMode mode) {
+Status RequestDispatcher::LookUpRevision(const Request& request, const Node& parent,
+                                         FetchMode mode) {
   const std::optional<uint64_t> number = ParseUint64(request.GetName());
   StatusOr<Revision> revision = parent.revision;
   // A directory cannot have two names, so "07" is not revision 7.
@@ -198,11 +210,13 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
     return OkStatus();
   }
   ZENITH_RETURN_IF_ERROR(revision.status());
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, context_.GetTreeView(*revision, /*is_live=*/false, mode).FindEntry(""));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root,
+                          context_.GetTreeView(*revision, /*is_live=*/false, mode).FindEntry(""));
   reaper_.RecordUse(revision->number);
   const NodeId id = context_.table.AddRevisionLookup(*revision);
   if (id == 0) return ResourceExhaustedError("the inode table is full");
-  const fuse_entry_out reply = context_.attributes.EncodeEntry(*root, context_.table.GetNode(id).key, {id, true, true});
+  const fuse_entry_out reply =
+      context_.attributes.EncodeEntry(*root, context_.table.GetNode(id).key, {id, true, true});
   context_.channel.SendReply(request, GetStructureBytes(reply));
   return OkStatus();
 }
@@ -210,17 +224,20 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
 Status RequestDispatcher::GetAttributes(const Request& request, const Node& node, FetchMode mode) {
   const auto send_attributes = [&](const Entry& entry, const Revision&) {
     const bool may_cache = context_.table.RecordAttributeRequest(node, request.header().pid);
-    context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(entry, node.key, may_cache)));
+    context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
+                                            entry, node.key, may_cache)));
     return OkStatus();
   };
   if (node.kind == NodeKind::kFile) return UseFileEntry(context_, node, mode, send_attributes);
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, context_.GetTreeView(node, mode).FindDirectoryOrObstacle(node.path));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                          context_.GetTreeView(node, mode).FindDirectoryOrObstacle(node.path));
   if (entry != nullptr && entry->is_directory()) return send_attributes(*entry, node.revision);
   context_.channel.SendError(request, GetRemovedDirectoryError(entry));
   return OkStatus();
 }
 
-Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const Node& node, FetchMode mode) {
+Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const Node& node,
+                                                  FetchMode mode) {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, context_.GetTreeView(node, mode).FindEntry(""));
   const SubtreeCounts counts = GetSubtreeCounts(*root);
   fuse_statfs_out reply = {};

@@ -12,7 +12,8 @@ namespace zenith {
 // extended attributes, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher {
  public:
-  RequestDispatcher(MountContext* context, LinkGate* gate, RevisionReaper* reaper, ControlServer* control)
+  RequestDispatcher(MountContext* context, LinkGate* gate, RevisionReaper* reaper,
+                    ControlServer* control)
       : context_(*context), gate_(*gate), reaper_(*reaper), control_(*control), lister_(context) {}
 
   // A RequestHandler.

@@ -9,7 +9,8 @@ namespace {
 // The store is one instruction and is ordered after the stores before it, so a
 // kill leaves either a whole request or none.
 void StoreUnique(std::span<char> buffer, uint64_t unique) {
-  std::atomic_ref(reinterpret_cast<fuse_in_header*>(buffer.data())->unique).store(unique, std::memory_order_release);
+  std::atomic_ref(reinterpret_cast<fuse_in_header*>(buffer.data())->unique)
+      .store(unique, std::memory_order_release);
 }
 
 Request ParseRequest(std::span<const char> buffer) {
@@ -33,7 +34,8 @@ std::vector<size_t> RequestJournal::RecoverRequests() {
   for (size_t index = 0; index < storage_.used_reader_count; ++index) {
     const Request request = ParseRequest(storage_.receive_buffers[index]);
     if (NeedsReplay(request.header())) {
-      if (const std::optional<size_t> slot = StoreInSlot(request, storage_.slots.size())) pending_slots.push_back(*slot);
+      if (const std::optional<size_t> slot = StoreInSlot(request, storage_.slots.size()))
+        pending_slots.push_back(*slot);
     }
     ClearBuffer(storage_.receive_buffers[index]);
   }
@@ -67,12 +69,15 @@ std::optional<size_t> RequestJournal::StoreInSlot(const Request& request, size_t
   fuse_in_header header = request.header();
   header.unique = 0;
   std::memcpy(slot.data(), &header, sizeof(header));
-  std::memcpy(slot.data() + sizeof(header), bytes.data() + sizeof(header), bytes.size() - sizeof(header));
+  std::memcpy(slot.data() + sizeof(header), bytes.data() + sizeof(header),
+              bytes.size() - sizeof(header));
   StoreUnique(slot, request.header().unique);
   return slot_index;
 }
 
-Request RequestJournal::GetRequest(size_t slot_index) const { return ParseRequest(storage_.slots[slot_index]); }
+Request RequestJournal::GetRequest(size_t slot_index) const {
+  return ParseRequest(storage_.slots[slot_index]);
+}
 
 void RequestJournal::ReleaseSlot(size_t slot_index) {
   ClearBuffer(storage_.slots[slot_index]);

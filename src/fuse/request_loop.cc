@@ -21,7 +21,8 @@ constexpr uint32_t kLargeReadBytes = 64 * 1024;
 constexpr int kBacklogRequestCount = 4;
 
 bool IsLargeRead(const Request& request) {
-  return request.header().opcode == FUSE_READ && request.GetArgument<fuse_read_in>().size >= kLargeReadBytes;
+  return request.header().opcode == FUSE_READ &&
+         request.GetArgument<fuse_read_in>().size >= kLargeReadBytes;
 }
 
 }  // namespace
@@ -57,8 +58,9 @@ void RequestLoop::Start(bool fail_pending_requests) {
       continue;
     }
     const Request request = journal_.GetRequest(slot_index);
-    LogError("EIO for FUSE opcode {} on node {}: the worker crashed repeatedly while it was pending",
-             request.header().opcode, request.header().nodeid);
+    LogError(
+        "EIO for FUSE opcode {} on node {}: the worker crashed repeatedly while it was pending",
+        request.header().opcode, request.header().nodeid);
     channel_.SendError(request, EIO);
     journal_.ReleaseSlot(slot_index);
   }
@@ -118,7 +120,8 @@ size_t RequestLoop::WaitForRequest(std::span<char> buffer) {
 
 size_t RequestLoop::ListenForRequest(std::span<char> buffer) {
   const MonotonicTime poll_deadline = GetMonotonicTime() + max_poll_time_;
-  std::array<pollfd, 2> events = {{{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
+  std::array<pollfd, 2> events = {
+      {{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
   while (!is_stopping_) {
     if (GetMonotonicTime() >= poll_deadline) poll(events.data(), events.size(), -1);
     if (const size_t size = TryReadRequest(buffer); size > 0) return size;
@@ -151,7 +154,9 @@ void RequestLoop::DispatchRequest(const Request& request) {
 
 void RequestLoop::SubmitSlot(size_t slot_index) {
   const uint32_t opcode = journal_.GetRequest(slot_index).header().opcode;
-  ThreadPool& pool = opcode == FUSE_READ ? data_pool_ : opcode == FUSE_IOCTL ? control_pool_ : metadata_pool_;
+  ThreadPool& pool = opcode == FUSE_READ    ? data_pool_
+                     : opcode == FUSE_IOCTL ? control_pool_
+                                            : metadata_pool_;
   pool.Submit([this, slot_index] {
     handler_(journal_.GetRequest(slot_index), /*may_block=*/true);
     journal_.ReleaseSlot(slot_index);

@@ -24,7 +24,8 @@ using RequestHandler = std::function<bool(const Request& request, bool may_block
 //
 // A request is first tried on the thread that read it, so one that needs no fetch costs no thread
 // handoff. The others go to pools, so a slow fetch delays no request that does not need it. One
-// reader listens at a time; more are started while requests queue up or large reads are in progress.
+// reader listens at a time; more are started while requests queue up or large reads are in
+// progress.
 class RequestLoop {
  public:
   // `max_poll_time` bounds how long a reader polls for the next request before it sleeps.

@@ -14,17 +14,20 @@ void AddRevisionOfPath(std::string_view path, std::set<uint64_t>& numbers) {
   const size_t position = path.find(marker);
   if (position == std::string_view::npos) return;
   path.remove_prefix(position + marker.size());
-  if (const std::optional<uint64_t> number = ParseUint64(path.substr(0, path.find('/')))) numbers.insert(*number);
+  if (const std::optional<uint64_t> number = ParseUint64(path.substr(0, path.find('/'))))
+    numbers.insert(*number);
 }
 
 StatusOr<std::set<uint64_t>> FindRevisionsInUse(dev_t device_number) {
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<std::string> names, GetRealFileSystem().ListDirectory("/proc"));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                          GetRealFileSystem().ListDirectory("/proc"));
   std::set<uint64_t> numbers;
   std::set<std::string> seen_namespaces;
   for (const std::string& pid : names) {
     if (!ParseUint64(pid)) continue;
     std::error_code error;
-    AddRevisionOfPath(std::filesystem::read_symlink("/proc/" + pid + "/cwd", error).string(), numbers);
+    AddRevisionOfPath(std::filesystem::read_symlink("/proc/" + pid + "/cwd", error).string(),
+                      numbers);
     const std::string name_space = std::filesystem::read_symlink("/proc/" + pid + "/ns/mnt", error);
     if (seen_namespaces.contains(name_space)) continue;
     const StatusOr<std::vector<MountInfo>> mounts = ListMounts(pid);
@@ -75,7 +78,8 @@ void RevisionReaper::ReapTrees() {
   if (!numbers_in_use.ok()) return;
   for (const uint64_t number : *numbers_in_use) RecordUse(number);
   const std::lock_guard reap_lock(reap_mutex_);
-  const NodeId parent_id = context_.table.FindNode(ComputeDirectoryKey(kRevisionsDirectoryPath, {}, /*is_live=*/true));
+  const NodeId parent_id =
+      context_.table.FindNode(ComputeDirectoryKey(kRevisionsDirectoryPath, {}, /*is_live=*/true));
   InvalidationBatch batch;
   for (const uint64_t number : ListExcessTrees()) {
     if (numbers_in_use->contains(number)) continue;

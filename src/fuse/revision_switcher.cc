@@ -16,12 +16,15 @@ Status RevisionSwitcher::SwitchTo(const Revision& next) {
   RunExclusively([&] {
     const Revision live = context_.table.GetLiveRevision();
     if (context_.client.IsRevisionVoided(live)) {
-      status = FailedPreconditionError("a key revocation has voided revision {}; unmount and mount again", live.number);
+      status = FailedPreconditionError(
+          "a key revocation has voided revision {}; unmount and mount again", live.number);
     } else if (next.number > live.number) {
-      status = AddContext(RunSwitch(live, next), fmt::format("cannot switch from revision {} to {}", live.number, next.number));
+      status = AddContext(RunSwitch(live, next), fmt::format("cannot switch from revision {} to {}",
+                                                             live.number, next.number));
       gate_.EndSwitch();
     }
-    if (!status.ok()) GetCounter("zenith_mount_switch_failures_total", "Switches that failed.").Increment();
+    if (!status.ok())
+      GetCounter("zenith_mount_switch_failures_total", "Switches that failed.").Increment();
     const std::lock_guard lock(outcome_mutex_);
     if (!status.ok() && status != last_outcome_) LogError("{}", status);
     last_outcome_ = status;
@@ -53,9 +56,11 @@ Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next) {
   context_.table.CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids);
 
   const double seconds = ToSeconds(GetMonotonicTime() - start_time);
-  GetLatencyHistogram("zenith_mount_switch_seconds", "Duration of the switches of the live tree.").Observe(seconds);
-  LogInfo("switched from revision {} to {} in {:.3f} s; invalidated {} names in {} directories", live.number,
-          next.number, seconds, plan.invalidated_ids.size(), plan.changed_directory_ids.size());
+  GetLatencyHistogram("zenith_mount_switch_seconds", "Duration of the switches of the live tree.")
+      .Observe(seconds);
+  LogInfo("switched from revision {} to {} in {:.3f} s; invalidated {} names in {} directories",
+          live.number, next.number, seconds, plan.invalidated_ids.size(),
+          plan.changed_directory_ids.size());
   return OkStatus();
 }
 

@@ -21,19 +21,23 @@ StatusOr<std::string> FetchBody(HttpClient& client, std::string url, Duration ti
   return std::move(response.body);
 }
 
-StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text, Duration timeout) {
+StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text,
+                                     Duration timeout) {
   ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(text));
   const StatusOr<std::string> body = FetchBody(client, url.ToString() + "/status", timeout);
   if (body.ok()) {
     // Printing a value recurses, so deep nesting is dropped.
-    const auto is_shallow = [](int depth, auto /*event*/, auto& /*value*/) { return depth < kMaxJsonDepth; };
+    const auto is_shallow = [](int depth, auto /*event*/, auto& /*value*/) {
+      return depth < kMaxJsonDepth;
+    };
     nlohmann::json status = nlohmann::json::parse(*body, is_shallow, /*allow_exceptions=*/false);
     if (status.is_object()) return status;
     return DataLossError("the status is not a JSON object");
   }
   if (!absl::IsNotFound(body.status())) return body.status();
   // A static web server has only the manifest.
-  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, FetchBody(client, url.ToString() + "/manifest", timeout));
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                          FetchBody(client, url.ToString() + "/manifest", timeout));
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(bytes));
   return nlohmann::json{{"repository", manifest.repository_name},
                         {"revision", manifest.revision},
@@ -48,19 +52,23 @@ std::optional<uint64_t> GetRevision(const nlohmann::json& status) {
 
 }  // namespace
 
-StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std::string>& urls, Duration timeout) {
+StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std::string>& urls,
+                                                          Duration timeout) {
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> client, HttpClient::Create());
   std::vector<nlohmann::json> statuses(urls.size());
   ZENITH_RETURN_IF_ERROR(RunInParallel(urls.size(), kMaxConcurrentRequests, [&](size_t index) {
     StatusOr<nlohmann::json> status = FetchStatus(*client, urls[index], timeout);
-    statuses[index] = status.ok() ? *std::move(status) : nlohmann::json{{"error", GetMessage(status.status())}};
+    statuses[index] =
+        status.ok() ? *std::move(status) : nlohmann::json{{"error", GetMessage(status.status())}};
     statuses[index]["url"] = urls[index];
     return OkStatus();
   }));
   uint64_t newest_revision = 0;
-  for (const nlohmann::json& status : statuses) newest_revision = std::max(newest_revision, GetRevision(status).value_or(0));
+  for (const nlohmann::json& status : statuses)
+    newest_revision = std::max(newest_revision, GetRevision(status).value_or(0));
   for (nlohmann::json& status : statuses) {
-    if (const std::optional<uint64_t> revision = GetRevision(status)) status["lag"] = newest_revision - *revision;
+    if (const std::optional<uint64_t> revision = GetRevision(status))
+      status["lag"] = newest_revision - *revision;
   }
   return statuses;
 }

@@ -9,9 +9,11 @@
 
 namespace zenith {
 
-// Asks the origins, replicas, proxies or static web servers at `urls` for their status, in parallel.
-// Returns one object per URL: the server's own fields and "url", plus "lag" (revisions behind the
-// newest of them) if it has a "revision"; or "url" and "error". Nothing in it is verified.
-StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std::string>& urls, Duration timeout);
+// Asks the origins, replicas, proxies or static web servers at `urls` for their status, in
+// parallel. Returns one object per URL: the server's own fields and "url", plus "lag" (revisions
+// behind the newest of them) if it has a "revision"; or "url" and "error". Nothing in it is
+// verified.
+StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std::string>& urls,
+                                                          Duration timeout);
 
 }  // namespace zenith

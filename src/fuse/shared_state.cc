@@ -22,17 +22,20 @@ StatusOr<SharedStateFile> SharedStateFile::Open(FileDescriptor descriptor) {
     return ErrnoError(errno, "read the shared memory of the mount");
   }
   if (version != kSharedStateVersion) {
-    return FailedPreconditionError("the mount's state has version {} and this program needs {}; unmount and mount again",
-                                   version, kSharedStateVersion);
+    return FailedPreconditionError(
+        "the mount's state has version {} and this program needs {}; unmount and mount again",
+        version, kSharedStateVersion);
   }
-  void* address = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
-                       descriptor.get(), 0);
+  void* address = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
+                       MAP_SHARED | MAP_NORESERVE, descriptor.get(), 0);
   if (address == MAP_FAILED) return ErrnoError(errno, "map the shared memory of the mount");
   // A core dump would allocate every page of the sparse file.
   madvise(address, sizeof(SharedState), MADV_DONTDUMP);
   return SharedStateFile(std::move(descriptor), static_cast<SharedState*>(address));
 }
 
-void SharedStateFile::Unmapper::operator()(SharedState* state) const { munmap(state, sizeof(SharedState)); }
+void SharedStateFile::Unmapper::operator()(SharedState* state) const {
+  munmap(state, sizeof(SharedState));
+}
 
 }  // namespace zenith

@@ -27,8 +27,12 @@ constexpr timespec kWorkerExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
 
 }  // namespace
 
-Supervisor::Supervisor(Handover handover, SharedState* state, WorkerMain worker_main, std::function<void()> on_ready)
-    : handover_(std::move(handover)), state_(*state), worker_main_(std::move(worker_main)), on_ready_(std::move(on_ready)) {}
+Supervisor::Supervisor(Handover handover, SharedState* state, WorkerMain worker_main,
+                       std::function<void()> on_ready)
+    : handover_(std::move(handover)),
+      state_(*state),
+      worker_main_(std::move(worker_main)),
+      on_ready_(std::move(on_ready)) {}
 
 void Supervisor::BlockSignals() {
   // An ignored SIGCHLD, which is inherited, would discard the wait statuses.
@@ -46,7 +50,8 @@ Status Supervisor::Run() {
   while (status.ok()) {
     const int signal_number = sigwaitinfo(&signals, nullptr);
     if (signal_number == SIGTERM || signal_number == SIGINT) break;
-    if (on_ready_ && std::atomic_ref(state_.has_started).load()) std::exchange(on_ready_, nullptr)();
+    if (on_ready_ && std::atomic_ref(state_.has_started).load())
+      std::exchange(on_ready_, nullptr)();
     if (signal_number == SIGHUP && !on_ready_) {
       LogError("reload failed, and the running program stays: {}", Reload());
       ++std::atomic_ref(state_.failed_reload_count);
@@ -69,8 +74,8 @@ Status Supervisor::StartWorker() {
     worker_start_time_ = GetMonotonicTime();
     return OkStatus();
   }
-  const Status status =
-      worker_main_(WorkerProcess(handover_, &state_, supervisor_pid, early_crash_count_ >= kCrashLoopCount));
+  const Status status = worker_main_(
+      WorkerProcess(handover_, &state_, supervisor_pid, early_crash_count_ >= kCrashLoopCount));
   state_.start_error.fill(0);
   GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
   std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
@@ -96,14 +101,16 @@ std::optional<int> Supervisor::ReapWorker() {
 
 Status Supervisor::ReplaceWorker(int wait_status) {
   if (WIFEXITED(wait_status)) {
-    const Status error = UnavailableError("{}", state_.start_error[0] != 0 ? state_.start_error.data() : "the worker failed");
+    const Status error = UnavailableError(
+        "{}", state_.start_error[0] != 0 ? state_.start_error.data() : "the worker failed");
     if (!state_.has_started || ++failed_start_count_ >= kMaxFailedStartCount) return error;
     LogError("the worker exited with status {}: {}", WEXITSTATUS(wait_status), error);
     std::this_thread::sleep_for(kRestartDelay);
     return StartWorker();
   }
   const int signal_number = WTERMSIG(wait_status);
-  if (!state_.has_started) return AbortedError("the worker received signal {} while it started", signal_number);
+  if (!state_.has_started)
+    return AbortedError("the worker received signal {} while it started", signal_number);
   LogWarning("the worker received signal {}; starting another", signal_number);
   const bool has_crashed = signal_number != SIGKILL && signal_number != SIGTERM;
   const bool is_early = GetMonotonicTime() - worker_start_time_ < kEarlyCrashTime;

@@ -20,7 +20,8 @@ using WorkerMain = std::function<Status(const WorkerProcess& process)>;
 class Supervisor {
  public:
   // `on_ready` is called once, when the mount first becomes usable.
-  Supervisor(Handover handover, SharedState* state, WorkerMain worker_main, std::function<void()> on_ready);
+  Supervisor(Handover handover, SharedState* state, WorkerMain worker_main,
+             std::function<void()> on_ready);
 
   // Blocks the signals that supervisor and worker wait for. Call before mounting.
   static void BlockSignals();

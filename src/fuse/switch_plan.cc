@@ -20,7 +20,9 @@ struct DirectoryChanges {
   std::vector<ChangedDirectory> subdirectories;
 };
 
-EntryPtr KeepDirectory(EntryPtr entry) { return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr; }
+EntryPtr KeepDirectory(EntryPtr entry) {
+  return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr;
+}
 
 bool AreEqual(const EntryPtr& left, const EntryPtr& right) {
   return left == nullptr || right == nullptr ? left == right : *left == *right;
@@ -32,13 +34,15 @@ bool MatchesEntry(const KnownChild& child, const std::string& path, const EntryP
   return child.key == ComputeFileKey(path, *entry);
 }
 
-StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeView& old_tree, const TreeView& new_tree,
+StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeView& old_tree,
+                                           const TreeView& new_tree,
                                            const ChangedDirectory& directory) {
   DirectoryChanges changes;
   for (KnownChild& child : table.ListChildren(directory.id)) {
     if (!child.is_cached && child.kind != NodeKind::kDirectory) continue;
     const std::string path = JoinPath(directory.path, child.name);
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_entry, new_tree.FindChild(directory.path, directory.new_entry, child.name));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_entry,
+                            new_tree.FindChild(directory.path, directory.new_entry, child.name));
     const bool is_stale = child.is_cached && !MatchesEntry(child, path, new_entry);
     if (!is_stale && child.kind != NodeKind::kDirectory) continue;
     StatusOr<EntryPtr> old_entry = directory.old_entry;
@@ -49,7 +53,8 @@ StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeVi
       if (!old_entry.ok() || !AreEqual(*old_entry, KeepDirectory(new_entry))) {
         changes.subdirectories.push_back({child.id, path, old_entry, KeepDirectory(new_entry)});
       }
-    } else if (old_entry.ok() && *old_entry != nullptr && IsLinkRedirected(**old_entry, new_entry)) {
+    } else if (old_entry.ok() && *old_entry != nullptr &&
+               IsLinkRedirected(**old_entry, new_entry)) {
       changes.links.push_back({path, (*old_entry)->symlink_target});
     }
     if (is_stale) changes.stale_children.push_back(std::move(child));
@@ -72,16 +77,20 @@ void AddDirectory(NodeId id, const DirectoryChanges& changes, SwitchPlan& plan) 
 
 }  // namespace
 
-StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next, int max_threads) {
-  const TreeView old_tree = context.GetTreeView(context.table.GetLiveRevision(), /*is_live=*/true, FetchMode::kNonBlocking);
+StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next,
+                                int max_threads) {
+  const TreeView old_tree = context.GetTreeView(context.table.GetLiveRevision(), /*is_live=*/true,
+                                                FetchMode::kNonBlocking);
   const TreeView new_tree = context.GetTreeView(next, /*is_live=*/true, FetchMode::kBlocking);
   ZENITH_ASSIGN_OR_RETURN(EntryPtr new_root, new_tree.FindEntry(""));
   SwitchPlan plan;
-  std::vector<ChangedDirectory> level = {{kRootNodeId, "", old_tree.FindEntry(""), std::move(new_root)}};
+  std::vector<ChangedDirectory> level = {
+      {kRootNodeId, "", old_tree.FindEntry(""), std::move(new_root)}};
   while (!level.empty()) {
     std::vector<DirectoryChanges> changes(level.size());
     ZENITH_RETURN_IF_ERROR(RunInParallel(level.size(), max_threads, [&](size_t index) -> Status {
-      ZENITH_ASSIGN_OR_RETURN(changes[index], CompareChildren(context.table, old_tree, new_tree, level[index]));
+      ZENITH_ASSIGN_OR_RETURN(changes[index],
+                              CompareChildren(context.table, old_tree, new_tree, level[index]));
       return OkStatus();
     }));
     std::vector<ChangedDirectory> next_level;

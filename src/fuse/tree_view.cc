@@ -27,7 +27,9 @@ StatusOr<EntryPtr> TreeView::FindEntry(std::string_view path) const {
   return path.empty() ? std::move(entry) : nullptr;
 }
 
-StatusOr<EntryPtr> TreeView::FindDirectoryOrObstacle(std::string_view path) const { return WalkPath(path); }
+StatusOr<EntryPtr> TreeView::FindDirectoryOrObstacle(std::string_view path) const {
+  return WalkPath(path);
+}
 
 StatusOr<EntryPtr> TreeView::WalkPath(std::string_view& path) const {
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LoadRoot(revision_.root));
@@ -72,15 +74,20 @@ std::string JoinPath(std::string_view directory_path, std::string_view name) {
   return path;
 }
 
-std::string FormatRevisionFile(const Revision& revision) { return fmt::format("{}\n", revision.number); }
+std::string FormatRevisionFile(const Revision& revision) {
+  return fmt::format("{}\n", revision.number);
+}
 
 NodeKey ComputeFileKey(std::string_view path, const Entry& entry) {
   ByteWriter writer = StartKey(NodeKind::kFile, path);
-  for (const uint64_t field : {uint64_t{entry.is_symlink()}, uint64_t{entry.mode}, uint64_t{entry.uid}, uint64_t{entry.gid},
-                               static_cast<uint64_t>(entry.mtime.seconds), uint64_t{entry.mtime.nanoseconds}, entry.size}) {
+  for (const uint64_t field :
+       {uint64_t{entry.is_symlink()}, uint64_t{entry.mode}, uint64_t{entry.uid},
+        uint64_t{entry.gid}, static_cast<uint64_t>(entry.mtime.seconds),
+        uint64_t{entry.mtime.nanoseconds}, entry.size}) {
     writer.WriteVarint(field);
   }
-  writer.WriteBytes(entry.is_symlink() ? std::string_view(entry.symlink_target) : entry.content_hash.AsBytes());
+  writer.WriteBytes(entry.is_symlink() ? std::string_view(entry.symlink_target)
+                                       : entry.content_hash.AsBytes());
   return FinishKey(writer);
 }
 
@@ -93,6 +100,8 @@ NodeKey ComputeDirectoryKey(std::string_view path, const Revision& revision, boo
   return FinishKey(writer);
 }
 
-NodeKey ComputeNegativeKey(std::string_view path) { return FinishKey(StartKey(NodeKind::kNegative, path)); }
+NodeKey ComputeNegativeKey(std::string_view path) {
+  return FinishKey(StartKey(NodeKind::kNegative, path));
+}
 
 }  // namespace zenith

@@ -24,7 +24,8 @@ class TreeView {
   // Like FindEntry, but stops at the first entry on `path` that is no directory, and returns that.
   StatusOr<EntryPtr> FindDirectoryOrObstacle(std::string_view path) const;
   // `directory` is the entry at `directory_path`, and may be null or no directory.
-  StatusOr<EntryPtr> FindChild(std::string_view directory_path, const EntryPtr& directory, std::string_view name) const;
+  StatusOr<EntryPtr> FindChild(std::string_view directory_path, const EntryPtr& directory,
+                               std::string_view name) const;
 
  private:
   // Consumes the names of `path` up to and including the first that is no directory.

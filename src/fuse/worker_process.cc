@@ -23,8 +23,12 @@ sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
   return signals;
 }
 
-WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid, bool is_crash_looping)
-    : handover_(std::move(handover)), state_(*state), supervisor_pid_(supervisor_pid), is_crash_looping_(is_crash_looping) {
+WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid,
+                             bool is_crash_looping)
+    : handover_(std::move(handover)),
+      state_(*state),
+      supervisor_pid_(supervisor_pid),
+      is_crash_looping_(is_crash_looping) {
   handover_.worker_pid = 0;
   prctl(PR_SET_NAME, "zenith");
   prctl(PR_SET_PDEATHSIG, kSupervisorDeathSignal);
