@@ -1,0 +1,38 @@
+// The options and the output that every subcommand that commits a revision shares.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "cli/command.h"
+#include "publish/origin_client.h"
+
+namespace zenith {
+
+struct CommitOptions {
+  OriginClientOptions client;
+  std::string key_path;
+  bool json = false;
+};
+
+// Adds the positional argument ORIGIN_URL, and --key, --publish-id, --dry-run, --retry-timeout,
+// --confirm-timeout and --json.
+void AddCommitOptions(Command& command, CommitOptions& options,
+                      const std::string& key_description = "Private key of a publisher");
+
+// Loads the key and begins a session that will write `paths`.
+StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
+                                                     std::vector<TreePath> paths = {});
+
+// Prints one line of text or, with `json`, the object `details` with the members "revision",
+// "publish_id", "confirmed", "changed", "already_applied" and "dry_run" added. Returns the exit
+// code: 0, or kExitUnconfirmed after a warning on standard error.
+int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, bool json,
+                      nlohmann::json details = nlohmann::json::object());
+
+// Commits `operations`, which need no upload, prints the result and returns the exit code.
+StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json);
+
+}  // namespace zenith

@@ -1,0 +1,72 @@
+#include "format/publish_request.h"
+
+#include "format/wire_fields.h"
+
+namespace zenith {
+namespace {
+
+// Also keeps a request's signature from being valid for any other format.
+constexpr std::string_view kMagic = "zenith-publish\n";
+constexpr uint64_t kProtocolVersion = 1;
+
+UploadObject ReadUploadObject(ByteReader& reader) {
+  return {ReadEnum(reader, UploadObject::Kind::kExtentPage), ReadObjectRef(reader), {}};
+}
+
+}  // namespace
+
+std::string EncodePublishRequest(const PublishRequest& request, const PrivateKey& key) {
+  ZENITH_CHECK(request.session_id.size() == kSessionIdBytes);
+  ByteWriter writer;
+  writer.WriteBytes(kMagic);
+  writer.WriteVarint(kProtocolVersion);
+  writer.WriteBytes(DecodeHex(key.public_key().ToHex()).value_or(""));
+  writer.WriteVarint(static_cast<uint8_t>(request.type));
+  writer.WriteBytes(request.session_id);
+  writer.WriteVarint(request.sequence_number);
+  writer.WriteString(request.message);
+  writer.WriteVarint(request.objects.size());
+  size_t object_bytes = 0;
+  for (const UploadObject& object : request.objects) {
+    writer.WriteVarint(static_cast<uint8_t>(object.kind));
+    WriteObjectRef(writer, object.ref);
+    object_bytes += object.bytes.size();
+  }
+  writer.WriteBytes(key.Sign(writer.bytes()));
+
+  std::string bytes = writer.TakeBytes();
+  bytes.reserve(bytes.size() + object_bytes);
+  for (const UploadObject& object : request.objects) bytes += object.bytes;
+  return bytes;
+}
+
+StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes) {
+  ByteReader reader(bytes);
+  if (reader.ReadBytes(kMagic.size()) != kMagic) {
+    return UnauthenticatedError("the body is not a signed publish request");
+  }
+  if (const uint64_t version = reader.ReadVarint(); version > kProtocolVersion) {
+    return UnimplementedError("publish protocol version {} is newer than this origin's version {}",
+                              version, kProtocolVersion);
+  }
+  const std::string_view signer_bytes = reader.ReadBytes(kKeySize);
+  PublishRequest request;
+  request.type = ReadEnum(reader, PublishRequest::Type::kCollectGarbage);
+  request.session_id = reader.ReadBytes(kSessionIdBytes);
+  request.sequence_number = reader.ReadVarint();
+  request.message = reader.ReadString(kMaxPublishMessageBytes);
+  request.objects = ReadList(reader, kMaxUploadObjectCount, ReadUploadObject);
+  const std::string_view signed_bytes = bytes.substr(0, bytes.size() - reader.remaining_size());
+  const std::string_view signature = reader.ReadBytes(kSignatureSize);
+  for (UploadObject& object : request.objects) object.bytes = reader.ReadBytes(object.ref.size);
+  ZENITH_ASSIGN_OR_RETURN(request, FinishDecoding(reader, std::move(request), "publish request"));
+
+  ZENITH_ASSIGN_OR_RETURN(PublicKey signer, PublicKey::FromHex(EncodeHex(signer_bytes)));
+  if (!signer.Verify(signed_bytes, signature)) {
+    return UnauthenticatedError("the signature of the request does not match key {}",
+                                signer.ToHex());
+  }
+  return SignedPublishRequest{std::move(signer), std::move(request)};
+}
+
+}  // namespace zenith

@@ -1,0 +1,76 @@
+// The signed envelope of every request of the publish protocol. See docs/origin.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/signing.h"
+#include "format/object_ref.h"
+
+namespace zenith {
+
+// Requests are POSTed to this path below the origin's URL.
+inline constexpr std::string_view kPublishUrlPath = "/publish";
+// "1" on every response that the origin itself gave to such a request, as opposed to a gateway.
+inline constexpr std::string_view kPublishHeader = "Zenith-Publish";
+
+// The origin answers with this code if it does not know the session, as after a restart. The client
+// then begins another one with the same publish id.
+inline constexpr StatusCode kUnknownSessionCode = StatusCode::kOutOfRange;
+
+inline constexpr size_t kSessionIdBytes = 16;
+inline constexpr size_t kMaxUploadObjectCount = 16384;
+inline constexpr size_t kMaxUploadBytes = 64 << 20;  // Of the objects in one request.
+inline constexpr size_t kMaxPublishMessageBytes = 8 << 20;
+inline constexpr size_t kMaxPublishRequestBytes =
+    kMaxUploadBytes + kMaxPublishMessageBytes + (1 << 20);
+
+struct UploadObject {
+  // The origin starts to verify a catalog when it arrives, and other objects through the catalogs
+  // that reference them.
+  enum class Kind : uint8_t { kPack = 1, kCatalog = 2, kExtentPage = 3 };
+
+  Kind kind = Kind::kPack;
+  ObjectRef ref;
+  std::string_view bytes;  // Not owned.
+
+  bool operator==(const UploadObject&) const = default;
+};
+
+struct PublishRequest {
+  enum class Type : uint8_t {
+    kBegin = 1,           // BeginMessage, answered by BeginReply.
+    kQuery = 2,           // QueryMessage, answered by QueryReply.
+    kUpload = 3,          // No message and no reply.
+    kCommit = 4,          // ChangeSet, answered by CommitReply.
+    kAbort = 5,           // No message and no reply.
+    kCollectGarbage = 6,  // The collector's parameters, answered by CollectReply.
+  };
+
+  Type type = Type::kBegin;
+  // From BeginReply; in a kBegin request, random bytes. The origin accepts each pair of
+  // `session_id` and `sequence_number` once, so every retry has a new number.
+  std::string session_id;
+  uint64_t sequence_number = 0;
+  std::string message;
+  std::vector<UploadObject> objects;  // Only with kUpload and kCommit.
+
+  bool operator==(const PublishRequest&) const = default;
+};
+
+struct SignedPublishRequest {
+  PublicKey signer;
+  PublishRequest request;
+};
+
+// The signature covers the objects through their hashes, so their bytes are not hashed again.
+std::string EncodePublishRequest(const PublishRequest& request, const PrivateKey& key);
+
+// Verifies the signature, but neither who the signer is nor that the objects match their hashes.
+// The objects of the result point into `bytes`.
+StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes);
+
+}  // namespace zenith

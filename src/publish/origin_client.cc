@@ -1,0 +1,316 @@
+#include "publish/origin_client.h"
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "http/client.h"
+#include "http/protocol.h"
+#include "http/url.h"
+
+namespace zenith {
+namespace {
+
+using RequestType = PublishRequest::Type;
+using State = CommitReply::State;
+using std::chrono::milliseconds;
+
+constexpr Duration kBaseConfirmTimeout = std::chrono::seconds(30);
+// An origin that has never answered is more likely a wrong URL than one that restarts.
+constexpr Duration kFirstContactTimeout = std::chrono::seconds(5);
+constexpr milliseconds kStallTimeout{60'000};
+constexpr milliseconds kAbortTimeout{2'000};
+constexpr milliseconds kMinRetryDelay{10};
+constexpr milliseconds kMaxRetryDelay{500};
+
+bool IsTransient(const Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
+         status.code() == kUnknownSessionCode;
+}
+
+// Returns the length of the longest prefix of `objects` that fits in one request.
+size_t CountObjectsThatFit(std::span<const UploadObject> objects) {
+  size_t count = 0;
+  for (size_t total_bytes = 0; count < std::min(objects.size(), kMaxUploadObjectCount); ++count) {
+    total_bytes += objects[count].bytes.size();
+    if (count > 0 && total_bytes > kMaxUploadBytes) break;
+  }
+  return count;
+}
+
+class HttpOriginClient final : public OriginClient {
+ public:
+  HttpOriginClient(OriginClientOptions options, PrivateKey key, std::unique_ptr<HttpClient> http)
+      : options_(std::move(options)), key_(std::move(key)), http_(std::move(http)) {}
+
+  ~HttpOriginClient() override {
+    if (session_id_.empty()) return;
+    HttpClientRequest request = MakeHttpRequest(RequestType::kAbort, session_id_, "", {});
+    request.total_timeout = kAbortTimeout;
+    http_->Send(std::move(request)).IgnoreError();  // The session also expires by itself.
+  }
+
+  Status Connect() {
+    return Retry(options_.retry_timeout, [this] { return EnsureSession().status(); });
+  }
+
+  const std::string& publish_id() const override { return options_.publish_id; }
+  const Manifest& base_manifest() const override { return base_manifest_; }
+
+  StatusOr<std::string> GetObject(const ObjectRef& object) override {
+    HttpClientRequest request;
+    request.url = options_.url + MakeObjectUrlPath(object.hash);
+    request.max_response_bytes = object.size;
+    std::string bytes;
+    ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
+      ZENITH_ASSIGN_OR_RETURN(bytes, Send(request));
+      return VerifyObject(object, bytes);
+    }));
+    return bytes;
+  }
+
+  StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override {
+    std::vector<std::vector<Extent>> copies;
+    while (!hashes.empty()) {
+      const auto batch = hashes.first(std::min(hashes.size(), kMaxQueryCount));
+      ZENITH_ASSIGN_OR_RETURN(QueryReply reply, Query({{batch.begin(), batch.end()}, {}}));
+      std::ranges::move(reply.copies, std::back_inserter(copies));
+      hashes = hashes.subspan(batch.size());
+    }
+    return copies;
+  }
+
+  StatusOr<std::vector<ObjectRef>> FindMissingObjects(std::span<const ObjectRef> objects) override {
+    std::vector<ObjectRef> missing_objects;
+    while (!objects.empty()) {
+      const auto batch = objects.first(std::min(objects.size(), kMaxQueryCount));
+      ZENITH_ASSIGN_OR_RETURN(const QueryReply reply, Query({{}, {batch.begin(), batch.end()}}));
+      for (size_t i = 0; i < batch.size(); ++i) {
+        if (!reply.has_object[i]) missing_objects.push_back(batch[i]);
+      }
+      objects = objects.subspan(batch.size());
+    }
+    return missing_objects;
+  }
+
+  Status Upload(std::span<const UploadObject> objects) override {
+    while (!objects.empty()) {
+      const size_t count = CountObjectsThatFit(objects);
+      ZENITH_RETURN_IF_ERROR(Call(RequestType::kUpload, "", objects.first(count)).status());
+      objects = objects.subspan(count);
+    }
+    return OkStatus();
+  }
+
+  StatusOr<CommitReply> Commit(std::vector<Operation> operations,
+                               std::span<const UploadObject> last_objects) override {
+    if (operations.empty() || operations.size() > kMaxOperationCount) {
+      return InvalidArgumentError("a change set needs 1 to {} operations, not {}",
+                                  kMaxOperationCount, operations.size());
+    }
+    if (CountObjectsThatFit(last_objects) < last_objects.size()) {
+      ZENITH_RETURN_IF_ERROR(Upload(std::exchange(last_objects, {})));
+    }
+    CommitProgress progress;
+    progress.message = EncodeChangeSet({base_manifest_.revision, std::move(operations)});
+    progress.objects = last_objects;
+    Status status;
+    while (status.ok() && progress.reply.state == State::kPending) {
+      status = Retry(options_.retry_timeout, [&] { return SendCommit(progress); });
+    }
+    if (!status.ok()) return progress.may_be_applied ? MakeUnknownOutcomeError(status) : status;
+    WaitForConfirmation(progress);
+    return progress.reply;
+  }
+
+  StatusOr<std::string> CollectGarbage(std::string_view parameters) override {
+    CollectReply reply;
+    while (!reply.finished) {
+      ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                              Call(RequestType::kCollectGarbage, parameters, {}));
+      ZENITH_ASSIGN_OR_RETURN(reply, DecodeCollectReply(bytes));
+    }
+    return reply.report;
+  }
+
+ private:
+  struct CommitProgress {
+    std::string message;
+    std::span<const UploadObject> objects;
+    std::string session_with_objects;  // The session that has received `objects`.
+    bool may_be_applied = false;       // An attempt ended without a definite answer.
+    CommitReply reply;                 // The most advanced answer so far.
+  };
+
+  // Calls `attempt` until it succeeds, fails permanently, or has failed for `timeout`.
+  Status Retry(Duration timeout, const std::function<Status()>& attempt) {
+    std::optional<MonotonicTime> first_failure_time;
+    for (milliseconds delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+      Status status = attempt();
+      if (!IsTransient(status)) return status;
+      if (!first_failure_time) first_failure_time = GetMonotonicTime();
+      const Duration limit = has_answered_ ? timeout : std::min(timeout, kFirstContactTimeout);
+      if (GetMonotonicTime() + delay - *first_failure_time > limit) return status;
+      std::mutex mutex;
+      std::unique_lock lock(mutex);
+      std::condition_variable_any().wait_for(lock, options_.stop_token, delay,
+                                             [] { return false; });
+      if (options_.stop_token.stop_requested()) return CancelledError("the publish was cancelled");
+    }
+  }
+
+  HttpClientRequest MakeHttpRequest(RequestType type, const std::string& session_id,
+                                    std::string_view message,
+                                    std::span<const UploadObject> objects) {
+    const PublishRequest request{type,
+                                 session_id,
+                                 next_sequence_number_++,
+                                 std::string(message),
+                                 {objects.begin(), objects.end()}};
+    HttpClientRequest http_request;
+    http_request.method = "POST";
+    http_request.url = options_.url + std::string(kPublishUrlPath);
+    http_request.body = EncodePublishRequest(request, key_);
+    http_request.stall_timeout = kStallTimeout;
+    return http_request;
+  }
+
+  // Sets `*was_refused` if the origin itself answered with a definite error.
+  StatusOr<std::string> Send(HttpClientRequest request, bool* was_refused = nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
+                            http_->Send(std::move(request), options_.stop_token));
+    has_answered_ = true;
+    if (response.ToStatus().ok()) return std::move(response.body);
+    if (!response.headers.Contains(kPublishHeader)) {
+      return AddContext(response.ToStatus(), fmt::format("no origin answers at {}", options_.url));
+    }
+    const StatusCode code = response.ToStatus().code();
+    if (was_refused != nullptr) *was_refused = code != StatusCode::kUnknown;
+    if (response.body.ends_with('\n')) response.body.pop_back();
+    return Status(code, EscapeControlCharacters(response.body));
+  }
+
+  // Returns the session id, after beginning a session if there is none.
+  StatusOr<std::string> EnsureSession() {
+    const std::lock_guard lock(mutex_);
+    if (!session_id_.empty()) return session_id_;
+    const BeginMessage message{options_.publish_id, options_.dry_run, options_.paths};
+    ZENITH_ASSIGN_OR_RETURN(
+        const std::string bytes,
+        Send(MakeHttpRequest(RequestType::kBegin, GenerateRandomBytes(kSessionIdBytes),
+                             EncodeMessage(message), {})));
+    ZENITH_ASSIGN_OR_RETURN(BeginReply reply, DecodeBeginReply(bytes));
+    ZENITH_ASSIGN_OR_RETURN(Manifest manifest, DecodeManifest(reply.manifest));
+    if (base_manifest_.repository_name.empty()) base_manifest_ = manifest;
+    if (manifest.repository_name != base_manifest_.repository_name) {
+      return FailedPreconditionError("{} now serves repository {} instead of {}", options_.url,
+                                     manifest.repository_name, base_manifest_.repository_name);
+    }
+    return session_id_ = std::move(reply.session_id);
+  }
+
+  void ForgetSession(const std::string& session_id) {
+    const std::lock_guard lock(mutex_);
+    if (session_id_ == session_id) session_id_.clear();
+  }
+
+  StatusOr<std::string> Call(RequestType type, std::string_view message,
+                             std::span<const UploadObject> objects) {
+    StatusOr<std::string> reply;
+    ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
+      ZENITH_ASSIGN_OR_RETURN(const std::string session_id, EnsureSession());
+      reply = Send(MakeHttpRequest(type, session_id, message, objects));
+      if (reply.status().code() == kUnknownSessionCode) ForgetSession(session_id);
+      return reply.status();
+    }));
+    return reply;
+  }
+
+  StatusOr<QueryReply> Query(const QueryMessage& query) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                            Call(RequestType::kQuery, EncodeMessage(query), {}));
+    ZENITH_ASSIGN_OR_RETURN(QueryReply reply, DecodeQueryReply(bytes));
+    if (reply.copies.size() != query.content_hashes.size() ||
+        reply.has_object.size() != query.objects.size()) {
+      return DataLossError("the query reply of {} has the wrong number of answers", options_.url);
+    }
+    return reply;
+  }
+
+  // Makes one attempt, and records its outcome in `progress`.
+  Status SendCommit(CommitProgress& progress, milliseconds total_timeout = {}) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string session_id, EnsureSession());
+    const bool needs_objects = session_id != progress.session_with_objects;
+    HttpClientRequest request =
+        MakeHttpRequest(RequestType::kCommit, session_id, progress.message,
+                        needs_objects ? progress.objects : std::span<const UploadObject>());
+    request.total_timeout = total_timeout;
+    bool was_refused = false;
+    const StatusOr<std::string> bytes = Send(std::move(request), &was_refused);
+    const StatusOr<CommitReply> reply = bytes.ok() ? DecodeCommitReply(*bytes) : bytes.status();
+    if (!reply.ok()) {
+      progress.may_be_applied |= !was_refused && !options_.dry_run;
+      if (reply.status().code() == kUnknownSessionCode) ForgetSession(session_id);
+      return reply.status();
+    }
+    progress.session_with_objects = session_id;
+    if (reply->state == State::kPending) return OkStatus();
+    // Only an earlier run of the publisher counts as "already", not an earlier attempt of this one.
+    const bool already_applied = progress.reply.state == State::kPending
+                                     ? reply->already_applied && !progress.may_be_applied
+                                     : progress.reply.already_applied;
+    progress.reply = *reply;
+    progress.reply.already_applied = already_applied;
+    if (reply->state == State::kConfirmed) ForgetSession(session_id);  // The origin has ended it.
+    return OkStatus();
+  }
+
+  // Repeats the commit, which is idempotent, until it is confirmed or the timeout expires.
+  void WaitForConfirmation(CommitProgress& progress) {
+    const MonotonicTime now = GetMonotonicTime();
+    const MonotonicTime deadline =
+        now + options_.confirm_timeout.value_or(kBaseConfirmTimeout + (now - begin_time_));
+    const auto get_remaining_time = [deadline] {
+      return std::max(std::chrono::ceil<milliseconds>(deadline - GetMonotonicTime()),
+                      milliseconds(1));
+    };
+    while (progress.reply.state == State::kCommitted && GetMonotonicTime() < deadline) {
+      const auto attempt = [&] { return SendCommit(progress, get_remaining_time()); };
+      if (!Retry(get_remaining_time(), attempt).ok()) return;
+    }
+  }
+
+  Status MakeUnknownOutcomeError(const Status& cause) const {
+    return {StatusCode::kUnknown,
+            fmt::format("{}; the change may or may not be committed: repeat the command with "
+                        "--publish-id {} to apply it at most once",
+                        cause, options_.publish_id)};
+  }
+
+  const OriginClientOptions options_;
+  const PrivateKey key_;
+  const std::unique_ptr<HttpClient> http_;
+  const MonotonicTime begin_time_ = GetMonotonicTime();
+  Manifest base_manifest_;  // Constant after Connect.
+  std::atomic<uint64_t> next_sequence_number_ = 0;
+  std::atomic<bool> has_answered_ = false;
+
+  std::mutex mutex_;        // Guards session_id_, and is held while a session begins.
+  std::string session_id_;  // Empty if there is no session.
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<OriginClient>> OriginClient::Begin(OriginClientOptions options,
+                                                            const PrivateKey& key) {
+  ZENITH_ASSIGN_OR_RETURN(options.url, NormalizeUrl(options.url));
+  if (options.publish_id.empty()) options.publish_id = EncodeHex(GenerateRandomBytes(16));
+  ZENITH_RETURN_IF_ERROR(ValidatePublishId(options.publish_id));
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::Create());
+  auto client = std::make_unique<HttpOriginClient>(std::move(options), key, std::move(http));
+  ZENITH_RETURN_IF_ERROR(client->Connect());
+  return client;
+}
+
+}  // namespace zenith

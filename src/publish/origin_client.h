@@ -1,0 +1,85 @@
+// The publisher's side of the publish protocol: signing, sessions and retries.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/hash.h"
+#include "base/signing.h"
+#include "format/manifest.h"
+#include "format/publish_messages.h"
+#include "format/publish_request.h"
+
+namespace zenith {
+
+struct OriginClientOptions {
+  std::string url;
+  // Names this change. The origin applies each id once. Empty: a random one.
+  std::string publish_id;
+  // The paths that will be written, so that an out-of-scope path fails before any work.
+  std::vector<TreePath> paths;
+  // The origin refuses uploads, and checks a commit without applying it.
+  bool dry_run = false;
+  // How long a request is retried while the origin is unreachable, busy or recovering.
+  Duration retry_timeout = std::chrono::seconds(30);
+  // How long Commit waits for the replicas once the revision is durable at the origin. Unset: 30
+  // seconds plus the time since Begin, because a large publish also takes long to replicate.
+  std::optional<Duration> confirm_timeout;
+  // Makes every call return Cancelled soon.
+  std::stop_token stop_token;
+};
+
+// One publish. Every object that it uploads or learns of is protected from garbage collection until
+// it commits or is destroyed. Calls block, retry transient errors, and continue across a restart of
+// the origin. Thread-safe.
+class OriginClient {
+ public:
+  // Takes one round trip. Fails with Unauthenticated if `key` is not in the key list, and with
+  // PermissionDenied if a path is outside its prefixes.
+  static StatusOr<std::unique_ptr<OriginClient>> Begin(OriginClientOptions options,
+                                                       const PrivateKey& key);
+
+  // Ends the session at the origin, unless it has committed.
+  virtual ~OriginClient() = default;
+
+  virtual const std::string& publish_id() const = 0;
+
+  // The origin's manifest at the time of Begin. A publisher has no root key to verify it with.
+  virtual const Manifest& base_manifest() const = 0;
+
+  // Downloads an object, such as a catalog of the base revision, and verifies it.
+  virtual StatusOr<std::string> GetObject(const ObjectRef& object) = 0;
+
+  // Returns for each of `content_hashes`, the SHA-256 of the content of one extent, up to
+  // kMaxCopyCount stored copies, the newest first. One round trip per kMaxQueryCount hashes.
+  virtual StatusOr<std::vector<std::vector<Extent>>> FindContent(
+      std::span<const Hash> content_hashes) = 0;
+
+  // Returns those of `objects` that the origin lacks, in order.
+  virtual StatusOr<std::vector<ObjectRef>> FindMissingObjects(
+      std::span<const ObjectRef> objects) = 0;
+
+  // Uploads packs, catalogs and extent pages, in any order, in as few requests as the limits allow.
+  // The origin verifies a catalog as soon as it has what the catalog references, so upload early.
+  virtual Status Upload(std::span<const UploadObject> objects) = 0;
+
+  // Uploads `last_objects` and applies `operations` as one revision. Never returns kPending.
+  // Aborted means that a concurrent change overlaps, InvalidArgument that the content is malformed.
+  // After Unknown, the change may or may not be committed: retry with the same publish id. After
+  // any other error, nothing has changed.
+  virtual StatusOr<CommitReply> Commit(std::vector<Operation> operations,
+                                       std::span<const UploadObject> last_objects = {}) = 0;
+
+  // Runs the origin's garbage collector with `parameters`, waits for it, and returns its report.
+  // Needs a key for the whole tree.
+  virtual StatusOr<std::string> CollectGarbage(std::string_view parameters) = 0;
+};
+
+}  // namespace zenith
