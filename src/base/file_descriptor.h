@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <utility>
@@ -29,5 +30,14 @@ class FileDescriptor {
  private:
   int descriptor_ = -1;
 };
+
+// Raises the soft limit on open descriptors to the hard limit. Child processes inherit it, so a
+// command that executes a user's program must not call this.
+inline void RaiseFileDescriptorLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 }  // namespace zenith

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include <bit>
 #include <charconv>
 
 namespace zenith {
@@ -13,6 +14,27 @@ int DecodeHexDigit(char digit) {
   if (digit >= '0' && digit <= '9') return digit - '0';
   if (digit >= 'a' && digit <= 'f') return digit - 'a' + 10;
   return -1;
+}
+
+std::string EscapeByte(char byte) { return fmt::format("\\x{:02x}", static_cast<uint8_t>(byte)); }
+
+// Returns the length of the UTF-8 sequence that starts `bytes`; 0 if it is invalid or a control
+// character.
+size_t GetPrintableCharacterLength(std::string_view bytes) {
+  const auto first = static_cast<uint8_t>(bytes.front());
+  if (first < 0x80) return absl::ascii_iscntrl(first) ? 0 : 1;
+  const size_t length = std::countl_one(first);
+  if (length < 2 || length > 4 || length > bytes.size()) return 0;
+  uint32_t code_point = first & (0x7f >> length);
+  for (const char byte : bytes.substr(1, length - 1)) {
+    if ((byte & 0xc0) != 0x80) return 0;
+    code_point = code_point << 6 | (byte & 0x3f);
+  }
+  constexpr uint32_t kMinCodePoints[] = {0xa0, 0x800, 0x10000};
+  const bool is_surrogate = code_point >= 0xd800 && code_point < 0xe000;
+  return code_point >= kMinCodePoints[length - 2] && code_point <= 0x10ffff && !is_surrogate
+             ? length
+             : 0;
 }
 
 // Removes a leading non-negative decimal number from `text` and returns it.
@@ -78,16 +100,23 @@ std::optional<std::string> PercentDecode(std::string_view text) {
   return bytes;
 }
 
+// Not fmt's "{:?}": version 9 aborts on some invalid UTF-8.
 std::string Quote(std::string_view bytes) {
-  // fmt decodes UTF-8 four bytes at a time, so it gets a terminated copy.
-  return fmt::format("{:?}", std::string(bytes));
+  std::string text = "\"";
+  while (!bytes.empty()) {
+    const size_t length = GetPrintableCharacterLength(bytes);
+    if (bytes.front() == '"' || bytes.front() == '\\') text += '\\';
+    text += length > 0 ? std::string(bytes.substr(0, length)) : EscapeByte(bytes.front());
+    bytes.remove_prefix(std::max<size_t>(length, 1));
+  }
+  return text + '"';
 }
 
 std::string EscapeControlCharacters(std::string_view text) {
   std::string escaped;
   for (const char byte : text) {
     if (absl::ascii_iscntrl(byte)) {
-      escaped += fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
+      escaped += EscapeByte(byte);
     } else {
       escaped += byte;
     }

@@ -28,6 +28,9 @@ StatusOr<EntryPtr> GetRootEntry(const ListingPtr& top_listing);
 std::string EncodeExtentPage(std::span<const Extent> extents);
 StatusOr<std::vector<Extent>> DecodeExtentPage(std::string_view bytes);
 
+// Tells the two kinds of object apart by their first bytes, without validating them.
+bool IsExtentPage(std::string_view bytes);
+
 // Returns the sum of the lengths.
 uint64_t GetTotalLength(std::span<const Extent> extents);
 

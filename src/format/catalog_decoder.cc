@@ -232,6 +232,8 @@ StatusOr<EntryPtr> GetRootEntry(const ListingPtr& top_listing) {
   return EntryPtr(top_listing, entries.data());
 }
 
+bool IsExtentPage(std::string_view bytes) { return bytes.starts_with(kExtentPageMagic); }
+
 StatusOr<std::vector<Extent>> DecodeExtentPage(std::string_view bytes) {
   return DecodeObject<std::vector<Extent>>(
       kExtentPageMagic, "invalid extent page", bytes,

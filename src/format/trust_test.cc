@@ -1,0 +1,150 @@
+#include "format/trust.h"
+
+#include <map>
+
+#include "base/testing/golden.h"
+#include "base/testing/status_matchers.h"
+
+namespace zenith {
+namespace {
+
+PrivateKey MakeKey(char seed) { return PrivateKey::FromSeed(std::string(kKeySize, seed)); }
+
+class TrustTest : public ::testing::Test {
+ protected:
+  TrustTest() { StoreKeyList(root_); }
+
+  void StoreKeyList(const PrivateKey& root, const PrivateKey* previous_root = nullptr) {
+    const std::string bytes = EncodeKeyList(list_, root, previous_root);
+    list_ref_ = MakeObjectRef(bytes);
+    objects_[list_ref_] = bytes;
+  }
+
+  void BeginNextKeyList() {
+    ++list_.number;
+    list_.previous = list_ref_;
+    list_.previous_root_key.reset();
+  }
+
+  void RotateRootKey() {
+    BeginNextKeyList();
+    list_.previous_root_key = root_.public_key();
+    list_.root_key = new_root_.public_key();
+    StoreKeyList(new_root_, &root_);
+  }
+
+  std::string SignManifest(uint64_t revision, const PrivateKey& key, const char* root = "root") {
+    return EncodeManifest({"software", revision, MakeObjectRef(root), 1'800'000'000, 60, list_ref_,
+                           list_.number, MakeObjectRef("index")},
+                          key);
+  }
+
+  StatusOr<VerifiedManifest> Verify(const std::string& bytes,
+                                    const VerifiedManifest* previous = nullptr) {
+    return VerifyManifest(bytes, root_.public_key(), previous,
+                          [this](const ObjectRef& ref) { return objects_.at(ref); });
+  }
+
+  const PrivateKey root_ = MakeKey('r');
+  const PrivateKey new_root_ = MakeKey('n');
+  const PrivateKey signer_ = MakeKey('s');
+  const PrivateKey other_ = MakeKey('o');
+  KeyList list_{
+      .repository_name = "software",
+      .root_key = root_.public_key(),
+      .signing_keys = {signer_.public_key()},
+      .publisher_keys = {{MakeKey('p').public_key(), "release team", {{}, {"a b", "c"}}}}};
+  ObjectRef list_ref_;
+  std::map<ObjectRef, std::string> objects_;
+};
+
+TEST_F(TrustTest, DecodesGoldenFiles) {
+  list_.revoked_signing_keys = {{other_.public_key(), 3}};
+  RotateRootKey();
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest expected, Verify(SignManifest(7, signer_)));
+  EXPECT_TRUE(*DecodeKeyList(LoadGoldenFile("key_list.v1", objects_[list_ref_])) == list_);
+  EXPECT_TRUE(*DecodeManifest(LoadGoldenFile("manifest.v1", expected.bytes)) == expected.manifest);
+  const std::string record = LoadGoldenFile("trust_record.v1", EncodeTrustRecord(expected));
+  EXPECT_EQ(DecodeTrustRecord(record, root_.public_key())->manifest.revision, 7);
+  EXPECT_OK(DecodeTrustRecord(record, new_root_.public_key()));
+  EXPECT_THAT(DecodeTrustRecord(record, other_.public_key()),
+              HasError(StatusCode::kUnauthenticated, "trusted root key"));
+}
+
+TEST_F(TrustTest, RefusesEveryChangedByteAndTruncationOfManifest) {
+  const std::string bytes = SignManifest(1, signer_);
+  ASSERT_OK(Verify(bytes));
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    std::string changed = bytes;
+    changed[i] ^= 1;
+    EXPECT_FALSE(Verify(changed).ok()) << i;
+    EXPECT_FALSE(Verify(bytes.substr(0, i)).ok()) << i;
+  }
+  EXPECT_FALSE(Verify(bytes + "revision 2\n").ok());
+}
+
+TEST_F(TrustTest, RefusesUnlistedSigningKey) {
+  EXPECT_THAT(Verify(SignManifest(1, other_)),
+              HasError(StatusCode::kUnauthenticated, "not permit"));
+}
+
+TEST_F(TrustTest, RefusesKeyListThatOnlyClaimsTheRootKey) {
+  StoreKeyList(other_);
+  EXPECT_THAT(Verify(SignManifest(1, signer_)), HasError(StatusCode::kDataLoss, "signers"));
+}
+
+TEST_F(TrustTest, RefusesNewRootKeyWithoutSignatureOfOldOne) {
+  BeginNextKeyList();
+  list_.root_key = other_.public_key();
+  StoreKeyList(other_);
+  EXPECT_THAT(Verify(SignManifest(1, signer_)), HasError(StatusCode::kUnauthenticated, "root key"));
+}
+
+TEST_F(TrustTest, RefusesOlderListAndForkByRetiredRootKey) {
+  const std::string old_manifest = SignManifest(100, signer_);
+  const auto before_rotation = std::pair(list_, list_ref_);
+  RotateRootKey();
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest current, Verify(SignManifest(2, signer_)));
+  EXPECT_THAT(Verify(old_manifest, &current), HasError(StatusCode::kFailedPrecondition, "older"));
+  std::tie(list_, list_ref_) = before_rotation;
+  for (int i = 0; i < 3; ++i) {
+    BeginNextKeyList();
+    StoreKeyList(root_);
+    EXPECT_THAT(Verify(SignManifest(9, signer_), &current),
+                HasError(StatusCode::kUnauthenticated, "does not descend"));
+  }
+}
+
+TEST_F(TrustTest, LoadsNoKeyListThatIsAlreadyRecorded) {
+  RotateRootKey();
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest current, Verify(SignManifest(1, signer_)));
+  objects_.clear();
+  EXPECT_OK(Verify(SignManifest(2, signer_), &current));
+}
+
+TEST_F(TrustTest, OrdersManifestsByRevision) {
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest current, Verify(SignManifest(5, signer_)));
+  const auto compare = [&](uint64_t revision, const char* root) {
+    return CompareManifests(*Verify(SignManifest(revision, signer_, root), &current), current);
+  };
+  EXPECT_EQ(compare(4, "root"), ManifestOrder::kOlder);
+  EXPECT_EQ(compare(5, "root"), ManifestOrder::kSame);
+  EXPECT_EQ(compare(5, "other"), ManifestOrder::kConflicting);
+  EXPECT_EQ(compare(6, "root"), ManifestOrder::kNewer);
+}
+
+TEST_F(TrustTest, RevocationVoidsOnlyLaterRevisionsOfThatKey) {
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest genuine, Verify(SignManifest(5, signer_)));
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest forged, Verify(SignManifest(1'000'000, signer_)));
+  BeginNextKeyList();
+  list_.signing_keys = {other_.public_key()};
+  list_.revoked_signing_keys = {{signer_.public_key(), 5}};
+  StoreKeyList(root_);
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest next, Verify(SignManifest(6, other_), &forged));
+  EXPECT_EQ(CompareManifests(next, forged), ManifestOrder::kVoidsCurrent);
+  EXPECT_EQ(CompareManifests(next, genuine), ManifestOrder::kNewer);
+  EXPECT_EQ(CompareManifests(forged, next), ManifestOrder::kOlder);
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,20 @@
+import pytest
+
+from harness import Cluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """A new repository with no node started."""
+    created = Cluster(tmp_path / "cluster")
+    yield created
+    created.close()
+
+
+@pytest.fixture
+def running_cluster(cluster):
+    """An origin, one replica that confirms publishes, and one proxy."""
+    cluster.start_origin(replica_count=1)
+    cluster.replicas[0].wait_for_revision(0)
+    cluster.start_proxy()
+    return cluster

@@ -1,0 +1,111 @@
+"""Starts, signals and waits for zenith processes."""
+
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+PROJECT_ROOT = Path(__file__).resolve().parents[2]
+ZENITH_BINARY = str(Path(os.environ.get("ZENITH_BINARY", PROJECT_ROOT / "build/zenith")).resolve())
+TIMEOUT_SECONDS = 120
+SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|runtime error:|check failed:")
+
+
+def run_zenith(*arguments, expected_exit_code=0, timeout=600, **options):
+    """Runs one command. An expected_exit_code of None accepts any."""
+    options.setdefault("text", True)
+    if options["text"]:
+        options.setdefault("errors", "surrogateescape")
+    command = [ZENITH_BINARY, *(a if isinstance(a, bytes) else str(a) for a in arguments)]
+    result = subprocess.run(command, capture_output=True, timeout=timeout, **options)
+    assert expected_exit_code in (None, result.returncode), (
+        f"{command} exited with {result.returncode}:\n{result.stderr}"
+    )
+    assert not SANITIZER_REPORT.search(str(result.stderr)), result.stderr
+    return result
+
+
+def wait_until(predicate, description="the condition", timeout=TIMEOUT_SECONDS):
+    """Returns the first true result of predicate()."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"timed out after {timeout} s: {description}"
+        time.sleep(0.02)
+    return result
+
+
+def find_free_port():
+    """Returns a free port below the ephemeral range, so it stays free while a server is down."""
+    for port in random.SystemRandom().sample(range(10000, 32000), 100):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        return port
+    raise RuntimeError("no free port in 100 attempts")
+
+
+class Process:
+    """A restartable foreground command in its own process group, with its output in log_path."""
+
+    def __init__(self, arguments, log_path, ready_text):
+        self.arguments = [str(argument) for argument in arguments]
+        self.log_path = log_path
+        self.environment = {}
+        self.process = None
+        self._ready_text = ready_text
+
+    def start(self):
+        with open(self.log_path, "ab") as log:
+            ready_count = self.read_log().count(self._ready_text)
+            self.process = subprocess.Popen(
+                [ZENITH_BINARY, *self.arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env={**os.environ, **self.environment},
+                start_new_session=True,
+            )
+
+        def is_ready():
+            assert self.is_running(), f"{self.arguments} exited:\n{self.read_log()}"
+            return self.read_log().count(self._ready_text) > ready_count
+
+        wait_until(is_ready, f"start of {self.arguments}")
+        return self
+
+    def is_running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def send_signal(self, signal_number):
+        """Signals the whole process group."""
+        if self.is_running():
+            os.killpg(self.process.pid, signal_number)
+
+    def kill(self):
+        self.send_signal(signal.SIGKILL)
+        if self.process is not None:
+            self.process.wait(TIMEOUT_SECONDS)
+
+    def stop(self):
+        """Stops gracefully, and returns the exit code."""
+        if self.process is None:
+            return None
+        self.send_signal(signal.SIGCONT)
+        self.process.terminate()
+        try:
+            return self.process.wait(TIMEOUT_SECONDS)
+        finally:
+            self.kill()
+
+    def restart(self):
+        self.stop()
+        return self.start()
+
+    def read_log(self):
+        return self.log_path.read_text(errors="replace")
