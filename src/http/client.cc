@@ -12,8 +12,8 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "http/curl_transfer.h"
 #include "http/message.h"
-#include "http/transfer.h"
 
 namespace zenith {
 namespace {
@@ -63,7 +63,7 @@ class CurlClient final : public HttpClient {
 
   std::shared_ptr<HttpCall> Start(HttpClientRequest request, Callback callback) override {
     auto call = std::make_shared<CurlCall>(waker_);
-    auto transfer = std::make_unique<Transfer>(std::move(request), std::move(callback), call);
+    auto transfer = std::make_unique<CurlTransfer>(std::move(request), std::move(callback), call);
     std::unique_lock lock(mutex_);
     if (is_stopping_) {
       lock.unlock();
@@ -103,7 +103,7 @@ class CurlClient final : public HttpClient {
   }
 
  private:
-  static absl::Status MakeStoppedError(const Transfer& transfer) {
+  static absl::Status MakeStoppedError(const CurlTransfer& transfer) {
     return transfer.MakeError(absl::StatusCode::kCancelled, "the HTTP client has stopped");
   }
 
@@ -129,10 +129,10 @@ class CurlClient final : public HttpClient {
   // Returns false once the client is stopping.
   bool AddNewTransfers() {
     std::unique_lock lock(mutex_);
-    std::vector<std::unique_ptr<Transfer>> transfers = std::exchange(new_transfers_, {});
+    std::vector<std::unique_ptr<CurlTransfer>> transfers = std::exchange(new_transfers_, {});
     const bool is_stopping = is_stopping_;
     lock.unlock();
-    for (std::unique_ptr<Transfer>& transfer : transfers) {
+    for (std::unique_ptr<CurlTransfer>& transfer : transfers) {
       if (spare_handles_.empty()) spare_handles_.push_back(curl_easy_init());
       CURL* handle = spare_handles_.back();
       spare_handles_.pop_back();
@@ -197,11 +197,11 @@ class CurlClient final : public HttpClient {
 
   std::mutex mutex_;  // Guards the next three members.
   bool is_stopping_ = false;
-  std::vector<std::unique_ptr<Transfer>> new_transfers_;
+  std::vector<std::unique_ptr<CurlTransfer>> new_transfers_;
   std::multimap<steady_clock::time_point, std::function<void()>> tasks_;
 
   // Used only by `thread_`.
-  std::unordered_map<CURL*, std::unique_ptr<Transfer>> transfers_;
+  std::unordered_map<CURL*, std::unique_ptr<CurlTransfer>> transfers_;
   std::vector<CURL*> spare_handles_;
 
   std::thread thread_;

@@ -28,9 +28,9 @@ thread_local const void* current_exchange = nullptr;
 }  // namespace
 
 // Connects the responders of one request to its connection.
-class Connection::Exchange final : public HttpResponder::Sink {
+class HttpConnection::Exchange final : public HttpResponder::Sink {
  public:
-  explicit Exchange(Connection* connection)
+  explicit Exchange(HttpConnection* connection)
       : connection_(connection->weak_from_this()),
         mailbox_(connection->loop_.mailbox),
         request_number_(connection->request_number_) {}
@@ -41,13 +41,13 @@ class Connection::Exchange final : public HttpResponder::Sink {
 
   void Send(HttpResponse response) override {
     if (is_answered_.exchange(true)) return;
-    RunOnLoop([response = std::move(response)](Connection& connection) mutable {
+    RunOnLoop([response = std::move(response)](HttpConnection& connection) mutable {
       connection.Respond(std::move(response));
     });
   }
 
   void CallAfter(std::chrono::milliseconds delay, std::function<void()> callback) override {
-    RunOnLoop([delay, callback = std::move(callback)](Connection& connection) mutable {
+    RunOnLoop([delay, callback = std::move(callback)](HttpConnection& connection) mutable {
       connection.SetTimeoutCallback(delay, std::move(callback));
     });
   }
@@ -58,7 +58,7 @@ class Connection::Exchange final : public HttpResponder::Sink {
   void RunOnLoop(Action action) {
     auto task = [weak = connection_, number = request_number_,
                  action = std::move(action)]() mutable {
-      const std::shared_ptr<Connection> connection = weak.lock();
+      const std::shared_ptr<HttpConnection> connection = weak.lock();
       if (connection && connection->state_ == State::kHandling &&
           connection->request_number_ == number) {
         action(*connection);
@@ -69,20 +69,20 @@ class Connection::Exchange final : public HttpResponder::Sink {
     if (mailbox_->context != nullptr) asio::post(*mailbox_->context, std::move(task));
   }
 
-  const std::weak_ptr<Connection> connection_;
+  const std::weak_ptr<HttpConnection> connection_;
   const std::shared_ptr<LoopMailbox> mailbox_;
   const uint64_t request_number_;
   std::atomic<bool> is_answered_{false};
 };
 
-Connection::Connection(ServerLoop* loop, Socket socket)
+HttpConnection::HttpConnection(ServerLoop* loop, Socket socket)
     : loop_(*loop),
       socket_(std::move(socket)),
       input_(kInitialInputBytes, '\0'),
       parser_(loop->server->options.max_header_bytes, loop->server->options.max_body_bytes),
       timeout_timer_(loop->context) {}
 
-void Connection::Start() {
+void HttpConnection::Start() {
   loop_.connections.insert(shared_from_this());
   ServerMetrics::Get().open_connections().Increment();
   error_code error;
@@ -93,7 +93,7 @@ void Connection::Start() {
   Read();
 }
 
-void Connection::CheckTimeouts(TimePoint now, std::chrono::milliseconds idle_timeout) {
+void HttpConnection::CheckTimeouts(TimePoint now, std::chrono::milliseconds idle_timeout) {
   if (state_ == State::kHandling) return;
   std::chrono::milliseconds timeout = loop_.server->options.stall_timeout;
   if (state_ == State::kIdle) timeout = idle_timeout;
@@ -101,14 +101,14 @@ void Connection::CheckTimeouts(TimePoint now, std::chrono::milliseconds idle_tim
   if (now - last_progress_time_ > timeout) Close();
 }
 
-void Connection::BeginStop() {
+void HttpConnection::BeginStop() {
   if (state_ == State::kIdle || state_ == State::kDraining) return Close();
   if (timeout_callback_) std::exchange(timeout_callback_, nullptr)();
 }
 
-void Connection::Close() {
+void HttpConnection::Close() {
   if (state_ == State::kClosed) return;
-  const std::shared_ptr<Connection> self = shared_from_this();
+  const std::shared_ptr<HttpConnection> self = shared_from_this();
   state_ = State::kClosed;
   error_code ignored;
   socket_.close(ignored);
@@ -120,12 +120,12 @@ void Connection::Close() {
   ServerMetrics::Get().open_connections().Decrement();
 }
 
-void Connection::SetState(State state) {
+void HttpConnection::SetState(State state) {
   state_ = state;
   last_progress_time_ = std::chrono::steady_clock::now();
 }
 
-void Connection::Read() {
+void HttpConnection::Read() {
   if (input_size_ == input_.size()) input_.resize(2 * input_.size());  // The parser bounds it.
   socket_.async_read_some(asio::buffer(input_) + input_size_,
                           [this, self = shared_from_this()](error_code error, size_t size) {
@@ -136,7 +136,7 @@ void Connection::Read() {
                           });
 }
 
-void Connection::ParseInput() {
+void HttpConnection::ParseInput() {
   if (state_ == State::kClosed) return;
   // A header has one timeout for all of it; a body has one for each step.
   if (state_ == State::kIdle || has_parsed_header_) SetState(State::kReading);
@@ -160,7 +160,7 @@ void Connection::ParseInput() {
   Read();
 }
 
-bool Connection::ReserveBodyBytes() {
+bool HttpConnection::ReserveBodyBytes() {
   const uint64_t added_size = parser_.GetRequest().body.size() - reserved_body_bytes_;
   if (added_size == 0) return true;
   reserved_body_bytes_ += added_size;
@@ -168,18 +168,18 @@ bool Connection::ReserveBodyBytes() {
          loop_.server->options.max_total_body_bytes;
 }
 
-void Connection::ReleaseBodyBytes() {
+void HttpConnection::ReleaseBodyBytes() {
   if (reserved_body_bytes_ > 0) {
     loop_.server->total_body_bytes -= std::exchange(reserved_body_bytes_, 0);
   }
 }
 
-void Connection::Reject(int status, std::string_view message) {
+void HttpConnection::Reject(int status, std::string_view message) {
   mode_ = ResponseMode();
   Respond(MakeTextResponse(status, message));
 }
 
-void Connection::CallHandler() {
+void HttpConnection::CallHandler() {
   HttpRequest request = parser_.TakeRequest(&mode_);
   request.client_address = client_address_;
   has_parsed_header_ = false;
@@ -191,8 +191,8 @@ void Connection::CallHandler() {
   current_exchange = nullptr;
 }
 
-void Connection::SetTimeoutCallback(std::chrono::milliseconds delay,
-                                    std::function<void()> callback) {
+void HttpConnection::SetTimeoutCallback(std::chrono::milliseconds delay,
+                                        std::function<void()> callback) {
   timeout_callback_ = std::move(callback);
   timeout_timer_.expires_after(loop_.is_stopping ? std::chrono::milliseconds(0) : delay);
   timeout_timer_.async_wait(
@@ -202,7 +202,7 @@ void Connection::SetTimeoutCallback(std::chrono::milliseconds delay,
       });
 }
 
-void Connection::Respond(HttpResponse response) {
+void HttpConnection::Respond(HttpResponse response) {
   if (timeout_callback_) {
     timeout_timer_.cancel();
     timeout_callback_ = nullptr;
@@ -220,7 +220,7 @@ void Connection::Respond(HttpResponse response) {
   Write();
 }
 
-void Connection::Write() {
+void HttpConnection::Write() {
   const uint64_t total_size = response_header_.size() + response_body_.size();
   const uint64_t turn_end = std::min(total_size, sent_size_ + kMaxBytesPerTurn);
   while (sent_size_ < turn_end) {
@@ -237,7 +237,7 @@ void Connection::Write() {
   });
 }
 
-ssize_t Connection::SendNextPart() {
+ssize_t HttpConnection::SendNextPart() {
   const size_t header_offset = std::min<uint64_t>(sent_size_, response_header_.size());
   const std::string_view header = std::string_view(response_header_).substr(header_offset);
   const uint64_t body_offset = sent_size_ - header_offset;
@@ -259,7 +259,7 @@ ssize_t Connection::SendNextPart() {
   return sendfile(descriptor, response_body_.descriptor(), &file_offset, body_size);
 }
 
-void Connection::FinishResponse() {
+void HttpConnection::FinishResponse() {
   response_body_ = HttpBody();
   if (!mode_.keep_alive || loop_.is_stopping) {
     error_code ignored;

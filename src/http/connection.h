@@ -14,7 +14,7 @@
 
 namespace zenith {
 
-class Connection;
+class HttpConnection;
 
 // What all event loops of a server share.
 struct ServerState {
@@ -35,19 +35,19 @@ struct ServerLoop {
   ServerState* server = nullptr;
   boost::asio::io_context context{1};
   std::shared_ptr<LoopMailbox> mailbox = std::make_shared<LoopMailbox>();
-  std::unordered_set<std::shared_ptr<Connection>> connections;
+  std::unordered_set<std::shared_ptr<HttpConnection>> connections;
   bool is_stopping = false;
 };
 
 // Reads a request, passes it to the handler, writes the response, and repeats. Used only on the
 // thread of its loop.
-class Connection : public std::enable_shared_from_this<Connection> {
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp,
                                                   boost::asio::io_context::executor_type>;
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  Connection(ServerLoop* loop, Socket socket);
+  HttpConnection(ServerLoop* loop, Socket socket);
 
   void Start();
 

@@ -72,11 +72,11 @@ class LoopThread {
   // Thread-safe. The connection takes ownership of `descriptor`.
   void AddConnection(tcp protocol, int descriptor) {
     asio::post(loop_.context, [this, protocol, descriptor] {
-      Connection::Socket socket(loop_.context);
+      HttpConnection::Socket socket(loop_.context);
       error_code error;
       socket.assign(protocol, descriptor, error);
       if (error) close(descriptor);  // Start() then fails and releases the connection's slot.
-      std::make_shared<Connection>(&loop_, std::move(socket))->Start();
+      std::make_shared<HttpConnection>(&loop_, std::move(socket))->Start();
     });
   }
 
@@ -103,7 +103,7 @@ class LoopThread {
     loop_.mailbox->context = nullptr;
   }
 
-  std::vector<std::shared_ptr<Connection>> CopyConnections() const {
+  std::vector<std::shared_ptr<HttpConnection>> CopyConnections() const {
     return {loop_.connections.begin(), loop_.connections.end()};
   }
 

@@ -7,15 +7,15 @@
 
 namespace zenith {
 
-enum class FetchPriority { kDemand, kSpeculative, kHint };
+enum class MissPriority { kDemand, kSpeculative, kHint };
 
 // Not thread-safe.
 class FetchWindow {
  public:
   static constexpr int kMaxFetches = 192;
 
-  bool HasRoom(FetchPriority priority) const {
-    return fetch_count_ < (priority == FetchPriority::kDemand ? kMaxFetches : 16);
+  bool HasRoom(MissPriority priority) const {
+    return fetch_count_ < (priority == MissPriority::kDemand ? kMaxFetches : 16);
   }
   void RecordStart() { ++fetch_count_; }
   void RecordFinish() { --fetch_count_; }

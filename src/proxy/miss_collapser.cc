@@ -62,7 +62,7 @@ struct MissCollapser::Attempt {
 
   Hash hash;
   FetchRoute route;
-  FetchPriority priority = FetchPriority::kHint;
+  MissPriority priority = MissPriority::kHint;
   State state = State::kDeferred;
   std::vector<Callback> callbacks;
   std::shared_ptr<HttpCall> call;  // Set while bytes are expected.
@@ -74,7 +74,7 @@ MissCollapser::MissCollapser(ObjectCache* cache, HttpClient* client)
       client_(*client),
       pool_("proxy-store", std::max(4, GetCoreCount()), SIZE_MAX) {}
 
-void MissCollapser::Fetch(const Hash& hash, const FetchRoute& route, FetchPriority priority,
+void MissCollapser::Fetch(const Hash& hash, const FetchRoute& route, MissPriority priority,
                           Callback callback) {
   const std::lock_guard lock(mutex_);
   if (!pending_objects_.contains(hash) && cache_.Contains(hash)) {
@@ -94,7 +94,7 @@ void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const Ob
       ProxyMetrics::Get().dropped_hints.Increment();
       continue;
     }
-    JoinAttempt(object.hash, {upstream_url}, FetchPriority::kHint);
+    JoinAttempt(object.hash, {upstream_url}, MissPriority::kHint);
     StartQueuedAttempts();
   }
 }
@@ -105,7 +105,7 @@ void MissCollapser::Stop() {
 }
 
 MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const FetchRoute& route,
-                                                         FetchPriority priority) {
+                                                         MissPriority priority) {
   std::vector<AttemptPointer>& attempts = pending_objects_[hash].attempts;
   const auto found = std::ranges::find(attempts, route, &Attempt::route);
   if (found == attempts.end()) {
@@ -150,8 +150,8 @@ bool MissCollapser::MustDefer(const Attempt& attempt) const {
 void MissCollapser::StartQueuedAttempts() {
   if (is_stopped_) return;
   for (auto& [url, source] : sources_) {
-    for (const FetchPriority priority :
-         {FetchPriority::kDemand, FetchPriority::kSpeculative, FetchPriority::kHint}) {
+    for (const MissPriority priority :
+         {MissPriority::kDemand, MissPriority::kSpeculative, MissPriority::kHint}) {
       auto& queue = source.queues[static_cast<size_t>(priority)];
       for (; !queue.empty() && source.window.HasRoom(priority); queue.pop_front()) {
         const AttemptPointer attempt = queue.front().lock();

@@ -47,7 +47,7 @@ class MissCollapser {
   MissCollapser(ObjectCache* cache, HttpClient* client);
 
   // Verifies the cached copy if there is one, and fetches the object otherwise. Never blocks.
-  void Fetch(const Hash& hash, const FetchRoute& route, FetchPriority priority, Callback callback);
+  void Fetch(const Hash& hash, const FetchRoute& route, MissPriority priority, Callback callback);
 
   // Queues the objects that are not cached, as far as the queue has room. Never blocks.
   void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects);
@@ -65,12 +65,12 @@ class MissCollapser {
 
   // The attempts at one upstream or sibling. A failing source cannot use up another's window.
   struct Source {
-    std::array<std::deque<std::weak_ptr<Attempt>>, 3> queues;  // By FetchPriority.
+    std::array<std::deque<std::weak_ptr<Attempt>>, 3> queues;  // By MissPriority.
     FetchWindow window;
   };
 
   // These require `mutex_`.
-  AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, FetchPriority priority);
+  AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, MissPriority priority);
   void Enqueue(const AttemptPointer& attempt);
   void ResumeDeferredAttempts(const PendingObject& object);
   bool MustDefer(const Attempt& attempt) const;

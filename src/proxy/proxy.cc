@@ -122,8 +122,8 @@ class SiteProxy final : public Proxy {
     const auto owner = std::ranges::find(sibling_urls_, request.headers.Get(kOwnerHeader));
     if (owner != sibling_urls_.end() && !bypasses_caches) route.sibling_url = *owner;
     misses_.Fetch(hash, route,
-                  request.headers.Contains(kSpeculativeHeader) ? FetchPriority::kSpeculative
-                                                               : FetchPriority::kDemand,
+                  request.headers.Contains(kSpeculativeHeader) ? MissPriority::kSpeculative
+                                                               : MissPriority::kDemand,
                   [this, hash, headers = request.headers, responder](
                       const StatusOr<HttpBody>& object, bool is_hit) {
                     if (!object.ok()) metrics_.errors.Increment();

@@ -18,16 +18,16 @@ struct TransferProgress {
 };
 
 // Not thread-safe.
-class Transfer {
+class CurlTransfer {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  Transfer(HttpClientRequest request, HttpClient::Callback callback,
-           std::shared_ptr<TransferProgress> progress);
-  ~Transfer();
+  CurlTransfer(HttpClientRequest request, HttpClient::Callback callback,
+               std::shared_ptr<TransferProgress> progress);
+  ~CurlTransfer();
 
-  Transfer(const Transfer&) = delete;
-  Transfer& operator=(const Transfer&) = delete;
+  CurlTransfer(const CurlTransfer&) = delete;
+  CurlTransfer& operator=(const CurlTransfer&) = delete;
 
   // Sets up `handle`, which must be in its initial state, to perform the request.
   absl::Status Configure(CURL* handle, const HttpClientOptions& options);

@@ -1,4 +1,4 @@
-#include "http/transfer.h"
+#include "http/curl_transfer.h"
 
 #include <algorithm>
 
@@ -26,15 +26,15 @@ std::chrono::microseconds GetTime(CURL* handle, CURLINFO kind) {
 
 }  // namespace
 
-Transfer::Transfer(HttpClientRequest request, HttpClient::Callback callback,
-                   std::shared_ptr<TransferProgress> progress)
+CurlTransfer::CurlTransfer(HttpClientRequest request, HttpClient::Callback callback,
+                           std::shared_ptr<TransferProgress> progress)
     : request_(std::move(request)),
       callback_(std::move(callback)),
       progress_(std::move(progress)) {}
 
-Transfer::~Transfer() { curl_slist_free_all(header_list_); }
+CurlTransfer::~CurlTransfer() { curl_slist_free_all(header_list_); }
 
-absl::Status Transfer::Configure(CURL* handle, const HttpClientOptions& options) {
+absl::Status CurlTransfer::Configure(CURL* handle, const HttpClientOptions& options) {
   handle_ = handle;
   if (absl::Status status = ConfigureTarget(); !status.ok()) return status;
   ConfigureMethod();
@@ -66,11 +66,11 @@ absl::Status Transfer::Configure(CURL* handle, const HttpClientOptions& options)
   return absl::OkStatus();
 }
 
-void Transfer::AddHeader(const std::string& name, const std::string& value) {
+void CurlTransfer::AddHeader(const std::string& name, const std::string& value) {
   header_list_ = curl_slist_append(header_list_, absl::StrCat(name, ": ", value).c_str());
 }
 
-absl::Status Transfer::ConfigureTarget() {
+absl::Status CurlTransfer::ConfigureTarget() {
   const std::string& url = request_.url;
   if (request_.proxy_url.empty()) {
     curl_easy_setopt(handle_, CURLOPT_URL, url.c_str());
@@ -89,7 +89,7 @@ absl::Status Transfer::ConfigureTarget() {
   return absl::OkStatus();
 }
 
-void Transfer::ConfigureMethod() {
+void CurlTransfer::ConfigureMethod() {
   const std::string& method = request_.method;
   if (method == "GET") return;
   if (method == "HEAD") {
@@ -106,8 +106,8 @@ void Transfer::ConfigureMethod() {
   }
 }
 
-size_t Transfer::ReceiveHeaderLine(char* data, size_t /*unit*/, size_t count, void* context) {
-  Transfer& transfer = *static_cast<Transfer*>(context);
+size_t CurlTransfer::ReceiveHeaderLine(char* data, size_t /*unit*/, size_t count, void* context) {
+  CurlTransfer& transfer = *static_cast<CurlTransfer*>(context);
   HttpClientResponse& response = transfer.response_;
   const uint64_t received_bytes = transfer.progress_->received_bytes += count;
   if (received_bytes - response.body.size() > kMaxHeaderBytes) return 0;
@@ -125,8 +125,8 @@ size_t Transfer::ReceiveHeaderLine(char* data, size_t /*unit*/, size_t count, vo
   return count;
 }
 
-size_t Transfer::ReceiveBodyBytes(char* data, size_t /*unit*/, size_t count, void* context) {
-  Transfer& transfer = *static_cast<Transfer*>(context);
+size_t CurlTransfer::ReceiveBodyBytes(char* data, size_t /*unit*/, size_t count, void* context) {
+  CurlTransfer& transfer = *static_cast<CurlTransfer*>(context);
   std::string& body = transfer.response_.body;
   const uint64_t received_bytes = transfer.progress_->received_bytes += count;
   if (!transfer.IsSuccess()) {
@@ -146,7 +146,7 @@ size_t Transfer::ReceiveBodyBytes(char* data, size_t /*unit*/, size_t count, voi
   return transfer.is_body_too_large_ ? 0 : count;
 }
 
-absl::Status Transfer::CheckProgress(TimePoint now) {
+absl::Status CurlTransfer::CheckProgress(TimePoint now) {
   if (progress_->is_cancelled) return MakeError(StatusCode::kCancelled, "cancelled");
   curl_off_t sent_bytes = 0;
   if (!request_.body.empty()) curl_easy_getinfo(handle_, CURLINFO_SIZE_UPLOAD_T, &sent_bytes);
@@ -161,7 +161,7 @@ absl::Status Transfer::CheckProgress(TimePoint now) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<HttpClientResponse> Transfer::TakeResult(CURLcode code) {
+absl::StatusOr<HttpClientResponse> CurlTransfer::TakeResult(CURLcode code) {
   if (is_body_too_large_ && IsSuccess()) {
     return MakeError(StatusCode::kOutOfRange,
                      absl::StrCat("the response exceeds ", request_.max_response_bytes, " bytes"));
@@ -179,7 +179,7 @@ absl::StatusOr<HttpClientResponse> Transfer::TakeResult(CURLcode code) {
   return std::move(response_);
 }
 
-absl::Status Transfer::MakeError(StatusCode code, const std::string& cause) const {
+absl::Status CurlTransfer::MakeError(StatusCode code, const std::string& cause) const {
   return {code, absl::StrCat(request_.method, " ", request_.url,
                              request_.proxy_url.empty() ? "" : " through ", request_.proxy_url,
                              ": ", cause)};
