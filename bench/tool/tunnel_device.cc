@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "base/status.h"
 
@@ -65,6 +66,9 @@ StatusOr<FileDescriptor> CreateTunnelDevice(const std::string& namespace_path,
   ZENITH_RETURN_IF_ERROR(CheckCall(ioctl(device.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4),
                                    "enable segmentation offload on " + name));
   ZENITH_RETURN_IF_ERROR(ConfigureDevice(request, local_address, peer_address));
+  // TCP shrinks its packets as the round trip grows, and 3 KB packets saturate a delay line at
+  // 60 MB/s (journal/benchmark-method.md). Kernels before 5.18 lack this setting.
+  std::ofstream("/proc/sys/net/ipv4/tcp_tso_rtt_log") << 20;
   return device;
 }
 

@@ -13,7 +13,7 @@ inline constexpr size_t kTunnelHeaderBytes = 10;
 
 // Creates the point-to-point TUN device `name` in the network namespace file `namespace_path`,
 // and returns its non-blocking descriptor. The device exists until that is closed. Leaves the
-// calling thread in that namespace.
+// calling thread in that namespace, and makes TCP there use the largest offloaded packets.
 StatusOr<FileDescriptor> CreateTunnelDevice(const std::string& namespace_path,
                                             const std::string& name,
                                             const std::string& local_address,

@@ -3,11 +3,20 @@
 import argparse
 import sys
 
-from . import corpus, results, start
+from . import corpus, distributed, plot, results, start, verify
 from .processes import BenchmarkError
 
 COMMANDS = {
     "start": (start.add_arguments, start.run_command, "measure job start on this machine"),
+    "verify": (verify.add_arguments, verify.run_command,
+               "check a mount against its source, and what it fetches"),
+    "publish": (distributed.add_publish_arguments, distributed.run_publish,
+                "publish a job's tree to a running origin"),
+    "workers": (distributed.add_workers_arguments, distributed.run_workers,
+                "run this machine's part of a storm on separate machines"),
+    "merge": (distributed.add_merge_arguments, distributed.run_merge,
+              "combine the outputs of `workers`"),
+    "plot": (plot.add_arguments, plot.run_command, "plot start time against worker count"),
     "corpus": (corpus.add_arguments, corpus.run_command, "install the real corpus"),
     "table": (results.add_arguments, results.run_command, "print result files as one table"),
 }

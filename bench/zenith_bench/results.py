@@ -34,17 +34,23 @@ def create_record(arguments: argparse.Namespace, system: str, job: str, state: s
             "load_average": os.getloadavg()[0], "command": shlex.join(sys.argv[1:])}
 
 
-def append_record(path: Path | None, record: Record) -> None:
+def replace_infinity(record: Record) -> Record:
     """JSON has no infinity, so the time of a failed job is written as null."""
+    return {name: None if value == math.inf else value for name, value in record.items()}
+
+
+def restore_infinity(record: Record) -> Record:
+    return {name: math.inf if value is None else value for name, value in record.items()}
+
+
+def append_record(path: Path | None, record: Record) -> None:
     if path:
-        finite = {name: None if value == math.inf else value for name, value in record.items()}
         with open(path, "a") as file:
-            file.write(json.dumps(finite) + "\n")
+            file.write(json.dumps(replace_infinity(record)) + "\n")
 
 
 def read_records(paths: list[Path]) -> list[Record]:
-    return [{name: math.inf if value is None else value
-             for name, value in json.loads(line).items()}
+    return [restore_infinity(json.loads(line))
             for path in paths for line in path.read_text().splitlines()]
 
 

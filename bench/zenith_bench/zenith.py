@@ -23,7 +23,7 @@ ORIGIN_PORT = 8001
 REPLICA_PORT = 8000
 FIRST_PROXY_PORT = 3128
 ORIGIN_URL = f"http://127.0.0.1:{ORIGIN_PORT}"
-REQUEST_COUNTER = re.compile(r"^\w*http\w*_requests_total(?:\{.*\})? (\S+)$", re.MULTILINE)
+REQUEST_COUNTER = re.compile(r"^zenith_http_responses_total\S* (\S+)$", re.MULTILINE)
 
 
 @dataclasses.dataclass
