@@ -36,7 +36,7 @@ struct Waker {
   CURLM* multi = nullptr;  // Guarded by `mutex`. Null after Stop().
 };
 
-class CurlCall final : public HttpCall, public TransferProgress {
+class CurlCall final : public HttpCall, public CurlProgress {
  public:
   explicit CurlCall(std::shared_ptr<Waker> waker) : waker_(std::move(waker)) {}
 

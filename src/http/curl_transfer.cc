@@ -27,7 +27,7 @@ std::chrono::microseconds GetTime(CURL* handle, CURLINFO kind) {
 }  // namespace
 
 CurlTransfer::CurlTransfer(HttpClientRequest request, HttpClient::Callback callback,
-                           std::shared_ptr<TransferProgress> progress)
+                           std::shared_ptr<CurlProgress> progress)
     : request_(std::move(request)),
       callback_(std::move(callback)),
       progress_(std::move(progress)) {}

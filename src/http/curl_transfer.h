@@ -12,7 +12,7 @@
 namespace zenith {
 
 // The part of a request that other threads see.
-struct TransferProgress {
+struct CurlProgress {
   std::atomic<uint64_t> received_bytes{0};
   std::atomic<bool> is_cancelled{false};
 };
@@ -23,7 +23,7 @@ class CurlTransfer {
   using TimePoint = std::chrono::steady_clock::time_point;
 
   CurlTransfer(HttpClientRequest request, HttpClient::Callback callback,
-               std::shared_ptr<TransferProgress> progress);
+               std::shared_ptr<CurlProgress> progress);
   ~CurlTransfer();
 
   CurlTransfer(const CurlTransfer&) = delete;
@@ -53,7 +53,7 @@ class CurlTransfer {
 
   const HttpClientRequest request_;
   const HttpClient::Callback callback_;
-  const std::shared_ptr<TransferProgress> progress_;
+  const std::shared_ptr<CurlProgress> progress_;
   CURL* handle_ = nullptr;
   curl_slist* header_list_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_text_{};

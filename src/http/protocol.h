@@ -32,9 +32,6 @@ inline constexpr std::string_view kCacheHeader = "Zenith-Cache";
 inline constexpr std::string_view kCacheHit = "hit";
 inline constexpr std::string_view kCacheMiss = "miss";
 
-// "1" on an object request that no reader waits for yet. On a miss it queues behind demand.
-inline constexpr std::string_view kSpeculativeHeader = "Zenith-Speculative";
-
 // On an object request to a proxy that does not own the object: the owner's URL. If the proxy is
 // configured with that sibling, it fills a miss from there instead of from the upstream.
 inline constexpr std::string_view kOwnerHeader = "Zenith-Owner";

@@ -1,13 +1,13 @@
 #include "http/server.h"
 
 #include <netinet/tcp.h>
-#include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
 #include <csignal>
 #include <thread>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/metrics.h"
 #include "base/thread_pool.h"
 #include "http/connection.h"
@@ -28,11 +28,9 @@ constexpr milliseconds kCrowdedIdleTimeout{1'000};
 
 // Raises the descriptor limit, and returns how many connections fit beside the process's files.
 size_t GetConnectionCapacity() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_max - std::min<size_t>(limit.rlim_max / 2, 4096);
+  RaiseFileDescriptorLimit();
+  const auto limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
+  return limit - std::min<size_t>(limit / 2, 4096);
 }
 
 HttpResponse MakeMetricsResponse() {

@@ -7,7 +7,7 @@
 
 namespace zenith {
 
-enum class MissPriority { kDemand, kSpeculative, kHint };
+enum class MissPriority { kDemand, kHint };
 
 // Not thread-safe.
 class FetchWindow {

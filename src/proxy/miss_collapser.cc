@@ -13,6 +13,7 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+constexpr uint64_t kDemandRank = 0;
 // Hints are dropped beyond this. Requests are bounded by the server's connections.
 constexpr size_t kMaxPendingObjects = 32768;
 // An attempt no longer holds back those for other routes once it has received less than
@@ -62,41 +63,44 @@ struct MissCollapser::Attempt {
 
   Hash hash;
   FetchRoute route;
-  MissPriority priority = MissPriority::kHint;
+  uint64_t rank = kDemandRank;
   State state = State::kDeferred;
   std::vector<Callback> callbacks;
   std::shared_ptr<HttpCall> call;  // Set while bytes are expected.
   uint64_t watched_bytes = 0;
 };
 
-MissCollapser::MissCollapser(ObjectCache* cache, HttpClient* client)
+MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client)
     : cache_(*cache),
       client_(*client),
       pool_("proxy-store", std::max(4, GetCoreCount()), SIZE_MAX) {}
 
-void MissCollapser::Fetch(const Hash& hash, const FetchRoute& route, MissPriority priority,
-                          Callback callback) {
+void MissCollapser::Fetch(const Hash& hash, const FetchRoute& route, Callback callback) {
   const std::lock_guard lock(mutex_);
   if (!pending_objects_.contains(hash) && cache_.Contains(hash)) {
     pending_objects_[hash].is_loading = true;
     pool_.Submit([this, hash] { LoadFromDisk(hash); });
   }
-  JoinAttempt(hash, route, priority)->callbacks.push_back(std::move(callback));
+  JoinAttempt(hash, route, kDemandRank)->callbacks.push_back(std::move(callback));
   StartQueuedAttempts();
 }
 
 void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects) {
-  for (const ObjectRef& object : objects) {
-    if (cache_.Contains(object.hash)) continue;  // The usual case in a storm needs no `mutex_`.
-    const std::lock_guard lock(mutex_);
-    if (pending_objects_.contains(object.hash) || cache_.Contains(object.hash)) continue;
-    if (pending_objects_.size() >= kMaxPendingObjects) {
+  std::vector<ObjectRef> absent_objects(objects.begin(), objects.end());
+  const auto is_cached = [this](const ObjectRef& object) { return cache_.Contains(object.hash); };
+  std::erase_if(absent_objects, is_cached);  // In a storm that is usually all of them.
+  if (absent_objects.empty()) return;
+  const std::lock_guard lock(mutex_);
+  uint64_t rank = sources_[upstream_url].current_rank;
+  for (const ObjectRef& object : absent_objects) {
+    if (pending_objects_.contains(object.hash) || is_cached(object)) continue;
+    if (pending_objects_.size() < kMaxPendingObjects) {
+      JoinAttempt(object.hash, {upstream_url}, ++rank);
+    } else {
       ProxyMetrics::Get().dropped_hints.Increment();
-      continue;
     }
-    JoinAttempt(object.hash, {upstream_url}, MissPriority::kHint);
-    StartQueuedAttempts();
   }
+  StartQueuedAttempts();
 }
 
 void MissCollapser::Stop() {
@@ -105,16 +109,16 @@ void MissCollapser::Stop() {
 }
 
 MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const FetchRoute& route,
-                                                         MissPriority priority) {
+                                                         uint64_t rank) {
   std::vector<AttemptPointer>& attempts = pending_objects_[hash].attempts;
   const auto found = std::ranges::find(attempts, route, &Attempt::route);
   if (found == attempts.end()) {
-    attempts.push_back(std::make_shared<Attempt>(Attempt{hash, route, priority}));
+    attempts.push_back(std::make_shared<Attempt>(Attempt{hash, route, rank}));
     Enqueue(attempts.back());
     return attempts.back();
   }
-  if (priority < (*found)->priority) {
-    (*found)->priority = priority;
+  if (rank < (*found)->rank) {
+    (*found)->rank = rank;
     // Whichever of its queue entries is reached first starts it.
     if ((*found)->state == Attempt::State::kQueued) Enqueue(*found);
   }
@@ -127,8 +131,7 @@ void MissCollapser::Enqueue(const AttemptPointer& attempt) {
     return;
   }
   attempt->state = Attempt::State::kQueued;
-  sources_[attempt->GetSourceUrl()].queues[static_cast<size_t>(attempt->priority)].push_back(
-      attempt);
+  sources_[attempt->GetSourceUrl()].queue.emplace(attempt->rank, attempt);
 }
 
 void MissCollapser::ResumeDeferredAttempts(const PendingObject& object) {
@@ -150,13 +153,13 @@ bool MissCollapser::MustDefer(const Attempt& attempt) const {
 void MissCollapser::StartQueuedAttempts() {
   if (is_stopped_) return;
   for (auto& [url, source] : sources_) {
-    for (const MissPriority priority :
-         {MissPriority::kDemand, MissPriority::kSpeculative, MissPriority::kHint}) {
-      auto& queue = source.queues[static_cast<size_t>(priority)];
-      for (; !queue.empty() && source.window.HasRoom(priority); queue.pop_front()) {
-        const AttemptPointer attempt = queue.front().lock();
-        if (attempt && attempt->state == Attempt::State::kQueued) StartAttempt(attempt, source);
-      }
+    while (!source.queue.empty()) {
+      const uint64_t rank = source.queue.begin()->first;
+      if (!source.window.HasRoom(rank == kDemandRank ? MissPriority::kDemand : MissPriority::kHint))
+        break;
+      const AttemptPointer attempt = source.queue.extract(source.queue.begin()).mapped().lock();
+      source.current_rank = std::max(source.current_rank, rank);
+      if (attempt && attempt->state == Attempt::State::kQueued) StartAttempt(attempt, source);
     }
   }
   std::erase_if(sources_, [](const auto& item) { return item.second.window.IsIdle(); });
@@ -235,7 +238,7 @@ void MissCollapser::FailAttempt(const AttemptPointer& attempt, const Status& err
   std::erase(pending_objects_.at(attempt->hash).attempts, attempt);
   if (!attempt->route.sibling_url.empty()) {
     const AttemptPointer fallback =
-        JoinAttempt(attempt->hash, {attempt->route.upstream_url}, attempt->priority);
+        JoinAttempt(attempt->hash, {attempt->route.upstream_url}, attempt->rank);
     std::ranges::move(callbacks, std::back_inserter(fallback->callbacks));
     callbacks.clear();
   }

@@ -1,8 +1,6 @@
 // Turns any number of concurrent cache misses for one object into one fetch.
 #pragma once
 
-#include <array>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -18,7 +16,7 @@
 #include "format/object_ref.h"
 #include "http/client.h"
 #include "proxy/fetch_window.h"
-#include "proxy/object_cache.h"
+#include "proxy/proxy_cache.h"
 
 namespace zenith {
 
@@ -44,10 +42,10 @@ class MissCollapser {
   // `is_hit` is true if the object was on disk after all. Must not block.
   using Callback = std::function<void(const StatusOr<HttpBody>& object, bool is_hit)>;
 
-  MissCollapser(ObjectCache* cache, HttpClient* client);
+  MissCollapser(ProxyCache* cache, HttpClient* client);
 
   // Verifies the cached copy if there is one, and fetches the object otherwise. Never blocks.
-  void Fetch(const Hash& hash, const FetchRoute& route, MissPriority priority, Callback callback);
+  void Fetch(const Hash& hash, const FetchRoute& route, Callback callback);
 
   // Queues the objects that are not cached, as far as the queue has room. Never blocks.
   void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects);
@@ -65,12 +63,15 @@ class MissCollapser {
 
   // The attempts at one upstream or sibling. A failing source cannot use up another's window.
   struct Source {
-    std::array<std::deque<std::weak_ptr<Attempt>>, 3> queues;  // By MissPriority.
+    // By rank. Demand has rank 0. The hints of one request are numbered on from `current_rank`, so
+    // they keep their order and take turns with those of other requests.
+    std::multimap<uint64_t, std::weak_ptr<Attempt>> queue;
+    uint64_t current_rank = 0;
     FetchWindow window;
   };
 
   // These require `mutex_`.
-  AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, MissPriority priority);
+  AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, uint64_t rank);
   void Enqueue(const AttemptPointer& attempt);
   void ResumeDeferredAttempts(const PendingObject& object);
   bool MustDefer(const Attempt& attempt) const;
@@ -83,7 +84,7 @@ class MissCollapser {
   void FailAttempt(const AttemptPointer& attempt, const Status& error);
   void WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt);
 
-  ObjectCache& cache_;
+  ProxyCache& cache_;
   HttpClient& client_;
 
   std::mutex mutex_;  // Guards the members below, except for `pool_`, and every Attempt.

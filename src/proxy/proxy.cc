@@ -122,8 +122,6 @@ class SiteProxy final : public Proxy {
     const auto owner = std::ranges::find(sibling_urls_, request.headers.Get(kOwnerHeader));
     if (owner != sibling_urls_.end() && !bypasses_caches) route.sibling_url = *owner;
     misses_.Fetch(hash, route,
-                  request.headers.Contains(kSpeculativeHeader) ? MissPriority::kSpeculative
-                                                               : MissPriority::kDemand,
                   [this, hash, headers = request.headers, responder](
                       const StatusOr<HttpBody>& object, bool is_hit) {
                     if (!object.ok()) metrics_.errors.Increment();
@@ -183,7 +181,7 @@ class SiteProxy final : public Proxy {
   std::vector<std::string> sibling_urls_;
   HotObjectDetector hot_objects_;
   std::atomic<int> status_request_count_{0};
-  ObjectCache cache_;
+  ProxyCache cache_;
   const std::unique_ptr<HttpClient> client_;
   ManifestCache manifests_{client_.get()};
   MissCollapser misses_{&cache_, client_.get()};

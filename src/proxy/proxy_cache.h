@@ -14,9 +14,9 @@ namespace zenith {
 
 // A DiskCache, and some memory for the objects that it cannot take. Without that, a full or failed
 // disk would turn every range request into a WAN fetch of the whole pack. Thread-safe.
-class ObjectCache {
+class ProxyCache {
  public:
-  explicit ObjectCache(std::unique_ptr<DiskCache> disk) : disk_(std::move(disk)) {}
+  explicit ProxyCache(std::unique_ptr<DiskCache> disk) : disk_(std::move(disk)) {}
 
   // Never blocks. May miss an object that Load would return.
   std::optional<HttpBody> Find(const Hash& hash);
