@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "format/entry.h"
+
+struct archive;
+struct gzFile_s;
+
+namespace zenith {
+
+struct ArchiveMember {
+  std::string path;  // As written in the archive.
+  // If set, the member is another name for that path, and `entry` is unused.
+  std::optional<std::string> hard_link_target;
+  Entry entry;  // Attributes only.
+};
+
+// Data of a member. The gaps between blocks are zeros.
+struct ArchiveBlock {
+  uint64_t offset = 0;
+  std::string_view bytes;
+};
+
+// Reads a tar stream of any dialect and compression that libarchive knows, and refuses one that is
+// truncated or fails its checksums. Concatenated archives read as one. Not thread-safe.
+class ArchiveReader {
+ public:
+  // `input` may be a pipe.
+  static StatusOr<std::unique_ptr<ArchiveReader>> Open(FileDescriptor input);
+
+  // Returns nullopt at the end. A device node, socket or FIFO is an error.
+  StatusOr<std::optional<ArchiveMember>> ReadNextMember();
+  // Returns nullopt at the end of the current member. The bytes are valid until the next call.
+  StatusOr<std::optional<ArchiveBlock>> ReadNextBlock();
+
+ private:
+  ArchiveReader();
+
+  static ssize_t ReadInput(archive* handle, void* reader, const void** bytes);
+  Status MakeArchiveError() const;
+
+  std::vector<char> input_buffer_;
+  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> input_;
+  std::unique_ptr<archive, int (*)(archive*)> archive_;
+  std::string input_error_;
+};
+
+}  // namespace zenith

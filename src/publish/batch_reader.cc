@@ -1,0 +1,122 @@
+#include "publish/batch_reader.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "publish/chunker.h"
+
+namespace zenith {
+namespace {
+
+// Returns whether the content hash proves that the published file has the same bytes.
+bool HasSameContentAsBase(const BatchItem& item) {
+  return item.base != nullptr && item.base->is_file() && item.IsLastSegment() &&
+         item.base->content_hash == item.source.entry.content_hash;
+}
+
+}  // namespace
+
+Status BatchReader::ReadBatch(Batch& batch) const {
+  const Status status = ReadItems(batch);
+  // After an error too, since the next segment waits for it.
+  if (batch.hash_chain) batch.hash_chain->done.set_value();
+  ZENITH_RETURN_IF_ERROR(status);
+  return FindCopies(batch);
+}
+
+Status BatchReader::ReadItems(Batch& batch) const {
+  HashChainLink* hash_chain = batch.hash_chain ? &*batch.hash_chain : nullptr;
+  batch.buffer = std::make_unique_for_overwrite<char[]>(batch.content_bytes +
+                                                        PrivateKeyDetector::kKeyTextBytes);
+  char* position = batch.buffer.get();
+  for (BatchItem& item : batch.items) {
+    if (item.source.content == nullptr) continue;
+    const Status status = ReadSegment(item, position, hash_chain);
+    if (!status.ok() && hash_chain != nullptr && hash_chain->previous_done.valid()) {
+      hash_chain->previous_done.wait();  // The next segment must not overtake it.
+    }
+    ZENITH_RETURN_IF_ERROR(status);
+    item.source.content = nullptr;  // Closes its directory.
+    position += item.length;
+  }
+  return OkStatus();
+}
+
+Status BatchReader::ReadSegment(BatchItem& item, char* buffer, HashChainLink* hash_chain) const {
+  Entry& entry = item.source.entry;
+  const size_t read_bytes =
+      std::min(entry.size - item.offset, item.length + PrivateKeyDetector::kKeyTextBytes);
+  ZENITH_RETURN_IF_ERROR(item.source.content->Read(item.offset, {buffer, read_bytes}));
+  if (key_detector_.ContainsPrivateKey({buffer, read_bytes})) {
+    return InvalidArgumentError("{} contains a private key of this repository; remove it",
+                                Quote(item.source.content->GetPath()));
+  }
+  const std::string_view segment(buffer, item.length);
+  size_t offset = 0;
+  for (const Chunk& chunk : SplitIntoChunks(segment, chunk_bytes_)) {
+    Piece& piece = item.pieces.emplace_back();
+    piece.bytes = segment.substr(offset, chunk.size);
+    piece.is_zero_run = chunk.is_zero_run;
+    if (!chunk.is_zero_run) piece.hash = ComputeHash(piece.bytes);
+    offset += chunk.size;
+  }
+  if (hash_chain != nullptr) {
+    if (hash_chain->previous_done.valid()) hash_chain->previous_done.wait();
+    hash_chain->hasher->Update(segment);
+    if (item.IsLastSegment()) entry.content_hash = hash_chain->hasher->Finish();
+  } else if (item.pieces.size() == 1 && !item.pieces.front().is_zero_run) {
+    entry.content_hash = item.pieces.front().hash;
+  } else {
+    entry.content_hash = ComputeHash(segment);
+  }
+  return OkStatus();
+}
+
+Status BatchReader::FindCopies(Batch& batch) const {
+  std::vector<Hash> hashes;
+  std::vector<Piece*> queried_pieces;
+  for (BatchItem& item : batch.items) {
+    if (HasSameContentAsBase(item)) ZENITH_RETURN_IF_ERROR(MarkUnchangedPieces(item));
+    for (Piece& piece : item.pieces) {
+      if (piece.is_zero_run || piece.is_unchanged) continue;
+      hashes.push_back(piece.hash);
+      queried_pieces.push_back(&piece);
+    }
+  }
+  if (hashes.empty()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(auto copies, origin_.FindContent(hashes));
+  for (size_t index = 0; index < queried_pieces.size(); ++index) {
+    queried_pieces[index]->copies = std::move(copies[index]);
+  }
+  for (BatchItem& item : batch.items) {
+    if (!HasSameContentAsBase(item)) ZENITH_RETURN_IF_ERROR(MarkUnchangedPieces(item));
+  }
+  return OkStatus();
+}
+
+Status BatchReader::MarkUnchangedPieces(BatchItem& item) const {
+  if (item.base == nullptr || !item.base->is_file() || item.offset >= item.base->size) {
+    return OkStatus();
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
+                          base_reader_.GetExtents(*item.base, item.offset, item.length));
+  auto next = extents.begin();
+  uint64_t piece_end = item.offset;
+  for (Piece& piece : item.pieces) {
+    const uint64_t piece_begin = std::exchange(piece_end, piece_end + piece.bytes.size());
+    while (next != extents.end() && next->file_offset < piece_begin) ++next;
+    if (next == extents.end()) break;
+    const Extent& extent = next->extent;
+    if (piece.is_zero_run || !extent.block || next->file_offset != piece_begin ||
+        extent.length != piece.bytes.size()) {
+      continue;
+    }
+    if (HasSameContentAsBase(item) || std::ranges::count(piece.copies, extent) > 0) {
+      piece.is_unchanged = true;
+      piece.copies = {extent};
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "catalog/tree_reader.h"
+#include "publish/batch.h"
+#include "publish/origin_client.h"
+#include "publish/private_key_detector.h"
+
+namespace zenith {
+
+// Turns the files of a batch into pieces: reads, chunks and hashes them, and finds their stored
+// copies. Thread-safe. The arguments must outlive it.
+class BatchReader {
+ public:
+  BatchReader(OriginClient& origin, const TreeReader& base_reader,
+              const PrivateKeyDetector& key_detector, size_t chunk_bytes)
+      : origin_(origin),
+        base_reader_(base_reader),
+        key_detector_(key_detector),
+        chunk_bytes_(chunk_bytes) {}
+
+  // Fails if a file holds a private key. Blocks until the preceding segment of a split file is
+  // hashed, so calls must start in the order of the batches.
+  Status ReadBatch(Batch& batch) const;
+
+ private:
+  Status ReadItems(Batch& batch) const;
+  // `buffer` has room for the segment and for PrivateKeyDetector::kKeyTextBytes more.
+  Status ReadSegment(BatchItem& item, char* buffer, HashChainLink* hash_chain) const;
+  Status FindCopies(Batch& batch) const;
+  // Marks the pieces that the published file at the same path has too.
+  Status MarkUnchangedPieces(BatchItem& item) const;
+
+  OriginClient& origin_;
+  const TreeReader& base_reader_;
+  const PrivateKeyDetector& key_detector_;
+  const size_t chunk_bytes_;
+};
+
+}  // namespace zenith

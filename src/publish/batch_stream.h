@@ -1,0 +1,55 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/thread_pool.h"
+#include "publish/base_tree_walker.h"
+#include "publish/batch_reader.h"
+
+namespace zenith {
+
+// Scans a source on one thread, reads its batches on many, and returns them in order. It reads at
+// most 8 MiB per thread ahead of the consumer. The arguments must outlive it.
+class BatchStream {
+ public:
+  BatchStream(Source& source, BaseTreeWalker& base_walker, const BatchReader& reader,
+              int thread_count);
+  // Stops scanning, and waits for the reads in progress.
+  ~BatchStream();
+
+  // Returns null after the last batch. Call it from one thread, and not again after an error.
+  StatusOr<std::shared_ptr<Batch>> ReadNextBatch();
+
+ private:
+  struct QueuedBatch {
+    std::shared_ptr<Batch> batch;
+    std::future<Status> result;
+  };
+
+  Status ScanSource();
+  Status SubmitSegments(const BatchItem& file);
+  // Blocks while the read-ahead limit is reached. Returns kCancelled once the stream is destroyed.
+  Status SubmitBatch(Batch batch);
+
+  Source& source_;
+  BaseTreeWalker& base_walker_;
+  const BatchReader& reader_;
+  const uint64_t max_queued_bytes_;
+
+  std::mutex mutex_;  // Guards the next five members.
+  std::condition_variable state_changed_;
+  std::deque<QueuedBatch> queue_;
+  uint64_t queued_bytes_ = 0;
+  std::optional<Status> scan_result_;
+  bool is_stopping_ = false;
+
+  ThreadPool read_pool_;
+  std::jthread scan_thread_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "publish/batch.h"
+#include "publish/reuse_policy.h"
+#include "publish/tree_assembler.h"
+
+namespace zenith {
+
+// Gives every piece an extent: a copy at the origin, an earlier piece of this publish, or a new
+// place in the pack writer. It holds two windows of 64 MiB of content for the ReusePolicy, and
+// remembers the last one to two million new pieces. Not thread-safe. The arguments must outlive it.
+class Deduplicator {
+ public:
+  Deduplicator(const ReuseOptions& reuse_options, const LayoutOptions& layout_options,
+               PackWriter& pack_writer, TreeAssembler& assembler, PublishStats& stats);
+
+  // Takes the batches in source order.
+  Status AddBatch(std::shared_ptr<Batch> batch);
+  // Passes the remaining items to the assembler.
+  Status Finish();
+
+ private:
+  using Window = std::vector<std::shared_ptr<Batch>>;
+
+  // A piece that this publish stores.
+  struct LocalPiece {
+    uint64_t position = 0;   // The number of content bytes before it in the source.
+    PieceLocation location;  // Without a block until its window is written.
+  };
+
+  // Shows the open window to the policy, and writes the one before it.
+  Status CloseWindow();
+  ReuseCandidate MakeCandidate(const Piece& piece);
+  Status WriteWindow(const Window& window);
+  PlannedExtent WritePiece(const Piece& piece, int decision);
+
+  LocalPiece* FindLocalPiece(const Hash& hash);
+  void RememberLocalPiece(const Hash& hash, LocalPiece piece);
+
+  ReusePolicy policy_;
+  // The content that one pack typically holds. The packs of this publish do not exist yet when the
+  // policy runs, so ranges of positions of this size stand in for them.
+  const uint64_t region_bytes_;
+  PackWriter& pack_writer_;
+  TreeAssembler& assembler_;
+  PublishStats& stats_;
+
+  Window open_window_;
+  uint64_t open_window_bytes_ = 0;
+  Window closed_window_;
+  uint64_t closed_position_ = 0;
+  uint64_t written_position_ = 0;
+  absl::flat_hash_map<Hash, LocalPiece> recent_pieces_;
+  absl::flat_hash_map<Hash, LocalPiece> older_pieces_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,218 @@
+#include "publish/directory_source.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <chrono>
+#include <thread>
+#include <vector>
+
+#include "base/text.h"
+#include "format/path.h"
+
+namespace zenith {
+namespace {
+
+// The longest tick of the clock that Linux takes file times from.
+constexpr std::chrono::milliseconds kFileTimeGranularity{10};
+
+struct OpenDirectory {
+  std::string GetChildPath(const std::string& child_name) const {
+    std::string path = child_name;
+    for (const OpenDirectory* level = this; level != nullptr; level = level->parent.get()) {
+      path.insert(0, level->name.ends_with('/') ? level->name : level->name + '/');
+    }
+    return path;
+  }
+
+  // Describes errno after a call on a name that the listing contained.
+  Status MakeChildError(std::string_view action, const std::string& child_name) const {
+    const int error_number = errno;
+    const std::string path = Quote(GetChildPath(child_name));
+    if (error_number == ENOENT || error_number == ELOOP || error_number == ENOTDIR) {
+      return AbortedError("{} changed while it was read: it was removed or replaced", path);
+    }
+    return ErrnoError(error_number, fmt::format("cannot {} {}", action, path));
+  }
+
+  std::shared_ptr<const OpenDirectory> parent;
+  std::string name;
+  FileDescriptor descriptor;
+};
+
+// Differs after any write to a file, even one that restores the mtime.
+struct FileVersion {
+  explicit FileVersion(const struct stat& attributes)
+      : inode(attributes.st_ino),
+        size(attributes.st_size),
+        mtime{attributes.st_mtim.tv_sec, static_cast<uint32_t>(attributes.st_mtim.tv_nsec)},
+        ctime{attributes.st_ctim.tv_sec, static_cast<uint32_t>(attributes.st_ctim.tv_nsec)} {}
+  friend bool operator==(const FileVersion&, const FileVersion&) = default;
+
+  ino_t inode;
+  off_t size;
+  Timestamp mtime;
+  Timestamp ctime;
+};
+
+// Two writes within one clock tick leave the same ctime, so only a read that starts after that tick
+// can detect the second one.
+void WaitForNextFileTime(const Timestamp& ctime) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  const int64_t now_seconds = std::chrono::floor<std::chrono::seconds>(now).count();
+  if (ctime.seconds != now_seconds && ctime.seconds != now_seconds - 1) return;
+  const auto age =
+      now - std::chrono::seconds(ctime.seconds) - std::chrono::nanoseconds(ctime.nanoseconds);
+  if (std::chrono::abs(age) < kFileTimeGranularity) {
+    std::this_thread::sleep_for(kFileTimeGranularity - age);
+  }
+}
+
+class DirectoryFileContent : public FileContent {
+ public:
+  DirectoryFileContent(std::shared_ptr<const OpenDirectory> directory, std::string name,
+                       const struct stat& attributes)
+      : directory_(std::move(directory)), name_(std::move(name)), version_(attributes) {}
+
+  Status Read(uint64_t offset, std::span<char> buffer) const override {
+    WaitForNextFileTime(version_.ctime);
+    // O_NONBLOCK: the name may have become a FIFO.
+    const FileDescriptor file(openat(directory_->descriptor.get(), name_.c_str(),
+                                     O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (!file.is_valid()) return directory_->MakeChildError("open", name_);
+    while (!buffer.empty()) {
+      const ssize_t byte_count =
+          pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+      if (byte_count < 0) return directory_->MakeChildError("read", name_);
+      if (byte_count == 0) break;
+      buffer = buffer.subspan(byte_count);
+      offset += byte_count;
+    }
+    struct stat attributes {};
+    if (fstat(file.get(), &attributes) != 0) return directory_->MakeChildError("stat", name_);
+    if (!buffer.empty() || FileVersion(attributes) != version_) {
+      return AbortedError("{} changed while it was read", Quote(GetPath()));
+    }
+    return OkStatus();
+  }
+
+  std::string GetPath() const override { return directory_->GetChildPath(name_); }
+
+ private:
+  const std::shared_ptr<const OpenDirectory> directory_;
+  const std::string name_;
+  const FileVersion version_;
+};
+
+// Returns the names in descending order, so that the next one is at the back.
+StatusOr<std::vector<std::string>> ListNamesDescending(const OpenDirectory& directory) {
+  std::vector<std::string> names;
+  alignas(dirent64) std::array<char, 32 * kKiB> buffer;
+  while (true) {
+    const ssize_t size = getdents64(directory.descriptor.get(), buffer.data(), buffer.size());
+    if (size < 0) return directory.MakeChildError("list", "");
+    if (size == 0) break;
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* record = reinterpret_cast<const dirent64*>(&buffer[offset]);
+      const std::string_view name = record->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      offset += record->d_reclen;
+    }
+  }
+  std::ranges::sort(names, std::greater());
+  return names;
+}
+
+SourceItem MakeItem(std::string name, EntryType type, const struct stat& attributes) {
+  SourceItem item;
+  item.entry.name = std::move(name);
+  item.entry.type = type;
+  item.entry.mode = attributes.st_mode & ALLPERMS;
+  item.entry.uid = attributes.st_uid;
+  item.entry.gid = attributes.st_gid;
+  item.entry.mtime = FileVersion(attributes).mtime;
+  return item;
+}
+
+class DirectorySource : public Source {
+ public:
+  DirectorySource(FileDescriptor root, std::string path)
+      : unvisited_root_(
+            std::make_shared<OpenDirectory>(OpenDirectory{{}, std::move(path), std::move(root)})) {}
+
+  StatusOr<std::optional<SourceItem>> ReadNextItem() override {
+    if (unvisited_root_ != nullptr) return EnterDirectory(std::exchange(unvisited_root_, nullptr));
+    if (levels_.empty()) return std::nullopt;
+    Level& level = levels_.back();
+    if (level.remaining_names.empty()) {
+      levels_.pop_back();
+      return SourceItem{.ends_directory = true};
+    }
+    const std::string name = std::move(level.remaining_names.back());
+    level.remaining_names.pop_back();
+    return ReadChild(level.directory, name);
+  }
+
+ private:
+  struct Level {
+    std::shared_ptr<const OpenDirectory> directory;
+    std::vector<std::string> remaining_names;
+  };
+
+  StatusOr<SourceItem> EnterDirectory(const std::shared_ptr<const OpenDirectory>& directory) {
+    struct stat attributes {};
+    if (fstat(directory->descriptor.get(), &attributes) != 0) {
+      return directory->MakeChildError("stat", "");
+    }
+    ZENITH_ASSIGN_OR_RETURN(std::vector<std::string> names, ListNamesDescending(*directory));
+    levels_.push_back({directory, std::move(names)});
+    return MakeItem(directory->name, EntryType::kDirectory, attributes);
+  }
+
+  StatusOr<SourceItem> ReadChild(const std::shared_ptr<const OpenDirectory>& parent,
+                                 const std::string& name) {
+    const int parent_descriptor = parent->descriptor.get();
+    struct stat attributes {};
+    if (fstatat(parent_descriptor, name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW) != 0) {
+      return parent->MakeChildError("stat", name);
+    }
+    if (S_ISREG(attributes.st_mode)) {
+      SourceItem item = MakeItem(name, EntryType::kFile, attributes);
+      item.entry.size = attributes.st_size;
+      item.content = std::make_shared<DirectoryFileContent>(parent, name, attributes);
+      return item;
+    }
+    if (S_ISDIR(attributes.st_mode)) {
+      FileDescriptor child(
+          openat(parent_descriptor, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      if (!child.is_valid()) return parent->MakeChildError("open", name);
+      return EnterDirectory(
+          std::make_shared<OpenDirectory>(OpenDirectory{parent, name, std::move(child)}));
+    }
+    if (!S_ISLNK(attributes.st_mode)) {
+      return MakeUnsupportedTypeError(parent->GetChildPath(name), attributes.st_mode);
+    }
+    std::array<char, kMaxSymlinkTargetBytes + 1> target;
+    const ssize_t size = readlinkat(parent_descriptor, name.c_str(), target.data(), target.size());
+    if (size < 0) return parent->MakeChildError("read the symlink", name);
+    SourceItem item = MakeItem(name, EntryType::kSymlink, attributes);
+    item.entry.symlink_target.assign(target.data(), size);
+    item.entry.size = size;
+    return item;
+  }
+
+  std::shared_ptr<const OpenDirectory> unvisited_root_;
+  std::vector<Level> levels_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::string path) {
+  return std::make_unique<DirectorySource>(std::move(directory), std::move(path));
+}
+
+}  // namespace zenith

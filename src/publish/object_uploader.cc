@@ -1,0 +1,73 @@
+#include "publish/object_uploader.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+
+namespace zenith {
+namespace {
+
+constexpr int kConnectionCount = 16;
+constexpr size_t kMaxQueuedBatchCount = 4;
+constexpr uint64_t kBatchBytes = 3 * kMiB;
+constexpr size_t kMaxBatchObjectCount = 256;
+
+}  // namespace
+
+ObjectUploader::ObjectUploader(OriginClient& origin, bool is_dry_run, PublishStats& stats)
+    : origin_(origin),
+      is_dry_run_(is_dry_run),
+      stats_(stats),
+      pool_("upload", kConnectionCount, kMaxQueuedBatchCount) {}
+
+void ObjectUploader::AddObject(UploadObject::Kind kind, const ObjectRef& ref, std::string bytes) {
+  std::unique_lock lock(mutex_);
+  batch_bytes_ += bytes.size();
+  batch_.push_back({kind, ref, std::move(bytes)});
+  if (batch_bytes_ < kBatchBytes && batch_.size() < kMaxBatchObjectCount) return;
+  auto objects = std::make_shared<std::vector<OwnedObject>>(std::exchange(batch_, {}));
+  batch_bytes_ = 0;
+  lock.unlock();
+  pool_.Submit([this, objects] {
+    const Status status = UploadBatch(*objects);
+    const std::lock_guard status_lock(mutex_);
+    status_.Update(status);
+  });
+}
+
+Status ObjectUploader::GetStatus() {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+StatusOr<std::vector<UploadObject>> ObjectUploader::Finish() {
+  pool_.WaitUntilIdle();
+  ZENITH_RETURN_IF_ERROR(GetStatus());
+  return SelectMissingObjects(batch_);
+}
+
+StatusOr<std::vector<UploadObject>> ObjectUploader::SelectMissingObjects(
+    const std::vector<OwnedObject>& objects) {
+  std::vector<UploadObject> selected;
+  if (objects.empty()) return selected;
+  std::vector<ObjectRef> refs;
+  for (const OwnedObject& object : objects) refs.push_back(object.ref);
+  ZENITH_ASSIGN_OR_RETURN(refs, origin_.FindMissingObjects(refs));
+  absl::flat_hash_set<ObjectRef> missing(refs.begin(), refs.end());
+  for (const OwnedObject& object : objects) {
+    if (missing.erase(object.ref) == 0) continue;
+    ++stats_.uploaded_object_count;
+    (object.kind == UploadObject::Kind::kPack ? stats_.uploaded_pack_bytes
+                                              : stats_.uploaded_metadata_bytes) += object.ref.size;
+    if (!is_dry_run_) selected.push_back({object.kind, object.ref, object.bytes});
+  }
+  return selected;
+}
+
+Status ObjectUploader::UploadBatch(const std::vector<OwnedObject>& objects) {
+  ZENITH_RETURN_IF_ERROR(GetStatus());
+  ZENITH_ASSIGN_OR_RETURN(const auto selected, SelectMissingObjects(objects));
+  return selected.empty() ? OkStatus() : origin_.Upload(selected);
+}
+
+}  // namespace zenith

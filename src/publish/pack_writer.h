@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/thread_pool.h"
+#include "format/entry.h"
+
+namespace zenith {
+
+// Readers depend on none of these. journal/object-layout.md has the measurements behind them.
+struct LayoutOptions {
+  uint64_t block_bytes = 128 * kKiB;  // Of content; also the mean size of a large file's chunks.
+  uint64_t pack_bytes = 2 * kMiB;     // Stored.
+  int zstd_level = 3;
+};
+
+// A block whose pack may be incomplete. Only its PackWriter uses the fields.
+struct PendingBlock {
+  BlockRef ref;
+  std::shared_future<ObjectRef> pack;  // Valid once the block is in a pack.
+};
+
+struct PieceLocation {
+  std::shared_ptr<PendingBlock> block;
+  uint32_t block_offset = 0;
+};
+
+// Groups pieces into blocks, compresses those in parallel, and concatenates them in order into
+// packs. The packs depend only on the sequence of calls. Not thread-safe.
+class PackWriter {
+ public:
+  // Receives each pack, on any thread. It may block to slow the writer down.
+  using PackConsumer = std::function<void(const ObjectRef& ref, std::string bytes)>;
+
+  PackWriter(const LayoutOptions& options, int thread_count, PackConsumer consumer);
+
+  // Copies `bytes`, at most kMaxBlockContentBytes, into a block.
+  PieceLocation AddPiece(std::string_view bytes);
+
+  // True if ResolveBlock would neither wait nor end a pack early.
+  static bool IsResolved(const PendingBlock& block);
+  // Returns the final reference, and ends the block and its pack if they are still open.
+  BlockRef ResolveBlock(const PendingBlock& block);
+
+  // Returns once the consumer has received everything.
+  void Finish();
+
+ private:
+  struct OpenBlock {
+    std::shared_ptr<PendingBlock> block;
+    std::string content;
+  };
+  struct CompressingBlock {
+    std::shared_ptr<PendingBlock> block;
+    std::future<std::string> stored;
+  };
+
+  void CompressBlock(OpenBlock open_block);
+  void PackOldestBlock();
+  void SealPack();
+  void FlushOpenBlocks();
+
+  const LayoutOptions options_;
+  const size_t max_compressing_count_;
+  const PackConsumer consumer_;
+
+  OpenBlock shared_block_;  // Collects small pieces.
+  std::deque<CompressingBlock> compressing_blocks_;
+  std::string pack_bytes_;
+  std::vector<std::shared_ptr<PendingBlock>> pack_blocks_;
+  ThreadPool pool_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,38 @@
+#include "publish/private_key_detector.h"
+
+#include <cstring>
+#include <optional>
+
+#include "format/key_list.h"
+
+namespace zenith {
+
+StatusOr<PrivateKeyDetector> PrivateKeyDetector::Load(const ObjectLoader& loader,
+                                                      const ObjectRef& key_list) {
+  std::set<PublicKey> keys;
+  for (std::optional<ObjectRef> next = key_list; next;) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadVerifiedObject(loader, *next));
+    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+    keys.insert(list.root_key);
+    keys.insert(list.signing_keys.begin(), list.signing_keys.end());
+    for (const PublisherKey& publisher : list.publisher_keys) keys.insert(publisher.key);
+    next = list.previous;
+  }
+  return PrivateKeyDetector(std::move(keys));
+}
+
+bool PrivateKeyDetector::ContainsPrivateKey(std::string_view content) const {
+  constexpr std::string_view kLabel = PrivateKey::kFileLabel;
+  while (content.size() >= kKeyTextBytes) {
+    // memmem skips ahead by the length of the label; string_view::find stops at every 'z'.
+    const void* match = memmem(content.data(), content.size(), kLabel.data(), kLabel.size());
+    if (match == nullptr) break;
+    content.remove_prefix(static_cast<const char*>(match) - content.data());
+    const auto key = PrivateKey::FromFileContent(content.substr(0, kKeyTextBytes));
+    if (key.ok() && keys_.contains(key->public_key())) return true;
+    content.remove_prefix(kLabel.size());
+  }
+  return false;
+}
+
+}  // namespace zenith

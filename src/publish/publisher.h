@@ -1,0 +1,49 @@
+// Publishes local trees as one revision.
+//
+//   Source -> BatchStream -> Deduplicator -> PackWriter ----> ObjectUploader -> commit
+//   (scan)    (read, chunk,  (reference or   (compress)       ^
+//             hash, query)   store again) -> TreeAssembler ---'
+//
+// Every stage holds a bounded amount, so memory does not grow with the size of the tree.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "format/path.h"
+#include "publish/origin_client.h"
+#include "publish/pack_writer.h"
+#include "publish/publish_stats.h"
+#include "publish/reuse_policy.h"
+
+namespace zenith {
+
+struct PathChange {
+  enum class Type : uint8_t {
+    kPut,      // Replaces `path` with `source`: a directory, a tar archive, or "-".
+    kOverlay,  // Merges `source` into `path`.
+    kSymlink,  // Makes `path` a symlink whose target is `source`.
+    kRemove,
+  };
+
+  Type type = Type::kPut;
+  TreePath path;
+  std::string source;
+};
+
+struct PublishOptions {
+  std::vector<PathChange> changes;  // Applied in order.
+  std::vector<std::string> tags;    // Name the new revision.
+  bool move_tags = false;           // Whether a tag may exist already.
+  bool dry_run = false;             // Must match the OriginClient.
+  int thread_count = 1;
+  LayoutOptions layout;
+  ReuseOptions reuse;
+};
+
+// Uploads what `origin` lacks and commits, with the errors of OriginClient::Commit. An error before
+// the commit changes nothing in the repository. `stats` may be read while it runs.
+StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,
+                                     PublishStats& stats);
+
+}  // namespace zenith
