@@ -1,0 +1,37 @@
+#include "cli/browse_options.h"
+#include "cli/client_options.h"
+
+namespace zenith {
+namespace {
+
+struct CatOptions {
+  BrowseOptions browse;
+  std::vector<std::string> paths;
+};
+
+Status RunCat(const CatOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const auto browser,
+      RepositoryBrowser::Open(options.browse.fetch, options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, LoadSelectedRoot(*browser, options.browse));
+  for (const std::string& path : options.paths) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr file,
+                            browser->ResolvePath(root, path, /*follow_last=*/true));
+    if (!file->is_file()) return InvalidArgumentError("{} is a directory", Quote(path));
+    ZENITH_RETURN_IF_ERROR(AddContext(browser->ReadContent(*file, WriteOutput), Quote(path)));
+  }
+  return FlushOutput();
+}
+
+const CommandRegistration kRegistration(
+    "cat", "Print published files, verified, without a mount", [](Command& command) {
+      auto options = std::make_shared<CatOptions>();
+      AddSourceOptions(command, options->browse.fetch, options->browse.trusted_root);
+      command.AddOption("PATH", options->paths, "Files in the repository").SetRequired();
+      AddRevisionOptions(command, options->browse);
+      command.AddExample("zenith cat http://replica:8000 sw/latest/VERSION --trust root.pub");
+      command.SetAction([options] { return RunCat(*options); });
+    });
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,63 @@
+#include <fmt/format.h>
+
+#include <map>
+
+#include "cli/browse_options.h"
+#include "cli/client_options.h"
+
+namespace zenith {
+namespace {
+
+struct LogOptions {
+  BrowseOptions browse;
+  std::optional<uint64_t> max_count;
+  bool json = false;
+};
+
+Status PrintRevision(const RevisionRecord& record, const std::vector<std::string>& tags, bool json,
+                     RecordPrinter& printer) {
+  const std::string time = FormatUnixTime(record.publish_unix_seconds);
+  if (json) {
+    return printer.PrintJson({{"revision", record.revision},
+                              {"time", time},
+                              {"publisher", record.publisher},
+                              {"publish_id", record.publish_id},
+                              {"description", record.description},
+                              {"root", record.root.hash.ToHex()},
+                              {"tags", tags}});
+  }
+  return printer.PrintLine(EscapeControlCharacters(
+      fmt::format("{:<6} {}  {}  {}{}", record.revision, time, record.publisher, record.description,
+                  tags.empty() ? "" : fmt::format("  (tag: {})", fmt::join(tags, ", ")))));
+}
+
+Status RunLog(const LogOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const auto browser,
+      RepositoryBrowser::Open(options.browse.fetch, options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
+  ZENITH_ASSIGN_OR_RETURN(const auto records,
+                          index.ListRevisions(options.max_count.value_or(UINT64_MAX)));
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  std::map<uint64_t, std::vector<std::string>> tags_by_revision;
+  for (const auto& [tag, revision] : tags) tags_by_revision[revision].push_back(tag);
+  RecordPrinter printer(options.json);
+  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+    ZENITH_RETURN_IF_ERROR(
+        PrintRevision(*record, tags_by_revision[record->revision], options.json, printer));
+  }
+  return printer.Finish();
+}
+
+const CommandRegistration kRegistration(
+    "log", "List the retained revisions, newest first", [](Command& command) {
+      auto options = std::make_shared<LogOptions>();
+      AddSourceOptions(command, options->browse.fetch, options->browse.trusted_root);
+      command.AddOption("-n,--max-count", options->max_count, "Print only this many revisions");
+      command.AddFlag("--json", options->json, "Print a JSON array of revisions");
+      command.AddExample("zenith log http://replica:8000 -n 10 --trust root.pub");
+      command.SetAction([options] { return RunLog(*options); });
+    });
+
+}  // namespace
+}  // namespace zenith

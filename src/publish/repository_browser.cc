@@ -1,0 +1,157 @@
+#include "publish/repository_browser.h"
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <ranges>
+#include <vector>
+
+#include "fetch/latest_manifest.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxSymlinkCount = 40;
+constexpr uint64_t kReadWindowBytes = 32 * kMiB;
+
+using BlockFetches = std::map<BlockRef, std::shared_future<StatusOr<FetchedBytes>>>;
+
+// Starts one fetch for each run of adjacent blocks that `extents` use.
+BlockFetches StartBlockFetches(Fetcher& fetcher, const std::vector<FileExtent>& extents) {
+  BlockFetches fetches;
+  for (const auto& [file_offset, extent] : extents) {
+    if (extent.block) fetches.try_emplace(*extent.block);
+  }
+  for (auto next = fetches.begin(); next != fetches.end();) {
+    auto promise = std::make_shared<std::promise<StatusOr<FetchedBytes>>>();
+    const auto result = promise->get_future().share();
+    const ObjectRef pack = next->first.pack;
+    std::vector<BlockRange> run;
+    for (uint64_t offset = next->first.pack_offset;
+         next != fetches.end() && next->first.pack == pack && next->first.pack_offset == offset;
+         ++next) {
+      run.push_back({offset, next->first.stored_size, next->first.hash});
+      offset += next->first.stored_size;
+      next->second = result;
+    }
+    fetcher.FetchBlocks(pack, std::move(run), FetchPriority::kDemand,
+                        [promise](const StatusOr<FetchedBytes>& bytes) { promise->set_value(bytes); });
+  }
+  return fetches;
+}
+
+Status WriteExtent(const Extent& extent, const BlockFetches& fetches,
+                   absl::FunctionRef<Status(std::string_view)> write) {
+  if (!extent.block) {
+    const std::string zeros(std::min(extent.length, kMiB), '\0');
+    for (uint64_t offset = 0; offset < extent.length; offset += zeros.size()) {
+      ZENITH_RETURN_IF_ERROR(write(std::string_view(zeros).substr(0, extent.length - offset)));
+    }
+    return OkStatus();
+  }
+  const BlockRef& block = *extent.block;
+  ZENITH_ASSIGN_OR_RETURN(const FetchedBytes fetched, StatusOr(fetches.at(block).get()));
+  const std::string_view stored =
+      std::string_view(*fetched.bytes).substr(block.pack_offset - fetched.offset, block.stored_size);
+  ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
+  return write(std::string_view(content).substr(extent.block_offset, extent.length));
+}
+
+// Adds the components of `path` to `names`, whose last element is the next to look up.
+void PushComponents(std::string_view path, std::vector<std::string>& names) {
+  const std::vector<std::string_view> components = SplitText(path, '/');
+  names.insert(names.end(), components.rbegin(), components.rend());
+}
+
+}  // namespace
+
+RepositoryBrowser::RepositoryBrowser(std::unique_ptr<Fetcher> fetcher, Manifest manifest)
+    : fetcher_(std::move(fetcher)),
+      manifest_(std::move(manifest)),
+      reader_([this](const ObjectRef& ref) { return fetcher_->GetObject(ref); }) {}
+
+StatusOr<std::unique_ptr<RepositoryBrowser>> RepositoryBrowser::Open(
+    FetcherOptions options, const PublicKey& trusted_root) {
+  const LatestManifestOptions manifest_options{.bypass_cache = true,
+                                               .timeout = options.timeout / 4};
+  ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(options)));
+  ZENITH_ASSIGN_OR_RETURN(VerifiedManifest verified,
+                          FetchLatestManifest(*fetcher, trusted_root, manifest_options));
+  return std::unique_ptr<RepositoryBrowser>(
+      new RepositoryBrowser(std::move(fetcher), std::move(verified.manifest)));
+}
+
+StatusOr<RevisionIndex> RepositoryBrowser::OpenRevisionIndex() const {
+  return RevisionIndex::Open(reader_, manifest_.revision_index);
+}
+
+StatusOr<uint64_t> RepositoryBrowser::ResolveRevision(
+    const std::optional<std::string>& name) const {
+  if (!name) return manifest_.revision;
+  if (const auto number = ParseUint64(*name)) return *number;
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenRevisionIndex());
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, index.FindTag(*name));
+  if (!revision) return NotFoundError("{} is neither a revision number nor a tag", Quote(*name));
+  return *revision;
+}
+
+StatusOr<EntryPtr> RepositoryBrowser::LoadRevisionRoot(uint64_t revision) const {
+  if (revision == manifest_.revision) return reader_.LoadRoot(manifest_.root);
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenRevisionIndex());
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(revision));
+  if (!record) {
+    return NotFoundError("revision {} does not exist or has expired; the current one is {}",
+                         revision, manifest_.revision);
+  }
+  return reader_.LoadRoot(record->root);
+}
+
+StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::string_view path,
+                                                  bool follow_last) const {
+  std::vector<EntryPtr> ancestors = {root};
+  std::vector<std::string> names;
+  PushComponents(path, names);
+  int symlink_count = 0;
+  while (!names.empty()) {
+    const std::string name = std::move(names.back());
+    names.pop_back();
+    if (!ancestors.back()->is_directory()) {
+      return NotFoundError("{}: {} is not a directory", Quote(path), Quote(ancestors.back()->name));
+    }
+    if (name.empty() || name == ".") continue;
+    if (name == "..") {
+      if (ancestors.size() == 1) return NotFoundError("{} leads out of the repository", Quote(path));
+      ancestors.pop_back();
+      continue;
+    }
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader_.LookUp(*ancestors.back(), name));
+    if (child == nullptr) return NotFoundError("{}: no such file or directory", Quote(path));
+    if (!child->is_symlink() || (names.empty() && !follow_last)) {
+      ancestors.push_back(std::move(child));
+    } else if (child->symlink_target.starts_with('/')) {
+      return NotFoundError("{} leads out of the repository, to {}", Quote(path),
+                           Quote(child->symlink_target));
+    } else if (++symlink_count > kMaxSymlinkCount) {
+      return NotFoundError("{} passes more than {} symlinks", Quote(path), kMaxSymlinkCount);
+    } else {
+      PushComponents(child->symlink_target, names);
+    }
+  }
+  return ancestors.back();
+}
+
+Status RepositoryBrowser::ReadContent(const Entry& file,
+                                      absl::FunctionRef<Status(std::string_view)> write) const {
+  for (uint64_t offset = 0; offset < file.size;) {
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
+                            reader_.GetExtents(file, offset, kReadWindowBytes));
+    const BlockFetches fetches = StartBlockFetches(*fetcher_, extents);
+    for (const auto& [file_offset, extent] : extents) {
+      ZENITH_RETURN_IF_ERROR(WriteExtent(extent, fetches, write));
+      offset += extent.length;
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace zenith

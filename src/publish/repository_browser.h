@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "catalog/revision_index.h"
+#include "catalog/tree_reader.h"
+#include "fetch/fetcher.h"
+#include "format/manifest.h"
+
+namespace zenith {
+
+// Verified access to the retained revisions of a repository, without a mount or a disk cache. It
+// keeps the manifest that was current when it was opened. Thread-safe.
+class RepositoryBrowser {
+ public:
+  static StatusOr<std::unique_ptr<RepositoryBrowser>> Open(FetcherOptions options,
+                                                           const PublicKey& trusted_root);
+
+  const Manifest& manifest() const { return manifest_; }
+  const TreeReader& reader() const { return reader_; }
+  StatusOr<RevisionIndex> OpenRevisionIndex() const;
+
+  // `name` is a revision number or a tag. Nullopt is the current revision.
+  StatusOr<uint64_t> ResolveRevision(const std::optional<std::string>& name) const;
+  // Returns the root directory, or kNotFound if `revision` is not retained.
+  StatusOr<EntryPtr> LoadRevisionRoot(uint64_t revision) const;
+
+  // Looks up `path` as a file system would: it follows relative symlinks, the last component only
+  // if `follow_last` is set. A symlink that leaves the tree is an error, and so is an absent path.
+  StatusOr<EntryPtr> ResolvePath(const EntryPtr& root, std::string_view path,
+                                 bool follow_last) const;
+
+  // Passes the content of `file` to `write`, in order. It fetches up to 32 MiB at once.
+  Status ReadContent(const Entry& file, absl::FunctionRef<Status(std::string_view)> write) const;
+
+ private:
+  RepositoryBrowser(std::unique_ptr<Fetcher> fetcher, Manifest manifest);
+
+  const std::unique_ptr<Fetcher> fetcher_;
+  const Manifest manifest_;
+  const TreeReader reader_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "catalog/testing/memory_object_store.h"
+#include "catalog/tree_reader.h"
+#include "publish/origin_client.h"
+
+namespace zenith {
+
+// A repository in memory, behind the interface of one endless session. A commit checks the content
+// of every file against its hash. Thread-safe, except for Commit.
+class FakeOrigin : public OriginClient {
+ public:
+  FakeOrigin();
+
+  const std::string& publish_id() const override { return publish_id_; }
+  const Manifest& base_manifest() const override { return manifest_; }
+  StatusOr<std::string> GetObject(const ObjectRef& object) override;
+  StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override;
+  StatusOr<std::vector<ObjectRef>> FindMissingObjects(std::span<const ObjectRef> objects) override;
+  Status Upload(std::span<const UploadObject> objects) override;
+  StatusOr<CommitReply> Commit(std::vector<Operation> operations,
+                               std::span<const UploadObject> last_objects) override;
+
+  // Returns the entry at `path` in the current revision, or null.
+  EntryPtr FindEntry(std::string_view path);
+  // Returns the content of `file`, and indexes its extents.
+  StatusOr<std::string> ReadContent(const Entry& file);
+
+  const PrivateKey& root_key() const { return root_key_; }
+  MemoryObjectStore& objects() { return objects_; }
+  // Makes every later upload fail.
+  void SetUploadError(Status error) { upload_error_ = std::move(error); }
+
+ private:
+  Status VerifyTree(const Entry& root);
+
+  const std::string publish_id_ = "test";
+  const PrivateKey root_key_ = PrivateKey::Generate();
+  MemoryObjectStore objects_;
+  const TreeReader reader_{objects_.GetLoader()};
+  Manifest manifest_;
+  std::map<Hash, std::vector<Extent>> copies_;
+  Status upload_error_;
+};
+
+}  // namespace zenith
