@@ -1,0 +1,208 @@
+"""zenith publish with a directory as its source."""
+
+import hashlib
+import json
+import os
+import random
+import socket
+import stat
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness.browsing import describe_published_tree, run_reader_command
+from harness.processes import ZENITH_BINARY, wait_until
+from harness.trees import describe_tree, write_tree
+
+
+@pytest.fixture(autouse=True)
+def start_origin(cluster):
+    cluster.start_origin()
+
+
+def assert_refused(cluster, source, message, *options):
+    revision = cluster.origin.get_revision()
+    result = cluster.run_publisher_command(
+        "publish", source, "--path", "sw", *options, expected_exit_code=1
+    )
+    assert message in result.stderr
+    assert cluster.origin.get_revision() == revision
+
+
+def test_published_tree_equals_its_source(cluster, tmp_path):
+    generator = random.Random(1)
+    contents = {f"many/{index}": generator.randbytes(index) for index in range(3000)}
+    contents |= {
+        "large": generator.randbytes(20 << 20),
+        "empty": b"",
+        "empty directory": None,
+        "dangling": Path("/no/such/target"),
+        "n" * 255: b"long name",
+        "new\nline": b"newline",
+        os.fsdecode(b"\xff\xfe"): b"not UTF-8",
+        "setuid": b"#!/bin/sh\n",
+    }
+    source = write_tree(tmp_path / "source", contents)
+    os.link(source / "large", source / "hard link")
+    (source / "setuid").chmod(0o4751)
+    os.utime(source / "empty", ns=(0, -1_500_000_001))
+
+    result = cluster.publish(f"{source}/", "//sw/./v1/")
+
+    assert describe_published_tree(cluster, "sw/v1") == describe_tree(source)
+    assert run_reader_command(cluster, "cat", "sw/v1/large", text=False).stdout == contents["large"]
+    assert (result["files"], result["directories"], result["symlinks"]) == (3007, 3, 1)
+    assert result["uploaded_pack_bytes"] < result["content_bytes"] - (18 << 20)
+
+
+def test_sparse_file_over_4_gib_stores_only_its_data(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {})
+    with open(source / "sparse", "wb") as file:
+        file.seek(2**32 + 5)
+        file.write(b"data")
+        file.truncate(2**32 + 2**20)
+    assert cluster.publish(source, "sw")["uploaded_bytes"] < 2000
+    assert describe_published_tree(cluster, "sw") == describe_tree(source)
+
+
+def test_path_longer_than_path_max(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {})
+    names = ["d" * 200] * 40
+    descriptor = os.open(source, os.O_RDONLY)
+    for name in names:
+        os.mkdir(name, dir_fd=descriptor)
+        parent, descriptor = descriptor, os.open(name, os.O_RDONLY, dir_fd=descriptor)
+        os.close(parent)
+    with open(os.open("leaf", os.O_WRONLY | os.O_CREAT, dir_fd=descriptor), "w") as file:
+        file.write("deep")
+    os.close(descriptor)
+    cluster.publish(source, "sw")
+    assert run_reader_command(cluster, "cat", "/".join(["sw", *names, "leaf"])).stdout == "deep"
+
+
+def test_fifo_and_socket_are_refused(cluster, tmp_path, monkeypatch):
+    source = write_tree(tmp_path / "source", {"file": "content"})
+    os.mkfifo(source / "special")
+    assert_refused(cluster, source, 'special" is a FIFO')
+    (source / "special").unlink()
+    monkeypatch.chdir(source)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind("special")
+    assert_refused(cluster, source, 'special" is a socket')
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mknod needs root")
+def test_device_node_is_refused(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {})
+    os.mknod(source / "null", stat.S_IFCHR | 0o600, os.makedev(1, 3))
+    assert_refused(cluster, source, 'null" is a character device')
+
+
+@pytest.mark.parametrize("key_name", ["root.key", "signing.key", "publisher.key"])
+def test_private_key_is_refused_under_any_name(cluster, tmp_path, key_name):
+    key_text = (cluster.keys / key_name).read_text().replace("\n", "\r\n")
+    source = write_tree(tmp_path / "source", {"docs/notes.txt": f"backup: {key_text}"})
+    assert_refused(cluster, source, 'notes.txt" contains a private key')
+
+
+def test_file_that_changes_while_read_is_refused(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"log": b"x" * (1 << 20)})
+    os.truncate(source / "log", 1 << 30)
+    is_done = threading.Event()
+
+    def modify_file():
+        with open(source / "log", "r+b", buffering=0) as file:
+            while not is_done.wait(0.001):
+                file.write(b"y")
+
+    writer = threading.Thread(target=modify_file)
+    writer.start()
+    try:
+        assert_refused(cluster, source, 'log" changed while it was read')
+    finally:
+        is_done.set()
+        writer.join()
+
+
+def test_missing_source_is_refused(cluster, tmp_path):
+    assert_refused(cluster, tmp_path / "absent", "No such file or directory")
+
+
+@pytest.mark.parametrize("path_options", [[], ["--path", ""], ["--path", "a/../b"]])
+def test_path_must_be_given_and_valid(cluster, tmp_path, path_options):
+    result = cluster.run_publisher_command("publish", tmp_path, *path_options, expected_exit_code=2)
+    assert "--path" in result.stderr
+
+
+def test_unchanged_tree_uploads_nothing(cluster, tmp_path):
+    contents = {f"{index % 7}/{index}": random.Random(index).randbytes(999) for index in range(5000)}
+    source = write_tree(tmp_path / "source", contents)
+    cluster.publish(source, "v1")
+    again = cluster.publish(source, "v1")
+    assert (again["uploaded_bytes"], again["changed"]) == (0, False)
+    assert cluster.publish(source, "v2")["uploaded_pack_bytes"] == 0
+
+
+def test_dry_run_reports_the_change_and_stores_nothing(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"kept": "1", "edited": "2", "gone/file": "3"})
+    cluster.publish(source, "sw")
+    times = source.stat()
+    subprocess.run(["rm", "-r", source / "gone"], check=True)
+    write_tree(source, {"edited": "two", "added": "4"})
+    os.utime(source, ns=(times.st_atime_ns, times.st_mtime_ns))
+    objects = set((cluster.origin.directory / "objects").rglob("*"))
+
+    planned = cluster.publish(source, "sw", "--dry-run")
+
+    assert (planned["added"], planned["modified"], planned["removed"]) == (1, 1, 2)
+    assert cluster.origin.get_revision() == 1
+    assert set((cluster.origin.directory / "objects").rglob("*")) == objects
+    assert cluster.publish(source, "sw")["uploaded_bytes"] == planned["uploaded_bytes"] > 0
+
+
+def test_overlay_keeps_what_the_source_lacks(cluster):
+    cluster.publish({"lib/old": "old", "lib/both": "1"}, "sw")
+    cluster.publish({"lib/new": "new", "lib/both": "2"}, "sw", "--overlay")
+    paths = ["sw/lib/old", "sw/lib/new", "sw/lib/both"]
+    assert run_reader_command(cluster, "cat", *paths).stdout == "oldnew2"
+
+
+def test_several_changes_make_one_revision(cluster, tmp_path):
+    cluster.publish({"version": "1"}, "sw/v1", "--symlink", "sw/latest=v1")
+    manual = write_tree(tmp_path / "manual", {"index": "manual"})
+    options = ["--symlink", "sw/latest=v2", "--remove", "sw/v1", "--add", f"docs={manual}"]
+    result = cluster.publish({"version": "2"}, "sw/v2", *options, "--tag", "stable")
+    assert result["revision"] == 2
+    assert run_reader_command(cluster, "ls", "sw").stdout.split() == ["latest", "v2"]
+    paths = ["sw/latest/version", "docs/index"]
+    assert run_reader_command(cluster, "cat", *paths, "--tag", "stable").stdout == "2manual"
+
+
+def test_one_failing_change_fails_them_all(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"file": "content"})
+    assert_refused(cluster, source, "absent", "--remove", "absent")
+
+
+def test_existing_tag_moves_only_on_request(cluster, tmp_path):
+    cluster.publish({"version": "1"}, "sw", "--tag", "stable")
+    source = write_tree(tmp_path / "source", {"version": "2"})
+    assert_refused(cluster, source, "stable", "--tag", "stable")
+    cluster.publish(source, "sw", "--tag", "stable", "--move-tag")
+    assert json.loads(run_reader_command(cluster, "log", "--json").stdout)[0]["tags"] == ["stable"]
+
+
+def test_killed_publish_changes_nothing_and_can_be_repeated(cluster, tmp_path):
+    content = random.Random(2).randbytes(200 << 20)
+    source = write_tree(tmp_path / "source", {"data": content, "sparse": b""})
+    os.truncate(source / "sparse", 1 << 40)  # Keeps the publish from finishing.
+    command = [ZENITH_BINARY, "publish", cluster.origin.url, source, "--path", "sw"]
+    with subprocess.Popen([*command, "--key", cluster.publisher_key], stderr=subprocess.PIPE) as run:
+        wait_until(lambda: b"MiB\n" in run.stderr.readline(), "progress of the upload")
+        run.kill()
+    assert cluster.origin.get_revision() == 0
+    (source / "sparse").unlink()
+    cluster.publish(source, "sw")
+    published = run_reader_command(cluster, "cat", "sw/data", text=False).stdout
+    assert hashlib.sha256(published).digest() == hashlib.sha256(content).digest()

@@ -1,0 +1,187 @@
+"""zenith publish with a tar archive as its source."""
+
+import gzip
+import io
+import json
+import os
+import random
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from harness.browsing import describe_published_tree, run_reader_command
+from harness.trees import describe_tree, write_tree
+
+
+@pytest.fixture(autouse=True)
+def start_origin(cluster):
+    cluster.start_origin()
+
+
+def make_member(name, member_type=tarfile.REGTYPE, content="", **attributes):
+    """`content` is the data of a file, or the target of a link."""
+    member = tarfile.TarInfo(name)
+    member.type = member_type
+    for key, value in attributes.items():
+        setattr(member, key, value)
+    if member.isreg():
+        member.size = len(content)
+        return member, io.BytesIO(content.encode())
+    member.linkname = content
+    return member, None
+
+
+def make_file(name, content="content"):
+    return make_member(name, content=content)
+
+
+def make_archive(*members):
+    output = io.BytesIO()
+    with tarfile.open(fileobj=output, mode="w", format=tarfile.PAX_FORMAT) as archive:
+        for member, content in members:
+            archive.addfile(member, content)
+    return output.getvalue()
+
+
+def publish_archive(cluster, archive, *options, expected_exit_code=0):
+    arguments = ["publish", "-", "--path", "sw", *options]
+    return cluster.run_publisher_command(
+        *arguments, input=archive, text=False, expected_exit_code=expected_exit_code
+    )
+
+
+def read_files(cluster):
+    records = json.loads(run_reader_command(cluster, "ls", "sw", "-R", "--json").stdout)
+    names = [record["name"] for record in records if record["type"] == "file"]
+    return {name: run_reader_command(cluster, "cat", f"sw/{name}").stdout for name in names}
+
+
+@pytest.mark.parametrize(
+    "tar_options",
+    [
+        "--format=gnu --sparse",
+        "--format=oldgnu --gzip",
+        "--format=ustar --bzip2",
+        "--format=v7 --xz",
+        "--format=pax --zstd --sparse",
+        "--format=pax --sparse --sparse-version=0.1",
+    ],
+)
+def test_archive_gives_the_same_tree_as_its_directory(cluster, tmp_path, tar_options):
+    contents = {
+        "bin/tool": random.Random(1).randbytes(300_000),
+        "empty": b"",
+        "empty directory": None,
+        "link": Path("bin/tool"),
+        "caf\u00e9": "composed",
+        "cafe\u0301": "decomposed",
+        os.fsdecode(b"\xff"): "not UTF-8",
+    }
+    if "gnu" in tar_options or "pax" in tar_options:
+        contents["d" * 200 + "/" + "f" * 255] = "long name"
+    source = write_tree(tmp_path / "source", contents)
+    os.link(source / "bin/tool", source / "hard link")
+    for name in ("sparse", "zz ends in a hole"):
+        with open(source / name, "wb") as file:
+            file.seek(1 << 20)
+            file.write(b"data")
+            file.truncate(3 << 20)
+    if "pax" not in tar_options:
+        for path in (source, *source.rglob("*")):
+            os.utime(path, (10**9, 10**9), follow_symlinks=False)
+    archive = tmp_path / "archive"
+    subprocess.run(["tar", "-cf", archive, *tar_options.split(), "-C", source, "."], check=True)
+
+    cluster.publish(archive, "sw")
+
+    assert describe_published_tree(cluster, "sw") == describe_tree(source)
+    assert cluster.publish(source, "sw")["uploaded_bytes"] == 0
+
+
+def test_paths_are_normalized_and_parents_implied(cluster):
+    names = ["z/1", "./a//b/./2", "/absolute/3", "a/4", "z/0"]
+    directory = make_member("a/", tarfile.DIRTYPE, mode=0o750)
+    publish_archive(cluster, make_archive(*(make_file(name, name[-1]) for name in names), directory))
+    assert read_files(cluster) == {"a/4": "4", "a/b/2": "2", "absolute/3": "3", "z/0": "0", "z/1": "1"}
+    tree = describe_published_tree(cluster, "sw")
+    assert (tree[b"./a"][0], tree[b"./a/b"][0]) == (0o40750, 0o40755)
+
+
+def test_later_member_replaces_an_earlier_one(cluster):
+    archive = make_archive(
+        make_file("file", "first"),
+        make_member("link", tarfile.LNKTYPE, "./file"),
+        make_member("link", tarfile.LNKTYPE, "link"),
+        make_member("early link", tarfile.LNKTYPE, "late"),
+        make_file("file", "second"),
+        make_file("becomes directory"),
+        make_member("becomes directory", tarfile.DIRTYPE),
+        make_member("late", tarfile.DIRTYPE),
+    )
+    publish_archive(cluster, archive + make_archive(make_file("late", "appended")))
+    expected = {"file": "second", "link": "first", "late": "appended", "early link": "appended"}
+    assert read_files(cluster) == expected
+
+
+def test_empty_archive_gives_an_empty_directory(cluster):
+    cluster.publish({"file": "content"}, "sw")
+    publish_archive(cluster, make_archive())
+    assert list(describe_published_tree(cluster, "sw")) == [b"."]
+
+
+def test_overlay_keeps_the_attributes_of_implied_directories(cluster):
+    cluster.publish({"lib/old": "old", "latest": Path("lib")}, "sw")
+    before = describe_published_tree(cluster, "sw")
+    publish_archive(cluster, make_archive(make_file("lib/new")), "--overlay")
+    after = describe_published_tree(cluster, "sw")
+    assert after.pop(b"./lib/new") and after == before
+    archive = make_archive(make_file("latest/new"))
+    result = publish_archive(cluster, archive, "--overlay", expected_exit_code=1)
+    assert b'through "/sw/latest", which is a symlink' in result.stderr
+
+
+def test_invalid_archives_publish_nothing(cluster):
+    symlink = make_member("a", tarfile.SYMTYPE, "elsewhere")
+    key_text = (cluster.keys / "root.key").read_text()
+    cases = {
+        '".."': make_archive(make_file("a/../b")),
+        "which is a symlink": make_archive(symlink, make_file("a/b")),
+        "it is a symlink": make_archive(make_file("a/b"), symlink),
+        "which is a file": make_archive(make_file("a"), make_file("a/b")),
+        "not in the archive": make_archive(make_member("a", tarfile.LNKTYPE, "absent")),
+        "is a FIFO": make_archive(make_member("a", tarfile.FIFOTYPE)),
+        "is a block device": make_archive(make_member("a", tarfile.BLKTYPE)),
+        "255": make_archive(make_file("n" * 256)),
+        "out of range": make_archive(make_member("a", uid=2**32)),
+        '"keys/a" contains a private key': make_archive(make_file("keys/a", key_text)),
+        "expected a directory or a tar archive": b"plain text\n" * 100,
+    }
+    for message, archive in cases.items():
+        assert message in publish_archive(cluster, archive, expected_exit_code=1).stderr.decode()
+    assert cluster.origin.get_revision() == 0
+
+
+def test_archive_truncated_anywhere_publishes_nothing(cluster):
+    archive = make_archive(make_file("a", "a" * 1000), make_file("b" * 200), make_file("c", "c"))
+    end_marker_offset = len(archive.rstrip(b"\0")) - 1 + 512
+    for size in range(0, end_marker_offset + 1, 256):
+        result = publish_archive(cluster, archive[:size], expected_exit_code=1)
+        assert b"truncated" in result.stderr, size
+    assert cluster.origin.get_revision() == 0
+
+
+@pytest.mark.parametrize("compressor", ["gzip", "bzip2", "xz", "zstd"])
+def test_truncated_compressed_stream_publishes_nothing(cluster, compressor):
+    archive = make_archive(make_file("a", random.Random(1).randbytes(200_000).hex()))
+    compressed = subprocess.run([compressor], input=archive, capture_output=True, check=True).stdout
+    for size in (len(compressed) // 2, len(compressed) - 2):
+        assert b"truncated" in publish_archive(cluster, compressed[:size], expected_exit_code=1).stderr
+    assert cluster.origin.get_revision() == 0
+
+
+def test_gzip_checksum_is_verified(cluster):
+    compressed = gzip.compress(make_archive(make_file("a", "original")), compresslevel=0)
+    damaged = compressed.replace(b"original", b"0riginal")
+    assert b"damaged" in publish_archive(cluster, damaged, expected_exit_code=1).stderr
