@@ -43,6 +43,7 @@ def test_log_lists_revisions_newest_first(cluster):
     assert line.startswith("2 ") and "/sw" in line
 
 
+@pytest.mark.sanitizers
 def test_diff_lists_exactly_the_changed_paths(cluster):
     expected = [
         "M /sw/",

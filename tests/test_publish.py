@@ -31,6 +31,7 @@ def assert_refused(cluster, source, message, *options):
     assert cluster.origin.get_revision() == revision
 
 
+@pytest.mark.sanitizers
 def test_published_tree_equals_its_source(cluster, tmp_path):
     generator = random.Random(1)
     contents = {f"many/{index}": generator.randbytes(index) for index in range(3000)}

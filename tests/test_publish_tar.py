@@ -109,6 +109,7 @@ def test_paths_are_normalized_and_parents_implied(cluster):
     assert (tree[b"./a"][0], tree[b"./a/b"][0]) == (0o40750, 0o40755)
 
 
+@pytest.mark.sanitizers
 def test_later_member_replaces_an_earlier_one(cluster):
     archive = make_archive(
         make_file("file", "first"),
@@ -142,6 +143,7 @@ def test_overlay_keeps_the_attributes_of_implied_directories(cluster):
     assert b'through "/sw/latest", which is a symlink' in result.stderr
 
 
+@pytest.mark.sanitizers
 def test_invalid_archives_publish_nothing(cluster):
     symlink = make_member("a", tarfile.SYMTYPE, "elsewhere")
     key_text = (cluster.keys / "root.key").read_text()

@@ -26,8 +26,8 @@ StatusOr<EntryPtr> LoadSelectedRoot(const RepositoryBrowser& browser, const Brow
 // Returns `text` unchanged if it is safe on one line of a terminal, and quoted otherwise.
 std::string QuoteIfNeeded(std::string_view text);
 
-// Sets object[key] to `bytes`. JSON cannot hold invalid UTF-8, so such a value is also given exactly,
-// in hexadecimal, as "<key>_hex".
+// Sets object[key] to `bytes`. JSON cannot hold invalid UTF-8, so such a value is also given
+// exactly, in hexadecimal, as "<key>_hex".
 void SetBytesMember(nlohmann::json& object, const std::string& key, std::string_view bytes);
 
 // Returns the type and attributes, without the name.

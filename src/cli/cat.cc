@@ -10,9 +10,8 @@ struct CatOptions {
 };
 
 Status RunCat(const CatOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(
-      const auto browser,
-      RepositoryBrowser::Open(options.browse.fetch, options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
+                                                                      options.browse.trusted_root));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, LoadSelectedRoot(*browser, options.browse));
   for (const std::string& path : options.paths) {
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr file,

@@ -20,8 +20,8 @@ struct DiffOptions {
 StatusOr<std::pair<uint64_t, uint64_t>> SelectRevisions(const RepositoryBrowser& browser,
                                                         const std::vector<std::string>& names) {
   if (names.size() > kMaxRevisionArgumentCount) {
-    return InvalidArgumentError("expected at most two revisions, got {}; select a subtree with --path",
-                                names.size());
+    return InvalidArgumentError(
+        "expected at most two revisions, got {}; select a subtree with --path", names.size());
   }
   uint64_t new_revision = browser.manifest().revision;
   if (names.empty()) {
@@ -57,7 +57,8 @@ Status PrintChange(const TreePath& path, const Entry* old_entry, const Entry* ne
   }
   std::string text = FormatTreePath(path);
   if (!json) {
-    if (!path.empty() && (new_entry != nullptr ? new_entry : old_entry)->is_directory()) text += '/';
+    if (!path.empty() && (new_entry != nullptr ? new_entry : old_entry)->is_directory())
+      text += '/';
     return printer.PrintLine(fmt::format("{} {}", change.first, QuoteIfNeeded(text)));
   }
   nlohmann::json record = {{"change", change.second}};
@@ -69,9 +70,8 @@ Status PrintChange(const TreePath& path, const Entry* old_entry, const Entry* ne
 
 Status RunDiff(const DiffOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath prefix, ParseTreePath(options.path));
-  ZENITH_ASSIGN_OR_RETURN(
-      const auto browser,
-      RepositoryBrowser::Open(options.browse.fetch, options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
+                                                                      options.browse.trusted_root));
   ZENITH_ASSIGN_OR_RETURN(const auto revisions, SelectRevisions(*browser, options.revisions));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_top, LoadSubtree(*browser, revisions.first, prefix));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_top, LoadSubtree(*browser, revisions.second, prefix));
@@ -82,7 +82,8 @@ Status RunDiff(const DiffOptions& options) {
   RecordPrinter printer(options.json);
   ZENITH_RETURN_IF_ERROR(DiffTrees(
       browser->reader(), old_top.get(), new_top.get(),
-      [&](const TreePath& suffix, const Entry* old_entry, const Entry* new_entry) -> StatusOr<bool> {
+      [&](const TreePath& suffix, const Entry* old_entry,
+          const Entry* new_entry) -> StatusOr<bool> {
         TreePath path = prefix;
         path.insert(path.end(), suffix.begin(), suffix.end());
         ZENITH_RETURN_IF_ERROR(PrintChange(path, old_entry, new_entry, options.json, printer));

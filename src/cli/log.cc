@@ -32,9 +32,8 @@ Status PrintRevision(const RevisionRecord& record, const std::vector<std::string
 }
 
 Status RunLog(const LogOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(
-      const auto browser,
-      RepositoryBrowser::Open(options.browse.fetch, options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
+                                                                      options.browse.trusted_root));
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
   ZENITH_ASSIGN_OR_RETURN(const auto records,
                           index.ListRevisions(options.max_count.value_or(UINT64_MAX)));

@@ -43,15 +43,15 @@ Status PrintEntry(const ListOptions& options, const std::string& name, const Ent
 }
 
 Status RunList(const ListOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(
-      const auto browser,
-      RepositoryBrowser::Open(options.browse.fetch, options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
+                                                                      options.browse.trusted_root));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, LoadSelectedRoot(*browser, options.browse));
   ZENITH_ASSIGN_OR_RETURN(EntryPtr top,
                           browser->ResolvePath(root, options.path, /*follow_last=*/false));
   // As in ls(1), the short form lists the directory behind a symlink, if there is one.
   if (top->is_symlink() && !options.is_long) {
-    const StatusOr<EntryPtr> target = browser->ResolvePath(root, options.path, /*follow_last=*/true);
+    const StatusOr<EntryPtr> target =
+        browser->ResolvePath(root, options.path, /*follow_last=*/true);
     if (target.ok() && (*target)->is_directory()) top = *target;
     if (!absl::IsNotFound(target.status())) ZENITH_RETURN_IF_ERROR(target.status());
   }

@@ -4,6 +4,7 @@
 #include <future>
 #include <memory>
 
+#include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "cli/command.h"
 #include "cli/commit_output.h"
@@ -99,6 +100,7 @@ std::vector<PathChange> ListChanges(const PublishCommandOptions& options) {
 
 StatusOr<int> RunPublish(PublishCommandOptions& options) {
   const MonotonicTime start = GetMonotonicTime();
+  RaiseFileDescriptorLimit();  // One descriptor is open per directory level.
   PublishOptions& publish = options.publish;
   publish.dry_run = options.commit.client.dry_run;
   publish.changes = ListChanges(options);

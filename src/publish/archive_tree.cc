@@ -77,7 +77,8 @@ StatusOr<MemberRecord> ArchiveTree::FindLinkTarget(const std::string& target) {
   std::optional<MemberRecord> record = root_;
   for (const std::string& name : path) {
     if (!record->entry.is_directory()) {
-      return InvalidArgumentError("hard link target {} lies below a symlink or file", Quote(target));
+      return InvalidArgumentError("hard link target {} lies below a symlink or file",
+                                  Quote(target));
     }
     ZENITH_ASSIGN_OR_RETURN(record, table_.FindRecord(record->location, name));
     if (!record) {

@@ -32,9 +32,11 @@ struct HashChainLink {
 
 // An item of the source, or one segment of a file that is too large for a batch.
 struct BatchItem {
-  bool IsLastSegment() const { return offset + length == source.entry.size || !source.entry.is_file(); }
+  bool IsLastSegment() const {
+    return offset + length == source.entry.size || !source.entry.is_file();
+  }
 
-  SourceItem source;  // The last segment of a file gains its content hash.
+  SourceItem source;                  // The last segment of a file gains its content hash.
   std::shared_ptr<const Entry> base;  // The published entry at the same path, or null.
   uint64_t offset = 0;
   uint64_t length = 0;

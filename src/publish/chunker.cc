@@ -24,8 +24,8 @@ constexpr std::array<uint64_t, 256> MakeGearTable() {
 
 constexpr std::array<uint64_t, 256> kGearTable = MakeGearTable();
 
-// Returns the first position in (begin, end] at which the rolling hash has a boundary, which happens
-// once in `mean_distance` bytes, or 0 if there is none.
+// Returns the first position in (begin, end] at which the rolling hash has a boundary, which
+// happens once in `mean_distance` bytes, or 0 if there is none.
 size_t FindBoundary(std::string_view content, size_t begin, size_t end, size_t mean_distance) {
   const uint64_t threshold = std::numeric_limits<uint64_t>::max() / mean_distance;
   uint64_t hash = 0;

@@ -19,9 +19,9 @@ struct Chunk {
 // Splits `content` into consecutive, non-empty chunks that cover it exactly.
 //
 // Every maximal run of at least kMinZeroRunBytes zeros becomes one chunk. The rest is cut by
-// content-defined chunking (a gear hash with normalized sizes, as in FastCDC), so an insertion moves
-// only the boundaries near it. Those chunks average about `target_bytes` and never exceed twice
-// that; only one that precedes a zero run or the end is shorter than half of it.
+// content-defined chunking (a gear hash with normalized sizes, as in FastCDC), so an insertion
+// moves only the boundaries near it. Those chunks average about `target_bytes` and never exceed
+// twice that; only one that precedes a zero run or the end is shorter than half of it.
 //
 // Readers do not depend on the boundaries, but deduplication does: changing this function makes the
 // next publish store its large files again. Requires target_bytes >= 1024. Thread-safe.

@@ -30,7 +30,9 @@ std::set<std::string> GetChunkContents(const std::string& content) {
   return contents;
 }
 
-TEST(ChunkerTest, EmptyContentHasNoChunks) { EXPECT_TRUE(SplitIntoChunks("", kTargetBytes).empty()); }
+TEST(ChunkerTest, EmptyContentHasNoChunks) {
+  EXPECT_TRUE(SplitIntoChunks("", kTargetBytes).empty());
+}
 
 TEST(ChunkerTest, SizesStayWithinBoundsAndAverageNearTheTarget) {
   const std::string content = MakeNonZeroBytes(500 * kTargetBytes, 1);

@@ -87,7 +87,8 @@ Status Deduplicator::WriteWindow(const Window& window) {
 }
 
 PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision) {
-  const uint64_t position = std::exchange(written_position_, written_position_ + piece.bytes.size());
+  const uint64_t position =
+      std::exchange(written_position_, written_position_ + piece.bytes.size());
   const bool is_reused = decision != ReusePolicy::kStore;
   if (is_reused && static_cast<size_t>(decision) < piece.copies.size()) {
     return {.extent = piece.copies[decision]};

@@ -86,9 +86,11 @@ StatusOr<MemberTable> MemberTable::Create() {
 
 Status MemberTable::PutRecord(uint64_t parent_id, const MemberRecord& record) {
   const Entry& entry = record.entry;
-  const Attributes attributes = {
-      entry.size, record.location, entry.mtime.seconds, entry.mtime.nanoseconds, entry.mode,
-      entry.uid,  entry.gid,       entry.type,          record.is_implied,       record.is_forward_link};
+  const Attributes attributes = {entry.size,          record.location,
+                                 entry.mtime.seconds, entry.mtime.nanoseconds,
+                                 entry.mode,          entry.uid,
+                                 entry.gid,           entry.type,
+                                 record.is_implied,   record.is_forward_link};
   BindBytes(put_.get(), 3, {reinterpret_cast<const char*>(&attributes), sizeof(attributes)});
   BindBytes(put_.get(), 4, entry.symlink_target);
   return RunStatement(put_, parent_id, entry.name, 1).status();

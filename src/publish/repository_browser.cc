@@ -34,8 +34,9 @@ BlockFetches StartBlockFetches(Fetcher& fetcher, const std::vector<FileExtent>& 
       offset += next->first.stored_size;
       next->second = result;
     }
-    fetcher.FetchBlocks(pack, std::move(run), FetchPriority::kDemand,
-                        [promise](const StatusOr<FetchedBytes>& bytes) { promise->set_value(bytes); });
+    fetcher.FetchBlocks(
+        pack, std::move(run), FetchPriority::kDemand,
+        [promise](const StatusOr<FetchedBytes>& bytes) { promise->set_value(bytes); });
   }
   return fetches;
 }
@@ -52,7 +53,8 @@ Status WriteExtent(const Extent& extent, const BlockFetches& fetches,
   const BlockRef& block = *extent.block;
   ZENITH_ASSIGN_OR_RETURN(const FetchedBytes fetched, StatusOr(fetches.at(block).get()));
   const std::string_view stored =
-      std::string_view(*fetched.bytes).substr(block.pack_offset - fetched.offset, block.stored_size);
+      std::string_view(*fetched.bytes)
+          .substr(block.pack_offset - fetched.offset, block.stored_size);
   ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
   return write(std::string_view(content).substr(extent.block_offset, extent.length));
 }
@@ -120,7 +122,8 @@ StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::str
     }
     if (name.empty() || name == ".") continue;
     if (name == "..") {
-      if (ancestors.size() == 1) return NotFoundError("{} leads out of the repository", Quote(path));
+      if (ancestors.size() == 1)
+        return NotFoundError("{} leads out of the repository", Quote(path));
       ancestors.pop_back();
       continue;
     }

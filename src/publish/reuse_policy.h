@@ -12,7 +12,7 @@ namespace zenith {
 // See journal/deduplication.md for the measurements behind the defaults.
 struct ReuseOptions {
   // A pack of which the publish uses at least this fraction is always reused.
-  double sufficient_utilization = 0.7;
+  double sufficient_utilization = 0.5;
   // Bytes that may be stored again per byte of new content. This bounds the storage overhead.
   double rewrite_ratio = 0.35;
   // Bytes that may be stored again per byte of known content, so that a release with little new
@@ -38,10 +38,11 @@ struct ReuseCandidate {
 
 // Decides which known pieces a publish references and which it stores again.
 //
-// A site downloads whole packs, so a release that uses a small part of many old packs starts slowly.
-// The policy sees the pieces in directory order, one window at a time, measures how much of each old
-// pack the previous, current and next window use, and abandons the least used packs first, as far as
-// the budget of ReuseOptions allows. Memory is proportional to the windows held. Not thread-safe.
+// A site downloads whole packs, so a release that uses a small part of many old packs starts
+// slowly. The policy sees the pieces in directory order, one window at a time, measures how much of
+// each old pack the previous, current and next window use, and abandons the least used packs first,
+// as far as the budget of ReuseOptions allows. Memory is proportional to the windows held. Not
+// thread-safe.
 class ReusePolicy {
  public:
   // The decision to store a piece rather than reference one of its copies.
@@ -51,8 +52,8 @@ class ReusePolicy {
 
   void AddWindow(std::vector<ReuseCandidate> window);
 
-  // Removes the oldest window and returns, for each of its pieces, an index into `copies` or kStore.
-  // Add the following window first, if there is one. Requires that a window is held.
+  // Removes the oldest window and returns, for each of its pieces, an index into `copies` or
+  // kStore. Add the following window first, if there is one. Requires that a window is held.
   std::vector<int> DecideWindow();
 
  private:

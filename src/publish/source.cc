@@ -15,7 +15,8 @@ namespace zenith {
 StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path) {
   if (path == "-") {
     if (isatty(STDIN_FILENO) != 0) {
-      return InvalidArgumentError("source \"-\" expects a tar archive, but the input is a terminal");
+      return InvalidArgumentError(
+          "source \"-\" expects a tar archive, but the input is a terminal");
     }
     return OpenTarSource(FileDescriptor(dup(STDIN_FILENO)), "standard input");
   }

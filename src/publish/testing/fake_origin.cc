@@ -13,7 +13,8 @@ FakeOrigin::FakeOrigin() {
   const KeyList key_list{.repository_name = "test",
                          .root_key = root_key_.public_key(),
                          .signing_keys = {PrivateKey::Generate().public_key()}};
-  manifest_.key_list = WriteObject(objects_.GetWriter(), EncodeKeyList(key_list, root_key_)).value();
+  manifest_.key_list =
+      WriteObject(objects_.GetWriter(), EncodeKeyList(key_list, root_key_)).value();
   manifest_.root = WriteRootCatalog(objects_.GetWriter(), MakeDirectoryEntry("")).value();
 }
 

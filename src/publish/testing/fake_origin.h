@@ -24,6 +24,9 @@ class FakeOrigin : public OriginClient {
   Status Upload(std::span<const UploadObject> objects) override;
   StatusOr<CommitReply> Commit(std::vector<Operation> operations,
                                std::span<const UploadObject> last_objects) override;
+  StatusOr<std::string> CollectGarbage(std::string_view /*parameters*/) override {
+    return UnimplementedError("FakeOrigin collects no garbage");
+  }
 
   // Returns the entry at `path` in the current revision, or null.
   EntryPtr FindEntry(std::string_view path);
