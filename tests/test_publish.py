@@ -138,7 +138,7 @@ def test_path_must_be_given_and_valid(cluster, tmp_path, path_options):
 
 
 def test_unchanged_tree_uploads_nothing(cluster, tmp_path):
-    contents = {f"{index % 7}/{index}": random.Random(index).randbytes(999) for index in range(5000)}
+    contents = {f"{seed % 7}/{seed}": random.Random(seed).randbytes(999) for seed in range(5000)}
     source = write_tree(tmp_path / "source", contents)
     cluster.publish(source, "v1")
     again = cluster.publish(source, "v1")
@@ -199,9 +199,12 @@ def test_killed_publish_changes_nothing_and_can_be_repeated(cluster, tmp_path):
     source = write_tree(tmp_path / "source", {"data": content, "sparse": b""})
     os.truncate(source / "sparse", 1 << 40)  # Keeps the publish from finishing.
     command = [ZENITH_BINARY, "publish", cluster.origin.url, source, "--path", "sw"]
-    with subprocess.Popen([*command, "--key", cluster.publisher_key], stderr=subprocess.PIPE) as run:
-        wait_until(lambda: b"MiB\n" in run.stderr.readline(), "progress of the upload")
-        run.kill()
+    command += ["--key", cluster.publisher_key]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+        try:
+            wait_until(lambda: b"MiB\n" in process.stderr.readline(), "progress of the upload")
+        finally:
+            process.kill()
     assert cluster.origin.get_revision() == 0
     (source / "sparse").unlink()
     cluster.publish(source, "sw")

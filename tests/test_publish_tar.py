@@ -103,8 +103,10 @@ def test_archive_gives_the_same_tree_as_its_directory(cluster, tmp_path, tar_opt
 def test_paths_are_normalized_and_parents_implied(cluster):
     names = ["z/1", "./a//b/./2", "/absolute/3", "a/4", "z/0"]
     directory = make_member("a/", tarfile.DIRTYPE, mode=0o750)
-    publish_archive(cluster, make_archive(*(make_file(name, name[-1]) for name in names), directory))
-    assert read_files(cluster) == {"a/4": "4", "a/b/2": "2", "absolute/3": "3", "z/0": "0", "z/1": "1"}
+    files = [make_file(name, name[-1]) for name in names]
+    publish_archive(cluster, make_archive(*files, directory))
+    expected_names = ["a/4", "a/b/2", "absolute/3", "z/0", "z/1"]
+    assert read_files(cluster) == {name: name[-1] for name in expected_names}
     tree = describe_published_tree(cluster, "sw")
     assert (tree[b"./a"][0], tree[b"./a/b"][0]) == (0o40750, 0o40755)
 
@@ -179,7 +181,8 @@ def test_truncated_compressed_stream_publishes_nothing(cluster, compressor):
     archive = make_archive(make_file("a", random.Random(1).randbytes(200_000).hex()))
     compressed = subprocess.run([compressor], input=archive, capture_output=True, check=True).stdout
     for size in (len(compressed) // 2, len(compressed) - 2):
-        assert b"truncated" in publish_archive(cluster, compressed[:size], expected_exit_code=1).stderr
+        result = publish_archive(cluster, compressed[:size], expected_exit_code=1)
+        assert b"truncated" in result.stderr
     assert cluster.origin.get_revision() == 0
 
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <future>
 #include <map>
-#include <ranges>
 #include <vector>
 
 #include "fetch/latest_manifest.h"
