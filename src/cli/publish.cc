@@ -93,8 +93,9 @@ std::vector<PathChange> ListChanges(const PublishCommandOptions& options) {
   std::vector<PathChange> changes = options.further_changes;
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
   changes.insert(changes.begin(), {type, options.path, options.source});
-  std::ranges::stable_partition(
-      changes, [](const PathChange& change) { return change.type == PathChange::Type::kRemove; });
+  std::stable_partition(changes.begin(), changes.end(), [](const PathChange& change) {
+    return change.type == PathChange::Type::kRemove;
+  });
   return changes;
 }
 
