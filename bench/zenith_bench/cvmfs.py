@@ -47,7 +47,7 @@ CVMFS_PUBLIC_KEY={public_key}
 CVMFS_CACHE_BASE={state_directory}
 CVMFS_RELOAD_SOCKETS={state_directory}
 CVMFS_SHARED_CACHE=yes
-CVMFS_QUOTA_LIMIT=4000
+CVMFS_QUOTA_LIMIT={cache_size_mb}
 CVMFS_CHECK_PERMISSIONS=yes
 CVMFS_CLAIM_OWNERSHIP=yes
 CVMFS_USE_GEOAPI=no
@@ -136,10 +136,11 @@ class Cvmfs(System):
         start_squid(site, self._squid_process_count)
 
     def build_mount_command(self, proxy_urls: list[str], mount_point: Path,
-                            state_directory: Path) -> Command:
+                            state_directory: Path, cache_size_mb: int | None) -> Command:
         configuration = state_directory / "client.conf"
         configuration.write_text(CLIENT_CONFIGURATION.format(
             server_address=SERVER_ADDRESS, proxy_url=proxy_urls[0],
+            cache_size_mb=cache_size_mb or 4000,
             public_key=self._repository / "master.pub", state_directory=state_directory))
         return ["cvmfs2", "-o", f"config={configuration},simple_options_parsing,allow_other",
                 REPOSITORY_NAME, mount_point]

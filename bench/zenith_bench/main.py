@@ -3,11 +3,14 @@
 import argparse
 import sys
 
-from . import corpus, distributed, plot, results, start, verify
+from . import corpus, distributed, plot, report, results, start, suite, verify
 from .processes import BenchmarkError
 
 COMMANDS = {
     "start": (start.add_arguments, start.run_command, "measure job start on this machine"),
+    "suite": (suite.add_arguments, suite.run_command, "run the cases of docs/performance.md"),
+    "report": (results.add_arguments, report.run_command,
+               "compare the suite's results with the targets"),
     "verify": (verify.add_arguments, verify.run_command,
                "check a mount against its source, and what it fetches"),
     "publish": (distributed.add_publish_arguments, distributed.run_publish,

@@ -35,7 +35,7 @@ class System(abc.ABC):
 
     @abc.abstractmethod
     def build_mount_command(self, proxy_urls: list[str], mount_point: Path,
-                            state_directory: Path) -> Command:
+                            state_directory: Path, cache_size_mb: int | None) -> Command:
         """Returns a command that exits once `mount_point` is usable."""
 
     @abc.abstractmethod
@@ -56,7 +56,7 @@ class LocalDisk(System):
         """Local disk has no servers."""
 
     def build_mount_command(self, proxy_urls: list[str], mount_point: Path,
-                            state_directory: Path) -> Command:
+                            state_directory: Path, cache_size_mb: int | None) -> Command:
         return ["mount", "--bind", "--read-only", self._directory, mount_point]
 
     def count_proxy_requests(self, site: Site) -> int:

@@ -33,8 +33,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("generated tree")
     group.add_argument("--seed", type=int, default=1)
     group.add_argument("--files", type=int, default=20000,
-                       help="files that a synthetic job reads; a release has a quarter more "
-                            "(default: %(default)s)")
+                       help="files that a synthetic job reads (default: %(default)s)")
+    group.add_argument("--tree-files", type=int,
+                       help="files per release (default: a quarter more than --files)")
     group.add_argument("--mean-file-size", type=int, default=15000, metavar="BYTES")
     group.add_argument("--release", type=int, default=1, help="the release that jobs run from")
     group.add_argument("--history", action="store_true",
@@ -50,10 +51,12 @@ def open_corpus(workspace: Workspace) -> Tree:
 
 
 def open_generated_tree(workspace: Workspace, arguments: argparse.Namespace) -> Tree:
+    file_count = arguments.tree_files or arguments.files * 5 // 4
+
     def generate_release(number: int, parent: Path) -> Path:
         directory = parent / f"release-{number:04}"
         run_checked([workspace.tool, "generate", directory, f"--seed={arguments.seed}",
-                     f"--files={arguments.files * 5 // 4}", f"--release={number}",
+                     f"--files={file_count}", f"--release={number}",
                      f"--mean-file-size={arguments.mean_file_size}"])
         return directory
 
@@ -66,7 +69,7 @@ def open_generated_tree(workspace: Workspace, arguments: argparse.Namespace) -> 
             yield source.name, source
             shutil.rmtree(source)
 
-    name = (f"seed{arguments.seed}-files{arguments.files}-mean{arguments.mean_file_size}"
+    name = (f"seed{arguments.seed}-files{file_count}-mean{arguments.mean_file_size}"
             f"-release{arguments.release}")
     directory = workspace.get_cached(f"trees/{name}", create_tree)
     return Tree(name + "-history" * arguments.history, directory,

@@ -39,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                        help="concurrent jobs on each mount; see --variants")
     group.add_argument("--cores-per-worker", type=int, default=0,
                        help="confine each mount and its jobs to this many cores")
+    group.add_argument("--cache-size-mb", type=int, help="default: that of the system")
     group.add_argument("--pinned", action="store_true", help="start jobs with `zenith run`")
     group.add_argument("--timeout", type=float, default=900, metavar="SECONDS",
                        help="a job fails after this time (default: %(default)s)")
@@ -57,7 +58,7 @@ class Worker:
         self._group = group
         self._arguments = arguments
         self._mount_command = system.build_mount_command(proxy_urls, self.mount_point,
-                                                         self.directory)
+                                                         self.directory, arguments.cache_size_mb)
         self._is_mounted = False
         # The offset spreads concurrent benchmark runs over the cores.
         cores = sorted(os.sched_getaffinity(0))

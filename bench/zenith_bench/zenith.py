@@ -87,9 +87,10 @@ class ZenithClient(System):
         return total
 
     def build_mount_command(self, proxy_urls: list[str], mount_point: Path,
-                            state_directory: Path) -> Command:
+                            state_directory: Path, cache_size_mb: int | None) -> Command:
         return [self.binary, "mount", self.url, mount_point, "--trust", self.root_key,
                 "--cache", state_directory / "cache", *(f"--proxy={url}" for url in proxy_urls),
+                *([f"--cache-size={cache_size_mb}M"] if cache_size_mb else []),
                 *self._variant.mount_options]
 
     def wrap_job_command(self, mount_point: Path, command: Command) -> Command:
