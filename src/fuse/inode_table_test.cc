@@ -13,17 +13,22 @@
 namespace zenith {
 namespace {
 
-Revision MakeRevision(uint64_t number) { return {.number = number, .root = MakeObjectRef(std::to_string(number))}; }
+Revision MakeRevision(uint64_t number) {
+  return {.number = number, .root = MakeObjectRef(std::to_string(number))};
+}
 
 LookupResult AddChild(InodeTable& table, NodeId parent_id, const std::string& name, NodeKind kind) {
   const Node parent = table.GetNode(parent_id);
-  return table.AddLookup(parent, name, kind, ComputeDirectoryKey(JoinPath(parent.path, name), {}, /*is_live=*/true));
+  return table.AddLookup(parent, name, kind,
+                         ComputeDirectoryKey(JoinPath(parent.path, name), {}, /*is_live=*/true));
 }
 
-void RunSwitch(InodeTable& table, const std::vector<NodeId>& invalidated_ids, const std::vector<NodeId>& directory_ids) {
+void RunSwitch(InodeTable& table, const std::vector<NodeId>& invalidated_ids,
+               const std::vector<NodeId>& directory_ids) {
   table.BeginSwitch();
   table.SuspendCaching();
-  table.CommitSwitch(MakeRevision(table.GetLiveRevision().number + 1), invalidated_ids, directory_ids);
+  table.CommitSwitch(MakeRevision(table.GetLiveRevision().number + 1), invalidated_ids,
+                     directory_ids);
   table.EndSwitch();
 }
 
@@ -39,7 +44,8 @@ TEST_F(InodeTableTest, NodeLivesUntilItsLookupsAndChildrenAreForgotten) {
   const NodeId directory_id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;
   const NodeId file_id = AddChild(table, directory_id, "f", NodeKind::kFile).id;
   EXPECT_EQ(AddChild(table, directory_id, "f", NodeKind::kFile).id, file_id);
-  EXPECT_TRUE(table.AddNegativeLookup(table.GetNode(directory_id), "absent", ComputeNegativeKey("d/absent")));
+  EXPECT_TRUE(table.AddNegativeLookup(table.GetNode(directory_id), "absent",
+                                      ComputeNegativeKey("d/absent")));
   EXPECT_EQ(table.GetNodeCount(), 4);
   table.ForgetLookups(directory_id, 1);
   table.ForgetLookups(file_id, 1);
@@ -71,7 +77,8 @@ TEST_F(InodeTableTest, ChangedDirectoryIsCacheableFromOneThreadsThirdRequest) {
   InodeTable table = OpenTable();
   RunSwitch(table, {}, {kRootNodeId});
   const Node root = table.GetNode(kRootNodeId);
-  for (const uint32_t thread_id : {1, 2, 3, 4, 1, 2}) EXPECT_FALSE(table.RecordAttributeRequest(root, thread_id));
+  for (const uint32_t thread_id : {1, 2, 3, 4, 1, 2})
+    EXPECT_FALSE(table.RecordAttributeRequest(root, thread_id));
   EXPECT_TRUE(table.RecordAttributeRequest(root, 1));
   EXPECT_TRUE(table.RecordAttributeRequest(root, 5));
 }
@@ -102,7 +109,8 @@ TEST_F(InodeTableTest, AbsentNamesAreBoundedAndReclaimed) {
 [[noreturn]] void ChurnTable(InodeTable table, NodeId directory_id, uint32_t seed) {
   std::mt19937 random(seed);
   while (true) {
-    const NodeId child_id = AddChild(table, directory_id, std::string(1 + random() % 40, 'c'), NodeKind::kDirectory).id;
+    const NodeId child_id =
+        AddChild(table, directory_id, std::string(1 + random() % 40, 'c'), NodeKind::kDirectory).id;
     const NodeId file_id = AddChild(table, child_id, std::to_string(random()), NodeKind::kFile).id;
     if (random() % 4 == 0) RunSwitch(table, {file_id}, {child_id});
     table.ForgetLookups(child_id, 1);

@@ -16,7 +16,8 @@ using MountServerTest = MountFixture;
 
 uint64_t GetTotalRequestCount() {
   uint64_t total = 0;
-  for (const char* operation : {"lookup", "getattr", "readlink", "read", "readdir", "readdirplus", "ioctl", "other"}) {
+  for (const char* operation :
+       {"lookup", "getattr", "readlink", "read", "readdir", "readdirplus", "ioctl", "other"}) {
     total += GetRequestCount(operation);
   }
   return total;
@@ -40,7 +41,8 @@ TEST_F(MountServerTest, ShowsTheTreeAndHidesTheReservedDirectory) {
   struct statvfs statistics = {};
   ASSERT_EQ(statvfs(GetPath("").c_str(), &statistics), 0);
   EXPECT_EQ(statistics.f_files, 5);
-  EXPECT_EQ(statistics.f_flag & (ST_RDONLY | ST_NOSUID | ST_NODEV), ST_RDONLY | ST_NOSUID | ST_NODEV);
+  EXPECT_EQ(statistics.f_flag & (ST_RDONLY | ST_NOSUID | ST_NODEV),
+            ST_RDONLY | ST_NOSUID | ST_NODEV);
 }
 
 TEST_F(MountServerTest, WarmAccessMakesNoRequest) {
@@ -107,7 +109,8 @@ TEST_F(MountServerTest, PinnedTreesShareUnchangedFiles) {
   const uint64_t read_count = GetRequestCount("read");
   EXPECT_EQ(ReadPath(".zenith/revisions/1/d/same"), "same");
   EXPECT_EQ(GetRequestCount("read"), read_count);
-  EXPECT_EQ(GetInodeNumber(GetPath(".zenith/revisions/1/d/same")), GetInodeNumber(GetPath("d/same")));
+  EXPECT_EQ(GetInodeNumber(GetPath(".zenith/revisions/1/d/same")),
+            GetInodeNumber(GetPath("d/same")));
   EXPECT_EQ(ReadPath(".zenith/revisions/1/d/changed"), "one");
   EXPECT_EQ(ReadPath(".zenith/revisions/2/d/changed"), "two");
   EXPECT_EQ(ReadPath(".zenith/revisions/1/.zenith/revision"), "1\n");
@@ -148,13 +151,17 @@ TEST_F(MountServerTest, ControlChannelCarriesLongRepliesAndRefusesBadRequests) {
   Mount({{"file", "content"}});
   const std::string long_path(20000, 'p');
   client_.ReportIoError(long_path, UnavailableError("cause"));
-  ASSERT_OK_AND_ASSIGN(nlohmann::json status, SendControlRequest(GetPath(""), {{"command", "status"}}));
+  ASSERT_OK_AND_ASSIGN(nlohmann::json status,
+                       SendControlRequest(GetPath(""), {{"command", "status"}}));
   EXPECT_EQ(status["revision"], 1);
   EXPECT_EQ(status["recent_errors"][0], long_path + ": cause");
-  for (const nlohmann::json& request : {nlohmann::json{{"command", 7}}, nlohmann::json::array(), nlohmann::json("x")}) {
-    EXPECT_THAT(SendControlRequest(GetPath(""), request), HasError(StatusCode::kFailedPrecondition, "unknown control command"));
+  for (const nlohmann::json& request :
+       {nlohmann::json{{"command", 7}}, nlohmann::json::array(), nlohmann::json("x")}) {
+    EXPECT_THAT(SendControlRequest(GetPath(""), request),
+                HasError(StatusCode::kFailedPrecondition, "unknown control command"));
   }
-  EXPECT_THAT(SendControlRequest("/", {{"command", "status"}}), HasError(StatusCode::kNotFound, "not a Zenith mount"));
+  EXPECT_THAT(SendControlRequest("/", {{"command", "status"}}),
+              HasError(StatusCode::kNotFound, "not a Zenith mount"));
 }
 
 }  // namespace

@@ -39,15 +39,22 @@ class RevisionSwitchTest : public MountFixture {
     ReadPath(".zenith/revision");
     const std::jthread switcher([&] { SwitchTo(next); });
     const uint64_t old_revision = GetLiveRevision();
-    WaitUntil([&] { return mount_->server().table().GetNode(kRootNodeId).is_switching || GetLiveRevision() != old_revision; });
+    WaitUntil([&] {
+      return mount_->server().table().GetNode(kRootNodeId).is_switching ||
+             GetLiveRevision() != old_revision;
+    });
     std::this_thread::sleep_for(kLongDrainTime / 4);
     action();
   }
 };
 
 TEST_F(RevisionSwitchTest, EveryKindOfChangeBecomesVisible) {
-  const std::vector<FakeTree> states = {{}, {{"p", "file"}}, {{"p", "longer file"}}, {{"p", "->t"}},
-                                        {{"p", "->./././u"}}, {{"p/child", "child"}}};
+  const std::vector<FakeTree> states = {{},
+                                        {{"p", "file"}},
+                                        {{"p", "longer file"}},
+                                        {{"p", "->t"}},
+                                        {{"p", "->./././u"}},
+                                        {{"p/child", "child"}}};
   const std::vector<std::string> contents = {"ENOENT", "file", "longer file", "t", "u", "EISDIR"};
   Mount({}, {.drain_time = Duration(0)});
   for (size_t pair = 0; pair < states.size() * states.size(); ++pair) {
@@ -113,7 +120,8 @@ TEST_F(RevisionSwitchTest, NothingThatIsReadDuringSwitchStaysCached) {
   Mount({{"link", "->a"}, {"d/old", "old"}, {"d/changed", "one"}}, {.drain_time = kLongDrainTime});
   ListPath("d");
   RunDuringSwitch({{"link", "->b"}, {"d/new", "new"}, {"d/changed", "two"}}, [&] {
-    const auto seen = std::tuple(ReadPath("d/changed"), ReadPath("d/new"), ReadPath("d/old"), ListPath("d"));
+    const auto seen =
+        std::tuple(ReadPath("d/changed"), ReadPath("d/new"), ReadPath("d/old"), ListPath("d"));
     if (GetLiveRevision() > 1) return;
     EXPECT_THAT(seen, testing::FieldsAre("one", "ENOENT", "old", ElementsAre("changed", "old")));
   });
@@ -217,7 +225,8 @@ TEST_F(RevisionSwitchTest, FailedSwitchLeavesTheOldRevisionCacheable) {
   EXPECT_EQ(ReadPath("file"), "old");
   client_.SetFetchHook([](std::string_view) { return UnavailableError("outage"); });
   const Revision next = client_.Publish({{"file", "new"}});
-  EXPECT_THAT(mount_->server().switcher().SwitchTo(next), HasError(StatusCode::kUnavailable, "outage"));
+  EXPECT_THAT(mount_->server().switcher().SwitchTo(next),
+              HasError(StatusCode::kUnavailable, "outage"));
   EXPECT_EQ(ReadPath("file"), "old");
   client_.SetFetchHook(nullptr);
   ASSERT_OK(mount_->server().switcher().SwitchTo(next));
@@ -240,7 +249,8 @@ TEST_F(RevisionSwitchTest, RefusesToGoBackwardsOrToLeaveVoidedRevision) {
   ASSERT_OK(mount_->server().switcher().SwitchTo(first));
   EXPECT_EQ(ReadPath("file"), "two");
   client_.VoidRevision(2);
-  EXPECT_THAT(mount_->server().switcher().SwitchTo(client_.Publish({})), HasError(StatusCode::kFailedPrecondition, "voided"));
+  EXPECT_THAT(mount_->server().switcher().SwitchTo(client_.Publish({})),
+              HasError(StatusCode::kFailedPrecondition, "voided"));
   EXPECT_EQ(GetLiveRevision(), 2);
 }
 

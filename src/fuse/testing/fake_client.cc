@@ -26,13 +26,15 @@ FakeDirectory SplitTree(const FakeTree& tree) {
 
 Entry MakeLeafEntry(const std::string& name, const std::string& content) {
   if (content.starts_with("->")) return MakeSymlinkEntry(name, content.substr(2));
-  Entry file = {.name = name, .mode = 0644, .size = content.size(), .content_hash = ComputeHash(content)};
+  Entry file = {
+      .name = name, .mode = 0644, .size = content.size(), .content_hash = ComputeHash(content)};
   if (!content.empty()) file.extents.push_back({.length = content.size()});
   return file;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): test trees are shallow.
-void AddDirectory(TreeBuilder& builder, const std::string& name, const FakeTree& tree, Timestamp mtime) {
+void AddDirectory(TreeBuilder& builder, const std::string& name, const FakeTree& tree,
+                  Timestamp mtime) {
   ZENITH_CHECK(builder.BeginDirectory(MakeDirectoryEntry(name, mtime)).ok());
   const FakeDirectory directory = SplitTree(tree);
   std::set<std::string> names;

@@ -36,7 +36,9 @@ class FakeClient : public Client {
   bool IsRevisionVoided(const Revision& revision) const override;
   StatusOr<Revision> Refresh() override { return GetAdoptedRevision(); }
   StatusOr<Revision> FindRevision(uint64_t number) override;
-  StatusOr<Revision> FindTag(std::string_view name) override { return NotFoundError("no tag {}", name); }
+  StatusOr<Revision> FindTag(std::string_view name) override {
+    return NotFoundError("no tag {}", name);
+  }
   const TreeReader& GetTreeReader(FetchMode mode) const override {
     return mode == FetchMode::kBlocking ? blocking_reader_ : non_blocking_reader_;
   }
@@ -55,7 +57,8 @@ class FakeClient : public Client {
     ZENITH_RETURN_IF_ERROR(Fetch(ref, ""));
     return store_.GetLoader()(ref);
   }};
-  const TreeReader non_blocking_reader_{[](const ObjectRef&) { return MakeWouldBlockError(); }, blocking_reader_.cache()};
+  const TreeReader non_blocking_reader_{[](const ObjectRef&) { return MakeWouldBlockError(); },
+                                        blocking_reader_.cache()};
 
   mutable std::mutex mutex_;  // Guards every member below.
   std::map<uint64_t, Revision> revisions_;

@@ -27,7 +27,9 @@ FileDescriptor MountFixture::OpenPath(const std::string& path) const {
   return FileDescriptor(open(GetPath(path).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
-std::string MountFixture::ReadPath(const std::string& path) const { return ReadRelativePath({}, GetPath(path)); }
+std::string MountFixture::ReadPath(const std::string& path) const {
+  return ReadRelativePath({}, GetPath(path));
+}
 
 std::set<std::string> MountFixture::ListPath(const std::string& path) const {
   const FileDescriptor directory = OpenPath(path);
@@ -48,7 +50,8 @@ std::string ReadRelativePath(const FileDescriptor& directory, const std::string&
 std::string ReadOpenFile(const FileDescriptor& file) {
   std::string content;
   std::array<char, 4096> buffer{};
-  while (const ssize_t size = pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(content.size()))) {
+  while (const ssize_t size =
+             pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(content.size()))) {
     if (size < 0) return strerrorname_np(errno);
     content.append(buffer.data(), size);
   }
@@ -69,8 +72,9 @@ bool ReadDirectoryBatch(const FileDescriptor& directory, std::multiset<std::stri
 }
 
 uint64_t GetRequestCount(const std::string& operation) {
-  return static_cast<uint64_t>(
-      GetCounter("zenith_mount_requests_total", "Requests from the kernel.", {{"operation", operation}}).Value());
+  return static_cast<uint64_t>(GetCounter("zenith_mount_requests_total",
+                                          "Requests from the kernel.", {{"operation", operation}})
+                                   .Value());
 }
 
 void WaitUntil(const std::function<bool()>& condition) {
@@ -83,7 +87,8 @@ void WaitUntil(const std::function<bool()>& condition) {
 
 FakeTree MakeFiles(const std::string& prefix, int count) {
   FakeTree tree;
-  for (int index = 0; index < count; ++index) tree[fmt::format("{}{:05}", prefix, index)] = prefix + std::to_string(index);
+  for (int index = 0; index < count; ++index)
+    tree[fmt::format("{}{:05}", prefix, index)] = prefix + std::to_string(index);
   return tree;
 }
 
