@@ -32,6 +32,7 @@ zenith_add_library(publish LAYERS catalog fetch PUBLIC LibArchive::LibArchive Pk
 zenith_add_library(replica LAYERS catalog fetch)
 zenith_add_library(proxy LAYERS catalog fetch)
 zenith_add_library(client LAYERS catalog fetch)
+zenith_add_library(cluster LAYERS http)
 zenith_add_library(origin LAYERS publish replica)
 zenith_add_library(fuse LAYERS client PUBLIC PkgConfig::fuse3)
 
@@ -39,7 +40,7 @@ zenith_add_library(fuse LAYERS client PUBLIC PkgConfig::fuse3)
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(zenith ${cli_sources})
 target_compile_definitions(zenith PRIVATE ZENITH_VERSION="${PROJECT_VERSION}")
-target_link_libraries(zenith PRIVATE zenith_origin zenith_fuse zenith_proxy CLI11::CLI11
+target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_fuse zenith_proxy CLI11::CLI11
                       tomlplusplus::tomlplusplus)
 
 if(ZENITH_BUILD_TESTS)

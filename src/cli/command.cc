@@ -52,6 +52,15 @@ sigset_t GetTerminationSignals() {
 
 }  // namespace
 
+std::string Option::GetUsage() const {
+  return names + (is_flag || IsPositional() ? "" : " " + value_name) + (is_repeatable ? "..." : "");
+}
+
+std::string Option::GetHelpText() const {
+  if (required) return description + " (required)";
+  return default_text.empty() ? description : description + " (default: " + default_text + ")";
+}
+
 Option& Command::AddCustomOption(std::string names, std::string value_name, std::string description,
                                  std::function<Status(const std::string&)> store) {
   return options_.emplace_back(Option{.names = std::move(names),

@@ -25,6 +25,8 @@ inline constexpr int kExitFailure = 1;
 inline constexpr int kExitUsage = 2;
 inline constexpr int kExitUnconfirmed = 3;  // Committed, but not yet confirmed by the replicas.
 
+inline constexpr char kConfigOptionHelp[] = "TOML file of options; the command line overrides it";
+
 struct Option {
   Option& SetRequired() {
     required = true;
@@ -35,6 +37,12 @@ struct Option {
     value_name = std::move(name);
     return *this;
   }
+
+  bool IsPositional() const { return !names.starts_with('-'); }
+  // Returns text such as "--trust FILE" or "PATH...".
+  std::string GetUsage() const;
+  // Returns the description, with the default value.
+  std::string GetHelpText() const;
 
   // "--name" or "-n,--name" is an option; "NAME" is a positional argument.
   std::string names;

@@ -56,9 +56,7 @@ class CommandLineParser {
     commands_[&app] = &command;
     for (const Option& option : command.options()) DefineOption(option, app);
     if (command.has_config_file()) {
-      app.add_option("--config", config_path_,
-                     "TOML file of options; the command line overrides it")
-          ->type_name("FILE");
+      app.add_option("--config", config_path_, kConfigOptionHelp)->type_name("FILE");
     }
     std::string footer = command.examples().empty() ? "" : "Examples:";
     for (const std::string& example : command.examples()) footer += "\n  " + example;
@@ -70,13 +68,10 @@ class CommandLineParser {
   }
 
   void DefineOption(const Option& option, CLI::App& app) {
-    std::string description = option.description;
-    if (option.required) description += " (required)";
-    if (!option.default_text.empty()) description += " (default: " + option.default_text + ")";
-    const bool is_positional = !option.names.starts_with('-');
+    const bool is_positional = option.IsPositional();
     CLI::Option* defined =
         option.is_flag ? app.add_flag(option.names) : app.add_option(option.names);
-    defined->description(description);
+    defined->description(option.GetHelpText());
     if (!option.is_flag) defined->type_name(is_positional ? "" : option.value_name);
     if (option.is_repeatable) defined->expected(1, -1)->allow_extra_args(is_positional)->take_all();
     options_[&option] = defined;
