@@ -7,6 +7,7 @@ written with cvmfs_swissknife, so that nothing under /etc or /srv changes.
 import hashlib
 import os
 import shutil
+import tempfile
 import time
 from pathlib import Path
 
@@ -86,30 +87,53 @@ def create_keys(directory: Path) -> None:
         f"{body}--\n{digest}\n".encode() + (directory / "signature").read_bytes())
 
 
-def create_repository(tree: Tree, directory: Path) -> None:
-    storage, manifest = directory / "storage", directory / "manifest"
-    markers, union, empty = (directory / name for name in ("markers", "union", "empty"))
-    temporary = storage / "data" / "txn"
-    for path in (union, empty, temporary, *(storage / "data" / f"{i:02x}" for i in range(256))):
-        path.mkdir(parents=True)
-    for release in tree.releases:
-        (markers / release).mkdir(parents=True)
-        (markers / release / ".cvmfscatalog").touch()
+def get_storage_options(directory: Path) -> Command:
+    temporary = directory / "storage" / "data" / "txn"
+    return ["-t", temporary, "-r", f"local,{temporary},{directory / 'storage'}"]
+
+
+def write_manifest(directory: Path, subcommand: Command) -> None:
+    run_checked(["cvmfs_swissknife", *subcommand, *get_storage_options(directory),
+                 "-n", REPOSITORY_NAME, "-R", directory / "reflog.chksum"])
+
+
+def sign_manifest(directory: Path) -> None:
+    write_manifest(directory, [
+        "sign", "-m", directory / "manifest", "-u", f"file://{directory / 'storage'}",
+        "-c", directory / "repository.crt", "-k", directory / "repository.key"])
+
+
+def initialize_repository(directory: Path) -> None:
+    for name in ("union", "empty", "storage/data/txn",
+                 *(f"storage/data/{index:02x}" for index in range(256))):
+        (directory / name).mkdir(parents=True)
     create_keys(directory)
-    common: Command = ["-t", temporary, "-r", f"local,{temporary},{storage}"]
-    reflog: Command = ["-n", REPOSITORY_NAME, "-R", directory / "reflog.chksum"]
-    sign: Command = ["cvmfs_swissknife", "sign", "-m", manifest, "-u", f"file://{storage}",
-                     "-c", directory / "repository.crt", "-k", directory / "repository.key",
-                     *common, *reflog]
-    run_checked(["cvmfs_swissknife", "create", "-o", manifest, *common, *reflog])
-    root_catalog_hash = manifest.read_text().splitlines()[0].removeprefix("C")
-    run_checked(sign)
+    write_manifest(directory, ["create", "-o", directory / "manifest"])
+    sign_manifest(directory)
+
+
+def add_tree(tree: Tree, directory: Path) -> None:
+    """Publishes `tree`, whose top-level names must be new, as one revision."""
+    manifest, union = directory / "manifest", directory / "union"
+    markers = Path(tempfile.mkdtemp(prefix="markers-", dir=directory))
+    markers.chmod(0o755)
+    for release in tree.releases:
+        (markers / release).mkdir()
+        (markers / release / ".cvmfscatalog").touch()
+    root_catalog_hash = manifest.read_text(errors="replace").splitlines()[0].removeprefix("C")
     run_checked(["unshare", "--mount", "sh", "-c", SYNC_SCRIPT, "sh", markers, tree.directory,
                  union, REPOSITORY_NAME, "cvmfs_swissknife", "sync", "-f", "overlayfs",
-                 "-u", union, "-s", union, "-c", empty, "-b", root_catalog_hash, "-o", manifest,
-                 "-w", f"file://{storage}", "-K", directory / "master.pub", "-N", REPOSITORY_NAME,
-                 "-i", "-p", "-l", str(4 << 20), "-a", str(8 << 20), "-h", str(16 << 20), *common])
-    run_checked(sign)
+                 "-u", union, "-s", union, "-c", directory / "empty", "-b", root_catalog_hash,
+                 "-o", manifest, "-w", f"file://{directory / 'storage'}",
+                 "-K", directory / "master.pub", "-N", REPOSITORY_NAME, "-i", "-p",
+                 "-l", str(4 << 20), "-a", str(8 << 20), "-h", str(16 << 20),
+                 *get_storage_options(directory)])
+    sign_manifest(directory)
+
+
+def create_repository(tree: Tree, directory: Path) -> None:
+    initialize_repository(directory)
+    add_tree(tree, directory)
 
 
 class Cvmfs(System):
