@@ -18,13 +18,16 @@ struct CommitOptions {
 };
 
 // Adds the positional argument ORIGIN_URL, and --key, --publish-id, --dry-run, --retry-timeout,
-// --confirm-timeout and --json.
-void AddCommitOptions(Command& command, CommitOptions& options,
-                      const std::string& key_description = "Private key of a publisher");
+// --confirm-timeout and --json. Returns the option --key.
+Option& AddCommitOptions(Command& command, CommitOptions& options,
+                         const std::string& key_description = "Private key of a publisher");
 
 // Loads the key and begins a session that will write `paths`.
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
                                                      std::vector<TreePath> paths = {});
+
+// Returns the revision that `name`, a number or a tag, stands for in the base revision of `origin`.
+StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& name);
 
 // Prints one line of text or, with `json`, the object `details` with the members "revision",
 // "publish_id", "confirmed", "changed", "already_applied" and "dry_run" added. Returns the exit
