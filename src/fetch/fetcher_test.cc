@@ -1,0 +1,238 @@
+#include "fetch/fetcher.h"
+
+#include <atomic>
+#include <future>
+
+#include "base/testing/status_matchers.h"
+#include "fetch/testing/fake_server.h"
+
+namespace zenith {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = FakeServer::Kind;
+
+class FetcherTest : public ::testing::Test {
+ protected:
+  void CreateFetcher(const std::vector<FakeServer*>& replicas,
+                     const std::vector<FakeServer*>& proxies = {}) {
+    for (const FakeServer* replica : replicas) options_.replica_urls.push_back(replica->url());
+    for (const FakeServer* proxy : proxies) options_.proxy_urls.push_back(proxy->url());
+    fetcher_ = Fetcher::Create(options_).value();
+    // Manifest responses identify the proxies.
+    for (FakeServer* proxy : proxies) proxy->SetManifest("manifest");
+    for (size_t index = 0; index < proxies.size(); ++index) ASSERT_OK(fetcher_->GetManifest({}));
+  }
+
+  // Returns the proxies in the order in which `object_` is requested from them.
+  std::pair<FakeServer*, FakeServer*> RankProxies() {
+    const bool is_first = fetcher_->sources().RankProxies(object_.hash).front() == 0;
+    return is_first ? std::pair(&proxy_, &other_proxy_) : std::pair(&other_proxy_, &proxy_);
+  }
+
+  BlockRange MakeRange(uint64_t offset, uint64_t size) const {
+    return {offset, size, ComputeHash(content_.substr(offset, size))};
+  }
+
+  FakeRepository repository_;
+  const std::string content_ = GenerateRandomBytes(300'000);
+  const ObjectRef object_ = repository_.AddObject(content_);
+  FakeServer replica_{repository_};
+  FakeServer other_replica_{repository_};
+  FakeServer proxy_{repository_, Kind::kZenithProxy};
+  FakeServer other_proxy_{repository_, Kind::kZenithProxy};
+  FetcherOptions options_{.timeout = 60s};
+  std::unique_ptr<Fetcher> fetcher_;
+};
+
+TEST_F(FetcherTest, RefusesMalformedOptions) {
+  EXPECT_THAT(Fetcher::Create({}), HasError(StatusCode::kInvalidArgument, "no repository URL"));
+  EXPECT_THAT(Fetcher::Create({.replica_urls = {"ftp://host"}}),
+              HasError(StatusCode::kInvalidArgument, "ftp"));
+}
+
+TEST_F(FetcherTest, RequestsRangesOnlyFromAZenithProxy) {
+  CreateFetcher({&replica_}, {&proxy_});
+  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
+                       fetcher_->GetBlocks(object_, {MakeRange(100, 50), MakeRange(150, 70)}));
+  EXPECT_FALSE(fetched.is_whole_object);
+  EXPECT_EQ(fetched.offset, 100);
+  EXPECT_EQ(*fetched.bytes, content_.substr(100, 120));
+}
+
+TEST_F(FetcherTest, FetchesWholePacksThroughOtherProxies) {
+  CreateFetcher({&replica_}, {&other_replica_});
+  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched, fetcher_->GetBlocks(object_, {MakeRange(9, 5)}));
+  EXPECT_TRUE(fetched.is_whole_object);
+  EXPECT_EQ(*fetched.bytes, content_);
+  EXPECT_FALSE(other_replica_.GetObjectRequests().at(0).headers.Contains("Range"));
+}
+
+TEST_F(FetcherTest, CollapsesConcurrentFetches) {
+  CreateFetcher({&replica_});
+  std::atomic<int> success_count = 0;
+  fetcher_->Schedule({}, [&] {
+    for (int index = 0; index < 100; ++index) {
+      fetcher_->FetchObject(object_, FetchPriority::kDemand,
+                            [&](const auto& fetched) { success_count += fetched.ok(); });
+    }
+  });
+  ASSERT_TRUE(WaitUntil([&] { return success_count == 100; }));
+  EXPECT_EQ(replica_.CountRequests(object_.hash), 1);
+}
+
+TEST_F(FetcherTest, StartsDemandBeforeQueuedSpeculation) {
+  options_.max_concurrent_fetches = 1;
+  CreateFetcher({&replica_});
+  const ObjectRef speculative = repository_.AddObject("speculative");
+  fetcher_->Schedule({}, [&] {
+    fetcher_->FetchObject(speculative, FetchPriority::kSpeculative, [](const auto&) {});
+    fetcher_->FetchObject(object_, FetchPriority::kDemand, [](const auto&) {});
+  });
+  ASSERT_TRUE(WaitUntil([&] { return replica_.GetObjectRequests().size() == 2; }));
+  EXPECT_EQ(replica_.GetObjectRequests().front().path, MakeObjectUrlPath(object_.hash));
+}
+
+TEST_F(FetcherTest, RepeatsBadDataWithCachesBypassed) {
+  CreateFetcher({&replica_}, {&proxy_});
+  proxy_.SetFault([](const HttpRequest& request, HttpResponse& response) {
+    return request.headers.GetCacheDirective("no-cache") ||
+           FakeServer::MakeCorruptingFault()(request, response);
+  });
+  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched, fetcher_->GetBlocks(object_, {MakeRange(0, 9)}));
+  EXPECT_EQ(*fetched.bytes, content_.substr(0, 9));
+  EXPECT_EQ(fetcher_->GetStatistics().verification_failure_count, 1);
+}
+
+TEST_F(FetcherTest, FailsOverFromEveryKindOfFaultyReplica) {
+  const auto resize = [](size_t size) -> FakeServer::Fault {
+    return [size](const HttpRequest&, HttpResponse& response) {
+      response.body = HttpBody::FromString(std::string(size, 'x'));
+      return true;
+    };
+  };
+  for (const FakeServer::Fault& fault :
+       {FakeServer::MakeCorruptingFault(), FakeServer::MakeStatusFault(404),
+        FakeServer::MakeStatusFault(403), FakeServer::MakeStatusFault(500),
+        FakeServer::MakeStatusFault(302), FakeServer::MakeStatusFault(206),
+        FakeServer::MakeStallingFault(), resize(0), resize(object_.size + 1)}) {
+    replica_.SetFault(fault);
+    CreateFetcher({&replica_, &other_replica_});
+    EXPECT_EQ(fetcher_->GetObject(object_).value_or(""), content_);
+  }
+}
+
+TEST_F(FetcherTest, ReportsDataLossIfEverySourceCorrupts) {
+  CreateFetcher({&replica_, &other_replica_});
+  replica_.SetFault(FakeServer::MakeCorruptingFault());
+  other_replica_.SetFault(FakeServer::MakeStatusFault(404));
+  EXPECT_THAT(fetcher_->GetObject(object_), HasError(StatusCode::kDataLoss, replica_.url()));
+  EXPECT_LE(fetcher_->GetStatistics().request_count, 6);
+}
+
+TEST_F(FetcherTest, ReportsNotFoundOnlyIfEveryReplicaDenies) {
+  options_.timeout = 2s;
+  CreateFetcher({&replica_, &other_replica_});
+  const ObjectRef absent = MakeObjectRef("absent");
+  EXPECT_THAT(fetcher_->GetObject(absent), HasError(StatusCode::kNotFound, "404"));
+  replica_.Stop();
+  EXPECT_THAT(fetcher_->GetObject(absent), HasError(StatusCode::kUnavailable, replica_.url()));
+}
+
+TEST_F(FetcherTest, TimesOutOnASilentSourceAndCachesNoError) {
+  options_.timeout = 2s;
+  CreateFetcher({&replica_});
+  replica_.Pause();
+  EXPECT_THAT(fetcher_->GetObject(object_),
+              HasError(StatusCode::kDeadlineExceeded, replica_.url()));
+  replica_.Restart();
+  EXPECT_OK(fetcher_->GetObject(object_));
+}
+
+TEST_F(FetcherTest, OutlastsTheRestartOfItsOnlyProxy) {
+  CreateFetcher({&replica_}, {&proxy_});
+  proxy_.Stop();
+  auto result = std::async(std::launch::async, [&] { return fetcher_->GetObject(object_); });
+  ASSERT_TRUE(WaitUntil([&] { return fetcher_->GetStatistics().failed_request_count >= 3; }));
+  proxy_.Restart();
+  EXPECT_OK(result.get());
+  EXPECT_EQ(replica_.CountRequests(object_.hash), 0);
+}
+
+TEST_F(FetcherTest, GoesDirectOnlyWhileItsProxiesFail) {
+  options_.allow_direct = true;
+  CreateFetcher({&replica_}, {&proxy_});
+  EXPECT_OK(fetcher_->GetObject(object_));
+  EXPECT_EQ(replica_.CountRequests(object_.hash), 0);
+  proxy_.Stop();
+  EXPECT_OK(fetcher_->GetObject(object_));
+  EXPECT_EQ(replica_.CountRequests(object_.hash), 1);
+}
+
+TEST_F(FetcherTest, HedgesAgainstAPausedProxyAndFailsBack) {
+  CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
+  const auto [owner, fallback] = RankProxies();
+  owner->Pause();
+  EXPECT_OK(fetcher_->GetObject(object_));
+  EXPECT_EQ(fallback->CountRequests(object_.hash), 1);
+  owner->Restart();
+  EXPECT_TRUE(WaitUntil([&, owner = owner] {
+    return fetcher_->GetObject(object_).ok() && owner->CountRequests(object_.hash) > 0;
+  }));
+}
+
+TEST_F(FetcherTest, DoesNotHedgeAgainstAProxyThatWaitsForTheWan) {
+  options_.timeout = 2500ms;
+  CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
+  const auto [owner, fallback] = RankProxies();
+  owner->SetFault(FakeServer::MakeStallingFault());
+  EXPECT_FALSE(fetcher_->GetObject(object_).ok());
+  EXPECT_EQ(fallback->CountRequests(object_.hash), 0);
+}
+
+TEST_F(FetcherTest, LeavesAProxyThatLiesOrIsCutOffFromTheReplicas) {
+  for (const auto& fault : {FakeServer::MakeCorruptingFault(), FakeServer::MakeStatusFault(502),
+                            FakeServer::MakeStatusFault(503)}) {
+    CreateFetcher({&replica_, &other_replica_}, {&proxy_, &other_proxy_});
+    RankProxies().first->SetFault(fault);
+    EXPECT_EQ(fetcher_->GetObject(object_).value_or(""), content_);
+  }
+}
+
+TEST_F(FetcherTest, SpreadsAHotObjectAndNamesItsOwner) {
+  const auto mark_hot = [](const HttpRequest&, HttpResponse& response) {
+    response.headers.Set(kHotHeader, "1");
+    return true;
+  };
+  proxy_.SetFault(mark_hot);
+  other_proxy_.SetFault(mark_hot);
+  // Each worker picks one of the two proxies at random.
+  ASSERT_TRUE(WaitUntil([&] {
+    CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
+    for (int index = 0; index < 2; ++index) EXPECT_OK(fetcher_->GetObject(object_));
+    return RankProxies().second->CountRequests(object_.hash) > 0;
+  }));
+  const auto [owner, other] = RankProxies();
+  EXPECT_EQ(other->GetObjectRequests().at(0).headers.Get(kOwnerHeader), owner->url());
+}
+
+TEST_F(FetcherTest, SendsEachHintToTheOwningProxy) {
+  CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
+  fetcher_->SendHints({&object_, 1});
+  FakeServer* owner = RankProxies().first;
+  ASSERT_TRUE(WaitUntil([&] { return !owner->GetHints().empty(); }));
+  EXPECT_EQ(owner->GetHints(), (std::vector<PrefetchHint>{{object_.hash, object_.size}}));
+}
+
+TEST_F(FetcherTest, StopCancelsPendingAndLaterFetches) {
+  CreateFetcher({&replica_});
+  replica_.SetFault(FakeServer::MakeStallingFault());
+  auto result = std::async(std::launch::async, [&] { return fetcher_->GetObject(object_); });
+  ASSERT_TRUE(WaitUntil([&] { return replica_.CountRequests(object_.hash) == 1; }));
+  fetcher_->Stop();
+  EXPECT_THAT(result.get(), HasError(StatusCode::kCancelled, "stopped"));
+  EXPECT_THAT(fetcher_->GetManifest({}), HasError(StatusCode::kCancelled, "stopped"));
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,94 @@
+#include "format/profile.h"
+
+#include <algorithm>
+#include <array>
+
+#include "format/entry.h"
+#include "format/path.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::string_view kHeaderPrefix = "zenith-profile ";
+constexpr std::string_view kVersion = "1";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr size_t kMaxLineBytes = 64 * kKiB;
+
+// Removes and returns the text before the first `separator`, or all of it.
+std::string_view TakeField(std::string_view& text, char separator) {
+  const std::string_view field = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), field.size() + 1));
+  return field;
+}
+
+bool IsValidRelativePath(std::string_view path) {
+  while (path.starts_with("../")) path.remove_prefix(3);
+  return std::ranges::all_of(SplitText(path, '/'), IsValidName);
+}
+
+StatusOr<ProfileRange> DecodeRange(std::string_view line) {
+  if (line.size() > kMaxLineBytes) return DataLossError("longer than {} bytes", kMaxLineBytes);
+  std::array<uint64_t, 3> numbers{};
+  for (uint64_t& number : numbers) {
+    const std::optional<uint64_t> parsed = ParseUint64(TakeField(line, ' '));
+    if (!parsed || *parsed > kMaxFileBytes)
+      return DataLossError("expected OFFSET LENGTH SIZE PATH");
+    number = *parsed;
+  }
+  const auto [offset, length, file_size] = numbers;
+  if (length == 0 || offset + length > file_size) {
+    return DataLossError("offset {} and length {} do not fit size {}", offset, length, file_size);
+  }
+  std::optional<std::string> path = PercentDecode(line);
+  if (!path || !IsValidRelativePath(*path)) return DataLossError("invalid path {}", Quote(line));
+  return ProfileRange{*std::move(path), file_size, offset, length};
+}
+
+}  // namespace
+
+std::string EncodeProfile(const Profile& profile) {
+  std::string text = fmt::format("{}{}\n", kHeaderPrefix, kVersion);
+  for (size_t index = 0; index < std::min(profile.size(), kMaxProfileRanges); ++index) {
+    const ProfileRange& range = profile[index];
+    const std::string line = fmt::format("{} {} {} {}\n", range.offset, range.length,
+                                         range.file_size, PercentEncode(range.path));
+    if (text.size() + line.size() > kMaxProfileBytes) break;
+    if (line.size() <= kMaxLineBytes) text += line;
+  }
+  return text;
+}
+
+StatusOr<Profile> DecodeProfile(std::string_view text) {
+  if (text.size() > kMaxProfileBytes) {
+    return DataLossError("profile of {} bytes exceeds {}", text.size(), kMaxProfileBytes);
+  }
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  Profile profile;
+  bool has_header = false;
+  for (size_t line_number = 1; !text.empty(); ++line_number) {
+    std::string_view line = TakeField(text, '\n');
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (line.empty() || line.starts_with('#')) continue;
+    if (line.starts_with(kHeaderPrefix)) {
+      // The header may repeat, so that concatenated profiles are a profile.
+      line.remove_prefix(kHeaderPrefix.size());
+      if (line != kVersion) {
+        return UnimplementedError("profile version {} is not supported", Quote(line.substr(0, 20)));
+      }
+      has_header = true;
+      continue;
+    }
+    if (!has_header) break;
+    if (profile.size() == kMaxProfileRanges) {
+      return DataLossError("profile has more than {} ranges", kMaxProfileRanges);
+    }
+    StatusOr<ProfileRange> range = DecodeRange(line);
+    if (!range.ok()) return AddContext(range.status(), fmt::format("line {}", line_number));
+    profile.push_back(*std::move(range));
+  }
+  if (!has_header)
+    return DataLossError("not a profile: expected \"{}{}\"", kHeaderPrefix, kVersion);
+  return profile;
+}
+
+}  // namespace zenith
