@@ -3,7 +3,7 @@
 import argparse
 import sys
 
-from . import corpus, distributed, plot, report, results, start, suite, verify
+from . import corpus, distributed, plot, publishing, report, results, start, suite, verify
 from .processes import BenchmarkError
 
 COMMANDS = {
@@ -19,6 +19,8 @@ COMMANDS = {
                 "run this machine's part of a storm on separate machines"),
     "merge": (distributed.add_merge_arguments, distributed.run_merge,
               "combine the outputs of `workers`"),
+    "publishing": (publishing.add_arguments, publishing.run_command,
+                   "measure the time, memory and storage of publishing"),
     "plot": (plot.add_arguments, plot.run_command, "plot start time against worker count"),
     "corpus": (corpus.add_arguments, corpus.run_command, "install the real corpus"),
     "table": (results.add_arguments, results.run_command, "print result files as one table"),
