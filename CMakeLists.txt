@@ -53,3 +53,5 @@ endif()
 if(ZENITH_BUILD_FUZZERS)
   add_subdirectory(fuzz)
 endif()
+
+include(cmake/packaging.cmake)
