@@ -69,4 +69,15 @@ StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes) {
   return SignedPublishRequest{std::move(signer), std::move(request)};
 }
 
+std::string ComputeResponseChecksum(std::string_view request_bytes, StatusCode code,
+                                    std::string_view response_body) {
+  ByteWriter prefix;
+  prefix.WriteString(request_bytes.substr(0, kRequestIdentityBytes));
+  prefix.WriteVarint(static_cast<uint64_t>(code));
+  Hasher hasher;
+  hasher.Update(prefix.bytes());
+  hasher.Update(response_body);
+  return hasher.Finish().ToHex();
+}
+
 }  // namespace zenith

@@ -14,8 +14,8 @@ namespace zenith {
 
 // Requests are POSTed to this path below the origin's URL.
 inline constexpr std::string_view kPublishUrlPath = "/publish";
-// "1" on every response that the origin itself gave to such a request, as opposed to a gateway.
-inline constexpr std::string_view kPublishHeader = "Zenith-Publish";
+// On every response of the origin to such a request: the result of ComputeResponseChecksum.
+inline constexpr std::string_view kResponseChecksumHeader = "Zenith-Checksum";
 
 // The origin answers with this code if it does not know the session, as after a restart. The client
 // then begins another one with the same publish id.
@@ -72,5 +72,13 @@ std::string EncodePublishRequest(const PublishRequest& request, const PrivateKey
 // Verifies the signature, but neither who the signer is nor that the objects match their hashes.
 // The objects of the result point into `bytes`.
 StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes);
+
+// This many bytes at the start of an encoded request hold its signer, session and sequence number.
+inline constexpr size_t kRequestIdentityBytes = 128;
+
+// Ties a response to its request, so that a damaged, cached or misrouted response, or one from a
+// gateway, is never taken for the origin's answer. It is no signature.
+std::string ComputeResponseChecksum(std::string_view request_bytes, StatusCode code,
+                                    std::string_view response_body);
 
 }  // namespace zenith

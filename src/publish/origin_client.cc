@@ -64,8 +64,12 @@ class HttpOriginClient final : public OriginClient {
     request.max_response_bytes = object.size;
     std::string bytes;
     ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
-      ZENITH_ASSIGN_OR_RETURN(bytes, Send(request));
-      return VerifyObject(object, bytes);
+      ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
+                              http_->Send(request, options_.stop_token));
+      ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+      bytes = std::move(response.body);
+      const Status status = VerifyObject(object, bytes);
+      return status.ok() ? status : UnavailableError("{}: {}", request.url, status);
     }));
     return bytes;
   }
@@ -176,16 +180,22 @@ class HttpOriginClient final : public OriginClient {
     return http_request;
   }
 
-  // Sets `*was_refused` if the origin itself answered with a definite error.
+  // Posts a PublishRequest. Sets `*was_refused` if the origin answered with a definite error.
   StatusOr<std::string> Send(HttpClientRequest request, bool* was_refused = nullptr) {
+    const std::string identity = request.body.substr(0, kRequestIdentityBytes);
     ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
                             http_->Send(std::move(request), options_.stop_token));
-    has_answered_ = true;
-    if (response.ToStatus().ok()) return std::move(response.body);
-    if (!response.headers.Contains(kPublishHeader)) {
-      return AddContext(response.ToStatus(), fmt::format("no origin answers at {}", options_.url));
-    }
     const StatusCode code = response.ToStatus().code();
+    if (response.headers.Get(kResponseChecksumHeader) !=
+        ComputeResponseChecksum(identity, code, response.body)) {
+      const bool is_other_server = !has_answered_ && response.status / 100 == 4 &&
+                                   !response.headers.Contains(kResponseChecksumHeader);
+      return Status(is_other_server ? StatusCode::kFailedPrecondition : StatusCode::kUnavailable,
+                    fmt::format("the response of {} (HTTP {}) is damaged, or that is not an origin",
+                                options_.url, response.status));
+    }
+    has_answered_ = true;
+    if (code == StatusCode::kOk) return std::move(response.body);
     if (was_refused != nullptr) *was_refused = code != StatusCode::kUnknown;
     if (response.body.ends_with('\n')) response.body.pop_back();
     return Status(code, EscapeControlCharacters(response.body));

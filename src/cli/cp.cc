@@ -1,0 +1,45 @@
+#include <memory>
+
+#include "cli/commit_output.h"
+
+namespace zenith {
+namespace {
+
+struct CopyOptions {
+  CommitOptions commit;
+  std::string source;
+  std::string destination;
+  std::string revision;
+  bool force = false;
+};
+
+StatusOr<int> RunCopy(const CopyOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const TreePath source, ParseTreePath(options.source));
+  ZENITH_ASSIGN_OR_RETURN(const TreePath destination, ParseTreePath(options.destination));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {destination}));
+  std::optional<uint64_t> revision;
+  if (!options.revision.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(revision, ResolveRevisionName(*origin, options.revision));
+  }
+  return CommitAndPrint(*origin,
+                        {Operation::MakeCopy(source, destination, revision, options.force)},
+                        options.commit.json);
+}
+
+const CommandRegistration kRegistration(
+    "cp", "Copy a file or subtree inside the repository, in constant time", [](Command& command) {
+      auto options = std::make_shared<CopyOptions>();
+      AddCommitOptions(command, options->commit);
+      command.AddOption("SOURCE", options->source, "Existing path").SetRequired();
+      command.AddOption("DESTINATION", options->destination, "Path of the copy itself")
+          .SetRequired();
+      command.AddOption("--revision", options->revision, "Take SOURCE from this revision or tag")
+          .SetValueName("REVISION");
+      command.AddFlag("-f,--force", options->force, "Replace DESTINATION if it exists");
+      command.AddExample(
+          "zenith cp http://origin:8000 /nightly/monday /releases/2.0 --key publisher.key");
+      command.SetActionWithExitCode([options] { return RunCopy(*options); });
+    });
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,77 @@
+#include <memory>
+
+#include "cli/browse_options.h"
+#include "cli/commit_output.h"
+
+namespace zenith {
+namespace {
+
+struct TagOptions {
+  CommitOptions commit;
+  std::string name;
+  std::string revision;
+  std::string trust_path;
+  bool remove = false;
+  bool force = false;
+};
+
+Status ListTags(const TagOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const PublicKey trusted_root, PublicKey::Load(options.trust_path));
+  FetcherOptions fetch_options;
+  fetch_options.replica_urls = {options.commit.client.url};
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(fetch_options, trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  RecordPrinter printer(options.commit.json);
+  for (const auto& [name, revision] : tags) {
+    ZENITH_RETURN_IF_ERROR(
+        options.commit.json
+            ? printer.PrintJson({{"name", name}, {"revision", revision}})
+            : printer.PrintLine(fmt::format("{:<6} {}", revision, QuoteIfNeeded(name))));
+  }
+  return printer.Finish();
+}
+
+StatusOr<int> RunTag(const TagOptions& options) {
+  if (options.name.empty() ? options.trust_path.empty() || options.remove
+                           : options.commit.key_path.empty()) {
+    return InvalidArgumentError("give NAME and --key to change a tag, or --trust to list the tags");
+  }
+  if (options.name.empty()) {
+    ZENITH_RETURN_IF_ERROR(ListTags(options));
+    return 0;
+  }
+  if (options.remove && !options.revision.empty()) {
+    return InvalidArgumentError("--delete takes one NAME and no REVISION");
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  uint64_t revision = origin->base_manifest().revision;
+  if (!options.revision.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(revision, ResolveRevisionName(*origin, options.revision));
+  }
+  return CommitAndPrint(
+      *origin,
+      {options.remove ? Operation::MakeRemoveTag(options.name)
+                      : Operation::MakeSetTag(options.name, revision, options.force)},
+      options.commit.json);
+}
+
+const CommandRegistration kRegistration(
+    "tag", "Name a revision, which also keeps it from expiring; or list the tags",
+    [](Command& command) {
+      auto options = std::make_shared<TagOptions>();
+      AddCommitOptions(command, options->commit).required = false;
+      command.AddOption("NAME", options->name, "Name of the tag; without it, list the tags");
+      command.AddOption("REVISION", options->revision,
+                        "Revision number or tag (default: the current revision)");
+      command.AddFlag("-d,--delete", options->remove, "Remove the tag");
+      command.AddFlag("-f,--force", options->force, "Move the tag if it exists");
+      command.AddOption("--trust", options->trust_path, "Public root key, to list the tags")
+          .SetValueName("FILE");
+      command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
+      command.AddExample("zenith tag http://replica:8000 --trust root.pub");
+      command.SetActionWithExitCode([options] { return RunTag(*options); });
+    });
+
+}  // namespace
+}  // namespace zenith
