@@ -42,7 +42,7 @@ const CommandRegistration kRegistration(
       auto shell = std::make_shared<std::string>("bash");
       command.AddChoiceOption("SHELL", *shell, {"bash"}, "The shell");
       command.AddExample("source <(zenith completion bash)");
-      command.SetAction([] {
+      command.SetAction([shell] {
         fmt::print(kBashScript, FormatCandidates(BuildRootCommand(), "zenith"));
         return OkStatus();
       });

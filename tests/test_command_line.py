@@ -1,0 +1,77 @@
+"""Option parsing, configuration files, help, man pages and completion."""
+
+import subprocess
+
+import pytest
+
+from harness import find_free_port, run_zenith
+from harness.processes import Process
+
+
+def list_commands():
+    lines = run_zenith("--help").stdout.partition("Subcommands:\n")[2].splitlines()
+    return [line.split()[0] for line in lines if line[2:3].isalpha()]
+
+
+def test_every_man_page_of_a_command_has_an_example(tmp_path):
+    run_zenith("manual", tmp_path)
+    for command in list_commands():
+        assert (tmp_path / f"zenith-{command}.1").exists()
+    for page in tmp_path.iterdir():
+        assert ".SH EXAMPLES" in page.read_text() or ".SH COMMANDS" in page.read_text(), page.name
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize(
+    "words,expected",
+    [("mou", "mount"), ("cluster ''", "up down"), ("cluster up demo --rep", "--replicas")],
+)
+def test_bash_completion(words, expected):
+    script = run_zenith("completion", "bash").stdout + (
+        f"COMP_WORDS=(zenith {words}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1)); _zenith; "
+        'echo "${COMPREPLY[*]}"'
+    )
+    assert subprocess.check_output(["bash", "-c", script], text=True).strip() == expected
+
+
+@pytest.mark.parametrize(
+    "arguments,message",
+    [
+        (["mout"], "mout"),
+        (["proxy", "cache"], "--listen is required"),
+        (["proxy", "cache", "--cache-size", "large"], '--cache-size: invalid size "large"'),
+        (["cluster", "up", "--mounts", "-1"], "--mounts: expected an integer"),
+    ],
+)
+def test_usage_error_names_its_cause(arguments, message):
+    assert message in run_zenith(*arguments, expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "line,message",
+    [
+        ('cache-sise = "1G"', ':2: key "cache-sise": unknown key'),
+        ('cache-size = "large"', ':2: key "cache-size": invalid size'),
+        ('listen = ["a", "b"]', ':2: key "listen": expected one value'),
+        ("[proxy]", ':2: key "proxy": unknown key'),
+        ("cache-size = 1G", ":2: "),
+    ],
+)
+def test_configuration_error_names_file_line_and_key(tmp_path, line, message):
+    path = tmp_path / "proxy.toml"
+    path.write_text(f"# A comment\n{line}\n")
+    assert f"{path}{message}" in run_zenith("proxy", "--config", path, expected_exit_code=2).stderr
+
+
+def test_command_line_overrides_file_saved_on_windows(tmp_path):
+    path = tmp_path / "proxy.toml"
+    path.write_text(
+        f'cache_dir = "{tmp_path}/cache/"\nlisten = "127.0.0.1:1"\nallow = "http://127.0.0.1:2/"\n',
+        encoding="utf-8-sig",
+        newline="\r\n",
+    )
+    address = f"127.0.0.1:{find_free_port()}"
+    arguments = ["proxy", "--config", path, "--listen", address]
+    proxy = Process(arguments, tmp_path / "log", f"listening on http://{address}").start()
+    assert proxy.stop() == 0
+    assert (tmp_path / "cache").is_dir()
