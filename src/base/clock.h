@@ -2,7 +2,10 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <cstdint>
+#include <mutex>
+#include <stop_token>
 
 namespace zenith {
 
@@ -16,6 +19,18 @@ inline int64_t GetUnixSeconds() {
   return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())
       .time_since_epoch()
       .count();
+}
+
+inline int64_t GetUnixNanoseconds() {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// Returns false, as soon as possible, if a stop is requested.
+inline bool SleepUnlessStopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
 }
 
 inline double ToSeconds(Duration duration) {

@@ -6,13 +6,12 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "absl/status/statusor.h"
-#include "base/keys.h"
+#include "base/signing.h"
+#include "base/status.h"
 #include "http/server.h"
 #include "replica/repository.h"
 
@@ -25,7 +24,8 @@ struct ReplicationOptions {
   // Every signing key that the operator gave. The one that the current key list names is used.
   std::function<std::vector<PrivateKey>()> get_signing_keys;
 
-  // --trust. Without it, an empty directory accepts only a manifest signed by one of the keys above.
+  // --trust. Without it, an empty directory accepts only a manifest signed by one of the keys
+  // above.
   std::optional<PublicKey> trusted_root;
 
   // --force-recovery: recover from the replicas that answer, even if they are too few to rule out
@@ -34,7 +34,7 @@ struct ReplicationOptions {
 
   // Commits a revision that changes nothing, under the origin's commit lock. Called on a thread of
   // Replication, to supersede unconfirmed revisions that an earlier origin may have left behind.
-  std::function<absl::Status()> commit_empty_revision;
+  std::function<Status()> commit_empty_revision;
 };
 
 // Recovers the repository from the replicas in the background, reserves revision numbers, tracks
@@ -43,8 +43,8 @@ class Replication {
  public:
   // Returns at once. `repository` must outlive the result. It may have no manifest if there are
   // replicas, and its manifest may change until CheckReady first succeeds.
-  static absl::StatusOr<std::unique_ptr<Replication>> Start(Repository* repository,
-                                                            ReplicationOptions options);
+  static StatusOr<std::unique_ptr<Replication>> Start(Repository* repository,
+                                                      ReplicationOptions options);
 
   // Calls Stop().
   virtual ~Replication() = default;
@@ -53,19 +53,22 @@ class Replication {
   virtual void HandleRequest(HttpRequest request, HttpResponder responder) = 0;
 
   // Unavailable, with the reason, until recovery has finished. Never blocks.
-  virtual absl::Status CheckReady() const = 0;
+  virtual Status CheckReady() const = 0;
 
   // Returns the number for the next manifest: the same until Commit succeeds. Unavailable while
   // recovering, or if the reserved numbers have run out because the replicas are unreachable.
   // Callers serialize each pair of AllocateRevision and Commit.
-  virtual absl::StatusOr<uint64_t> AllocateRevision() = 0;
+  virtual StatusOr<uint64_t> AllocateRevision() = 0;
 
   // Repository::Commit for the allocated number, after which the replicas are watched for it.
-  virtual absl::Status Commit(std::string_view manifest_text) = 0;
+  virtual Status Commit(std::string_view manifest_text) = 0;
 
   // Returns true once ceil(R/2) replicas serve `revision`, which may stem from an earlier start, or
   // a successor. Returns false after `timeout` or Stop(). Do not hold the commit lock meanwhile.
   virtual bool WaitForConfirmation(uint64_t revision, std::chrono::milliseconds timeout) = 0;
+
+  // Fetches an object that is absent or damaged here from a replica, durably. Blocks.
+  virtual Status RepairObject(const Hash& hash) = 0;
 
   // Releases the unused revision numbers and joins the threads. Later commits fail. Idempotent.
   // Do not hold the commit lock.

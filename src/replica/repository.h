@@ -1,14 +1,18 @@
 // A repository directory, as an origin or a replica holds it.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <mutex>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
-#include "absl/status/statusor.h"
-#include "base/file.h"
+#include "base/file_system.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
+#include "replica/retired_manifests.h"
+#include "store/complete_set.h"
 #include "store/object_leases.h"
 #include "store/object_store.h"
 
@@ -21,30 +25,82 @@ struct RepositoryHead {
   KeyList key_list;
 };
 
+struct RepositoryCommitOptions {
+  // Returns the verified bytes of an absent or damaged object. Unset: such an object is an error.
+  ObjectLoader fetch_object;
+  int thread_count = GetCoreCount();
+  std::stop_token stop_token;
+};
+
 // DIRECTORY/manifest and DIRECTORY/objects/ are static files that any web server can serve.
 // DIRECTORY/state/ holds bookkeeping and no secret. The manifest changes only through Commit, which
 // enforces that every object it reaches is durable first. Thread-safe.
 class Repository {
  public:
-  // Creates what is missing of the layout. Fails if another process has the directory open.
-  static absl::StatusOr<std::unique_ptr<Repository>> Open(FileSystem* file_system,
-                                                          const std::string& directory);
+  // Creates what is missing of the layout. Fails if another process has the directory open. A
+  // damaged manifest is logged and counts as none.
+  static StatusOr<std::unique_ptr<Repository>> Open(FileSystem* file_system,
+                                                    const std::string& directory);
 
-  ObjectStore& objects();
-  ObjectLeases& leases();
-  const std::string& state_directory() const;
+  FileSystem& file_system() const { return file_system_; }
+  const std::string& directory() const { return directory_; }
+  const std::string& state_directory() const { return state_directory_; }
+  ObjectStore& objects() { return *objects_; }
+  ObjectLeases& leases() { return leases_; }
+  CompleteSet& complete_set() { return *complete_set_; }
+  RetiredManifests& retired_manifests() { return retired_manifests_; }
 
   // Null while there is no manifest.
   std::shared_ptr<const RepositoryHead> GetHead() const;
 
   // Whether the catalog or extent page `object` is known to be durable with all that it reaches.
   // True only for objects that a committed manifest has reached. An in-memory lookup.
-  bool IsComplete(const ObjectRef& object) const;
+  bool IsComplete(const ObjectRef& object) const { return complete_set_->Contains(object); }
 
   // Walks from the manifest down to the complete catalogs, makes every object durable, and then
-  // replaces the manifest atomically. The caller has verified its signature and revision. Fails with
-  // NotFound, naming the object, if one is absent.
-  absl::Status Commit(std::string_view manifest_text);
+  // replaces the manifest atomically. The caller has verified its signature and revision. Fails
+  // with kNotFound, naming the object, if one is absent. Objects fetched before a failure stay.
+  Status Commit(std::string_view manifest_text, const RepositoryCommitOptions& options = {});
+
+  // Whether the directory is a copy, such as a restored backup, that has not caught up since. A
+  // rollback of the block device goes unnoticed, so no durability guarantee depends on this.
+  bool IsRestoredCopy() const { return is_restored_copy_; }
+  void MarkCaughtUp();
+
+  // Whether objects were added or removed after the manifest was written, as of Open.
+  bool HasChangedSinceCommit() const { return has_changed_since_commit_; }
+
+ private:
+  Repository(FileSystem* file_system, const std::string& directory);
+
+  Status CreateLayout();
+  Status LoadHead();
+  Status DetectRestoredCopy();
+  Status DetectChangesSinceCommit();
+  StatusOr<std::shared_ptr<const RepositoryHead>> MakeHead(std::string_view manifest_text);
+  StatusOr<std::vector<Reference>> EnsurePresent(const Reference& reference,
+                                                 const RepositoryCommitOptions& options);
+
+  FileSystem& file_system_;
+  const std::string directory_;
+  const std::string state_directory_;
+  const std::string manifest_path_;
+  FileDescriptor lock_;
+  std::unique_ptr<ObjectStore> objects_;
+  std::unique_ptr<CompleteSet> complete_set_;
+  ObjectLeases leases_;
+  RetiredManifests retired_manifests_;
+  std::atomic<bool> is_restored_copy_ = false;
+  bool has_changed_since_commit_ = false;
+
+  std::mutex commit_mutex_;
+  mutable std::mutex head_mutex_;
+  std::shared_ptr<const RepositoryHead> head_;  // Guarded by head_mutex_.
 };
+
+// Whether `status` says that an object is absent or damaged, as opposed to unreadable right now.
+inline bool IsAbsentOrDamaged(const Status& status) {
+  return absl::IsNotFound(status) || absl::IsDataLoss(status);
+}
 
 }  // namespace zenith

@@ -1,15 +1,16 @@
 // Protection of objects from garbage collection while no manifest reaches them yet.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
 #include <mutex>
 
-#include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
-#include "absl/status/status.h"
 #include "base/hash.h"
+#include "base/status.h"
 
 namespace zenith {
 
@@ -21,7 +22,7 @@ class ObjectLeases {
 
   // Runs `sweep` once no SweepBlocker exists, and delays new ones and ObjectLease::Add meanwhile.
   // The keys of its argument are the leased objects.
-  absl::Status RunSweep(const std::function<absl::Status(const LeaseCounts&)>& sweep);
+  Status RunSweep(const std::function<Status(const LeaseCounts&)>& sweep);
 
  private:
   friend class ObjectLease;

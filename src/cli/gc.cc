@@ -1,0 +1,86 @@
+#include <cstdio>
+#include <memory>
+
+#include "base/json.h"
+#include "cli/command.h"
+#include "cli/server_options.h"
+#include "origin/gc_client.h"
+
+namespace zenith {
+namespace {
+
+struct GcCommandOptions {
+  GcOptions gc;
+  std::string key_path;
+  bool json = false;
+};
+
+void PrintJson(const GcResult& result, bool is_dry_run) {
+  nlohmann::json value = nlohmann::json::parse(EncodeCollectReport(result.report));
+  value["revision"] = result.revision;
+  value["expired_revisions"] = result.expired_revisions;
+  value["confirmed"] = result.is_confirmed;
+  value["dry_run"] = is_dry_run;
+  fmt::print("{}\n", SerializeJson(value));
+}
+
+void PrintText(const GcResult& result, bool is_dry_run) {
+  const CollectReport& report = result.report;
+  fmt::print("{} {} revisions; the current one is {}\n", is_dry_run ? "would expire" : "expired",
+             result.expired_revisions.size(), result.revision);
+  fmt::print("{} {} objects, {}\n", is_dry_run ? "would remove" : "removed", report.removed_objects,
+             FormatByteSize(report.removed_bytes));
+  fmt::print("deferred {} objects, {}: within the grace period, or in use by a publish\n",
+             report.deferred_objects, FormatByteSize(report.deferred_bytes));
+  fmt::print("kept {} objects, {}, of which {} is dead space inside packs\n", report.live_objects,
+             FormatByteSize(report.live_bytes), FormatByteSize(report.dead_bytes_in_live_packs));
+}
+
+StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
+  const std::string& target = options.gc.client.url;
+  if (!IsUrl(target)) return RunLocalGc(target, options.gc);
+  if (options.key_path.empty()) return InvalidArgumentError("--key is required with a URL");
+  ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
+  return RunRemoteGc(options.gc, key);
+}
+
+StatusOr<int> RunGc(const GcCommandOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const GcResult result, CollectTarget(options));
+  (options.json ? PrintJson : PrintText)(result, options.gc.client.dry_run);
+  if (result.is_confirmed) return 0;
+  fmt::print(stderr, "zenith gc: too few replicas serve revision {} yet\n", result.revision);
+  return kExitUnconfirmed;
+}
+
+void DefineGcCommand(Command& command) {
+  auto options = std::make_shared<GcCommandOptions>();
+  OriginClientOptions& client = options->gc.client;
+  command
+      .AddOption("TARGET", client.url,
+                 "URL of the origin or a replica, or the directory of a stopped one")
+      .SetRequired();
+  command.AddOption("--key", options->key_path, "Private key of a publisher of the whole tree")
+      .SetValueName("FILE");
+  command.AddOption("--keep", options->gc.retention_period,
+                    "At an origin's URL: keep tags and every revision current within this period");
+  command.AddOption("--grace", options->gc.grace_period,
+                    "How long an object stays after it has become unreachable");
+  command.AddFlag("--dry-run", client.dry_run, "Report what would happen, and change nothing");
+  command.AddOption("--retry-timeout", client.retry_timeout,
+                    "How long to retry an unreachable node");
+  command.AddCustomOption("--confirm-timeout", "DURATION", "How long to wait for the replicas",
+                          [&client](const std::string& text) -> Status {
+                            ZENITH_ASSIGN_OR_RETURN(client.confirm_timeout, ParseDuration(text));
+                            return OkStatus();
+                          });
+  command.AddFlag("--json", options->json, "Print the result as JSON");
+  command.AddExample("zenith gc http://origin:8000 --key publisher.key --dry-run");
+  command.AddExample("zenith gc http://replica1:8000 --key publisher.key --grace 0");
+  command.SetActionWithExitCode([options] { return RunGc(*options); });
+}
+
+const CommandRegistration kRegistration("gc", "Expire old revisions and delete unreachable objects",
+                                        DefineGcCommand);
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,127 @@
+#include "origin/gc_client.h"
+
+#include <set>
+
+#include "http/url.h"
+#include "replica/garbage_collector.h"
+#include "replica/node_status.h"
+
+namespace zenith {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+
+CollectOptions MakeCollectOptions(const GcOptions& options) {
+  return {.grace_period = options.grace_period, .dry_run = options.client.dry_run};
+}
+
+StatusOr<NodeStatus> FetchStatusWithRetries(HttpClient& http, const std::string& url,
+                                            const OriginClientOptions& options) {
+  const MonotonicTime deadline = GetMonotonicTime() + options.retry_timeout;
+  StatusOr<NodeStatus> status;
+  do {
+    status = FetchNodeStatus(http, url, {}, options.stop_token);
+  } while (!status.ok() && !absl::IsNotFound(status.status()) && GetMonotonicTime() < deadline &&
+           SleepUnlessStopped(kRetryDelay, options.stop_token));
+  if (!status.ok()) return AddContext(status.status(), fmt::format("no status from {}", url));
+  return status;
+}
+
+StatusOr<std::string> SendForBody(HttpClient& http, HttpClientRequest request) {
+  ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http.Send(std::move(request)));
+  ZENITH_RETURN_IF_ERROR(response.ToStatus());
+  return std::move(response.body);
+}
+
+StatusOr<CollectReport> CollectOnReplica(HttpClient& http, const std::string& url,
+                                         const GcOptions& options, const PrivateKey& key) {
+  HttpClientRequest request;
+  request.url = url + std::string(kCollectUrlPath);
+  ZENITH_ASSIGN_OR_RETURN(const std::string nonce_line, SendForBody(http, request));
+  request.method = "POST";
+  request.body = EncodeCollectRequest(nonce_line.substr(0, nonce_line.find('\n')),
+                                      MakeCollectOptions(options), key);
+  request.stall_timeout = {};  // The response comes when the collection has finished.
+  ZENITH_ASSIGN_OR_RETURN(const std::string report, SendForBody(http, std::move(request)));
+  return DecodeCollectReport(report);
+}
+
+// `origin_unix_seconds` is on the clock that dated the revisions; this machine's may be wrong.
+StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& key,
+                                   int64_t origin_unix_seconds) {
+  ZENITH_ASSIGN_OR_RETURN(const auto client, OriginClient::Begin(options.client, key));
+  const Manifest& manifest = client->base_manifest();
+  const TreeReader reader([&](const ObjectRef& object) { return client->GetObject(object); });
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+
+  GcResult result;
+  result.revision = manifest.revision;
+  const auto retention = std::chrono::ceil<std::chrono::seconds>(options.retention_period);
+  result.expired_revisions =
+      SelectExpiredRevisions(records, tags, origin_unix_seconds - retention.count());
+  CollectOptions collect_options = MakeCollectOptions(options);
+  if (options.client.dry_run) {
+    collect_options.expiring_revisions = result.expired_revisions;
+  } else if (!result.expired_revisions.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const CommitReply reply,
+        client->Commit({Operation::MakeExpireRevisions(result.expired_revisions)}));
+    result.revision = reply.revision;
+    result.is_confirmed = reply.state == CommitReply::State::kConfirmed;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::string report,
+                          client->CollectGarbage(EncodeCollectOptions(collect_options)));
+  ZENITH_ASSIGN_OR_RETURN(result.report, DecodeCollectReport(report));
+  return result;
+}
+
+}  // namespace
+
+std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
+                                             const std::map<std::string, uint64_t>& tags,
+                                             int64_t cutoff_unix_seconds) {
+  std::set<uint64_t> tagged_revisions;
+  for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
+  std::vector<uint64_t> expired_revisions;
+  for (size_t next = 1; next < records.size(); ++next) {
+    const uint64_t revision = records[next - 1].revision;
+    if (records[next].publish_unix_seconds <= cutoff_unix_seconds &&
+        !tagged_revisions.contains(revision)) {
+      expired_revisions.push_back(revision);
+    }
+  }
+  return expired_revisions;
+}
+
+StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string url, NormalizeUrl(options.client.url));
+  ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
+  ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,
+                          FetchStatusWithRetries(*http, url, options.client));
+  if (status.role == kOriginRole) return CollectOnOrigin(options, key, status.unix_seconds);
+  GcResult result;
+  result.revision = status.revision.value_or(0);
+  ZENITH_ASSIGN_OR_RETURN(result.report, CollectOnReplica(*http, url, options, key));
+  return result;
+}
+
+StatusOr<GcResult> RunLocalGc(const std::string& directory, const GcOptions& options) {
+  FileSystem& file_system = GetRealFileSystem();
+  ZENITH_RETURN_IF_ERROR(AddContext(file_system.GetFileInfo(directory + "/manifest").status(),
+                                    fmt::format("{} is no repository", Quote(directory))));
+  const auto repository = Repository::Open(&file_system, directory);
+  if (absl::IsFailedPrecondition(repository.status())) {
+    return FailedPreconditionError("{}; give that server's URL and --key instead",
+                                   repository.status());
+  }
+  ZENITH_RETURN_IF_ERROR(repository.status());
+  GcResult result;
+  ZENITH_ASSIGN_OR_RETURN(result.report,
+                          CollectGarbage(repository->get(), MakeCollectOptions(options)));
+  result.revision = (*repository)->GetHead()->manifest.revision;
+  return result;
+}
+
+}  // namespace zenith

@@ -1,0 +1,43 @@
+// What `zenith gc` does: expire old revisions at an origin, and have a node delete what is
+// unreachable.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/revision_index.h"
+#include "publish/origin_client.h"
+#include "replica/collect_messages.h"
+
+namespace zenith {
+
+struct GcOptions {
+  OriginClientOptions client;  // Its url may also name a replica, which expires nothing.
+  // Every revision that was current during this period stays, so that pinned jobs can finish.
+  Duration retention_period = std::chrono::days(14);
+  Duration grace_period = kDefaultGracePeriod;
+};
+
+struct GcResult {
+  uint64_t revision = 0;  // The node's revision afterwards.
+  std::vector<uint64_t> expired_revisions;
+  bool is_confirmed = true;  // False if too few replicas serve the revision that expired them.
+  CollectReport report;
+};
+
+// Returns the revisions of `records`, which ascend, that are not tagged and were replaced at or
+// before `cutoff_unix_seconds`.
+std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
+                                             const std::map<std::string, uint64_t>& tags,
+                                             int64_t cutoff_unix_seconds);
+
+// `key` is a publisher key for the whole tree. Blocks until the node has finished.
+StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key);
+
+// Sweeps a repository that no server has open. Expires no revision.
+StatusOr<GcResult> RunLocalGc(const std::string& directory, const GcOptions& options);
+
+}  // namespace zenith

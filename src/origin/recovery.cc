@@ -1,0 +1,119 @@
+#include "origin/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace zenith {
+namespace {
+
+// A forced recovery may miss the latest epochs, so it skips the numbers of this many.
+constexpr uint64_t kSkippedEpochCount = 100;
+
+// Fits the integers of every JSON reader.
+uint64_t GenerateEpochId() { return ComputeHash(GenerateRandomBytes(16)).GetPrefix() >> 11; }
+
+}  // namespace
+
+Recovery::Recovery(Dependencies dependencies, std::vector<std::string> replica_urls, bool is_forced)
+    : dependencies_(std::move(dependencies)),
+      replica_urls_(std::move(replica_urls)),
+      is_forced_(is_forced) {
+  if (const auto stored = dependencies_.epochs.GetEpoch()) seen_epochs_.push_back(*stored);
+}
+
+void Recovery::AdoptAnswers(Survey& survey) {
+  std::erase_if(survey.answers, [&](const NodeAnswer& answer) {
+    if (answer.status.role != kReplicaRole) survey.errors.push_back(answer.url + ": is no replica");
+    return answer.status.role != kReplicaRole;
+  });
+  const size_t answer_count = survey.answers.size();
+  dependencies_.synchronizer.SyncToAnswers(survey);
+  is_behind_ = survey.answers.size() < answer_count;
+}
+
+Status Recovery::SurveyReplicas() {
+  const auto has_overlap = [&](std::span<const NodeAnswer> answers) {
+    return HasOverlap(replica_urls_.size(), answers);
+  };
+  Survey survey =
+      SurveyNodes(dependencies_.http, replica_urls_, {}, has_overlap, dependencies_.stop_token);
+  AdoptAnswers(survey);
+  for (const NodeAnswer& answer : survey.answers) {
+    const std::optional<Epoch>& epoch = answer.status.epoch;
+    const bool is_own = epoch && proposal_ && epoch->id == proposal_->id;
+    if (epoch && !is_own && std::ranges::count(seen_epochs_, *epoch) == 0) {
+      seen_epochs_.push_back(*epoch);
+    }
+  }
+  has_overlap_ = has_overlap(survey.answers);
+  if (!has_overlap_ && !is_forced_) {
+    return UnavailableError(
+        "recovery needs all {} replicas, or {} that have not restarted since an origin last "
+        "reached them: {}",
+        replica_urls_.size(), GetMajority(replica_urls_.size()), fmt::join(survey.errors, "; "));
+  }
+  if (dependencies_.repository.GetHead() == nullptr) {
+    return UnavailableError("neither {} nor a replica holds a manifest; run `zenith init` first",
+                            Quote(dependencies_.repository.directory()));
+  }
+  const Status completeness = dependencies_.synchronizer.CompleteHead(replica_urls_);
+  return is_forced_ ? OkStatus() : completeness;
+}
+
+// Keeps the proposal of an earlier attempt if it is still valid, since a new one skips its numbers.
+Status Recovery::PlanProposal() {
+  const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
+  if (proposal_) {
+    const bool is_valid = head_revision < proposal_->first_revision &&
+                          std::ranges::all_of(seen_epochs_, [&](const Epoch& seen) {
+                            return CanReplaceEpoch(seen, *proposal_);
+                          });
+    if (is_valid) return OkStatus();
+    seen_epochs_.push_back(*std::exchange(proposal_, std::nullopt));
+  }
+  if (!has_overlap_) {
+    Epoch unseen = PlanEpoch(0, seen_epochs_, head_revision, 0);
+    unseen.first_revision = unseen.limit += kSkippedEpochCount * kReservedRevisionCount;
+    seen_epochs_.push_back(unseen);
+    LogWarning("recovering without a quorum: publishes after revision {} may be lost",
+               head_revision);
+  }
+  const Epoch epoch =
+      PlanEpoch(GenerateEpochId(), seen_epochs_, head_revision, kReservedRevisionCount);
+  ZENITH_RETURN_IF_ERROR(dependencies_.epochs.Store({epoch, replica_urls_}));
+  proposal_ = epoch;
+  return OkStatus();
+}
+
+Status Recovery::EstablishProposal() {
+  const StatusOr<std::string> offer = dependencies_.make_offer(*proposal_, "");
+  // Without a listed signing key there is no offer until a publish has changed the key list.
+  if (!offer.ok()) return is_forced_ ? OkStatus() : offer.status();
+  const auto has_majority = [&](std::span<const NodeAnswer> answers) {
+    const size_t count = std::ranges::count_if(
+        answers, [&](const NodeAnswer& answer) { return answer.status.epoch == proposal_; });
+    return count >= GetMajority(replica_urls_.size());
+  };
+  Survey survey = SurveyNodes(dependencies_.http, replica_urls_, {.epoch_offer = *offer},
+                              has_majority, dependencies_.stop_token);
+  // An origin that is still running may have had a publish confirmed until this moment.
+  AdoptAnswers(survey);
+  if (has_majority(survey.answers) || is_forced_) return OkStatus();
+  return UnavailableError("fewer than {} replicas have stored the new epoch: {}",
+                          GetMajority(replica_urls_.size()), fmt::join(survey.errors, "; "));
+}
+
+StatusOr<RecoveryResult> Recovery::TryToRecover() {
+  ZENITH_RETURN_IF_ERROR(SurveyReplicas());
+  ZENITH_RETURN_IF_ERROR(PlanProposal());
+  ZENITH_RETURN_IF_ERROR(EstablishProposal());
+  Epoch epoch = *proposal_;
+  epoch.replaceable_limit = epoch.limit;
+  const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
+  return RecoveryResult{epoch, GetFirstConfirmableRevision(epoch, seen_epochs_, head_revision)};
+}
+
+}  // namespace zenith

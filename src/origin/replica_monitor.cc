@@ -1,0 +1,262 @@
+#include "origin/replica_monitor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kIdlePollInterval = milliseconds(1000);
+constexpr Duration kFirstRetryDelay = milliseconds(5);
+constexpr Duration kMaxRetryDelay = milliseconds(250);
+constexpr Duration kExtensionTimeout = milliseconds(3000);
+
+}  // namespace
+
+ReplicaMonitor::ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls,
+                               OfferFactory make_offer, std::stop_token stop_token)
+    : http_(*http), make_offer_(std::move(make_offer)), stop_token_(std::move(stop_token)) {
+  for (const std::string& url : urls) replicas_.push_back({.url = url});
+}
+
+void ReplicaMonitor::Start(const Epoch& epoch, uint64_t head_revision,
+                           uint64_t first_confirmable_revision) {
+  const std::lock_guard lock(mutex_);
+  epoch_ = epoch;
+  head_revision_ = head_revision;
+  first_confirmable_revision_ = first_confirmable_revision;
+  for (Replica& replica : replicas_) threads_.emplace_back([this, &replica] { Watch(replica); });
+}
+
+std::vector<PeerStatus> ReplicaMonitor::GetPeers() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<PeerStatus> peers;
+  for (const Replica& replica : replicas_) {
+    const std::optional<NodeStatus>& status = replica.status;
+    peers.push_back({replica.url, status ? status->revision : std::nullopt,
+                     status ? status->error : replica.error});
+  }
+  return peers;
+}
+
+Status ReplicaMonitor::CheckEpochIsCurrent() const {
+  const std::lock_guard lock(mutex_);
+  return takeover_error_;
+}
+
+Epoch ReplicaMonitor::GetEpoch() const {
+  const std::lock_guard lock(mutex_);
+  return epoch_;
+}
+
+void ReplicaMonitor::SetHeadRevision(uint64_t revision) {
+  const std::lock_guard lock(mutex_);
+  head_revision_ = revision;
+  UpdateQuorums();
+}
+
+uint64_t ReplicaMonitor::ComputeNextRevision() const {
+  return std::max(head_revision_ + 1, epoch_.first_revision);
+}
+
+StatusOr<uint64_t> ReplicaMonitor::GetNextRevision() {
+  std::unique_lock lock(mutex_);
+  const auto is_reserved = [&] { return ComputeNextRevision() <= epoch_.replaceable_limit; };
+  if (changed_.wait_for(lock, stop_token_, kExtensionTimeout, is_reserved)) {
+    return ComputeNextRevision();
+  }
+  return UnavailableError(
+      "the revision numbers up to {} are used, and reserving more needs {} of the {} replicas",
+      epoch_.replaceable_limit, GetConfirmationQuorum(replicas_.size()), replicas_.size());
+}
+
+bool ReplicaMonitor::WaitForConfirmation(uint64_t revision, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (head_revision_ < first_confirmable_revision_) {
+    is_old_revision_awaited_ = true;
+    changed_.notify_all();
+  }
+  const uint64_t target = std::max(revision, first_confirmable_revision_);
+  return changed_.wait_for(lock, stop_token_, timeout,
+                           [&] { return confirmed_revision_ >= target; });
+}
+
+ReplicaMonitor::Needs ReplicaMonitor::ComputeNeeds() const {
+  Needs needs;
+  if (!takeover_error_.ok()) return needs;
+  needs.empty_revision = is_old_revision_awaited_ && head_revision_ < first_confirmable_revision_;
+  uint64_t rival_limit = 0;
+  for (const Replica& replica : replicas_) {
+    if (!replica.status) continue;
+    const NodeStatus& status = *replica.status;
+    // An earlier origin committed that revision, and this one could not recover it.
+    needs.empty_revision |=
+        status.revision > head_revision_ && status.revision < epoch_.first_revision;
+    // A failed start of an origin left this record. Only a higher established limit replaces it.
+    if (status.epoch && status.epoch->id != epoch_.id) {
+      rival_limit = std::max(rival_limit, status.epoch->limit);
+    }
+  }
+  const uint64_t next_revision = ComputeNextRevision();
+  const bool is_running_out = next_revision + kReservedRevisionCount / 2 > epoch_.limit;
+  if (epoch_.IsEstablished() && (is_running_out || rival_limit > epoch_.limit)) {
+    needs.extension = epoch_;
+    needs.extension->limit = std::max(rival_limit + 1, next_revision + kReservedRevisionCount);
+  }
+  return needs;
+}
+
+ReplicaMonitor::Needs ReplicaMonitor::WaitForNeeds() {
+  std::unique_lock lock(mutex_);
+  Needs needs;
+  changed_.wait(lock, stop_token_, [&] {
+    needs = ComputeNeeds();
+    return needs.extension || needs.empty_revision;
+  });
+  return stop_token_.stop_requested() ? Needs() : needs;
+}
+
+void ReplicaMonitor::ProposeExtension(const Epoch& extension) {
+  const std::lock_guard lock(mutex_);
+  epoch_ = extension;
+  changed_.notify_all();
+}
+
+// Counts processes, so that two URLs of one replica count once.
+size_t ReplicaMonitor::CountReplicas(
+    const std::function<bool(const NodeStatus&)>& predicate) const {
+  std::set<std::string_view> instances;
+  for (const Replica& replica : replicas_) {
+    const std::optional<NodeStatus>& status = replica.status;
+    if (status && status->epoch && status->epoch->id == epoch_.id && predicate(*status)) {
+      instances.insert(status->instance);
+    }
+  }
+  return instances.size();
+}
+
+void ReplicaMonitor::UpdateQuorums() {
+  static Gauge& confirmed_gauge = GetGauge("zenith_origin_confirmed_revision",
+                                           "The highest revision that enough replicas serve.");
+  const size_t quorum = GetConfirmationQuorum(replicas_.size());
+  const auto has_limit = [&](const NodeStatus& status) {
+    return status.epoch->limit == epoch_.limit;
+  };
+  if (CountReplicas(has_limit) >= quorum) epoch_.replaceable_limit = epoch_.limit;
+
+  for (const Replica& replica : replicas_) {
+    if (!replica.status || !replica.status->revision) continue;
+    const uint64_t revision = std::min(*replica.status->revision, head_revision_);
+    const auto serves_revision = [&](const NodeStatus& status) {
+      // No origin has issued a number from the next one on, so such a manifest is forged.
+      return status.is_voter && status.is_serving && status.revision >= revision &&
+             status.revision < ComputeNextRevision();
+    };
+    if (confirmed_revision_ < revision && CountReplicas(serves_revision) >= quorum) {
+      confirmed_revision_ = revision;
+      confirmed_gauge.Set(static_cast<double>(revision));
+    }
+  }
+  changed_.notify_all();
+}
+
+void ReplicaMonitor::RecordStatus(Replica& replica, StatusOr<NodeStatus> status) {
+  if (status.ok() && status->role != kReplicaRole) {
+    status = FailedPreconditionError("the node is no replica");
+  }
+  const std::string previous_error = std::exchange(replica.error, GetMessage(status.status()));
+  GetGauge("zenith_origin_replica_up", "1 if the replica answers.", {{"replica", replica.url}})
+      .Set(status.ok() ? 1 : 0);
+  if (!status.ok()) {
+    if (previous_error.empty()) LogWarning("replica {}: {}", replica.url, replica.error);
+    replica.status.reset();
+    return;
+  }
+  if (std::exchange(replica.instance, status->instance) != status->instance) {
+    replica.admission_revision = head_revision_;
+  }
+  const std::optional<Epoch>& other = status->epoch;
+  if (other && other->id != epoch_.id && other->IsEstablished() &&
+      other->limit > epoch_.replaceable_limit && takeover_error_.ok()) {
+    takeover_error_ = FailedPreconditionError(
+        "another origin has taken over replica {}; stop one of the two, and restart the other",
+        replica.url);
+    LogError("{}", takeover_error_);
+  }
+  GetGauge("zenith_origin_replica_revision", "The revision that the replica has stored.",
+           {{"replica", replica.url}})
+      .Set(static_cast<double>(status->revision.value_or(0)));
+  replica.status = *std::move(status);
+  UpdateQuorums();
+}
+
+bool ReplicaMonitor::CanAdmit(const Replica& replica) const {
+  return replica.status && replica.status->is_serving &&
+         replica.status->revision >= replica.admission_revision;
+}
+
+bool ReplicaMonitor::NeedsOffer(const Replica& replica) const {
+  if (!replica.status) return false;
+  const std::optional<Epoch>& stored = replica.status->epoch;
+  if (stored && !CanReplaceEpoch(*stored, epoch_)) return false;
+  return stored != epoch_ || (!replica.status->is_voter && CanAdmit(replica));
+}
+
+bool ReplicaMonitor::IsLagging(const Replica& replica) const {
+  return !replica.status || !replica.status->is_serving ||
+         replica.status->revision < head_revision_;
+}
+
+StatusOr<NodeStatus> ReplicaMonitor::Exchange(const Replica& replica) {
+  std::unique_lock lock(mutex_);
+  StatusRequest request;
+  if (NeedsOffer(replica)) {
+    const Epoch epoch = epoch_;
+    const std::string admitted_instance = CanAdmit(replica) ? replica.instance : "";
+    lock.unlock();
+    ZENITH_ASSIGN_OR_RETURN(request.epoch_offer, make_offer_(epoch, admitted_instance));
+  } else {
+    if (IsLagging(replica) && replica.status && replica.status->revision) {
+      request.long_poll = {*replica.status->revision, std::chrono::seconds(1)};
+    }
+    lock.unlock();
+  }
+  return FetchNodeStatus(http_, replica.url, request, stop_token_);
+}
+
+void ReplicaMonitor::Watch(Replica& replica) {
+  const auto summarize = [](const std::optional<NodeStatus>& status) {
+    return status ? std::optional(std::tuple(status->revision, status->epoch, status->is_voter,
+                                             status->is_serving))
+                  : std::nullopt;
+  };
+  Duration retry_delay = kFirstRetryDelay;
+  while (!stop_token_.stop_requested()) {
+    const MonotonicTime start_time = GetMonotonicTime();
+    StatusOr<NodeStatus> status = Exchange(replica);
+    if (stop_token_.stop_requested()) return;
+    std::unique_lock lock(mutex_);
+    const auto previous = summarize(replica.status);
+    const bool had_error = !replica.error.empty();
+    RecordStatus(replica, std::move(status));
+    const auto has_work = [&] { return NeedsOffer(replica) || IsLagging(replica); };
+    const bool has_progressed =
+        replica.status && !had_error && summarize(replica.status) != previous;
+    if (has_progressed) retry_delay = kFirstRetryDelay;
+    if (!has_work()) {
+      changed_.wait_for(lock, stop_token_, kIdlePollInterval, has_work);
+      retry_delay = kFirstRetryDelay;
+    } else if (!has_progressed) {
+      lock.unlock();
+      SleepUnlessStopped(start_time + retry_delay - GetMonotonicTime(), stop_token_);
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    }
+  }
+}
+
+}  // namespace zenith

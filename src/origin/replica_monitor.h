@@ -1,0 +1,99 @@
+// A ready origin's view of its replicas: confirmations, voters and the epoch's reserved numbers.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "http/client.h"
+#include "replica/epoch.h"
+#include "replica/node_status.h"
+
+namespace zenith {
+
+// One thread per replica offers it the current epoch, admits it as a voter once it has caught up,
+// and long-polls its status while it lags. Thread-safe. Request a stop through `stop_token` before
+// destroying this.
+class ReplicaMonitor {
+ public:
+  // Returns the signed message that offers `epoch` to a replica.
+  using OfferFactory = std::function<StatusOr<std::string>(const Epoch& epoch,
+                                                           const std::string& admitted_instance)>;
+
+  // What the origin has to do next.
+  struct Needs {
+    std::optional<Epoch> extension;  // To store on its own disk and pass to ProposeExtension.
+    bool empty_revision = false;     // To commit, because it supersedes unconfirmed revisions.
+  };
+
+  ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls, OfferFactory make_offer,
+                 std::stop_token stop_token);
+
+  // `epoch` is established. Call this once, before the methods that follow GetPeers.
+  void Start(const Epoch& epoch, uint64_t head_revision, uint64_t first_confirmable_revision);
+
+  std::vector<PeerStatus> GetPeers() const;
+  // An error if another origin has established a later epoch.
+  Status CheckEpochIsCurrent() const;
+
+  Epoch GetEpoch() const;
+  void SetHeadRevision(uint64_t revision);
+  // Waits briefly for an extension if the reserved numbers have run out.
+  StatusOr<uint64_t> GetNextRevision();
+  bool WaitForConfirmation(uint64_t revision, Duration timeout);
+
+  // Returns no needs only after a stop.
+  Needs WaitForNeeds();
+  void ProposeExtension(const Epoch& extension);
+
+ private:
+  struct Replica {
+    std::string url;
+    std::optional<NodeStatus> status;  // Unset after an error.
+    std::string error;
+    // The head when this origin first heard from the replica's current process. That covers all
+    // that an earlier process may have confirmed.
+    uint64_t admission_revision = 0;
+    std::string instance;
+  };
+
+  // These need mutex_.
+  uint64_t ComputeNextRevision() const;
+  size_t CountReplicas(const std::function<bool(const NodeStatus&)>& predicate) const;
+  bool CanAdmit(const Replica& replica) const;
+  bool NeedsOffer(const Replica& replica) const;
+  bool IsLagging(const Replica& replica) const;
+  Needs ComputeNeeds() const;
+  void RecordStatus(Replica& replica, StatusOr<NodeStatus> status);
+  void UpdateQuorums();
+
+  void Watch(Replica& replica);
+  StatusOr<NodeStatus> Exchange(const Replica& replica);
+
+  HttpClient& http_;
+  const OfferFactory make_offer_;
+  const std::stop_token stop_token_;
+
+  mutable std::mutex mutex_;  // Guards the members below, except threads_.
+  std::condition_variable_any changed_;
+  std::vector<Replica> replicas_;
+  Epoch epoch_;
+  uint64_t head_revision_ = 0;
+  uint64_t first_confirmable_revision_ = 0;
+  bool is_old_revision_awaited_ = false;
+  std::optional<uint64_t> confirmed_revision_;
+  Status takeover_error_;
+  std::vector<std::jthread> threads_;
+};
+
+// How many revision numbers an epoch reserves ahead. A crash of the origin skips up to this many,
+// and at least half as many publishes can be committed while no quorum is reachable.
+inline constexpr uint64_t kReservedRevisionCount = 1000;
+
+}  // namespace zenith

@@ -1,0 +1,219 @@
+#include "origin/replication.h"
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "base/logging.h"
+#include "origin/recovery.h"
+#include "origin/replica_monitor.h"
+#include "replica/repository_service.h"
+#include "replica/scrubber.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kRetryDelay = milliseconds(200);
+constexpr milliseconds kCloseTimeout{1'000};
+
+class ReplicationImpl final : public Replication {
+ public:
+  ReplicationImpl(Repository* repository, ReplicationOptions options,
+                  std::unique_ptr<HttpClient> http)
+      : repository_(*repository), options_(std::move(options)), http_(std::move(http)) {
+    if (HasReplicas()) {
+      thread_ = std::jthread([this] {
+        if (Recover()) MaintainEpoch();
+      });
+    } else {
+      BecomeReady();
+    }
+  }
+
+  ~ReplicationImpl() override { Stop(); }
+
+  void HandleRequest(HttpRequest request, HttpResponder responder) override {
+    service_.HandleRequest(request, responder);
+  }
+
+  Status CheckReady() const override {
+    ZENITH_RETURN_IF_ERROR(monitor_.CheckEpochIsCurrent());
+    const std::lock_guard lock(readiness_mutex_);
+    return readiness_;
+  }
+
+  StatusOr<uint64_t> AllocateRevision() override {
+    ZENITH_RETURN_IF_ERROR(CheckReady());
+    if (HasReplicas()) return monitor_.GetNextRevision();
+    return repository_.GetHead()->manifest.revision + 1;
+  }
+
+  Status Commit(std::string_view manifest_text) override {
+    const std::lock_guard lock(commit_mutex_);
+    ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, AllocateRevision());
+    ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+    ZENITH_CHECK(manifest.revision == revision);
+    ZENITH_RETURN_IF_ERROR(repository_.Commit(manifest_text));
+    if (HasReplicas()) monitor_.SetHeadRevision(revision);
+    service_.NotifyHeadChanged();
+    return OkStatus();
+  }
+
+  bool WaitForConfirmation(uint64_t revision, milliseconds timeout) override {
+    return !HasReplicas() || monitor_.WaitForConfirmation(revision, timeout);
+  }
+
+  Status RepairObject(const Hash& hash) override { return repairer_.Repair(hash); }
+
+  void Stop() override {
+    if (!stop_source_.request_stop()) return;
+    if (thread_.joinable()) thread_.join();
+    const std::lock_guard lock(commit_mutex_);
+    const bool was_ready = CheckReady().ok();
+    SetReadiness(UnavailableError("the origin is stopping"));
+    if (was_ready && HasReplicas()) CloseEpoch();
+  }
+
+ private:
+  bool HasReplicas() const { return !options_.replica_urls.empty(); }
+
+  // Returns whether it has changed.
+  bool SetReadiness(const Status& status) {
+    const std::lock_guard lock(readiness_mutex_);
+    return std::exchange(readiness_, status) != status;
+  }
+
+  void BecomeReady() {
+    repository_.MarkCaughtUp();
+    SetReadiness(OkStatus());
+    service_.StartServing();
+  }
+
+  std::vector<PublicKey> ListPublicKeys() const {
+    std::vector<PublicKey> keys;
+    for (const PrivateKey& key : options_.get_signing_keys()) keys.push_back(key.public_key());
+    return keys;
+  }
+
+  StatusOr<std::string> MakeOffer(const Epoch& epoch, const std::string& admitted_instance) const {
+    const auto head = repository_.GetHead();
+    for (const PrivateKey& key : options_.get_signing_keys()) {
+      if (!head->key_list.HasSigningKey(key.public_key())) continue;
+      return EncodeEpochOffer({epoch, options_.replica_urls, admitted_instance}, repository_, key);
+    }
+    return FailedPreconditionError("no --key is a signing key of key list {}",
+                                   head->key_list.number);
+  }
+
+  void AddStatus(NodeStatus& status) const {
+    status.epoch = epochs_.GetEpoch();
+    status.replica_urls = options_.replica_urls;
+    status.error = GetMessage(CheckReady());
+    status.peers = monitor_.GetPeers();
+  }
+
+  // Returns false after a stop.
+  bool Recover() {
+    Recovery recovery({repository_, synchronizer_, epochs_, *http_, make_offer_, stop_token_},
+                      options_.replica_urls, options_.force_recovery);
+    do {
+      const StatusOr<RecoveryResult> result = recovery.TryToRecover();
+      if (stop_token_.stop_requested()) break;
+      const auto head = repository_.GetHead();
+      if (result.ok()) {
+        monitor_.Start(result->epoch, head->manifest.revision, result->first_confirmable_revision);
+        BecomeReady();
+        LogInfo("recovered at revision {}; the next revision is {}", head->manifest.revision,
+                result->epoch.first_revision);
+        return true;
+      }
+      if (SetReadiness(UnavailableError("the origin is recovering: {}", result.status()))) {
+        LogWarning("not accepting publishes yet: {}", result.status());
+      }
+      // Nothing suggests that the disk is old, so readers and new replicas need not wait.
+      if (has_intact_directory_ && !recovery.is_behind()) service_.StartServing();
+    } while (SleepUnlessStopped(kRetryDelay, stop_token_));
+    return false;
+  }
+
+  void MaintainEpoch() {
+    Status last_status;
+    while (!stop_token_.stop_requested()) {
+      const ReplicaMonitor::Needs needs = monitor_.WaitForNeeds();
+      Status status;
+      if (needs.extension) {
+        status = epochs_.Store({*needs.extension, options_.replica_urls});
+        if (status.ok()) monitor_.ProposeExtension(*needs.extension);
+      }
+      if (needs.empty_revision) status.Update(options_.commit_empty_revision());
+      if (std::exchange(last_status, status) != status && !status.ok()) {
+        LogError("cannot maintain the epoch: {}", status);
+      }
+      if (!status.ok()) SleepUnlessStopped(kRetryDelay, stop_token_);
+    }
+  }
+
+  // Lets the next start continue with the next number. A failure only causes a gap.
+  void CloseEpoch() {
+    Epoch epoch = monitor_.GetEpoch();
+    if (!epoch.IsEstablished()) return;
+    epoch.last_revision =
+        std::max(repository_.GetHead()->manifest.revision, epoch.first_revision - 1);
+    epochs_.Store({epoch, options_.replica_urls}).IgnoreError();
+    const StatusOr<std::string> offer = MakeOffer(epoch, "");
+    if (!offer.ok()) return;
+    SurveyNodes(*http_, options_.replica_urls, {.epoch_offer = *offer, .timeout = kCloseTimeout},
+                [](std::span<const NodeAnswer>) { return false; }, {});
+  }
+
+  Repository& repository_;
+  const ReplicationOptions options_;
+  const std::unique_ptr<HttpClient> http_;
+  const bool has_intact_directory_ = repository_.GetHead() && !repository_.IsRestoredCopy();
+  std::stop_source stop_source_;
+  const std::stop_token stop_token_ = stop_source_.get_token();
+  const ReplicaMonitor::OfferFactory make_offer_ =
+      std::bind_front(&ReplicationImpl::MakeOffer, this);
+
+  std::mutex commit_mutex_;  // Orders commits with the closing of the epoch.
+  mutable std::mutex readiness_mutex_;
+  Status readiness_ = UnavailableError("the origin is recovering");
+
+  // Each member is destroyed, and its threads joined, before the members that those threads use.
+  EpochStore epochs_{&repository_};
+  ReplicaMonitor monitor_{http_.get(), options_.replica_urls, make_offer_, stop_token_};
+  ObjectRepairer repairer_{&repository_.objects(), http_.get(),
+                           [this] { return options_.replica_urls; }, stop_token_};
+  RepositoryService service_{&repository_, &repairer_, kOriginRole,
+                             [this](NodeStatus& status) { AddStatus(status); }};
+  Synchronizer synchronizer_{&repository_,
+                             {.trusted_root = options_.trusted_root,
+                              .own_signing_keys = ListPublicKeys(),
+                              .stop_token = stop_token_,
+                              .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
+  Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};
+  std::jthread thread_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository,
+                                                          ReplicationOptions options) {
+  std::vector<std::string> sorted_urls = options.replica_urls;
+  std::ranges::sort(sorted_urls);
+  if (const auto repeated = std::ranges::adjacent_find(sorted_urls);
+      repeated != sorted_urls.end()) {
+    return InvalidArgumentError("--replica {} is given twice", *repeated);
+  }
+  if (sorted_urls.empty() && repository->GetHead() == nullptr) {
+    return FailedPreconditionError(
+        "{} holds no manifest; run `zenith init`, or pass --replica to recover from replicas",
+        Quote(repository->directory()));
+  }
+  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
+  return std::make_unique<ReplicationImpl>(repository, std::move(options), std::move(http));
+}
+
+}  // namespace zenith

@@ -1,0 +1,61 @@
+// A node's durable epoch record, and the signed message by which an origin offers one.
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/signing.h"
+#include "replica/epoch.h"
+#include "replica/repository.h"
+
+namespace zenith {
+
+// An origin POSTs an EpochOffer here. The replica answers with its status, accepted or not.
+inline constexpr std::string_view kEpochUrlPath = "/epoch";
+
+// Far above any real revision number, and low enough for every JSON reader and for any addition.
+inline constexpr uint64_t kMaxEpochLimit = uint64_t{1} << 52;
+
+struct EpochOffer {
+  Epoch epoch;
+  std::vector<std::string> replica_urls;  // The origin's --replica options.
+  std::string admitted_instance;          // The replica process that may vote from now on, if any.
+};
+
+// Includes the manifest and key lists of `repository`, so that an empty replica can verify it.
+StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repository,
+                                       const PrivateKey& signing_key);
+
+// Accepts a message only from a signing key of the newest key list that either side has.
+StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repository,
+                                      const PublicKey& trusted_root);
+
+// Thread-safe. The getters never wait for the disk.
+class EpochStore {
+ public:
+  // A damaged file is logged and counts as none, like an old disk.
+  explicit EpochStore(Repository* repository);
+
+  std::optional<Epoch> GetEpoch() const;
+  std::vector<std::string> GetReplicaUrls() const;
+
+  // Durably replaces the record if CanReplaceEpoch allows it, and returns whether it does.
+  StatusOr<bool> Accept(const EpochOffer& offer);
+  // Durably replaces the record with no check: for an origin's own disk.
+  Status Store(const EpochOffer& offer);
+
+ private:
+  Status WriteRecord(const EpochOffer& offer);
+
+  FileSystem& file_system_;
+  const std::string path_;
+  std::mutex write_mutex_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::optional<Epoch> epoch_;
+  std::vector<std::string> replica_urls_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,199 @@
+#include "replica/garbage_collector.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/metrics.h"
+#include "catalog/revision_index.h"
+#include "format/catalog_codec.h"
+#include "replica/object_walker.h"
+#include "replica/pack_usage.h"
+
+namespace zenith {
+namespace {
+
+// Leaves cores to publishers and readers, and bounds the catalogs in memory.
+constexpr int kMaxMarkThreadCount = 8;
+
+class GarbageCollector {
+ public:
+  GarbageCollector(Repository& repository, const CollectOptions& options,
+                   std::stop_token stop_token)
+      : repository_(repository),
+        options_(options),
+        stop_token_(std::move(stop_token)),
+        cutoff_ns_(GetUnixNanoseconds() - options.grace_period.count()) {}
+
+  StatusOr<CollectReport> Run() {
+    ZENITH_RETURN_IF_ERROR(AddContext(MarkAll(), "nothing was deleted, because marking failed"));
+    if (!options_.dry_run) {
+      ZENITH_RETURN_IF_ERROR(repository_.retired_manifests().RemoveBefore(cutoff_ns_));
+    }
+    for (size_t bucket = 0; bucket < ObjectStore::kBucketCount; ++bucket) {
+      ZENITH_RETURN_IF_ERROR(SweepBucket(bucket));
+    }
+    report_.deferred_objects += walker_.visited_count() - report_.live_objects;
+    report_.deferred_bytes += walker_.visited_bytes() - report_.live_bytes;
+    return report_;
+  }
+
+ private:
+  // `usage` may be null.
+  StatusOr<std::vector<Reference>> ReadReferences(const Reference& reference, PackUsage* usage) {
+    if (stop_token_.stop_requested()) return CancelledError("the server is stopping");
+    if (reference.kind == ObjectKind::kPack) return std::vector<Reference>();
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, repository_.objects().Get(reference.object));
+    if (usage != nullptr && reference.kind == ObjectKind::kCatalog) {
+      ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, DecodeCatalog(bytes));
+      usage->AddListing(*listing);
+      return ListReferences(*listing);
+    }
+    if (usage != nullptr && reference.kind == ObjectKind::kExtentPage) {
+      ZENITH_ASSIGN_OR_RETURN(const std::vector<Extent> extents, DecodeExtentPage(bytes));
+      usage->AddExtents(extents);
+    }
+    return ListReferences(reference.kind, bytes);
+  }
+
+  Status Mark(std::span<const Reference> roots, PackUsage* usage = nullptr,
+              const ObjectWalker::Filter& should_skip = nullptr) {
+    const auto visit = [&](const Reference& reference) { return ReadReferences(reference, usage); };
+    return walker_.Walk(roots, visit, should_skip);
+  }
+
+  // Returns the root catalogs that only the expiring revisions of a dry run have.
+  StatusOr<absl::flat_hash_set<ObjectRef>> FindExpiringRoots(const Manifest& manifest) {
+    absl::flat_hash_set<ObjectRef> roots;
+    if (!options_.dry_run || options_.expiring_revisions.empty()) return roots;
+    const absl::flat_hash_set<uint64_t> expiring(options_.expiring_revisions.begin(),
+                                                 options_.expiring_revisions.end());
+    const TreeReader reader(
+        [&](const ObjectRef& object) { return repository_.objects().Get(object); });
+    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
+    for (const RevisionRecord& record : records) roots.insert(record.root);
+    for (const RevisionRecord& record : records) {
+      if (!expiring.contains(record.revision)) roots.erase(record.root);
+    }
+    return roots;
+  }
+
+  Status MarkAll() {
+    const auto head = repository_.GetHead();
+    if (head == nullptr) return FailedPreconditionError("the repository has no manifest");
+    ZENITH_ASSIGN_OR_RETURN(const auto expiring_roots, FindExpiringRoots(head->manifest));
+    PackUsage usage;
+    ZENITH_RETURN_IF_ERROR(Mark(ListReferences(head->manifest), &usage, [&](const Reference& next) {
+      return next.kind == ObjectKind::kCatalog && expiring_roots.contains(next.object);
+    }));
+    report_.live_objects = walker_.visited_count();
+    report_.live_bytes = walker_.visited_bytes();
+    report_.dead_bytes_in_live_packs = usage.GetUnusedBytes();
+    for (const ObjectRef& root : expiring_roots) {
+      const Reference reference{ObjectKind::kCatalog, root};
+      if (options_.grace_period > Duration(0)) ZENITH_RETURN_IF_ERROR(Mark({&reference, 1}));
+    }
+    return MarkRecentManifests();
+  }
+
+  // Marks from the current manifest, and from those replaced since the grace period began.
+  Status MarkRecentManifests() {
+    const auto head = repository_.GetHead();
+    if (head == marked_head_) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(auto manifests, repository_.retired_manifests().ListSince(cutoff_ns_));
+    manifests.push_back(head->manifest);
+    for (const Manifest& manifest : manifests) {
+      ZENITH_RETURN_IF_ERROR(Mark(ListReferences(manifest)));
+    }
+    marked_head_ = head;
+    return OkStatus();
+  }
+
+  // Runs under the sweep's lock. Afterwards no complete catalog reaches an unmarked object.
+  Status PrepareRemoval(const ObjectLeases::LeaseCounts& leased) {
+    ZENITH_RETURN_IF_ERROR(MarkRecentManifests());
+    if (pruned_head_ == marked_head_) return OkStatus();
+    std::vector<Reference> leased_catalogs;
+    for (const auto& [hash, count] : leased) {
+      if (const auto member = repository_.complete_set().Find(hash)) {
+        leased_catalogs.push_back(*member);
+      }
+    }
+    ZENITH_RETURN_IF_ERROR(Mark(leased_catalogs));
+    pruned_head_ = marked_head_;
+    if (options_.dry_run) return OkStatus();
+    return repository_.complete_set().RetainOnly(
+        [&](const Reference& member) { return walker_.HasVisited(member); });
+  }
+
+  Status SweepObject(const Hash& hash, bool is_leased) {
+    const StatusOr<FileInfo> info = repository_.objects().GetObjectInfo(hash);
+    if (!info.ok()) return absl::IsNotFound(info.status()) ? OkStatus() : info.status();
+    if (is_leased || info->mtime_ns >= cutoff_ns_) {
+      ++report_.deferred_objects;
+      report_.deferred_bytes += info->size;
+      return OkStatus();
+    }
+    if (!options_.dry_run) ZENITH_RETURN_IF_ERROR(repository_.objects().Remove(hash));
+    ++report_.removed_objects;
+    report_.removed_bytes += info->size;
+    return OkStatus();
+  }
+
+  Status SweepBucket(size_t bucket) {
+    if (stop_token_.stop_requested()) return CancelledError("the server is stopping");
+    ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> candidates, repository_.objects().ListBucket(bucket));
+    ZENITH_RETURN_IF_ERROR(MarkRecentManifests());  // Most of this work needs no lock.
+    std::erase_if(candidates, [&](const Hash& hash) { return walker_.HasVisited(hash); });
+    // Short batches bound how long a commit waits for the lock.
+    constexpr size_t kBatchSize = 64;
+    for (std::span<const Hash> rest = candidates; !rest.empty();) {
+      const std::span<const Hash> batch = rest.first(std::min(kBatchSize, rest.size()));
+      rest = rest.subspan(batch.size());
+      ZENITH_RETURN_IF_ERROR(repository_.leases().RunSweep([&](const auto& leased) {
+        ZENITH_RETURN_IF_ERROR(PrepareRemoval(leased));
+        for (const Hash& hash : batch) {
+          if (walker_.HasVisited(hash)) continue;
+          ZENITH_RETURN_IF_ERROR(SweepObject(hash, leased.contains(hash)));
+        }
+        return OkStatus();
+      }));
+    }
+    return OkStatus();
+  }
+
+  Repository& repository_;
+  const CollectOptions& options_;
+  const std::stop_token stop_token_;
+  const int64_t cutoff_ns_;
+  ObjectWalker walker_{std::min(GetCoreCount(), kMaxMarkThreadCount)};
+  std::shared_ptr<const RepositoryHead> marked_head_;
+  std::shared_ptr<const RepositoryHead> pruned_head_;  // When the complete set was last pruned.
+  CollectReport report_;
+};
+
+}  // namespace
+
+StatusOr<CollectReport> CollectGarbage(Repository* repository, const CollectOptions& options,
+                                       const std::stop_token& stop_token) {
+  static Counter& removed_bytes =
+      GetCounter("zenith_gc_removed_bytes_total", "Bytes deleted by garbage collection.");
+  const StatusOr<FileDescriptor> lock = LockFile(repository->state_directory() + "/gc.lock");
+  if (absl::IsFailedPrecondition(lock.status())) {
+    return FailedPreconditionError("another garbage collection is running");
+  }
+  ZENITH_RETURN_IF_ERROR(lock.status());
+  ZENITH_ASSIGN_OR_RETURN(const CollectReport report,
+                          GarbageCollector(*repository, options, stop_token).Run());
+  if (!options.dry_run) removed_bytes.Increment(static_cast<double>(report.removed_bytes));
+  return report;
+}
+
+StatusOr<std::string> RunCollectRequest(Repository* repository, std::string_view request,
+                                        const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(const CollectOptions options, DecodeCollectOptions(request));
+  ZENITH_ASSIGN_OR_RETURN(const CollectReport report,
+                          CollectGarbage(repository, options, stop_token));
+  return EncodeCollectReport(report);
+}
+
+}  // namespace zenith

@@ -1,0 +1,56 @@
+// Reading untrusted JSON into structs. Internal to the replica library.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/json.h"
+#include "base/status.h"
+#include "replica/epoch.h"
+
+namespace zenith {
+
+// Parses `text` and returns what `decode` makes of it. A missing or mistyped field is kDataLoss.
+template <typename T, typename Function>
+StatusOr<T> DecodeJson(std::string_view description, std::string_view text,
+                       const Function& decode) {
+  // Serializing and copying recurse, so the depth is limited.
+  const auto limit_depth = [](int depth, auto /*event*/, auto& /*value*/) { return depth < 8; };
+  try {
+    return decode(nlohmann::json::parse(text, limit_depth));
+  } catch (const nlohmann::json::exception& error) {
+    return DataLossError("malformed {}: {}", description, error.what());
+  }
+}
+
+inline nlohmann::json EncodeOptionalNumber(const std::optional<uint64_t>& number) {
+  return number ? nlohmann::json(*number) : nlohmann::json();
+}
+
+// Throws unless `value` is an unsigned integer. A plain conversion would accept any number.
+inline uint64_t DecodeNumber(const nlohmann::json& value) {
+  return value.get_ref<const nlohmann::json::number_unsigned_t&>();
+}
+
+inline std::optional<uint64_t> DecodeOptionalNumber(const nlohmann::json& value) {
+  return value.is_null() ? std::nullopt : std::optional(DecodeNumber(value));
+}
+
+inline nlohmann::json EncodeEpoch(const Epoch& epoch) {
+  return {{"id", epoch.id},
+          {"first_revision", epoch.first_revision},
+          {"limit", epoch.limit},
+          {"replaceable_limit", epoch.replaceable_limit},
+          {"last_revision", EncodeOptionalNumber(epoch.last_revision)}};
+}
+
+inline Epoch DecodeEpoch(const nlohmann::json& value) {
+  return {.id = DecodeNumber(value.at("id")),
+          .first_revision = DecodeNumber(value.at("first_revision")),
+          .limit = DecodeNumber(value.at("limit")),
+          .replaceable_limit = DecodeNumber(value.at("replaceable_limit")),
+          .last_revision = DecodeOptionalNumber(value.at("last_revision"))};
+}
+
+}  // namespace zenith

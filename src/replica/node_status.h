@@ -1,0 +1,92 @@
+// What an origin or a replica reports at URL/status, and requests to several nodes at once.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "http/client.h"
+#include "http/protocol.h"
+#include "replica/epoch.h"
+
+namespace zenith {
+
+inline constexpr std::string_view kOriginRole = "origin";
+inline constexpr std::string_view kReplicaRole = "replica";
+
+// What a node last heard from one of its upstreams or, for an origin, its replicas.
+struct PeerStatus {
+  std::string url;
+  std::optional<uint64_t> revision;
+  std::string error;
+};
+
+struct NodeStatus {
+  std::string role;
+  std::string instance;      // Random, and new at every start.
+  int64_t unix_seconds = 0;  // The node's clock.
+
+  // What is stored, whether or not it is served. Unset and empty for an empty repository.
+  std::optional<uint64_t> revision;
+  std::string manifest;
+  std::optional<Epoch> epoch;
+  std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
+
+  bool is_serving = false;  // It answers requests for the manifest.
+  bool is_voter = false;    // An origin has found this replica process up to date.
+  std::string error;        // Why it does not serve, or does not accept publishes.
+
+  // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
+  double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.
+  uint64_t damaged_object_count = 0;
+  std::vector<PeerStatus> peers;
+};
+
+// The query parameter by which a node tells a fresh response from a cached or replayed one.
+inline constexpr std::string_view kNonceParameter = "nonce";
+std::string GenerateNonce();
+// Takes the nonce out of the URL in `error`, so that repeated errors compare equal.
+Status RemoveNonce(const Status& error, std::string_view nonce);
+
+// The JSON has a checksum over `nonce` and the other members, since a damaged or outdated status
+// could otherwise confirm a publish.
+std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce);
+StatusOr<NodeStatus> DecodeNodeStatus(std::string_view json, std::string_view nonce);
+
+// A request that a node answers with its status.
+struct StatusRequest {
+  std::string epoch_offer;  // If not empty, it is POSTed to kEpochUrlPath.
+  std::optional<LongPoll> long_poll;
+  std::chrono::milliseconds timeout{5'000};
+};
+
+StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
+                                     const StatusRequest& request,
+                                     const std::stop_token& stop_token);
+
+struct NodeAnswer {
+  std::string url;
+  NodeStatus status;
+};
+
+struct Survey {
+  std::vector<NodeAnswer> answers;  // One per distinct process, even if several URLs lead to it.
+  std::vector<std::string> errors;  // One per URL that gave no answer.
+};
+
+// Sends `request` to all `urls` at once, and waits for their statuses. Once
+// `is_sufficient` accepts the answers so far, the others get only a moment longer.
+Survey SurveyNodes(HttpClient& http, std::span<const std::string> urls,
+                   const StatusRequest& request,
+                   const std::function<bool(std::span<const NodeAnswer>)>& is_sufficient,
+                   const std::stop_token& stop_token);
+
+// Applies OverlapsEveryConfirmation to the answers of some of `replica_count` replicas.
+bool HasOverlap(size_t replica_count, std::span<const NodeAnswer> answers);
+
+}  // namespace zenith

@@ -1,0 +1,91 @@
+// Explores every interleaving of the replication protocol within small bounds, on the production
+// rules of replica/epoch.h, and shows that removing any one rule breaks a property.
+#include "replica/testing/protocol_model.h"
+
+#include <gtest/gtest.h>
+
+#include <iostream>
+
+namespace zenith {
+namespace {
+
+constexpr ModelBounds kThreeReplicas{.replica_count = 3, .start_count = 3, .disk_loss_count = 2};
+constexpr ModelBounds kTwoOrigins{.replica_count = 3, .origin_count = 2, .start_count = 2};
+
+void ExpectSafe(const ModelBounds& bounds) {
+  const ModelResult result = ExploreProtocol(bounds, Weakening::kNone);
+  EXPECT_EQ(result.violation, Violation::kNone) << result.trace;
+  EXPECT_EQ(result.max_confirmed_count, bounds.publish_count) << "the model made no progress";
+  std::cout << result.state_count << " states\n";
+}
+
+Violation FindViolation(const ModelBounds& bounds, Weakening weakening) {
+  return ExploreProtocol(bounds, weakening).violation;
+}
+
+TEST(ProtocolModelTest, IsSafeWithOneReplica) {
+  ExpectSafe({.replica_count = 1, .start_count = 3, .disk_loss_count = 3, .extension_count = 1});
+}
+
+TEST(ProtocolModelTest, IsSafeWithTwoReplicas) {
+  ExpectSafe({.replica_count = 2, .start_count = 3, .disk_loss_count = 2});
+}
+
+TEST(ProtocolModelTest, IsSafeWithThreeReplicas) { ExpectSafe(kThreeReplicas); }
+
+TEST(ProtocolModelTest, IsSafeWhileTwoOriginsRun) {
+  ModelBounds bounds = kTwoOrigins;
+  bounds.extension_count = 1;
+  ExpectSafe(bounds);
+}
+
+TEST(ProtocolModelTest, ReusesRevisionNumberWithoutReservation) {
+  EXPECT_EQ(FindViolation(kThreeReplicas, Weakening::kNoReservation), Violation::kReusedRevision);
+}
+
+TEST(ProtocolModelTest, ReusesRevisionNumberIfEpochLacksMajority) {
+  EXPECT_EQ(FindViolation(kThreeReplicas, Weakening::kSmallEpochQuorum),
+            Violation::kReusedRevision);
+}
+
+TEST(ProtocolModelTest, ReusesRevisionNumberIfAnyClosedEpochCounts) {
+  EXPECT_EQ(FindViolation(kThreeReplicas, Weakening::kAnyClosedEpoch), Violation::kReusedRevision);
+}
+
+TEST(ProtocolModelTest, ReusesRevisionNumberIfReplicasAcceptAnyHigherLimit) {
+  EXPECT_EQ(FindViolation(kTwoOrigins, Weakening::kAcceptAnyHigherLimit),
+            Violation::kReusedRevision);
+}
+
+TEST(ProtocolModelTest, LosesPublishIfTooFewReplicasConfirm) {
+  EXPECT_EQ(FindViolation(kThreeReplicas, Weakening::kSmallConfirmationQuorum),
+            Violation::kLostPublish);
+}
+
+TEST(ProtocolModelTest, LosesPublishIfReplicasVoteBeforeCatchingUp) {
+  EXPECT_EQ(FindViolation(kThreeReplicas, Weakening::kAdmitBeforeCatchUp), Violation::kLostPublish);
+}
+
+TEST(ProtocolModelTest, LosesPublishIfRecoveredHeadIsAlwaysConfirmable) {
+  EXPECT_EQ(FindViolation(kThreeReplicas, Weakening::kConfirmAnyHead), Violation::kLostPublish);
+}
+
+TEST(ProtocolModelTest, LosesPublishIfConfirmationIgnoresEpoch) {
+  EXPECT_EQ(FindViolation(kTwoOrigins, Weakening::kConfirmWithoutEpoch), Violation::kLostPublish);
+}
+
+TEST(ProtocolModelTest, FailsIfRecoveryAcceptsMinority) {
+  EXPECT_NE(FindViolation(kThreeReplicas, Weakening::kSmallSurveyQuorum), Violation::kNone);
+}
+
+TEST(ProtocolModelTest, FailsIfRestartedReplicasCountAsVoters) {
+  EXPECT_NE(FindViolation(kThreeReplicas, Weakening::kRestartedReplicasVote), Violation::kNone);
+}
+
+TEST(ProtocolModelTest, FailsBeyondFaultAssumption) {
+  const ModelBounds bounds{.replica_count = 3, .start_count = 2, .disk_loss_count = 3};
+  EXPECT_NE(FindViolation(bounds, Weakening::kOneMoreStaleNode), Violation::kNone);
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,195 @@
+#include "replica/replica_server.h"
+
+#include <atomic>
+#include <condition_variable>
+#include <thread>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "replica/catch_up.h"
+#include "replica/replica_collector.h"
+#include "replica/repository_service.h"
+
+namespace zenith {
+namespace {
+
+constexpr Duration kCatchUpRetryDelay = std::chrono::milliseconds(250);
+
+// Refuses a directory that belongs to a repository with another root key.
+Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_root) {
+  const auto head = repository.GetHead();
+  if (head == nullptr) return OkStatus();
+  const auto load = [&](const ObjectRef& object) { return repository.objects().Get(object); };
+  const Status status = VerifyManifest(head->text, trusted_root, nullptr, load).status();
+  if (!absl::IsUnauthenticated(status)) return OkStatus();  // A damaged key list gets repaired.
+  return AddContext(status, fmt::format("the manifest in {} does not match --trust",
+                                        Quote(repository.directory())));
+}
+
+class ReplicaServerImpl final : public ReplicaServer {
+ public:
+  ReplicaServerImpl(ReplicaOptions options, std::unique_ptr<Repository> repository,
+                    std::unique_ptr<HttpClient> http)
+      : options_(std::move(options)), repository_(std::move(repository)), http_(std::move(http)) {}
+
+  ~ReplicaServerImpl() override {
+    stop_source_.request_stop();
+    if (server_ != nullptr) server_->Stop();
+  }
+
+  Status Listen() {
+    HttpServerOptions options;
+    options.listen_address = options_.listen_address;
+    options.max_body_bytes = 8 * kMaxKeyListBytes;
+    options.max_total_body_bytes = 8 * options.max_body_bytes;
+    options.congestion_control = "bbr";
+    options.check_health = [this] { return GetCatchUpStatus(); };
+    ZENITH_ASSIGN_OR_RETURN(
+        server_, HttpServer::Start(options, [this](HttpRequest request, HttpResponder responder) {
+          HandleRequest(std::move(request), std::move(responder));
+        }));
+    follower_.Start();
+    catch_up_thread_ = std::jthread([this] {
+      CatchUpAndServe();
+      ReportLag();
+    });
+    return OkStatus();
+  }
+
+  std::string url() const override { return server_->url(); }
+
+ private:
+  void HandleRequest(HttpRequest request, HttpResponder responder) {
+    if (request.path == kCollectUrlPath) return collector_.HandleRequest(request, responder);
+    if (request.path != kEpochUrlPath || request.method != "POST") {
+      return service_.HandleRequest(request, responder);
+    }
+    // A dropped responder answers 503.
+    epoch_pool_.TrySubmit([this, request = std::move(request), responder] {
+      const Status status = HandleEpochOffer(request.body);
+      const std::string_view nonce = request.GetQueryParameter(kNonceParameter).value_or("");
+      responder.Send(status.ok() ? service_.BuildStatusResponse(nonce) : MakeErrorResponse(status));
+    });
+  }
+
+  Status HandleEpochOffer(std::string_view message) {
+    ZENITH_ASSIGN_OR_RETURN(const EpochOffer offer,
+                            VerifyEpochOffer(message, *repository_, options_.trusted_root));
+    ZENITH_ASSIGN_OR_RETURN(const bool is_accepted, epochs_.Accept(offer));
+    if (is_accepted && offer.admitted_instance == service_.instance()) is_voter_ = true;
+    return OkStatus();
+  }
+
+  void AddStatus(NodeStatus& status) const {
+    status.is_voter = is_voter_;
+    status.epoch = epochs_.GetEpoch();
+    status.replica_urls = epochs_.GetReplicaUrls();
+    status.error = GetMessage(GetCatchUpStatus());
+    FollowerProgress progress = follower_.GetProgress();
+    status.lag_seconds = ToSeconds(progress.lag);
+    status.peers = std::move(progress.upstreams);
+  }
+
+  Status GetCatchUpStatus() const {
+    if (service_.IsServing()) return OkStatus();
+    const std::lock_guard lock(mutex_);
+    return catch_up_status_;
+  }
+
+  void NotifySyncAttempt() {
+    const std::lock_guard lock(mutex_);
+    has_new_progress_ |= follower_.GetProgress().has_reached_origin;
+    progress_changed_.notify_all();
+  }
+
+  void CatchUpAndServe() {
+    scrubber_.WaitForStartupCheck();
+    while (!stop_token_.stop_requested()) {
+      const Status status =
+          catch_up_.TryToCatchUp(follower_.GetProgress(), service_.GetStatus(), stop_token_);
+      if (stop_token_.stop_requested()) return;
+      if (status.ok()) {
+        repository_->MarkCaughtUp();
+        service_.StartServing();
+        return LogInfo("caught up; serving revision {}", repository_->GetHead()->manifest.revision);
+      }
+      std::unique_lock lock(mutex_);
+      if (std::exchange(catch_up_status_, status) != status) LogInfo("not serving yet: {}", status);
+      progress_changed_.wait_for(lock, stop_token_, kCatchUpRetryDelay,
+                                 [&] { return std::exchange(has_new_progress_, false); });
+    }
+  }
+
+  void ReportLag() const {
+    Gauge& lag = GetGauge("zenith_replica_lag_seconds",
+                          "For how long an upstream has offered a revision that is not stored.");
+    do {
+      lag.Set(ToSeconds(follower_.GetProgress().lag));
+    } while (SleepUnlessStopped(std::chrono::seconds(1), stop_token_));
+  }
+
+  const ReplicaOptions options_;
+  const std::unique_ptr<Repository> repository_;
+  const std::unique_ptr<HttpClient> http_;
+  std::stop_source stop_source_;
+  const std::stop_token stop_token_ = stop_source_.get_token();
+  std::atomic<bool> is_voter_ = false;
+
+  mutable std::mutex mutex_;  // Guards the two members below.
+  Status catch_up_status_ = UnavailableError("syncing with the upstreams");
+  bool has_new_progress_ = false;
+  std::condition_variable_any progress_changed_;
+
+  // Each member is destroyed, and its threads joined, before the members that those threads use.
+  EpochStore epochs_{repository_.get()};
+  Synchronizer synchronizer_{repository_.get(),
+                             {.trusted_root = options_.trusted_root,
+                              .parallel_request_count = options_.parallel_request_count,
+                              .stop_token = stop_token_,
+                              .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
+  CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_, http_.get(),
+                    options_.upstream_urls};
+  ObjectRepairer repairer_{&repository_->objects(), http_.get(),
+                           [this] { return catch_up_.ListSourceUrls(); }, stop_token_};
+  RepositoryService service_{repository_.get(), &repairer_, kReplicaRole,
+                             [this](NodeStatus& status) { AddStatus(status); }};
+  Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
+  UpstreamFollower follower_{&synchronizer_,
+                             http_.get(),
+                             options_.upstream_urls,
+                             options_.sync_interval,
+                             [this] { NotifySyncAttempt(); },
+                             stop_token_};
+  ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
+                              [this] {
+                                return service_.IsServing() &&
+                                       follower_.GetProgress().lag < std::chrono::seconds(1);
+                              },
+                              stop_token_};
+  ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
+  std::unique_ptr<HttpServer> server_;
+  std::jthread catch_up_thread_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<ReplicaServer>> ReplicaServer::Start(ReplicaOptions options) {
+  if (options.upstream_urls.empty()) return InvalidArgumentError("no --upstream is given");
+  if (options.sync_interval < std::chrono::milliseconds(1)) {
+    return InvalidArgumentError("--sync-interval must be at least 1ms");
+  }
+  if (options.parallel_request_count < 1 || options.parallel_request_count > 1024) {
+    return InvalidArgumentError("--parallel-requests is {}, but must be from 1 to 1024",
+                                options.parallel_request_count);
+  }
+  ZENITH_ASSIGN_OR_RETURN(auto repository,
+                          Repository::Open(&GetRealFileSystem(), options.directory));
+  ZENITH_RETURN_IF_ERROR(ValidateStoredManifest(*repository, options.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
+  auto server = std::make_unique<ReplicaServerImpl>(std::move(options), std::move(repository),
+                                                    std::move(http));
+  ZENITH_RETURN_IF_ERROR(server->Listen());
+  return server;
+}
+
+}  // namespace zenith

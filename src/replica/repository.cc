@@ -1,0 +1,185 @@
+#include "replica/repository.h"
+
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "base/logging.h"
+#include "replica/object_walker.h"
+
+namespace zenith {
+namespace {
+
+// Changes whenever `path` is copied or restored, because no tool can set an inode's ctime.
+StatusOr<std::string> GetFileFingerprint(const std::string& path) {
+  struct stat info {};
+  if (stat(path.c_str(), &info) != 0) return ErrnoError(errno, "cannot stat " + Quote(path));
+  return fmt::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+}
+
+}  // namespace
+
+Repository::Repository(FileSystem* file_system, const std::string& directory)
+    : file_system_(*file_system),
+      directory_(directory),
+      state_directory_(directory + "/state"),
+      manifest_path_(directory + "/manifest"),
+      retired_manifests_(file_system, state_directory_ + "/retired") {}
+
+StatusOr<std::unique_ptr<Repository>> Repository::Open(FileSystem* file_system,
+                                                       const std::string& directory) {
+  if (directory.empty()) return InvalidArgumentError("the repository directory has an empty name");
+  std::unique_ptr<Repository> repository(new Repository(file_system, directory));
+  ZENITH_RETURN_IF_ERROR(repository->CreateLayout());
+  ZENITH_RETURN_IF_ERROR(repository->LoadHead());
+  ZENITH_RETURN_IF_ERROR(repository->DetectRestoredCopy());
+  ZENITH_RETURN_IF_ERROR(repository->DetectChangesSinceCommit());
+  return repository;
+}
+
+Status Repository::CreateLayout() {
+  const std::string objects_directory = directory_ + "/objects";
+  const std::string staging_directory = state_directory_ + "/staging";
+  const bool is_new = absl::IsNotFound(file_system_.GetFileInfo(directory_).status());
+  for (const std::string& path :
+       {objects_directory, staging_directory, state_directory_ + "/retired"}) {
+    ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(path));
+  }
+  StatusOr<FileDescriptor> lock = LockFile(state_directory_ + "/lock");
+  if (absl::IsFailedPrecondition(lock.status())) {
+    return FailedPreconditionError("repository {} is in use by another process", Quote(directory_));
+  }
+  ZENITH_ASSIGN_OR_RETURN(lock_, std::move(lock));
+  if (is_new) ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_ + "/.."));
+  // A killed process may have renamed a manifest or an epoch without making that durable.
+  ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+  ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(state_directory_));
+  ZENITH_ASSIGN_OR_RETURN(objects_,
+                          ObjectStore::Open(&file_system_, objects_directory, staging_directory));
+  ZENITH_ASSIGN_OR_RETURN(complete_set_,
+                          CompleteSet::Open(&file_system_, state_directory_ + "/complete"));
+  return OkStatus();
+}
+
+StatusOr<std::shared_ptr<const RepositoryHead>> Repository::MakeHead(
+    std::string_view manifest_text) {
+  auto head = std::make_shared<RepositoryHead>();
+  head->text = manifest_text;
+  ZENITH_ASSIGN_OR_RETURN(head->manifest, DecodeManifest(manifest_text));
+  ZENITH_ASSIGN_OR_RETURN(const std::string key_list, objects_->Get(head->manifest.key_list));
+  ZENITH_ASSIGN_OR_RETURN(head->key_list, DecodeKeyList(key_list));
+  return head;
+}
+
+Status Repository::LoadHead() {
+  const StatusOr<std::string> text = ReadFile(file_system_, manifest_path_, kMaxManifestBytes);
+  if (absl::IsNotFound(text.status())) return OkStatus();
+  const auto head = text.ok() ? MakeHead(*text) : text.status();
+  const Status& status = head.status();
+  if (status.ok()) {
+    head_ = *head;
+  } else if (IsAbsentOrDamaged(status) || absl::IsUnauthenticated(status) ||
+             absl::IsResourceExhausted(status)) {
+    LogError("ignoring the damaged manifest {}: {}", Quote(manifest_path_), status);
+  } else {
+    return AddContext(status, Quote(manifest_path_));
+  }
+  return OkStatus();
+}
+
+Status Repository::DetectRestoredCopy() {
+  const std::string identity_path = state_directory_ + "/identity";
+  const std::string marker_path = state_directory_ + "/restored";
+  ZENITH_ASSIGN_OR_RETURN(const std::string fingerprint,
+                          GetFileFingerprint(state_directory_ + "/lock"));
+  const StatusOr<std::string> recorded = ReadFile(file_system_, identity_path, kKiB);
+  const bool has_same_identity = recorded.ok() && *recorded == fingerprint;
+  // A copy of a directory in use may hold a newer log than objects.
+  if (!has_same_identity || head_ == nullptr) {
+    ZENITH_RETURN_IF_ERROR(complete_set_->RetainOnly([](const Reference&) { return false; }));
+  }
+  is_restored_copy_ = (!has_same_identity && head_ != nullptr) ||
+                      !absl::IsNotFound(file_system_.GetFileInfo(marker_path).status());
+  if (has_same_identity) return OkStatus();
+  // On a full disk these writes fail, and the next start reaches the same conclusion.
+  if (!is_restored_copy_ || WriteFileDurably(file_system_, marker_path, "").ok()) {
+    WriteFileDurably(file_system_, identity_path, fingerprint).IgnoreError();
+  }
+  return OkStatus();
+}
+
+void Repository::MarkCaughtUp() {
+  if (is_restored_copy_.exchange(false)) {
+    file_system_.RemoveFile(state_directory_ + "/restored").IgnoreError();
+  }
+}
+
+Status Repository::DetectChangesSinceCommit() {
+  if (head_ == nullptr) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const FileInfo manifest_info, file_system_.GetFileInfo(manifest_path_));
+  ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects_->GetLastChangeTimeNs());
+  has_changed_since_commit_ = is_restored_copy_ || change_time_ns > manifest_info.mtime_ns;
+  return OkStatus();
+}
+
+std::shared_ptr<const RepositoryHead> Repository::GetHead() const {
+  const std::lock_guard lock(head_mutex_);
+  return head_;
+}
+
+StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& reference,
+                                                           const RepositoryCommitOptions& options) {
+  if (options.stop_token.stop_requested()) return CancelledError("the server is stopping");
+  const ObjectRef& object = reference.object;
+  StatusOr<std::string> bytes = NotFoundError("object {} is absent", object.hash);
+  if (reference.kind == ObjectKind::kPack) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects_->Contains(object));
+    if (is_present) return std::vector<Reference>();
+  } else {
+    bytes = objects_->Get(object);
+  }
+  if (options.fetch_object && IsAbsentOrDamaged(bytes.status())) {
+    ZENITH_ASSIGN_OR_RETURN(bytes, options.fetch_object(object));
+    ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, *bytes));
+  }
+  ZENITH_RETURN_IF_ERROR(bytes.status());
+  return ListReferences(reference.kind, *bytes);
+}
+
+Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+  const std::lock_guard commit_lock(commit_mutex_);
+  const SweepBlocker sweep_blocker(&leases_);
+  const uint64_t lost_object_count = objects_->GetLostObjectCount();
+
+  std::mutex completed_mutex;
+  std::vector<Reference> completed;
+  const auto visit = [&](const Reference& reference) {
+    if (reference.kind != ObjectKind::kPack) {
+      const std::lock_guard lock(completed_mutex);
+      completed.push_back(reference);
+    }
+    return EnsurePresent(reference, options);
+  };
+  const auto is_complete = [&](const Reference& reference) {
+    // Key lists are few, and nothing works without them, so every commit reads them.
+    return reference.kind != ObjectKind::kKeyList &&
+           complete_set_->Find(reference.object.hash) == reference;
+  };
+  ZENITH_RETURN_IF_ERROR(
+      ObjectWalker(options.thread_count).Walk(ListReferences(manifest), visit, is_complete));
+  ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
+
+  ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<const RepositoryHead> head, MakeHead(manifest_text));
+  const std::shared_ptr<const RepositoryHead> previous = GetHead();
+  if (previous == nullptr || previous->text != manifest_text) {
+    if (previous != nullptr) ZENITH_RETURN_IF_ERROR(retired_manifests_.Add(previous->text));
+    ZENITH_RETURN_IF_ERROR(WriteFileDurably(file_system_, manifest_path_, manifest_text));
+  }
+  complete_set_->Add(completed);
+  const std::lock_guard head_lock(head_mutex_);
+  head_ = std::move(head);
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,187 @@
+#include "replica/repository_service.h"
+
+#include "base/metrics.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kObjectThreadCount = 32;
+constexpr uint64_t kMaxRememberedVerifications = 65536;
+// A file whose size and mtime are unchanged is not hashed again for this long.
+constexpr Duration kVerificationLifetime = std::chrono::minutes(1);
+
+void SendObject(const HttpHeaders& headers, const HttpBody& body, const HttpResponder& responder) {
+  static Counter& object_count = GetCounter("zenith_served_objects_total", "Objects served.");
+  static Counter& byte_count = GetCounter("zenith_served_bytes_total", "Bytes of objects served.");
+  HttpResponse response = MakeObjectResponse(headers, body);
+  object_count.Increment();
+  byte_count.Increment(static_cast<double>(response.body.size()));
+  responder.Send(std::move(response));
+}
+
+HttpBody MakeFileBody(const std::shared_ptr<File>& file, uint64_t size) {
+  return HttpBody::FromDescriptor(file->descriptor(), {0, size}, file);
+}
+
+StatusOr<HttpBody> OpenRepairedObject(ObjectStore& objects, const Hash& hash) {
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, objects.OpenObject(hash));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  return MakeFileBody(file, size);
+}
+
+// Names no local path.
+HttpResponse MakeObjectErrorResponse(const Hash& hash, const Status& problem) {
+  return MakeErrorResponse(absl::IsNotFound(problem)
+                               ? NotFoundError("no object {}", hash)
+                               : DataLossError("object {} is damaged or unreadable here", hash));
+}
+
+}  // namespace
+
+RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* repairer,
+                                     std::string_view role,
+                                     std::function<void(NodeStatus&)> add_status)
+    : repository_(*repository),
+      repairer_(*repairer),
+      role_(role),
+      instance_(GenerateNonce()),
+      add_status_(std::move(add_status)),
+      verifications_(kMaxRememberedVerifications),
+      object_pool_("serve", kObjectThreadCount) {
+  NotifyHeadChanged();
+}
+
+void RepositoryService::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
+  const std::optional<ObjectUrlPath> object_path = ParseObjectUrlPath(request.path);
+  const bool is_object = object_path && object_path->prefix.empty();
+  if (!is_object && request.path != kManifestUrlPath && request.path != kStatusUrlPath) {
+    return responder.Send(MakeErrorResponse(NotFoundError("no such path {}", Quote(request.path))));
+  }
+  if (request.method != "GET") {
+    HttpResponse response = MakeTextResponse(405, "only GET and HEAD are allowed");
+    response.headers.Add("Allow", "GET, HEAD");
+    return responder.Send(std::move(response));
+  }
+  if (!is_object) {
+    const std::string nonce(request.GetQueryParameter(kNonceParameter).value_or(""));
+    return AnswerOrWait(request, {responder, request.path == kStatusUrlPath, nonce});
+  }
+  const auto serve = [this, hash = object_path->hash, headers = request.headers, responder] {
+    ServeObject(hash, headers, responder);
+  };
+  if (!object_pool_.TrySubmit(serve)) {
+    responder.Send(MakeErrorResponse(UnavailableError("too many requests are queued")));
+  }
+}
+
+void RepositoryService::StartServing() {
+  ZENITH_CHECK(repository_.GetHead() != nullptr);
+  if (!is_serving_.exchange(true)) NotifyHeadChanged();
+}
+
+void RepositoryService::NotifyHeadChanged() {
+  static Gauge& revision = GetGauge("zenith_repository_revision", "The stored revision.");
+  static Gauge& publish_time = GetGauge("zenith_repository_publish_timestamp_seconds",
+                                        "When the stored revision was published.");
+  static Gauge& serving = GetGauge("zenith_repository_serving", "1 if the manifest is served.");
+  std::unique_lock lock(mutex_);
+  if (const auto head = repository_.GetHead()) {
+    revision.Set(static_cast<double>(head->manifest.revision));
+    publish_time.Set(static_cast<double>(head->manifest.publish_unix_seconds));
+  }
+  serving.Set(is_serving_ ? 1 : 0);
+  const std::map<uint64_t, Waiter> waiters = std::exchange(waiters_, {});
+  lock.unlock();
+  for (const auto& [id, waiter] : waiters) AnswerWaiter(waiter);
+}
+
+NodeStatus RepositoryService::GetStatus() const {
+  NodeStatus status;
+  status.role = role_;
+  status.instance = instance_;
+  status.unix_seconds = GetUnixSeconds();
+  status.is_serving = is_serving_;
+  status.damaged_object_count = repairer_.GetDamagedCount();
+  if (const auto head = repository_.GetHead()) {
+    status.revision = head->manifest.revision;
+    status.manifest = head->text;
+  }
+  add_status_(status);
+  return status;
+}
+
+HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) const {
+  if (!is_serving_) {
+    return MakeErrorResponse(UnavailableError("this {} has not caught up since its start", role_));
+  }
+  const auto head = repository_.GetHead();
+  HttpResponse response = MakeManifestResponse(
+      HttpBody::FromString(head->text), std::chrono::seconds(head->manifest.lifetime_seconds));
+  response.headers.Add(kRoleHeader, role_);
+  if (!nonce.empty()) response.headers.Add(kNonceHeader, nonce);
+  return response;
+}
+
+HttpResponse RepositoryService::BuildStatusResponse(std::string_view nonce) const {
+  return MakeJsonResponse(200, EncodeNodeStatus(GetStatus(), nonce));
+}
+
+void RepositoryService::AnswerWaiter(const Waiter& waiter) const {
+  waiter.responder.Send(waiter.is_status_request ? BuildStatusResponse(waiter.nonce)
+                                                 : BuildManifestResponse(waiter.nonce));
+}
+
+void RepositoryService::AnswerOrWait(const HttpRequest& request, const Waiter& waiter) {
+  const std::optional<LongPoll> poll = ParseLongPoll(request);
+  std::unique_lock lock(mutex_);
+  if (!poll || !is_serving_ || repository_.GetHead()->manifest.revision > poll->after_revision) {
+    lock.unlock();
+    return AnswerWaiter(waiter);
+  }
+  const uint64_t id = next_waiter_id_++;
+  waiters_.emplace(id, waiter);
+  lock.unlock();
+  waiter.responder.CallAfter(poll->wait, [this, id] {
+    std::unique_lock timeout_lock(mutex_);
+    const auto expired = waiters_.extract(id);
+    timeout_lock.unlock();
+    if (expired) AnswerWaiter(expired.mapped());
+  });
+}
+
+StatusOr<HttpBody> RepositoryService::OpenVerifiedObject(const Hash& hash, bool must_verify) {
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, repository_.objects().OpenObject(hash));
+  ZENITH_ASSIGN_OR_RETURN(const FileInfo info, repository_.objects().GetObjectInfo(hash));
+  const MonotonicTime now = GetMonotonicTime();
+  const std::optional<Verification> last = verifications_.Find(hash);
+  if (must_verify || !last || now - last->time > kVerificationLifetime ||
+      last->info.size != info.size || last->info.mtime_ns != info.mtime_ns) {
+    const Status status = VerifyObjectFile(*file, hash);
+    if (!status.ok()) {
+      verifications_.Erase(hash);
+      repairer_.ReportDamage(hash, status);
+      return status;
+    }
+    verifications_.Insert(hash, {info, now}, 1);
+  }
+  return MakeFileBody(file, info.size);
+}
+
+void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers,
+                                    const HttpResponder& responder) {
+  const StatusOr<HttpBody> body =
+      OpenVerifiedObject(hash, headers.GetCacheDirective("no-cache").has_value());
+  if (body.ok()) return SendObject(headers, *body, responder);
+  if (headers.Contains(kRepairHeader)) {
+    return responder.Send(MakeObjectErrorResponse(hash, body.status()));
+  }
+  // The repair may outlive this service, but not the repository.
+  repairer_.StartRepair(hash, [&objects = repository_.objects(), hash, headers, responder,
+                               problem = body.status()](const Status& repair) {
+    const StatusOr<HttpBody> repaired = repair.ok() ? OpenRepairedObject(objects, hash) : repair;
+    if (repaired.ok()) return SendObject(headers, *repaired, responder);
+    responder.Send(MakeObjectErrorResponse(hash, problem));
+  });
+}
+
+}  // namespace zenith

@@ -1,0 +1,83 @@
+// The read protocol of an origin or a replica: the manifest, objects and the status.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/lru_cache.h"
+#include "base/thread_pool.h"
+#include "http/protocol.h"
+#include "http/server.h"
+#include "replica/node_status.h"
+#include "replica/object_repairer.h"
+#include "replica/repository.h"
+
+namespace zenith {
+
+// On manifest responses: kOriginRole or kReplicaRole. A static web server sends none.
+inline constexpr std::string_view kRoleHeader = "Zenith-Role";
+// On manifest responses: the request's kNonceParameter.
+inline constexpr std::string_view kNonceHeader = "Zenith-Nonce";
+
+// Objects and the status are served from the start, the manifest only after StartServing. An object
+// is verified before it is sent; one that is absent or damaged is fetched from another node first.
+// Thread-safe. The HTTP server must stop before this is destroyed.
+class RepositoryService {
+ public:
+  // `add_status` fills in what only the role knows. It runs after the head has been read, which the
+  // replication protocol relies on, and must not block.
+  RepositoryService(Repository* repository, ObjectRepairer* repairer, std::string_view role,
+                    std::function<void(NodeStatus&)> add_status);
+
+  // Answers any request, with an error if it is not part of the read protocol. Never blocks.
+  void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
+
+  void StartServing();
+  bool IsServing() const { return is_serving_; }
+
+  // Answers the waiting long polls. Call it after every commit.
+  void NotifyHeadChanged();
+
+  NodeStatus GetStatus() const;
+  HttpResponse BuildStatusResponse(std::string_view nonce) const;
+  const std::string& instance() const { return instance_; }
+
+ private:
+  struct Waiter {
+    HttpResponder responder;
+    bool is_status_request = false;
+    std::string nonce;
+  };
+  struct Verification {
+    FileInfo info;
+    MonotonicTime time;
+  };
+
+  HttpResponse BuildManifestResponse(std::string_view nonce) const;
+  void AnswerWaiter(const Waiter& waiter) const;
+  void AnswerOrWait(const HttpRequest& request, const Waiter& waiter);
+  StatusOr<HttpBody> OpenVerifiedObject(const Hash& hash, bool must_verify);
+  void ServeObject(const Hash& hash, const HttpHeaders& headers, const HttpResponder& responder);
+
+  Repository& repository_;
+  ObjectRepairer& repairer_;
+  const std::string role_;
+  const std::string instance_;
+  const std::function<void(NodeStatus&)> add_status_;
+  std::atomic<bool> is_serving_ = false;
+
+  std::mutex mutex_;  // Guards the two members below.
+  std::map<uint64_t, Waiter> waiters_;
+  uint64_t next_waiter_id_ = 0;
+
+  LruCache<Hash, Verification> verifications_;
+  ThreadPool object_pool_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,150 @@
+#include "replica/synchronizer.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace zenith {
+
+FetcherOptions MakeBulkFetcherOptions(std::vector<std::string> urls, int parallel_request_count) {
+  FetcherOptions options;
+  options.replica_urls = std::move(urls);
+  options.min_bytes_per_second = 2 * kKiB;
+  options.max_concurrent_fetches = parallel_request_count;
+  return options;
+}
+
+Status Synchronizer::SelectSources(const std::vector<std::string>& source_urls) {
+  if (fetcher_ != nullptr && source_urls == source_urls_) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(fetcher_, Fetcher::Create(MakeBulkFetcherOptions(
+                                        source_urls, options_.parallel_request_count)));
+  source_urls_ = source_urls;
+  return OkStatus();
+}
+
+StatusOr<std::string> Synchronizer::LoadKeyList(const ObjectRef& object) {
+  if (object.size > kMaxKeyListBytes) return DataLossError("key list {} is too large", object.hash);
+  StatusOr<std::string> bytes = repository_.objects().Get(object);
+  return bytes.ok() ? bytes : fetcher_->GetObject(object);
+}
+
+StatusOr<PublicKey> Synchronizer::GetTrustedRoot(const Manifest& candidate) {
+  if (options_.trusted_root) return *options_.trusted_root;
+  if (const auto head = repository_.GetHead()) return head->key_list.root_key;
+  if (std::ranges::count(options_.own_signing_keys, candidate.signing_key) == 0) {
+    return UnauthenticatedError("revision {} is not signed by the given key; pass --trust root.pub",
+                                candidate.revision);
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadKeyList(candidate.key_list));
+  ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(bytes));
+  return key_list.root_key;
+}
+
+StatusOr<bool> Synchronizer::ShouldAdopt(std::string_view manifest_text, const Manifest& manifest) {
+  const auto head = repository_.GetHead();
+  const ObjectLoader loader = [this](const ObjectRef& object) { return LoadKeyList(object); };
+  if (head != nullptr) {
+    if (manifest.repository_name != head->manifest.repository_name) {
+      return FailedPreconditionError("the manifest is of repository {}, not {}",
+                                     manifest.repository_name, head->manifest.repository_name);
+    }
+    const bool is_behind = manifest.revision < head->manifest.revision &&
+                           manifest.key_list_number <= head->manifest.key_list_number;
+    if (is_behind || manifest_text == head->text) return false;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const PublicKey root, GetTrustedRoot(manifest));
+  if (head == nullptr) {
+    ZENITH_RETURN_IF_ERROR(VerifyManifest(manifest_text, root, nullptr, loader).status());
+    return true;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto current, VerifyManifest(head->text, root, nullptr, loader));
+  StatusOr<VerifiedManifest> candidate = VerifyManifest(manifest_text, root, &current, loader);
+  if (!candidate.ok() && manifest.revision > head->manifest.revision &&
+      head->key_list.HasSigningKey(manifest.signing_key)) {
+    // This node may hold an unconfirmed key change that the origin lost with its disk.
+    ZENITH_RETURN_IF_ERROR(VerifyManifest(manifest_text, root, nullptr, loader).status());
+    return true;
+  }
+  ZENITH_RETURN_IF_ERROR(candidate.status());
+  const ManifestOrder order = CompareManifests(*candidate, current);
+  if (order == ManifestOrder::kConflicting && manifest.root != head->manifest.root) {
+    return FailedPreconditionError("revision {} names another tree than the stored revision {}",
+                                   manifest.revision, head->manifest.revision);
+  }
+  return order == ManifestOrder::kNewer || order == ManifestOrder::kVoidsCurrent;
+}
+
+Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
+  static Counter& total_objects =
+      GetCounter("zenith_sync_objects_total", "Objects fetched by sync.");
+  static Counter& total_bytes = GetCounter("zenith_sync_bytes_total", "Bytes fetched by sync.");
+  const MonotonicTime start_time = GetMonotonicTime();
+  const auto previous_head = repository_.GetHead();
+  std::atomic<uint64_t> object_count = 0;
+  std::atomic<uint64_t> byte_count = 0;
+  const auto fetch_object = [&](const ObjectRef& object) {
+    StatusOr<std::string> bytes = fetcher_->GetObject(object);
+    if (!bytes.ok()) return bytes;
+    ++object_count;
+    byte_count += object.size;
+    total_objects.Increment();
+    total_bytes.Increment(static_cast<double>(object.size));
+    return bytes;
+  };
+  ZENITH_RETURN_IF_ERROR(repository_.Commit(
+      manifest_text, {fetch_object, options_.parallel_request_count, options_.stop_token}));
+  if (options_.on_head_changed) options_.on_head_changed();
+  if (object_count > 0 || previous_head == nullptr || previous_head->text != manifest_text) {
+    LogInfo("synced to revision {}: {} objects, {}, {:.2f} s",
+            repository_.GetHead()->manifest.revision, object_count.load(),
+            FormatByteSize(byte_count), ToSeconds(GetMonotonicTime() - start_time));
+  }
+  return OkStatus();
+}
+
+Status Synchronizer::SyncTo(std::string_view manifest_text,
+                            const std::vector<std::string>& source_urls, size_t source_index) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+  if (const auto head = repository_.GetHead(); head && head->text == manifest_text) {
+    return OkStatus();
+  }
+  const std::lock_guard lock(mutex_);
+  ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
+  const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
+  ZENITH_ASSIGN_OR_RETURN(const bool should_adopt, ShouldAdopt(manifest_text, manifest));
+  if (!should_adopt) return OkStatus();
+  fetcher_->sources().ReportReplicaRevision(static_cast<int>(source_index), manifest.revision);
+  return AddContext(FetchAndCommit(manifest_text),
+                    fmt::format("cannot sync to revision {}", manifest.revision));
+}
+
+void Synchronizer::SyncToAnswers(Survey& survey) {
+  std::vector<NodeAnswer> answers = std::exchange(survey.answers, {});
+  std::ranges::sort(answers, std::greater(),
+                    [](const NodeAnswer& answer) { return answer.status.revision; });
+  std::vector<std::string> urls;
+  for (const NodeAnswer& answer : answers) urls.push_back(answer.url);
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const std::string& manifest = answers[index].status.manifest;
+    const Status status = manifest.empty() ? OkStatus() : SyncTo(manifest, urls, index);
+    if (status.ok()) {
+      survey.answers.push_back(std::move(answers[index]));
+    } else {
+      survey.errors.push_back(fmt::format("{}: {}", urls[index], status));
+    }
+  }
+}
+
+Status Synchronizer::CompleteHead(const std::vector<std::string>& source_urls) {
+  const std::lock_guard lock(mutex_);
+  const auto head = repository_.GetHead();
+  if (head == nullptr) return UnavailableError("no manifest is stored");
+  ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
+  const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
+  return AddContext(FetchAndCommit(head->text),
+                    fmt::format("revision {} is incomplete", head->manifest.revision));
+}
+
+}  // namespace zenith

@@ -1,0 +1,71 @@
+// Brings a repository up to a manifest that another node offers.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fetch/fetcher.h"
+#include "format/trust.h"
+#include "replica/node_status.h"
+#include "replica/repository.h"
+
+namespace zenith {
+
+// Enough packs of 2 MiB to fill 10 Gbit/s at a round trip of 100 ms. Each costs a thread.
+inline constexpr int kDefaultParallelRequestCount = 64;
+
+// Returns the options of a fetcher whose many requests share one link, so that each may be slow.
+FetcherOptions MakeBulkFetcherOptions(std::vector<std::string> urls, int parallel_request_count);
+
+struct SynchronizerOptions {
+  // Unset means the root key of the repository's own key list. An empty repository then accepts
+  // only a manifest that one of `own_signing_keys` has signed.
+  std::optional<PublicKey> trusted_root;
+  std::vector<PublicKey> own_signing_keys;
+  int parallel_request_count = kDefaultParallelRequestCount;
+  std::stop_token stop_token;
+  // Called after each commit.
+  std::function<void()> on_head_changed;
+};
+
+// Thread-safe; syncs run one at a time.
+class Synchronizer {
+ public:
+  Synchronizer(Repository* repository, SynchronizerOptions options)
+      : repository_(*repository), options_(std::move(options)) {}
+
+  // Returns OK once the repository holds `manifest_text` or something newer. Objects come from
+  // `source_urls`, preferably from the one at `source_index`, which offered the manifest. A sync
+  // that fails keeps what it has fetched, so the next one resumes.
+  Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
+                size_t source_index);
+
+  // Syncs to the manifests of `survey`, newest first. Moves each answer that the repository cannot
+  // catch up with to the survey's errors, so that it does not count towards a quorum.
+  void SyncToAnswers(Survey& survey);
+
+  // Fetches whatever the current manifest reaches and the repository lacks, outside the complete
+  // catalogs. That is a full check for a restored copy, and nearly free otherwise.
+  Status CompleteHead(const std::vector<std::string>& source_urls);
+
+ private:
+  Status SelectSources(const std::vector<std::string>& source_urls);
+  StatusOr<std::string> LoadKeyList(const ObjectRef& object);
+  StatusOr<PublicKey> GetTrustedRoot(const Manifest& candidate);
+  StatusOr<bool> ShouldAdopt(std::string_view manifest_text, const Manifest& manifest);
+  Status FetchAndCommit(std::string_view manifest_text);
+
+  Repository& repository_;
+  const SynchronizerOptions options_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<std::string> source_urls_;
+  std::unique_ptr<Fetcher> fetcher_;  // Kept between syncs, with its open connections.
+};
+
+}  // namespace zenith

@@ -1,0 +1,147 @@
+#include "replica/upstream_follower.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "http/protocol.h"
+#include "replica/repository_service.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kFirstRetryDelay = milliseconds(50);
+// A publish waits for this replica, so an upstream that is back must be noticed soon.
+constexpr Duration kMaxPollRetryDelay = milliseconds(500);
+constexpr Duration kMaxSyncRetryDelay = seconds(5);
+constexpr milliseconds kResponseTimeout{3'000};
+
+}  // namespace
+
+UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, HttpClient* http,
+                                   std::vector<std::string> urls, Duration sync_interval,
+                                   std::function<void()> on_attempt_finished,
+                                   std::stop_token stop_token)
+    : synchronizer_(*synchronizer),
+      http_(*http),
+      urls_(std::move(urls)),
+      sync_interval_(sync_interval),
+      on_attempt_finished_(std::move(on_attempt_finished)),
+      stop_token_(std::move(stop_token)) {
+  for (const std::string& url : urls_) upstreams_.push_back({.status = {.url = url}});
+}
+
+void UpstreamFollower::Start() {
+  for (size_t index = 0; index < urls_.size(); ++index) {
+    threads_.emplace_back([this, index] { Follow(index); });
+  }
+}
+
+FollowerProgress UpstreamFollower::GetProgress() const {
+  const std::lock_guard lock(mutex_);
+  FollowerProgress progress;
+  progress.has_tried_every_upstream = std::ranges::all_of(upstreams_, &Upstream::has_been_tried);
+  progress.has_reached_origin = has_reached_origin_;
+  progress.has_reached_replica = has_reached_replica_;
+  const MonotonicTime now = GetMonotonicTime();
+  for (const Upstream& upstream : upstreams_) {
+    progress.lag = std::max<Duration>(progress.lag, now - upstream.lag_start_time.value_or(now));
+    progress.upstreams.push_back(upstream.status);
+  }
+  return progress;
+}
+
+StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
+    size_t index, std::optional<uint64_t> after_revision) {
+  const seconds wait = !after_revision ? seconds(0)
+                                       : std::clamp(std::chrono::floor<seconds>(sync_interval_),
+                                                    seconds(1), kMaxLongPollWait);
+  HttpClientRequest request;
+  const std::string nonce = GenerateNonce();
+  request.url =
+      fmt::format("{}{}{}{}={}", urls_[index],
+                  after_revision ? MakeLongPollUrlPath({*after_revision, wait}) : kManifestUrlPath,
+                  after_revision ? '&' : '?', kNonceParameter, nonce);
+  request.headers.Add("Cache-Control", "no-cache");
+  request.max_response_bytes = kMaxManifestBytes;
+  request.connect_timeout = kResponseTimeout;
+  request.stall_timeout = wait + kResponseTimeout;
+  request.total_timeout = wait + 2 * kResponseTimeout;
+  StatusOr<HttpClientResponse> response = http_.Send(std::move(request), stop_token_);
+  if (!response.ok()) return RemoveNonce(response.status(), nonce);
+  ZENITH_RETURN_IF_ERROR(response->ToStatus());
+  const HttpHeaders& headers = response->headers;
+  if (headers.Contains(kRoleHeader) || headers.Contains(kNonceHeader)) {
+    const std::optional<std::string_view> role = headers.Get(kRoleHeader);
+    if (headers.Get(kNonceHeader) != nonce || (role != kOriginRole && role != kReplicaRole)) {
+      return DataLossError("the manifest response is damaged, or answers an earlier request");
+    }
+  }
+  return response;
+}
+
+StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
+                                                    const HttpClientResponse& response) {
+  static Gauge& sync_time = GetGauge("zenith_replica_last_sync_timestamp_seconds",
+                                     "When this replica last held all that an upstream offered.");
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(response.body));
+  Upstream& upstream = upstreams_[index];
+  std::unique_lock lock(mutex_);
+  upstream.status.revision = manifest.revision;
+  if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
+  lock.unlock();
+  ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls_, index));
+  lock.lock();
+  upstream.lag_start_time.reset();
+  const bool is_replica = response.headers.Get(kRoleHeader) == kReplicaRole;
+  (is_replica ? has_reached_replica_ : has_reached_origin_) = true;
+  sync_time.SetToCurrentTime();
+  return manifest.revision;
+}
+
+void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
+  static Counter& error_count =
+      GetCounter("zenith_replica_sync_errors_total", "Failed manifest polls and syncs.");
+  if (!result.ok()) error_count.Increment();
+  std::unique_lock lock(mutex_);
+  Upstream& upstream = upstreams_[index];
+  upstream.has_been_tried = true;
+  const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
+  lock.unlock();
+  if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", urls_[index]);
+  if (!result.ok() && previous_error != GetMessage(result)) {
+    LogWarning("upstream {}: {}", urls_[index], result);
+  }
+  on_attempt_finished_();
+}
+
+void UpstreamFollower::Follow(size_t index) {
+  std::optional<uint64_t> known_revision;
+  Duration retry_delay = kFirstRetryDelay;
+  for (Duration delay(0); SleepUnlessStopped(delay, stop_token_);) {
+    const MonotonicTime start_time = GetMonotonicTime();
+    const StatusOr<HttpClientResponse> response = PollManifest(index, known_revision);
+    const StatusOr<uint64_t> revision =
+        response.ok() ? SyncToResponse(index, *response) : response.status();
+    if (stop_token_.stop_requested()) return;
+    RecordAttempt(index, revision.status());
+    if (!revision.ok()) {
+      known_revision.reset();
+      const Duration max_delay = response.ok() ? kMaxSyncRetryDelay : kMaxPollRetryDelay;
+      delay = std::min({retry_delay, max_delay, sync_interval_});
+      retry_delay = 2 * delay;
+      continue;
+    }
+    retry_delay = kFirstRetryDelay;
+    const bool has_changed = std::exchange(known_revision, *revision) != *revision;
+    const Duration min_period =
+        response->headers.Contains(kRoleHeader) ? kMaxPollRetryDelay : sync_interval_;
+    delay = has_changed ? Duration(0)
+                        : start_time + std::min(min_period, sync_interval_) - GetMonotonicTime();
+  }
+}
+
+}  // namespace zenith

@@ -1,0 +1,68 @@
+// Keeps a repository in step with its upstreams.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "http/client.h"
+#include "replica/node_status.h"
+#include "replica/synchronizer.h"
+
+namespace zenith {
+
+struct FollowerProgress {
+  bool has_tried_every_upstream = false;
+  // Since the start, the repository has reached the manifest of such an upstream. A static web
+  // server cannot say what it is a copy of, so it counts as the origin.
+  bool has_reached_origin = false;
+  bool has_reached_replica = false;
+  Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
+  std::vector<PeerStatus> upstreams;
+};
+
+// One thread per upstream long-polls its manifest, so a frozen upstream delays no other. An
+// upstream that ignores long polls is asked once per sync interval. Thread-safe. Request a stop
+// through `stop_token` before destroying this.
+class UpstreamFollower {
+ public:
+  // `on_attempt_finished` runs after each poll and the sync that it caused.
+  UpstreamFollower(Synchronizer* synchronizer, HttpClient* http, std::vector<std::string> urls,
+                   Duration sync_interval, std::function<void()> on_attempt_finished,
+                   std::stop_token stop_token);
+
+  void Start();
+  FollowerProgress GetProgress() const;
+
+ private:
+  struct Upstream {
+    PeerStatus status;
+    bool has_been_tried = false;
+    std::optional<MonotonicTime> lag_start_time;
+  };
+
+  void Follow(size_t index);
+  StatusOr<HttpClientResponse> PollManifest(size_t index, std::optional<uint64_t> after_revision);
+  // Returns the manifest's revision.
+  StatusOr<uint64_t> SyncToResponse(size_t index, const HttpClientResponse& response);
+  void RecordAttempt(size_t index, const Status& result);
+
+  Synchronizer& synchronizer_;
+  HttpClient& http_;
+  const std::vector<std::string> urls_;
+  const Duration sync_interval_;
+  const std::function<void()> on_attempt_finished_;
+  const std::stop_token stop_token_;
+
+  mutable std::mutex mutex_;  // Guards the three members below.
+  std::vector<Upstream> upstreams_;
+  bool has_reached_origin_ = false;
+  bool has_reached_replica_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace zenith

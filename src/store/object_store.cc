@@ -1,0 +1,242 @@
+#include "store/object_store.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/logging.h"
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+// A journaling file system serves concurrent flushes with one journal commit.
+constexpr int kFlushThreadCount = 32;
+// Each waiting object holds a file descriptor.
+constexpr size_t kMaxQueuedFlushCount = 256;
+constexpr size_t kVerifyBufferBytes = 256 * kKiB;
+
+}  // namespace
+
+ObjectStore::ObjectStore(FileSystem* file_system, std::string objects_directory,
+                         std::string staging_directory)
+    : file_system_(*file_system),
+      objects_directory_(std::move(objects_directory)),
+      staging_directory_(std::move(staging_directory)),
+      flush_pool_("flush", kFlushThreadCount, kMaxQueuedFlushCount) {}
+
+StatusOr<std::unique_ptr<ObjectStore>> ObjectStore::Open(FileSystem* file_system,
+                                                         std::string objects_directory,
+                                                         std::string staging_directory) {
+  ZENITH_ASSIGN_OR_RETURN(const auto leftovers, file_system->ListDirectory(staging_directory));
+  for (const std::string& name : leftovers) {
+    ZENITH_RETURN_IF_ERROR(file_system->RemoveFile(fmt::format("{}/{}", staging_directory, name)));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto bucket_names, file_system->ListDirectory(objects_directory));
+  std::unique_ptr<ObjectStore> store(
+      new ObjectStore(file_system, std::move(objects_directory), std::move(staging_directory)));
+  for (const std::string& name : bucket_names) {
+    const std::optional<std::string> prefix = DecodeHex(name);
+    if (prefix && prefix->size() == 1) store->existing_buckets_.set(uint8_t(prefix->front()));
+  }
+  // A killed process may have left renames that are visible but not durable.
+  store->dirty_buckets_ = store->existing_buckets_;
+  return store;
+}
+
+std::string ObjectStore::GetBucketPath(size_t bucket) const {
+  return fmt::format("{}/{:02x}", objects_directory_, bucket);
+}
+
+std::string ObjectStore::GetFinalPath(const Hash& hash) const {
+  return fmt::format("{}/{}", GetBucketPath(hash.bytes[0]), hash.ToHex().substr(2));
+}
+
+std::string ObjectStore::GetStagingPath(uint64_t sequence_number) const {
+  return fmt::format("{}/{}", staging_directory_, sequence_number);
+}
+
+template <typename Function>
+auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
+  std::unique_lock lock(mutex_);
+  if (const auto staged = staged_objects_.find(hash); staged != staged_objects_.end()) {
+    const std::string staging_path = GetStagingPath(staged->second);
+    lock.unlock();
+    auto result = access(staging_path);
+    if (!absl::IsNotFound(result.status())) return result;  // Else it was renamed meanwhile.
+  } else {
+    lock.unlock();
+  }
+  return access(GetFinalPath(hash));
+}
+
+Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
+  if (const auto existing = OpenObject(hash); existing.ok()) {
+    if (VerifyObjectFile(**existing, hash).ok()) return OkStatus();
+  }
+  const uint64_t sequence_number = next_sequence_number_++;
+  const std::string path = GetStagingPath(sequence_number);
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                          file_system_.OpenFile(path, OpenMode::kTruncate));
+  const Status status = file->WriteAt(0, bytes);
+  bool is_staged = false;
+  if (status.ok()) {
+    const std::lock_guard lock(mutex_);
+    is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
+    if (is_staged) staged_sequence_numbers_.insert(sequence_number);
+  }
+  if (is_staged) {
+    flush_pool_.Submit(
+        [this, hash, sequence_number, file] { Flush(hash, sequence_number, *file); });
+  } else {
+    file_system_.RemoveFile(path).IgnoreError();  // The next Open removes it otherwise.
+  }
+  return AddContext(status, fmt::format("cannot store object {}", hash));
+}
+
+Status ObjectStore::MoveToBucket(const Hash& hash, const std::string& staging_path) {
+  Status status = file_system_.RenameFile(staging_path, GetFinalPath(hash));
+  if (!absl::IsNotFound(status)) return status;
+  ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(GetBucketPath(hash.bytes[0])));
+  return file_system_.RenameFile(staging_path, GetFinalPath(hash));
+}
+
+void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, File& file) {
+  const std::string staging_path = GetStagingPath(sequence_number);
+  Status status = file.Sync();
+  if (status.ok()) status = MoveToBucket(hash, staging_path);
+  if (!status.ok()) {
+    LogError("cannot store object {}: {}", hash, status);
+    file_system_.RemoveFile(staging_path).IgnoreError();
+  }
+  const size_t bucket = hash.bytes[0];
+  const std::lock_guard lock(mutex_);
+  if (status.ok()) {
+    is_objects_directory_dirty_ |= !existing_buckets_[bucket];
+    existing_buckets_.set(bucket);
+    dirty_buckets_.set(bucket);
+  } else {
+    ++lost_object_count_;
+    last_flush_error_ = AddContext(status, fmt::format("cannot store object {}", hash));
+  }
+  staged_objects_.erase(hash);
+  staged_sequence_numbers_.erase(sequence_number);
+  flush_finished_.notify_all();
+}
+
+uint64_t ObjectStore::GetLostObjectCount() const {
+  const std::lock_guard lock(mutex_);
+  return lost_object_count_;
+}
+
+Status ObjectStore::Sync(uint64_t lost_object_count) {
+  {
+    const uint64_t end_sequence_number = next_sequence_number_;
+    std::unique_lock lock(mutex_);
+    flush_finished_.wait(lock, [&] {
+      return staged_sequence_numbers_.empty() ||
+             *staged_sequence_numbers_.begin() >= end_sequence_number;
+    });
+    if (lost_object_count_ != lost_object_count) return last_flush_error_;
+  }
+  return SyncDirectories();
+}
+
+Status ObjectStore::SyncDirectories() {
+  const std::lock_guard sync_lock(directory_sync_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::bitset<kBucketCount> buckets = std::exchange(dirty_buckets_, {});
+  std::vector<std::string> paths;
+  if (std::exchange(is_objects_directory_dirty_, false)) paths.push_back(objects_directory_);
+  lock.unlock();
+
+  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    if (buckets[bucket]) paths.push_back(GetBucketPath(bucket));
+  }
+  Status status = RunInParallel(paths.size(), kFlushThreadCount, [&](size_t index) {
+    const Status result = file_system_.SyncDirectory(paths[index]);
+    return absl::IsNotFound(result) ? OkStatus() : result;  // Its objects count as missing.
+  });
+  if (!status.ok()) {
+    lock.lock();
+    dirty_buckets_ |= buckets;
+    is_objects_directory_dirty_ = true;
+  }
+  return status;
+}
+
+StatusOr<std::unique_ptr<File>> ObjectStore::OpenObject(const Hash& hash) {
+  return AccessObject(
+      hash, [&](const std::string& path) { return file_system_.OpenFile(path, OpenMode::kRead); });
+}
+
+StatusOr<FileInfo> ObjectStore::GetObjectInfo(const Hash& hash) {
+  return AccessObject(hash,
+                      [&](const std::string& path) { return file_system_.GetFileInfo(path); });
+}
+
+StatusOr<bool> ObjectStore::Contains(const ObjectRef& object) {
+  const StatusOr<FileInfo> info = GetObjectInfo(object.hash);
+  if (info.ok()) return !info->is_directory && info->size == object.size;
+  if (absl::IsNotFound(info.status())) return false;
+  return info.status();
+}
+
+StatusOr<std::string> ObjectStore::ReadRange(const Hash& hash, uint64_t offset, uint64_t size) {
+  ZENITH_ASSIGN_OR_RETURN(const auto file, OpenObject(hash));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
+  if (offset <= file_size && size <= file_size - offset) {
+    std::string bytes(size, '\0');
+    ZENITH_ASSIGN_OR_RETURN(const size_t read_size, file->ReadAt(offset, bytes));
+    if (read_size == size) return bytes;
+  }
+  return DataLossError("object {} has {} bytes, too few to read {} at offset {}", hash, file_size,
+                       size, offset);
+}
+
+StatusOr<std::string> ObjectStore::Get(const ObjectRef& object) {
+  ZENITH_ASSIGN_OR_RETURN(std::string bytes, ReadRange(object.hash, 0, object.size));
+  if (ComputeHash(bytes) != object.hash) {
+    return DataLossError("object {} does not match its hash", object.hash);
+  }
+  return bytes;
+}
+
+StatusOr<std::vector<Hash>> ObjectStore::ListBucket(size_t bucket) {
+  const auto names = file_system_.ListDirectory(GetBucketPath(bucket));
+  if (!names.ok() && !absl::IsNotFound(names.status())) return names.status();
+  std::vector<Hash> hashes;
+  if (!names.ok()) return hashes;
+  for (const std::string& name : *names) {
+    const StatusOr<Hash> hash = Hash::FromHex(fmt::format("{:02x}{}", bucket, name));
+    if (hash.ok()) hashes.push_back(*hash);
+  }
+  return hashes;
+}
+
+StatusOr<int64_t> ObjectStore::GetLastChangeTimeNs() {
+  ZENITH_ASSIGN_OR_RETURN(const FileInfo top_info, file_system_.GetFileInfo(objects_directory_));
+  int64_t change_time_ns = top_info.mtime_ns;
+  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    const StatusOr<FileInfo> info = file_system_.GetFileInfo(GetBucketPath(bucket));
+    if (info.ok()) change_time_ns = std::max(change_time_ns, info->mtime_ns);
+    if (!info.ok() && !absl::IsNotFound(info.status())) return info.status();
+  }
+  return change_time_ns;
+}
+
+Status ObjectStore::Remove(const Hash& hash) { return file_system_.RemoveFile(GetFinalPath(hash)); }
+
+Status VerifyObjectFile(File& file, const Hash& hash) {
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
+  std::string buffer(std::min<uint64_t>(file_size, kVerifyBufferBytes), '\0');
+  Hasher hasher;
+  for (uint64_t offset = 0; offset < file_size; offset += buffer.size()) {
+    ZENITH_ASSIGN_OR_RETURN(const size_t read_size, file.ReadAt(offset, buffer));
+    hasher.Update({buffer.data(), read_size});
+  }
+  if (hasher.Finish() != hash) return DataLossError("object {} does not match its hash", hash);
+  return OkStatus();
+}
+
+}  // namespace zenith
