@@ -52,7 +52,7 @@ def test_diff_lists_exactly_the_changed_paths(cluster):
         "D /sw/gone/file",
         "M /sw/lib/chmod",
         "A /sw/new/",
-        'A "/sw/new/a\\nb"',
+        'A "/sw/new/a\\x0ab"',
         "T /sw/retyped",
     ]
     assert read_lines(cluster, "diff") == read_lines(cluster, "diff", "first", "2") == expected
@@ -65,7 +65,7 @@ def test_diff_lists_exactly_the_changed_paths(cluster):
 def test_ls_lists_directories_files_and_symlinks(cluster):
     assert read_lines(cluster, "ls") == ["sw"]
     assert read_lines(cluster, "ls", "sw/gone", "--revision", "1") == ["file"]
-    assert read_lines(cluster, "ls", "sw/retyped") == ['"a\\nb"']
+    assert read_lines(cluster, "ls", "sw/retyped") == ['"a\\x0ab"']
     assert read_lines(cluster, "ls", "-l", "sw/retyped")[0].endswith("retyped -> lib/../new")
     assert read_lines(cluster, "ls", "-l", "sw/lib/chmod")[0].startswith("-rws------")
 
