@@ -8,3 +8,7 @@ target_compile_definitions(zenith-bench PRIVATE XXH_INLINE_ALL)
 target_link_libraries(zenith-bench PRIVATE zenith_base CLI11::CLI11 LibArchive::LibArchive
                       PkgConfig::xxhash)
 set_target_properties(zenith-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(zenith-index-bench index_benchmark.cc)
+target_link_libraries(zenith-index-bench PRIVATE zenith_origin)
+set_target_properties(zenith-index-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

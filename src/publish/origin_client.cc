@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
 
 #include "http/client.h"
@@ -156,11 +155,9 @@ class HttpOriginClient final : public OriginClient {
       if (!first_failure_time) first_failure_time = GetMonotonicTime();
       const Duration limit = has_answered_ ? timeout : std::min(timeout, kFirstContactTimeout);
       if (GetMonotonicTime() + delay - *first_failure_time > limit) return status;
-      std::mutex mutex;
-      std::unique_lock lock(mutex);
-      std::condition_variable_any().wait_for(lock, options_.stop_token, delay,
-                                             [] { return false; });
-      if (options_.stop_token.stop_requested()) return CancelledError("the publish was cancelled");
+      if (!SleepUnlessStopped(delay, options_.stop_token)) {
+        return CancelledError("the publish was cancelled");
+      }
     }
   }
 

@@ -1,0 +1,36 @@
+// Decodes the input as every message of the publish protocol. What decodes must survive a round
+// trip.
+#include "format/publish_messages.h"
+#include "format/publish_request.h"
+
+namespace zenith {
+namespace {
+
+template <typename Message>
+void CheckMessage(StatusOr<Message> (*decode)(std::string_view), std::string_view input) {
+  const StatusOr<Message> message = decode(input);
+  if (message.ok()) ZENITH_CHECK(decode(EncodeMessage(*message)).value() == *message);
+}
+
+void CheckInput(std::string_view input) {
+  // The whole envelope is parsed before its signature is checked.
+  DecodePublishRequest(input).IgnoreError();
+  if (const StatusOr<ChangeSet> change_set = DecodeChangeSet(input); change_set.ok()) {
+    ZENITH_CHECK(DecodeChangeSet(EncodeChangeSet(*change_set)).value() == *change_set);
+    ZENITH_CHECK(!DescribeChangeSet(*change_set).empty());
+  }
+  CheckMessage(DecodeBeginMessage, input);
+  CheckMessage(DecodeBeginReply, input);
+  CheckMessage(DecodeQueryMessage, input);
+  CheckMessage(DecodeQueryReply, input);
+  CheckMessage(DecodeCommitReply, input);
+  CheckMessage(DecodeCollectReply, input);
+}
+
+}  // namespace
+}  // namespace zenith
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  zenith::CheckInput({data, size});
+  return 0;
+}

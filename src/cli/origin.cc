@@ -1,0 +1,54 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/lifetime_option.h"
+#include "cli/server_options.h"
+#include "origin/origin_server.h"
+
+namespace zenith {
+namespace {
+
+struct OriginCommandOptions {
+  OriginOptions server;
+  PublicKey trusted_root;
+};
+
+Status RunOrigin(OriginCommandOptions options) {
+  if (options.trusted_root != PublicKey()) options.server.trusted_root = options.trusted_root;
+  BlockTerminationSignals();
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<OriginServer> server,
+                          OriginServer::Start(GetRealFileSystem(), options.server));
+  AnnounceUrlAndWait(server->url());
+  return OkStatus();
+}
+
+void DefineOriginCommand(Command& command) {
+  auto options = std::make_shared<OriginCommandOptions>();
+  OriginOptions& server = options->server;
+  command.AddOption("ORIGIN_DIR", server.directory, "Directory of the repository").SetRequired();
+  AddListenOption(command, server.listen_address);
+  command
+      .AddOption("--key", server.signing_key_paths,
+                 "Private signing key; read again at each commit")
+      .SetValueName("FILE")
+      .SetRequired();
+  AddUrlListOption(command, "--replica", server.replica_urls,
+                   "Replica that confirms publishes; half of them must");
+  AddTrustOption(command, options->trusted_root).description =
+      "Public root key, to verify what an empty directory recovers from the replicas";
+  AddLifetimeOption(command, server.lifetime_seconds, "that of the current manifest");
+  command.AddFlag("--force-recovery", server.force_recovery,
+                  "Recover from the replicas that answer, even if a confirmed publish may be lost");
+  command.AddFlag("--allow-unlisted-key", server.allow_unlisted_key,
+                  "Start with a key that the key list does not name yet, to replace a lost one");
+  command.EnableConfigFile();
+  command.AddExample(
+      "zenith origin /srv/zenith --listen :8000 --key signing.key --replica http://replica1:8000");
+  command.SetAction([options] { return RunOrigin(*options); });
+}
+
+const CommandRegistration kRegistration("origin", "Serve a repository and accept publishes",
+                                        DefineOriginCommand);
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,106 @@
+#include "origin/committer.h"
+
+#include "base/clock.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "origin/revision_builder.h"
+
+namespace zenith {
+
+Committer::Committer(Repository& repository, SigningKeys& signing_keys,
+                     std::shared_future<Replication*> replication,
+                     std::optional<uint64_t> lifetime_seconds)
+    : repository_(repository),
+      signing_keys_(signing_keys),
+      replication_(std::move(replication)),
+      lifetime_seconds_(lifetime_seconds),
+      reader_(std::bind_front(&Committer::LoadObject, this)),
+      history_(reader_) {}
+
+StatusOr<std::optional<CommitReply>> Committer::CheckRequest(const CommitRequest& request) {
+  const std::lock_guard lock(mutex_);
+  ZENITH_ASSIGN_OR_RETURN(const Principal principal,
+                          AuthenticateSigner(repository_.GetHead()->key_list, request.signer));
+  return CheckAgainstHead(request, principal);
+}
+
+StatusOr<CommitReply> Committer::Commit(const CommitRequest& request) {
+  const std::lock_guard lock(mutex_);
+  const SweepBlocker sweep_blocker(&repository_.leases());
+  ZENITH_ASSIGN_OR_RETURN(const Principal principal,
+                          AuthenticateSigner(repository_.GetHead()->key_list, request.signer));
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<CommitReply> earlier_reply,
+                          CheckAgainstHead(request, principal));
+  if (earlier_reply) return *earlier_reply;
+  return ApplyChangeSet(request, principal);
+}
+
+Status Committer::CommitEmptyRevision() {
+  const std::lock_guard lock(mutex_);
+  const SweepBlocker sweep_blocker(&repository_.leases());
+  ZENITH_RETURN_IF_ERROR(history_.Synchronize(repository_.GetHead()->manifest));
+  return ApplyChangeSet({}, Principal{"origin", {}}).status();
+}
+
+StatusOr<std::string> Committer::LoadObject(const ObjectRef& object) {
+  StatusOr<std::string> bytes = repository_.objects().Get(object);
+  const bool is_lost = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());
+  if (!is_lost || !replication_.get()->RepairObject(object.hash).ok()) return bytes;
+  return repository_.objects().Get(object);
+}
+
+StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitRequest& request,
+                                                                 const Principal& principal) {
+  const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
+  if (const auto applied = history_.FindPublish(principal.name, request.publish_id)) {
+    if (applied->description != DescribeChangeSet(request.change_set)) {
+      return AlreadyExistsError("publish id {} already names another change, revision {}: {}",
+                                request.publish_id, applied->revision, Quote(applied->description));
+    }
+    return CommitReply{CommitReply::State::kCommitted, applied->revision, applied->tree_changed,
+                       /*already_applied=*/true};
+  }
+  ZENITH_RETURN_IF_ERROR(AuthorizeChangeSet(principal, request.change_set));
+  ZENITH_RETURN_IF_ERROR(history_.CheckForOverlap(request.change_set, head->manifest));
+  return std::nullopt;
+}
+
+StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
+                                                const Principal& principal) {
+  static Histogram& commit_seconds = GetLatencyHistogram(
+      "zenith_origin_commit_seconds", "Time to build, sign and store a revision.");
+  const MonotonicTime start_time = GetMonotonicTime();
+  const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, replication_.get()->AllocateRevision());
+  ZENITH_ASSIGN_OR_RETURN(
+      RevisionDraft draft,
+      BuildRevision(std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
+                    {request.change_set, principal, request.publish_id, revision, GetUnixSeconds(),
+                     request.dry_run}));
+  ZENITH_ASSIGN_OR_RETURN(const PrivateKey signing_key, signing_keys_.SelectKey(draft.key_list));
+  const bool tree_changed = draft.manifest.root != head->manifest.root;
+  if (request.dry_run) {
+    return CommitReply{CommitReply::State::kDryRun, head->manifest.revision, tree_changed};
+  }
+
+  ObjectStore& objects = repository_.objects();
+  const uint64_t lost_object_count = objects.GetLostObjectCount();
+  for (const auto& [object, bytes] : draft.new_objects) {
+    ZENITH_RETURN_IF_ERROR(objects.Put(object.hash, bytes));
+  }
+  // Replication::Commit syncs too, but a failure here is certain to have committed nothing.
+  ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
+  if (lifetime_seconds_) draft.manifest.lifetime_seconds = *lifetime_seconds_;
+  const Status status = replication_.get()->Commit(EncodeManifest(draft.manifest, signing_key));
+  if (absl::IsNotFound(status)) return status;
+  if (!status.ok()) return Status(StatusCode::kUnknown, status.message());
+
+  history_.AddCommit(draft.record, request.change_set, tree_changed);
+  commit_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));
+  LogInfo("committed revision {} for {}: {}", revision, Quote(principal.name),
+          Quote(draft.record.description));
+  return CommitReply{CommitReply::State::kCommitted, revision, tree_changed};
+}
+
+}  // namespace zenith

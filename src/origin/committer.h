@@ -1,0 +1,65 @@
+// Turns change sets into signed, durable revisions, one at a time.
+#pragma once
+
+#include <future>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "format/publish_messages.h"
+#include "origin/authorization.h"
+#include "origin/commit_history.h"
+#include "origin/replication.h"
+#include "origin/signing_keys.h"
+
+namespace zenith {
+
+struct CommitRequest {
+  PublicKey signer;
+  std::string publish_id;
+  ChangeSet change_set;
+  bool dry_run = false;
+};
+
+// Thread-safe. The references must outlive it.
+class Committer {
+ public:
+  // `lifetime_seconds`, if set, replaces the lifetime of the current manifest in the next ones.
+  // `replication` is a future because it may call CommitEmptyRevision before its start has
+  // returned.
+  Committer(Repository& repository, SigningKeys& signing_keys,
+            std::shared_future<Replication*> replication, std::optional<uint64_t> lifetime_seconds);
+
+  // Makes the checks that need none of the uploaded content. Returns the earlier result if the
+  // publish id has been applied.
+  StatusOr<std::optional<CommitReply>> CheckRequest(const CommitRequest& request);
+
+  // Repeats those checks and commits `request`, whose content is verified and leased. The result is
+  // kCommitted or kDryRun. After kUnknown, a restart may find the revision committed; after any
+  // other error it will not.
+  StatusOr<CommitReply> Commit(const CommitRequest& request);
+
+  // Commits a revision with the current tree, on behalf of the origin itself.
+  Status CommitEmptyRevision();
+
+ private:
+  // Fetches a committed object from the replicas if it is absent or damaged here.
+  StatusOr<std::string> LoadObject(const ObjectRef& object);
+
+  // These need mutex_.
+  StatusOr<std::optional<CommitReply>> CheckAgainstHead(const CommitRequest& request,
+                                                        const Principal& principal);
+  StatusOr<CommitReply> ApplyChangeSet(const CommitRequest& request, const Principal& principal);
+
+  Repository& repository_;
+  SigningKeys& signing_keys_;
+  const std::shared_future<Replication*> replication_;
+  const std::optional<uint64_t> lifetime_seconds_;
+  // Not shared with verification, where a large publish would evict the catalogs near the root.
+  const TreeReader reader_;
+
+  std::mutex mutex_;  // The commit lock. Guards history_ and, once recovered, the head.
+  CommitHistory history_;
+};
+
+}  // namespace zenith

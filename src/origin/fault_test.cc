@@ -1,0 +1,125 @@
+// Crashes, disk errors and lost responses at every step of a publish.
+#include <absl/strings/ascii.h>
+
+#include <atomic>
+
+#include "http/client.h"
+#include "origin/testing/test_origin.h"
+
+namespace zenith {
+namespace {
+
+using Files = std::map<std::string, std::string>;
+constexpr Duration kNoRetry = Duration::zero();
+
+class FaultTest : public OriginTest {
+ protected:
+  // Publishes two files whose content is that of `step`, with `step` as the publish id.
+  StatusOr<CommitReply> PublishStep(int64_t step) {
+    const std::string id = std::to_string(step);
+    ZENITH_ASSIGN_OR_RETURN(const auto client,
+                            TryBegin({.publish_id = id, .retry_timeout = kNoRetry}));
+    return Publish(*client, {"a"}, {{"one", "one " + id}, {"two", "two " + id}});
+  }
+
+  static Files GetTreeOfStep(int64_t step) {
+    return {{"/a/one", fmt::format("one {}", step)}, {"/a/two", fmt::format("two {}", step)}};
+  }
+
+  // The tree must be the old or the new one as a whole, as `result` says if it says anything. A
+  // retry must then leave exactly one new revision.
+  void ExpectAtomicAndRetriable(int64_t step, const Status& result) {
+    ASSERT_OK_AND_ASSIGN(const Files tree, ReadTree());
+    const bool is_applied = tree == GetTreeOfStep(step);
+    ASSERT_EQ(tree, GetTreeOfStep(is_applied ? step : step - 1));
+    ASSERT_TRUE(absl::IsUnknown(result) || is_applied == result.ok()) << result;
+    ASSERT_OK_AND_ASSIGN(const CommitReply reply, PublishStep(step));
+    EXPECT_EQ(reply.revision, step + 2);
+    EXPECT_EQ(ReadManifest().revision, step + 2);
+    EXPECT_EQ(ReadTree().value(), GetTreeOfStep(step));
+  }
+};
+
+TEST_F(FaultTest, APowerLossAtAnyStepLosesNoConfirmedPublish) {
+  ASSERT_OK(PublishStep(-1));
+  int success_count = 0;
+  for (int64_t step = 0; success_count < 5; ++step) {
+    SCOPED_TRACE(step);
+    ASSERT_LT(step, 1000);
+    file_system_.FailAfter(step, ErrnoError(EIO, "injected"));
+    const Status result = PublishStep(step).status();
+    success_count += result.ok() ? 1 : 0;
+    file_system_.FailAfter(0, ErrnoError(EIO, "injected"));
+    server_.reset();
+    file_system_.SimulatePowerLoss(step % 2 == 0 ? 0 : step);
+    ASSERT_OK(RestartOrigin());
+    ASSERT_NO_FATAL_FAILURE(ExpectAtomicAndRetriable(step, result));
+  }
+}
+
+TEST_F(FaultTest, OneDiskErrorAtAnyStepNeedsNoRestart) {
+  ASSERT_OK(PublishStep(-1));
+  for (int64_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    ASSERT_LT(step, 1000);
+    std::atomic<int64_t> operation_count = 0;
+    file_system_.SetFaultHook([&](std::string_view, const std::string&) {
+      return operation_count++ == step ? ErrnoError(ENOSPC, "injected") : OkStatus();
+    });
+    const Status result = PublishStep(step).status();
+    file_system_.SetFaultHook(nullptr);
+    ASSERT_NO_FATAL_FAILURE(ExpectAtomicAndRetriable(step, result));
+    if (operation_count <= step) break;
+  }
+}
+
+TEST_F(FaultTest, ANearlyFullDiskRefusesUploadsButStillCommitsRemovals) {
+  ASSERT_OK(PublishStep(0));
+  file_system_.SetDiskSpace({.total_bytes = 100 * kGiB, .available_bytes = 100 * kMiB});
+  EXPECT_THAT(PublishStep(1), HasError(StatusCode::kResourceExhausted, "no space left"));
+  EXPECT_EQ(ReadTree().value(), GetTreeOfStep(0));
+  EXPECT_OK(Begin()->Commit({Operation::MakeRemove({"a"})}));
+}
+
+TEST_F(FaultTest, ALostDamagedOrReplayedResponseIsRetriedAndAppliedOnce) {
+  const auto http = HttpClient::Create().value();
+  std::atomic<int> commit_count = 0;
+  HttpResponse previous_response;
+  const auto relay_request = [&](const HttpRequest& request) {
+    const HttpClientResponse upstream =
+        http->Send({.method = "POST", .url = url_ + request.path, .body = request.body}).value();
+    HttpResponse response{upstream.status, {}, HttpBody::FromString(upstream.body)};
+    for (const auto& [name, value] : upstream.headers.fields()) {
+      if (absl::AsciiStrToLower(name).starts_with("zenith")) response.headers.Add(name, value);
+    }
+    if (DecodePublishRequest(request.body)->request.type != PublishRequest::Type::kCommit ||
+        upstream.status != 200) {
+      return response;
+    }
+    const int attempt = commit_count++;
+    if (attempt == 0) {
+      previous_response = response;
+      return MakeTextResponse(502, "bad gateway");
+    }
+    if (attempt == 1)
+      response.body =
+          HttpBody::FromString(EncodeMessage(CommitReply{CommitReply::State::kConfirmed, 9}));
+    return attempt == 2 ? previous_response : response;
+  };
+  ASSERT_OK_AND_ASSIGN(const auto relay,
+                       HttpServer::Start({}, MakeBlockingHandler(relay_request, 1)));
+  EXPECT_EQ(Publish(*Begin({.url = relay->url()}), {"a"}, {{"file", "1"}}).value(),
+            (CommitReply{CommitReply::State::kConfirmed, 1, true, false}));
+  EXPECT_EQ(commit_count, 4);
+  EXPECT_EQ(ReadManifest().revision, 1);
+}
+
+TEST_F(FaultTest, AnUnansweredCommitIsReportedAsUnknownWithItsPublishId) {
+  const auto client = Begin({.publish_id = "the-id", .retry_timeout = kNoRetry});
+  server_.reset();
+  EXPECT_THAT(Publish(*client, {"a"}, {{"file", "1"}}),
+              HasError(StatusCode::kUnknown, "--publish-id the-id"));
+}
+
+}  // namespace
+}  // namespace zenith

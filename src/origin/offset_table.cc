@@ -1,0 +1,163 @@
+#include "origin/offset_table.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/logging.h"
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+// Fewer levels per merge would rewrite each pair more often; more would slow lookups down.
+constexpr size_t kMinMergeLevelCount = 3;
+
+}  // namespace
+
+StatusOr<std::unique_ptr<OffsetTable>> OffsetTable::Open(FileSystem& file_system,
+                                                         const std::string& directory,
+                                                         uint64_t log_size) {
+  std::unique_ptr<OffsetTable> table(new OffsetTable(file_system, directory));
+  ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                          file_system.ListDirectory(directory));
+  std::vector<Level> candidates;
+  for (const std::string& name : names) {
+    const std::vector<std::string_view> fields = SplitText(name, '-');
+    const std::optional<uint64_t> log_begin = ParseUint64(fields.front());
+    const std::optional<uint64_t> log_end = ParseUint64(fields.back());
+    if (log_begin && log_end && *log_begin < *log_end && *log_end <= log_size) {
+      candidates.push_back({*log_begin, *log_end, nullptr});
+    } else {
+      file_system.RemoveFile(directory + "/" + name).IgnoreError();
+    }
+  }
+  // A crash during a merge leaves both its inputs and its output. The widest range goes first.
+  std::ranges::sort(candidates, [](const Level& left, const Level& right) {
+    return std::tie(left.log_begin, right.log_end) < std::tie(right.log_begin, left.log_end);
+  });
+  for (const Level& level : candidates) {
+    const std::string path = table->MakeRunPath(level.log_begin, level.log_end);
+    if (level.log_begin == table->GetFlushedLogSize()) {
+      StatusOr<SortedRun::Pointer> run = SortedRun::Open(file_system, path);
+      if (run.ok()) {
+        table->levels_.push_back({level.log_begin, level.log_end, *std::move(run)});
+        continue;
+      }
+      LogWarning("discarding a file of the deduplication index: {}", run.status());
+    }
+    file_system.RemoveFile(path).IgnoreError();
+  }
+  return table;
+}
+
+OffsetTable::~OffsetTable() { stop_source_.request_stop(); }
+
+void OffsetTable::Insert(std::span<const KeyOffset> pairs) {
+  const std::unique_lock lock(mutex_);
+  unflushed_pairs_.insert(pairs.begin(), pairs.end());
+}
+
+Status OffsetTable::Flush(uint64_t log_size) {
+  const uint64_t log_begin = GetFlushedLogSize();
+  if (log_begin == log_size) return OkStatus();
+  // No lock is needed to read unflushed_pairs_, since only Insert and Flush write it.
+  auto next = unflushed_pairs_.cbegin();
+  const auto read_pair = [&]() -> std::optional<KeyOffset> {
+    if (next == unflushed_pairs_.cend()) return std::nullopt;
+    return *next++;
+  };
+  ZENITH_ASSIGN_OR_RETURN(
+      SortedRun::Pointer run,
+      SortedRun::Write(file_system_, MakeRunPath(log_begin, log_size), read_pair));
+  {
+    const std::unique_lock lock(mutex_);
+    levels_.push_back({log_begin, log_size, std::move(run)});
+    unflushed_pairs_.clear();
+  }
+  // If the queue is full, the task that waits in it will see the new level.
+  merge_thread_.TrySubmit([this] {
+    const Status status = MergeNewestLevels();
+    if (status.ok() || stop_source_.stop_requested()) return;
+    LogWarning("cannot merge files of the deduplication index: {}", status);
+  });
+  return OkStatus();
+}
+
+StatusOr<std::vector<uint64_t>> OffsetTable::Find(uint64_t key, size_t max_count) const {
+  std::vector<uint64_t> offsets;
+  std::vector<SortedRun::Pointer> runs;
+  {
+    const std::shared_lock lock(mutex_);
+    for (auto pair = unflushed_pairs_.lower_bound({key, UINT64_MAX});
+         pair != unflushed_pairs_.end() && pair->key == key && offsets.size() < max_count; ++pair) {
+      offsets.push_back(pair->offset);
+    }
+    runs.reserve(levels_.size());
+    for (const Level& level : levels_) runs.push_back(level.run);
+  }
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    ZENITH_RETURN_IF_ERROR((*run)->FindOffsets(key, max_count, offsets));
+  }
+  return offsets;
+}
+
+uint64_t OffsetTable::GetFlushedLogSize() const {
+  const std::shared_lock lock(mutex_);
+  return levels_.empty() ? 0 : levels_.back().log_end;
+}
+
+size_t OffsetTable::GetUnflushedPairCount() const {
+  const std::shared_lock lock(mutex_);
+  return unflushed_pairs_.size();
+}
+
+uint64_t OffsetTable::GetPairCount() const {
+  const std::shared_lock lock(mutex_);
+  uint64_t pair_count = unflushed_pairs_.size();
+  for (const Level& level : levels_) pair_count += level.run->pair_count();
+  return pair_count;
+}
+
+std::string OffsetTable::MakeRunPath(uint64_t log_begin, uint64_t log_end) const {
+  return fmt::format("{}/{}-{}", directory_, log_begin, log_end);
+}
+
+// Merges from the oldest level that is no larger than all newer ones together. Each merge thus at
+// least doubles the size of the file that holds a pair.
+Status OffsetTable::MergeNewestLevels() {
+  std::vector<Level> inputs;
+  size_t first_index = 0;
+  {
+    const std::shared_lock lock(mutex_);
+    first_index = levels_.size();
+    uint64_t newer_pair_count = 0;
+    for (size_t i = levels_.size(); i-- > 0;) {
+      if (levels_[i].run->pair_count() <= newer_pair_count) first_index = i;
+      newer_pair_count += levels_[i].run->pair_count();
+    }
+    inputs.assign(levels_.begin() + static_cast<ptrdiff_t>(first_index), levels_.end());
+  }
+  if (inputs.size() < kMinMergeLevelCount) return OkStatus();
+
+  std::vector<SortedRun::Pointer> runs;
+  runs.reserve(inputs.size());
+  for (const Level& input : inputs) runs.push_back(input.run);
+  Level output{inputs.front().log_begin, inputs.back().log_end, nullptr};
+  ZENITH_ASSIGN_OR_RETURN(
+      output.run, SortedRun::Merge(file_system_, MakeRunPath(output.log_begin, output.log_end),
+                                   runs, stop_source_.get_token()));
+  {
+    const std::unique_lock lock(mutex_);
+    const auto first = levels_.begin() + static_cast<ptrdiff_t>(first_index);
+    *first = output;
+    levels_.erase(first + 1, first + static_cast<ptrdiff_t>(inputs.size()));
+  }
+  ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+  for (const Level& input : inputs) {
+    ZENITH_RETURN_IF_ERROR(file_system_.RemoveFile(MakeRunPath(input.log_begin, input.log_end)));
+  }
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,140 @@
+#include "origin/origin_server.h"
+
+#include <future>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+
+namespace zenith {
+namespace {
+
+// Most of these threads wait for the disk or the replicas.
+constexpr int kPublishThreadCount = 128;
+// HttpClient cuts the body of an error at 4 KiB, which would invalidate its checksum.
+constexpr size_t kMaxErrorMessageBytes = 3000;
+
+// Catches a wrong --key at the start instead of at the first publish.
+Status CheckSigningKeys(SigningKeys& signing_keys, const KeyList& key_list,
+                        const OriginOptions& options) {
+  for (const PrivateKey& key : signing_keys.GetKeys()) {
+    if (key_list.HasSigningKey(key.public_key())) continue;
+    if (const auto principal = AuthenticateSigner(key_list, key.public_key()); principal.ok()) {
+      return InvalidArgumentError("--key names {}, but the origin needs a signing key",
+                                  principal->IsPublisher() ? "a publisher key" : "the root key");
+    }
+  }
+  const Status status = signing_keys.SelectKey(key_list).status();
+  // The replicas may have a newer key list than this disk.
+  if (options.replica_urls.empty() && !options.allow_unlisted_key) return status;
+  if (!status.ok()) LogWarning("{}", status);
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_system,
+                                                            const OriginOptions& options) {
+  std::unique_ptr<OriginServer> server(new OriginServer(options));
+  ZENITH_RETURN_IF_ERROR(server->OpenRepository(file_system, options));
+  ZENITH_RETURN_IF_ERROR(server->StartReplication(options));
+  server->publish_service_ = std::make_unique<PublishService>(PublishService::Dependencies{
+      *server->repository_, *server->index_, *server->committer_, *server->replication_});
+  ZENITH_RETURN_IF_ERROR(server->StartHttpServer(options));
+  return server;
+}
+
+OriginServer::~OriginServer() {
+  if (replication_ != nullptr) replication_->Stop();
+  if (http_server_ == nullptr) return;
+  http_server_->Stop();
+  ObjectStore& objects = repository_->objects();
+  if (const Status status = objects.Sync(objects.GetLostObjectCount()); !status.ok()) {
+    LogWarning("uploads of unfinished publishes may be lost: {}", status);
+  }
+}
+
+Status OriginServer::OpenRepository(FileSystem& file_system, const OriginOptions& options) {
+  for (const std::string& path : options.signing_key_paths) {
+    ZENITH_RETURN_IF_ERROR(CheckKeyIsNotServed(path, options.directory));
+  }
+  ZENITH_RETURN_IF_ERROR(signing_keys_.LoadFiles());
+  if (options.replica_urls.empty() &&
+      absl::IsNotFound(file_system.GetFileInfo(options.directory + "/manifest").status())) {
+    return FailedPreconditionError(
+        "{} holds no repository: create one with `zenith init`, or give --replica to recover it",
+        Quote(options.directory));
+  }
+  ZENITH_ASSIGN_OR_RETURN(repository_, Repository::Open(&file_system, options.directory));
+  if (const auto head = repository_->GetHead()) {
+    ZENITH_RETURN_IF_ERROR(CheckSigningKeys(signing_keys_, head->key_list, options));
+  }
+  ZENITH_ASSIGN_OR_RETURN(
+      index_, ContentIndex::Open(file_system, repository_->state_directory() + "/index"));
+  return OkStatus();
+}
+
+Status OriginServer::StartReplication(const OriginOptions& options) {
+  ReplicationOptions replication_options;
+  replication_options.replica_urls = options.replica_urls;
+  replication_options.get_signing_keys = [this] {
+    signing_keys_.LoadFiles().IgnoreError();
+    return signing_keys_.GetKeys();
+  };
+  replication_options.trusted_root = options.trusted_root;
+  replication_options.force_recovery = options.force_recovery;
+  std::promise<Replication*> started;
+  committer_ = std::make_unique<Committer>(*repository_, signing_keys_, started.get_future(),
+                                           options.lifetime_seconds);
+  replication_options.commit_empty_revision = [this] { return committer_->CommitEmptyRevision(); };
+  ZENITH_ASSIGN_OR_RETURN(replication_,
+                          Replication::Start(repository_.get(), std::move(replication_options)));
+  started.set_value(replication_.get());
+  return OkStatus();
+}
+
+Status OriginServer::StartHttpServer(const OriginOptions& options) {
+  HttpServerOptions http_options;
+  http_options.listen_address = options.listen_address;
+  http_options.max_body_bytes = kMaxPublishRequestBytes;
+  http_options.max_total_body_bytes = 512 * kMiB;
+  http_options.congestion_control = "bbr";
+  http_options.check_health = [this] { return replication_->CheckReady(); };
+  HttpHandler handler =
+      [this, handle_publish = MakeBlockingHandler(
+                 std::bind_front(&OriginServer::HandlePublishRequest, this), kPublishThreadCount)](
+          HttpRequest request, HttpResponder responder) {
+        if (request.method == "POST" && request.path == kPublishUrlPath) {
+          handle_publish(std::move(request), std::move(responder));
+        } else {
+          replication_->HandleRequest(std::move(request), std::move(responder));
+        }
+      };
+  ZENITH_ASSIGN_OR_RETURN(http_server_,
+                          HttpServer::Start(std::move(http_options), std::move(handler)));
+  return OkStatus();
+}
+
+HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
+  static Gauge& index_keys =
+      GetGauge("zenith_origin_index_keys", "Keys in the deduplication index.");
+  StatusOr<std::string> reply = publish_service_->HandleRequest(request.body);
+  index_keys.Set(static_cast<double>(index_->GetKeyCount()));
+  GetCounter("zenith_origin_publish_requests_total", "Requests of the publish protocol.",
+             {{"result", absl::StatusCodeToString(reply.status().code())}})
+      .Increment();
+  HttpResponse response;
+  if (reply.ok()) {
+    response.headers.Add("Cache-Control", "no-store");
+    response.body = HttpBody::FromString(*std::move(reply));
+  } else {
+    LogWarning("refused a publish request from {}: {}", request.client_address, reply.status());
+    response = MakeErrorResponse(
+        {reply.status().code(), reply.status().message().substr(0, kMaxErrorMessageBytes)});
+  }
+  response.headers.Add(
+      kResponseChecksumHeader,
+      ComputeResponseChecksum(request.body, reply.status().code(), response.body.bytes()));
+  return response;
+}
+
+}  // namespace zenith

@@ -1,0 +1,59 @@
+// A running origin: the repository, its recovery, the publish protocol and the HTTP server.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "http/server.h"
+#include "origin/publish_service.h"
+
+namespace zenith {
+
+struct OriginOptions {
+  std::string directory;
+  HostPort listen_address{"127.0.0.1", 0};
+  std::vector<std::string> signing_key_paths;
+  std::vector<std::string> replica_urls;  // Normalized.
+  // See ReplicationOptions.
+  std::optional<PublicKey> trusted_root;
+  bool force_recovery = false;
+  // Starts even if the key list names none of the signing keys, to receive a list that does.
+  bool allow_unlisted_key = false;
+  // For new manifests. Unset keeps the lifetime of the current one.
+  std::optional<uint64_t> lifetime_seconds;
+};
+
+class OriginServer {
+ public:
+  // Serves reads once this returns, and publishes once it has recovered from the replicas.
+  // `file_system` must outlive the server.
+  static StatusOr<std::unique_ptr<OriginServer>> Start(FileSystem& file_system,
+                                                       const OriginOptions& options);
+
+  // Finishes the requests in progress and makes the uploads durable, so that their publishes can
+  // continue after a restart.
+  ~OriginServer();
+
+  std::string url() const { return http_server_->url(); }
+
+ private:
+  explicit OriginServer(const OriginOptions& options) : signing_keys_(options.signing_key_paths) {}
+
+  Status OpenRepository(FileSystem& file_system, const OriginOptions& options);
+  Status StartReplication(const OriginOptions& options);
+  Status StartHttpServer(const OriginOptions& options);
+  HttpResponse HandlePublishRequest(const HttpRequest& request);
+
+  // Each member uses those above it.
+  SigningKeys signing_keys_;
+  std::unique_ptr<Repository> repository_;
+  std::unique_ptr<ContentIndex> index_;
+  std::unique_ptr<Committer> committer_;
+  std::unique_ptr<Replication> replication_;
+  std::unique_ptr<PublishService> publish_service_;
+  std::unique_ptr<HttpServer> http_server_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,216 @@
+#include "origin/publish_service.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "origin/index_rebuilder.h"
+#include "replica/garbage_collector.h"
+
+namespace zenith {
+namespace {
+
+using RequestType = PublishRequest::Type;
+using State = CommitReply::State;
+
+// A request that waits longer is answered as unfinished, and the client sends it again.
+constexpr std::chrono::milliseconds kMaxRequestWait{2'000};
+constexpr std::chrono::seconds kMaxIndexWait{10};
+constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
+
+// Uploads leave this much free, or 2% of a smaller disk, so that rm and gc can still commit.
+constexpr uint64_t kMaxReservedDiskBytes = 256 * kMiB;
+constexpr size_t kQueryHashesPerTask = 1024;
+
+}  // namespace
+
+PublishService::PublishService(const Dependencies& dependencies)
+    : dependencies_(dependencies),
+      reader_(std::bind_front(&ObjectStore::Get, &dependencies.repository.objects())),
+      storage_{dependencies.repository.objects(), reader_, dependencies.index},
+      file_threads_("verify-file", std::clamp(GetCoreCount(), 2, 32)),
+      index_thread_(std::bind_front(&PublishService::CatchUpIndex, this)) {}
+
+StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
+  ZENITH_ASSIGN_OR_RETURN(const SignedPublishRequest signed_request, DecodePublishRequest(body));
+  const PublishRequest& request = signed_request.request;
+  ZENITH_RETURN_IF_ERROR(dependencies_.replication.CheckReady());
+  // Every request is checked, so a revocation also ends the publishes in progress.
+  ZENITH_ASSIGN_OR_RETURN(
+      const Principal principal,
+      AuthenticateSigner(dependencies_.repository.GetHead()->key_list, signed_request.signer));
+  if (request.type == RequestType::kBegin) return BeginSession(signed_request, principal);
+
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<PublishSession> session,
+                          sessions_.AcceptRequest(signed_request, GetMonotonicTime()));
+  switch (request.type) {
+    case RequestType::kQuery:
+      ZENITH_RETURN_IF_ERROR(AuthorizePublishing(principal));
+      return AnswerQuery(*session, request.message);
+    case RequestType::kUpload:
+      ZENITH_RETURN_IF_ERROR(StoreObjects(*session, principal, request.objects));
+      return "";
+    case RequestType::kCommit: {
+      ZENITH_ASSIGN_OR_RETURN(const CommitReply reply,
+                              CommitChangeSet(*session, principal, request));
+      if (reply.state == State::kConfirmed) sessions_.RemoveSession(session->id);
+      return EncodeMessage(reply);
+    }
+    case RequestType::kCollectGarbage:
+      ZENITH_RETURN_IF_ERROR(AuthorizeGarbageCollection(principal));
+      return CollectGarbage(*session, request.message);
+    default:
+      sessions_.RemoveSession(session->id);
+      return "";
+  }
+}
+
+StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& request,
+                                                   const Principal& principal) {
+  ZENITH_ASSIGN_OR_RETURN(const BeginMessage message, DecodeBeginMessage(request.request.message));
+  for (const TreePath& path : message.paths)
+    ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, path));
+  Repository& repository = dependencies_.repository;
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::shared_ptr<PublishSession> session,
+      sessions_.AddSession({"", request.signer, message.publish_id, message.dry_run,
+                            std::make_unique<TreeVerifier>(repository, storage_, file_threads_)},
+                           request.request.session_id, GetMonotonicTime()));
+  // A publisher reads and reuses the base revision, which may expire before the commit.
+  const SweepBlocker sweep_blocker(&repository.leases());
+  const std::shared_ptr<const RepositoryHead> head = repository.GetHead();
+  if (!message.paths.empty()) {
+    ZENITH_RETURN_IF_ERROR(session->verifier->LeaseObject(head->manifest.root).status());
+  }
+  return EncodeMessage(BeginReply{session->id, head->text});
+}
+
+StatusOr<std::string> PublishService::AnswerQuery(PublishSession& session,
+                                                  std::string_view message) {
+  static Counter& hits = GetCounter("zenith_origin_deduplication_lookups_total",
+                                    "Content hashes looked up.", {{"result", "hit"}});
+  static Counter& misses = GetCounter("zenith_origin_deduplication_lookups_total",
+                                      "Content hashes looked up.", {{"result", "miss"}});
+  ZENITH_ASSIGN_OR_RETURN(const QueryMessage query, DecodeQueryMessage(message));
+  std::call_once(index_wait_flag_, [this] { index_caught_up_.wait_for(kMaxIndexWait); });
+
+  QueryReply reply;
+  reply.copies.resize(query.content_hashes.size());
+  const auto find_copies = [&](size_t i) -> Status {
+    std::vector<Extent>& copies = reply.copies[i];
+    for (const Extent& extent : storage_.index.FindExtents(query.content_hashes[i])) {
+      ZENITH_CHECK(extent.block.has_value());
+      ZENITH_ASSIGN_OR_RETURN(const bool is_present,
+                              session.verifier->LeaseObject(extent.block->pack));
+      if (is_present) copies.push_back(extent);
+      if (copies.size() == kMaxCopyCount) break;
+    }
+    (copies.empty() ? misses : hits).Increment();
+    return OkStatus();
+  };
+  const int thread_count =
+      std::min(GetCoreCount(), static_cast<int>(reply.copies.size() / kQueryHashesPerTask + 1));
+  ZENITH_RETURN_IF_ERROR(RunInParallel(reply.copies.size(), thread_count, find_copies));
+  for (const ObjectRef& object : query.objects) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_present, session.verifier->LeaseObject(object));
+    reply.has_object.push_back(is_present);
+  }
+  return EncodeMessage(reply);
+}
+
+Status PublishService::StoreObjects(PublishSession& session, const Principal& principal,
+                                    const std::vector<UploadObject>& objects) {
+  static Counter& uploaded_bytes =
+      GetCounter("zenith_origin_uploaded_bytes_total", "Bytes of the objects that were accepted.");
+  if (objects.empty()) return OkStatus();
+  ZENITH_RETURN_IF_ERROR(AuthorizePublishing(principal));
+  if (session.dry_run) return FailedPreconditionError("a dry run cannot upload objects");
+  uint64_t total_bytes = 0;
+  for (const UploadObject& object : objects) total_bytes += object.bytes.size();
+  ZENITH_RETURN_IF_ERROR(CheckFreeSpace(total_bytes));
+  for (const UploadObject& object : objects) {
+    ZENITH_RETURN_IF_ERROR(session.verifier->StoreObject(
+        object.ref, object.bytes, object.kind == UploadObject::Kind::kCatalog));
+  }
+  uploaded_bytes.Increment(static_cast<double>(total_bytes));
+  return OkStatus();
+}
+
+Status PublishService::CheckFreeSpace(uint64_t upload_bytes) {
+  const Repository& repository = dependencies_.repository;
+  ZENITH_ASSIGN_OR_RETURN(const DiskSpace space,
+                          repository.file_system().GetDiskSpace(repository.directory()));
+  const uint64_t reserved_bytes = std::min(kMaxReservedDiskBytes, space.total_bytes / 50);
+  if (space.available_bytes >= upload_bytes + reserved_bytes) return OkStatus();
+  return ResourceExhaustedError(
+      "no space left on the origin's disk: an upload needs {}, and of the {} that are free, {} are "
+      "reserved for commits",
+      FormatByteSize(upload_bytes), FormatByteSize(space.available_bytes),
+      FormatByteSize(reserved_bytes));
+}
+
+StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
+                                                      const Principal& principal,
+                                                      const PublishRequest& request) {
+  CommitRequest commit{session.signer, session.publish_id, {}, session.dry_run};
+  ZENITH_ASSIGN_OR_RETURN(commit.change_set, DecodeChangeSet(request.message));
+  ZENITH_ASSIGN_OR_RETURN(std::optional<CommitReply> reply,
+                          dependencies_.committer.CheckRequest(commit));
+  if (!reply) {
+    ZENITH_RETURN_IF_ERROR(StoreObjects(session, principal, request.objects));
+    std::vector<ObjectRef> root_catalogs;
+    for (const Operation& operation : commit.change_set.operations) {
+      if (operation.AddsContent() && !session.dry_run) {
+        root_catalogs.push_back(operation.root_catalog);
+      }
+    }
+    ZENITH_ASSIGN_OR_RETURN(
+        const bool is_verified,
+        session.verifier->WaitUntilVerified(root_catalogs, GetMonotonicTime() + kMaxRequestWait));
+    if (!is_verified) return CommitReply{State::kPending};
+    ZENITH_ASSIGN_OR_RETURN(reply, dependencies_.committer.Commit(commit));
+  }
+  if (reply->state == State::kCommitted &&
+      dependencies_.replication.WaitForConfirmation(reply->revision, kMaxRequestWait)) {
+    reply->state = State::kConfirmed;
+  }
+  return *reply;
+}
+
+StatusOr<std::string> PublishService::CollectGarbage(const PublishSession& session,
+                                                     const std::string& parameters) {
+  std::unique_lock lock(collection_mutex_);
+  if (const std::string key = session.id + parameters; key != collection_key_) {
+    if (collection_result_.valid() &&
+        collection_result_.wait_for(Duration::zero()) != std::future_status::ready) {
+      return FailedPreconditionError("another garbage collection is running");
+    }
+    std::packaged_task task([this, parameters](const std::stop_token& stop_token) {
+      return RunCollectRequest(&dependencies_.repository, parameters, stop_token);
+    });
+    collection_key_ = key;
+    collection_result_ = task.get_future();
+    collection_thread_ = std::jthread(std::move(task));
+  }
+  const std::shared_future<StatusOr<std::string>> result = collection_result_;
+  lock.unlock();
+  if (result.wait_for(kMaxRequestWait) != std::future_status::ready) {
+    return EncodeMessage(CollectReply{});
+  }
+  ZENITH_ASSIGN_OR_RETURN(std::string report, result.get());
+  return EncodeMessage(CollectReply{true, std::move(report)});
+}
+
+void PublishService::CatchUpIndex(const std::stop_token& stop_token) {
+  while (!dependencies_.replication.CheckReady().ok()) {
+    if (!SleepUnlessStopped(kRecoveryPollInterval, stop_token)) return;
+  }
+  const Manifest manifest = dependencies_.repository.GetHead()->manifest;
+  const uint64_t catalog_count = RebuildIndex(storage_, manifest.revision_index, stop_token);
+  index_promise_.set_value();
+  if (stop_token.stop_requested()) return;
+  LogInfo("the deduplication index has {} keys; {} catalogs were read to update it",
+          storage_.index.GetKeyCount(), catalog_count);
+}
+
+}  // namespace zenith

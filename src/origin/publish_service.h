@@ -1,0 +1,64 @@
+// The origin's side of the publish protocol. See docs/origin.md.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "origin/committer.h"
+#include "origin/session_table.h"
+
+namespace zenith {
+
+// Thread-safe. The references must outlive it.
+class PublishService {
+ public:
+  struct Dependencies {
+    Repository& repository;
+    ContentIndex& index;
+    Committer& committer;
+    Replication& replication;
+  };
+
+  // Brings the deduplication index up to date in the background, once recovery has finished.
+  explicit PublishService(const Dependencies& dependencies);
+
+  // Authenticates and executes the encoded PublishRequest `body`, and returns the encoded reply.
+  // Blocks on the disk, and for at most a few seconds on verification or the replicas.
+  StatusOr<std::string> HandleRequest(std::string_view body);
+
+ private:
+  StatusOr<std::string> BeginSession(const SignedPublishRequest& request,
+                                     const Principal& principal);
+  StatusOr<std::string> AnswerQuery(PublishSession& session, std::string_view message);
+  Status StoreObjects(PublishSession& session, const Principal& principal,
+                      const std::vector<UploadObject>& objects);
+  Status CheckFreeSpace(uint64_t upload_bytes);
+  StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
+                                        const PublishRequest& request);
+  StatusOr<std::string> CollectGarbage(const PublishSession& session,
+                                       const std::string& parameters);
+  void CatchUpIndex(const std::stop_token& stop_token);
+
+  const Dependencies dependencies_;
+  const TreeReader reader_;
+  const ContentStorage storage_;
+  ThreadPool file_threads_;
+  SessionTable sessions_;
+
+  // Queries wait for the index until it has caught up, or until a deadline if that takes long.
+  std::promise<void> index_promise_;
+  const std::shared_future<void> index_caught_up_ = index_promise_.get_future();
+  std::once_flag index_wait_flag_;
+
+  std::mutex collection_mutex_;  // Guards the next three members.
+  std::string collection_key_;   // The session and parameters of the latest garbage collection.
+  std::shared_future<StatusOr<std::string>> collection_result_;
+  std::jthread collection_thread_;
+
+  std::jthread index_thread_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,40 @@
+// Applies a change set to the current revision, in memory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "catalog/revision_index.h"
+#include "format/change_set.h"
+#include "origin/authorization.h"
+#include "replica/repository.h"
+
+namespace zenith {
+
+// A revision that is neither stored nor signed yet.
+struct RevisionDraft {
+  Manifest manifest;
+  KeyList key_list;
+  RevisionRecord record;
+  // The catalogs on the changed paths, and a new key list.
+  absl::flat_hash_map<ObjectRef, std::string> new_objects;
+};
+
+struct RevisionRequest {
+  const ChangeSet& change_set;  // Authorized, and with verified content.
+  const Principal& principal;
+  std::string publish_id;
+  uint64_t revision = 0;
+  int64_t publish_unix_seconds = 0;
+  // The content of a dry run was never uploaded, so an empty directory stands in for it.
+  bool dry_run = false;
+};
+
+// Writes nothing, so a refused change leaves no trace. The cost follows
+// the depth of the changed paths, except that an overlay also visits the directories it merges.
+StatusOr<RevisionDraft> BuildRevision(const ObjectLoader& loader,
+                                      const std::shared_ptr<CatalogCache>& cache,
+                                      const RepositoryHead& head, const RevisionRequest& request);
+
+}  // namespace zenith

@@ -1,0 +1,70 @@
+#include "origin/session_table.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/metrics.h"
+
+namespace zenith {
+namespace {
+
+void ReportSessionCount(size_t session_count) {
+  static Gauge& sessions = GetGauge("zenith_origin_sessions", "Publishes in progress.");
+  sessions.Set(static_cast<double>(session_count));
+}
+
+// An HTTP library may resend a request on a new connection, so a client that holds the key retries.
+Status MakeReplayError() { return UnavailableError("the request is a replay of an earlier one"); }
+
+}  // namespace
+
+StatusOr<std::shared_ptr<PublishSession>> SessionTable::AddSession(PublishSession session,
+                                                                   const std::string& nonce,
+                                                                   MonotonicTime now) {
+  session.id = GenerateRandomBytes(kSessionIdBytes);
+  auto added = std::make_shared<PublishSession>(std::move(session));
+  std::vector<std::shared_ptr<PublishSession>> removed;
+  const std::lock_guard lock(mutex_);
+  if (nonces_.Contains(nonce)) return MakeReplayError();
+  nonces_.Insert(nonce, true, 1);
+  while (!slots_.empty()) {
+    const auto oldest = std::ranges::min_element(
+        slots_, {}, [](const auto& element) { return element.second.last_use_time; });
+    if (slots_.size() < kMaxSessionCount && now - oldest->second.last_use_time < kIdleTimeout)
+      break;
+    removed.push_back(std::move(oldest->second.session));
+    slots_.erase(oldest);
+  }
+  slots_[added->id] = {added, now, {}};
+  ReportSessionCount(slots_.size());
+  return added;
+}
+
+StatusOr<std::shared_ptr<PublishSession>> SessionTable::AcceptRequest(
+    const SignedPublishRequest& request, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = slots_.find(request.request.session_id);
+  if (found == slots_.end()) {
+    return Status(kUnknownSessionCode, "the publish session has ended, or the request is a replay");
+  }
+  Slot& slot = found->second;
+  if (slot.session->signer != request.signer) {
+    return PermissionDeniedError("the publish session belongs to another key");
+  }
+  absl::btree_set<uint64_t>& numbers = slot.sequence_numbers;
+  const uint64_t number = request.request.sequence_number;
+  const bool is_below_window = numbers.size() == kSequenceWindowSize && number < *numbers.begin();
+  if (is_below_window || !numbers.insert(number).second) return MakeReplayError();
+  if (numbers.size() > kSequenceWindowSize) numbers.erase(numbers.begin());
+  slot.last_use_time = now;
+  return slot.session;
+}
+
+void SessionTable::RemoveSession(const std::string& session_id) {
+  decltype(slots_)::node_type removed;
+  const std::lock_guard lock(mutex_);
+  removed = slots_.extract(session_id);
+  ReportSessionCount(slots_.size());
+}
+
+}  // namespace zenith

@@ -1,0 +1,62 @@
+// The publishes in progress, and the refusal of replayed requests.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/clock.h"
+#include "base/lru_cache.h"
+#include "format/publish_messages.h"
+#include "format/publish_request.h"
+#include "origin/tree_verifier.h"
+
+namespace zenith {
+
+struct PublishSession {
+  std::string id;
+  PublicKey signer;
+  std::string publish_id;
+  bool dry_run = false;
+  std::unique_ptr<TreeVerifier> verifier;
+};
+
+// A session id is random and lives in memory only, so a recorded request is worthless in any other
+// session, at any other origin, and after a restart. No clock has to agree. Thread-safe.
+class SessionTable {
+ public:
+  static constexpr size_t kMaxSessionCount = 1024;
+  static constexpr Duration kIdleTimeout = std::chrono::hours(1);
+
+  // Gives `session` its id and adds it, after removing the expired sessions and, if the table is
+  // full, the least recently used one. Refuses a `nonce` that it has seen recently.
+  StatusOr<std::shared_ptr<PublishSession>> AddSession(PublishSession session,
+                                                       const std::string& nonce, MonotonicTime now);
+
+  // Returns the session of `request` and uses up its sequence number. Errors: kUnknownSessionCode,
+  // kPermissionDenied for another signer, and kUnavailable for a number that was used.
+  StatusOr<std::shared_ptr<PublishSession>> AcceptRequest(const SignedPublishRequest& request,
+                                                          MonotonicTime now);
+
+  void RemoveSession(const std::string& session_id);
+
+ private:
+  static constexpr size_t kSequenceWindowSize = 1024;
+  static constexpr size_t kMaxNonceCount = 65536;
+
+  struct Slot {
+    std::shared_ptr<PublishSession> session;
+    MonotonicTime last_use_time;
+    // The highest numbers seen. Once the window is full, lower ones are refused as well.
+    absl::btree_set<uint64_t> sequence_numbers;
+  };
+
+  std::mutex mutex_;  // Guards the members below. Sessions are destroyed outside it.
+  absl::flat_hash_map<std::string, Slot> slots_;
+  LruCache<std::string, bool> nonces_{kMaxNonceCount};
+};
+
+}  // namespace zenith

@@ -1,0 +1,212 @@
+#include "origin/tree_verifier.h"
+
+#include <algorithm>
+#include <future>
+
+#include "format/references.h"
+#include "origin/index_rebuilder.h"
+
+namespace zenith {
+namespace {
+
+// About two billion entries.
+constexpr size_t kMaxCatalogCount = size_t{1} << 21;
+// The files of a catalog are verified in parallel, in batches of about this size.
+constexpr uint64_t kBatchBytes = 8 * kMiB;
+
+std::vector<std::span<const Entry* const>> SplitIntoBatches(std::span<const Entry* const> files) {
+  std::vector<std::span<const Entry* const>> batches;
+  while (!files.empty()) {
+    size_t count = 0;
+    for (uint64_t bytes = 0; count < files.size() && bytes < kBatchBytes; ++count) {
+      bytes += files[count]->size;
+    }
+    batches.push_back(files.first(count));
+    files = files.subspan(count);
+  }
+  return batches;
+}
+
+}  // namespace
+
+TreeVerifier::TreeVerifier(Repository& repository, const ContentStorage& storage,
+                           ThreadPool& file_threads)
+    : repository_(repository),
+      storage_(storage),
+      file_threads_(file_threads),
+      lease_(&repository.leases()),
+      catalog_threads_("verify-catalog", std::clamp(GetCoreCount(), 2, 16), kMaxCatalogCount) {}
+
+TreeVerifier::~TreeVerifier() {
+  stop_source_.request_stop();
+  catalog_threads_.WaitUntilIdle();
+}
+
+StatusOr<bool> TreeVerifier::LeaseObject(const ObjectRef& object) {
+  if (const std::lock_guard lock(mutex_); present_objects_.contains(object)) return true;
+  lease_.Add(object.hash);
+  ZENITH_ASSIGN_OR_RETURN(const bool is_present, storage_.objects.Contains(object));
+  if (const std::lock_guard lock(mutex_); is_present) present_objects_.insert(object);
+  return is_present;
+}
+
+Status TreeVerifier::StoreObject(const ObjectRef& object, std::string_view bytes, bool is_catalog) {
+  if (const Status status = VerifyObject(object, bytes); !status.ok()) {
+    return UnavailableError("an upload was damaged in transit: {}", status);
+  }
+  lease_.Add(object.hash);
+  ZENITH_RETURN_IF_ERROR(storage_.objects.Put(object.hash, bytes));
+
+  const std::lock_guard lock(mutex_);
+  present_objects_.insert(object);
+  if (const auto waiting = waiting_catalogs_.extract(object)) {
+    for (const ObjectRef& catalog : waiting.mapped()) {
+      ZENITH_RETURN_IF_ERROR(ScheduleCatalog(catalog));
+    }
+  }
+  return is_catalog ? ScheduleCatalog(object) : OkStatus();
+}
+
+StatusOr<bool> TreeVerifier::WaitUntilVerified(std::span<const ObjectRef> root_catalogs,
+                                               MonotonicTime deadline) {
+  std::unique_lock lock(mutex_);
+  // Failed catalogs get another attempt: a concurrent publish may have stored what they lacked.
+  std::vector<ObjectRef> retries(root_catalogs.begin(), root_catalogs.end());
+  for (const auto& [catalog, state] : catalogs_) {
+    if (absl::IsNotFound(state.status)) retries.push_back(catalog);
+  }
+  waiting_catalogs_.clear();
+  for (const ObjectRef& catalog : retries) ZENITH_RETURN_IF_ERROR(ScheduleCatalog(catalog));
+  if (!became_idle_.wait_until(lock, deadline, [this] { return running_count_ == 0; })) {
+    return false;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<ObjectRef> catalogs, CheckTrees(root_catalogs));
+  lock.unlock();
+  MarkCatalogsIndexed(storage_.index, catalogs);
+  return true;
+}
+
+Status TreeVerifier::ScheduleCatalog(const ObjectRef& catalog) {
+  if (catalogs_.size() >= kMaxCatalogCount) {
+    return ResourceExhaustedError("one publish may have at most {} catalogs", kMaxCatalogCount);
+  }
+  const auto [position, is_new] = catalogs_.try_emplace(catalog);
+  CatalogState& state = position->second;
+  // Incorrect content stays incorrect, and may have been expensive to verify.
+  if (!is_new && (state.is_running || state.status.ok() || absl::IsInvalidArgument(state.status))) {
+    return OkStatus();
+  }
+  state.is_running = true;
+  ++running_count_;
+  catalog_threads_.Submit([this, catalog] { RunCatalogTask(catalog); });
+  return OkStatus();
+}
+
+// Checks every shard against its catalog, and returns the catalogs that the roots reach.
+StatusOr<std::vector<ObjectRef>> TreeVerifier::CheckTrees(
+    std::span<const ObjectRef> root_catalogs) const {
+  std::vector<ObjectRef> reached(root_catalogs.begin(), root_catalogs.end());
+  absl::flat_hash_set<ObjectRef> seen(reached.begin(), reached.end());
+  for (size_t i = 0; i < reached.size(); ++i) {
+    const CatalogState& state = catalogs_.at(reached[i]);
+    ZENITH_RETURN_IF_ERROR(state.status);
+    for (const Shard& shard : state.shards) {
+      const CatalogState& child = catalogs_.at(shard.catalog);
+      if (child.status.ok() && child.summary != shard) {
+        return InvalidArgumentError("catalog {} has wrong names, counts or level for catalog {}",
+                                    reached[i].hash, shard.catalog.hash);
+      }
+      if (seen.insert(shard.catalog).second) reached.push_back(shard.catalog);
+    }
+  }
+  return reached;
+}
+
+void TreeVerifier::RunCatalogTask(const ObjectRef& catalog) {
+  std::optional<ObjectRef> absent_object;
+  StatusOr<CatalogState> result = VerifyCatalog(catalog, absent_object);
+  CatalogState state = result.ok() ? *std::move(result) : CatalogState{false, result.status()};
+  if (absl::IsDataLoss(state.status)) {
+    state.status = InvalidArgumentError("catalog {} is invalid: {}", catalog.hash, state.status);
+  }
+
+  const std::lock_guard lock(mutex_);
+  for (const Shard& shard : state.shards) state.status.Update(ScheduleCatalog(shard.catalog));
+  catalogs_[catalog] = std::move(state);
+  if (absent_object && present_objects_.contains(*absent_object)) {
+    ScheduleCatalog(catalog).IgnoreError();  // The object arrived while this task ran.
+  } else if (absent_object) {
+    waiting_catalogs_[*absent_object].push_back(catalog);
+  }
+  if (--running_count_ == 0) became_idle_.notify_all();
+}
+
+StatusOr<TreeVerifier::CatalogState> TreeVerifier::VerifyCatalog(
+    const ObjectRef& catalog, std::optional<ObjectRef>& absent_object) {
+  if (stop_source_.stop_requested()) return CancelledError("verification was cancelled");
+  ZENITH_RETURN_IF_ERROR(RequireObject(catalog, absent_object));
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, storage_.reader.LoadCatalog(catalog));
+  CatalogState state;
+  state.summary = MakeShard(catalog, *listing);
+  if (repository_.IsComplete(catalog)) return state;
+  ZENITH_RETURN_IF_ERROR(RequireContent(*listing, absent_object));
+  ZENITH_RETURN_IF_ERROR(VerifyFiles(ListFiles(*listing)));
+  state.shards = ListShards(*listing);
+  return state;
+}
+
+Status TreeVerifier::RequireObject(const ObjectRef& object,
+                                   std::optional<ObjectRef>& absent_object) {
+  ZENITH_ASSIGN_OR_RETURN(const bool is_present, LeaseObject(object));
+  if (is_present) return OkStatus();
+  absent_object = object;
+  return NotFoundError(
+      "object {} of {} bytes is missing: it was not uploaded, or the origin lost it in a restart; "
+      "publish again",
+      object.hash, object.size);
+}
+
+// Requires the packs and extent pages of `listing`, and the packs of those pages.
+Status TreeVerifier::RequireContent(const Listing& listing,
+                                    std::optional<ObjectRef>& absent_object) {
+  std::vector<Reference> references = ListReferences(listing);
+  // The newest objects come last, so starting there saves a wait for each earlier one.
+  while (!references.empty()) {
+    const Reference reference = references.back();
+    references.pop_back();
+    if (reference.kind == ObjectKind::kCatalog) continue;
+    ZENITH_RETURN_IF_ERROR(RequireObject(reference.object, absent_object));
+    if (reference.kind != ObjectKind::kExtentPage) continue;
+    ZENITH_ASSIGN_OR_RETURN(const std::string page, storage_.objects.Get(reference.object));
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> packs,
+                            ListReferences(reference.kind, page));
+    references.insert(references.end(), packs.begin(), packs.end());
+  }
+  return OkStatus();
+}
+
+Status TreeVerifier::VerifyFiles(std::span<const Entry* const> files) {
+  const auto verify_batch = [this](std::span<const Entry* const> batch) -> Status {
+    FileVerifier verifier(storage_, stop_source_.get_token());
+    for (const Entry* file : batch) {
+      const Status status = verifier.VerifyFile(*file);
+      if (!status.ok()) return AddContext(status, "file " + Quote(file->name));
+    }
+    return OkStatus();
+  };
+  const std::vector<std::span<const Entry* const>> batches = SplitIntoBatches(files);
+  if (batches.size() == 1 && files.back()->size < kBatchBytes) return verify_batch(files);
+
+  std::vector<std::future<Status>> results;
+  for (const std::span<const Entry* const> batch : batches) {
+    auto task =
+        std::make_shared<std::packaged_task<Status()>>(std::bind_front(verify_batch, batch));
+    results.push_back(task->get_future());
+    file_threads_.Submit([task] { (*task)(); });
+  }
+  Status status;
+  for (std::future<Status>& result : results) status.Update(result.get());
+  return status;
+}
+
+}  // namespace zenith

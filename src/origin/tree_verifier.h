@@ -1,0 +1,84 @@
+// Verifies the catalogs of one publish in the background, while its uploads continue.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/thread_pool.h"
+#include "origin/file_verifier.h"
+#include "replica/repository.h"
+
+namespace zenith {
+
+// Objects may arrive in any order: a catalog that references an absent object waits for it. What a
+// committed revision already reaches is not verified again. The state here is only a cache, so a
+// new instance verifies the objects that a lost one received.
+//
+// It holds the lease on every object that passes through it. Memory: about 500 bytes per catalog
+// and 150 per pack. Thread-safe.
+class TreeVerifier {
+ public:
+  // Files are verified on `file_threads`, which all publishes share. Every argument must outlive
+  // the verifier.
+  TreeVerifier(Repository& repository, const ContentStorage& storage, ThreadPool& file_threads);
+  // Cancels the verification and waits for its threads.
+  ~TreeVerifier();
+
+  // Leases `object`, and returns whether it is present.
+  StatusOr<bool> LeaseObject(const ObjectRef& object);
+
+  // Checks `bytes` against `object`, leases and stores them, and starts what they make verifiable.
+  Status StoreObject(const ObjectRef& object, std::string_view bytes, bool is_catalog);
+
+  // Returns true once all that `root_catalogs` reach is present and correct, and false if that is
+  // not known by `deadline`. An absent object is kNotFound, an incorrect one kInvalidArgument.
+  StatusOr<bool> WaitUntilVerified(std::span<const ObjectRef> root_catalogs,
+                                   MonotonicTime deadline);
+
+ private:
+  struct CatalogState {
+    bool is_running = false;
+    Status status;
+    // Set if `status` is OK and it is not running.
+    Shard summary;              // The only shard that may reference this catalog.
+    std::vector<Shard> shards;  // Empty if the catalog is already committed.
+  };
+
+  // Both need mutex_. The first ignores a catalog that is running or verified.
+  Status ScheduleCatalog(const ObjectRef& catalog);
+  StatusOr<std::vector<ObjectRef>> CheckTrees(std::span<const ObjectRef> root_catalogs) const;
+
+  void RunCatalogTask(const ObjectRef& catalog);
+  // These set `absent_object` if they fail for the lack of one.
+  StatusOr<CatalogState> VerifyCatalog(const ObjectRef& catalog,
+                                       std::optional<ObjectRef>& absent_object);
+  Status RequireObject(const ObjectRef& object, std::optional<ObjectRef>& absent_object);
+  Status RequireContent(const Listing& listing, std::optional<ObjectRef>& absent_object);
+  Status VerifyFiles(std::span<const Entry* const> files);
+
+  Repository& repository_;
+  const ContentStorage storage_;
+  ThreadPool& file_threads_;
+  ObjectLease lease_;
+  std::stop_source stop_source_;
+
+  std::mutex mutex_;  // Guards the members below, except catalog_threads_.
+  std::condition_variable became_idle_;
+  size_t running_count_ = 0;
+  absl::flat_hash_set<ObjectRef> present_objects_;
+  absl::flat_hash_map<ObjectRef, CatalogState> catalogs_;
+  absl::flat_hash_map<ObjectRef, std::vector<ObjectRef>> waiting_catalogs_;  // By absent object.
+
+  // Not shared, so that a small publish never queues behind the catalogs of a large one.
+  ThreadPool catalog_threads_;
+};
+
+}  // namespace zenith

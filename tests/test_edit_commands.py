@@ -1,0 +1,110 @@
+"""`zenith rm`, `cp`, `tag` and `rollback`."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from harness import run_zenith
+
+
+@pytest.fixture
+def repository(cluster):
+    """Revision 1 has /app/file with "one", and revision 2 has it with "two"."""
+    cluster.start_origin()
+    cluster.publish({"file": "one", "link": Path("file")}, "/app")
+    cluster.publish({"file": "two", "link": Path("file")}, "/app")
+    return cluster
+
+
+def run_reader(cluster, command, *arguments):
+    return run_zenith(command, cluster.origin.url, *arguments, "--trust", cluster.trust_key).stdout
+
+
+def commit(cluster, *arguments):
+    return json.loads(cluster.run_publisher_command(*arguments, "--json").stdout)["revision"]
+
+
+def get_refusal(cluster, *arguments):
+    """Returns the error message of a command that must fail and change nothing."""
+    revision = cluster.origin.get_revision()
+    result = cluster.run_publisher_command(*arguments, expected_exit_code=1)
+    assert cluster.origin.get_revision() == revision
+    return result.stderr
+
+
+def list_tags(cluster):
+    return {tag["name"]: tag["revision"] for tag in json.loads(run_reader(cluster, "tag", "--json"))}
+
+
+@pytest.mark.sanitizers
+def test_rm_removes_all_paths_or_none(repository):
+    assert "absent" in get_refusal(repository, "rm", "/app/file", "/app/absent")
+    assert commit(repository, "rm", "app//file", "/app/link/", "./app/file") == 3
+    assert run_reader(repository, "ls", "/app") == ""
+
+
+@pytest.mark.parametrize("path", ["/", "", "."])
+def test_rm_of_the_whole_tree_needs_force(repository, path):
+    assert "--force" in get_refusal(repository, "rm", path)
+    commit(repository, "rm", path, "--force")
+    assert run_reader(repository, "ls", "/") == ""
+
+
+def test_dry_run_changes_nothing(repository):
+    for arguments in (["rm", "/app"], ["cp", "/app", "/b"], ["tag", "v1"], ["rollback", "1"]):
+        assert commit(repository, *arguments, "--dry-run") == 2
+    assert repository.origin.get_revision() == 2
+
+
+def test_cp_copies_from_the_current_or_an_earlier_revision(repository):
+    commit(repository, "cp", "/app", "/new/parent/copy")
+    commit(repository, "cp", "/app/file", "/old", "--revision", "1")
+    commit(repository, "cp", "/", "/app/snapshot")
+    assert run_reader(repository, "cat", "/new/parent/copy/link") == "two"
+    assert run_reader(repository, "cat", "/app/snapshot/old") == "one"
+
+
+def test_cp_refuses_what_would_lose_data(repository):
+    assert "--force" in get_refusal(repository, "cp", "/app/file", "/app")
+    assert "does not exist" in get_refusal(repository, "cp", "/absent", "/b")
+    assert "link" in get_refusal(repository, "cp", "/app", "/app/link/below")
+    assert ".." in get_refusal(repository, "cp", "/app", "/app/../b")
+    commit(repository, "cp", "/app/file", "/app", "--force")
+    assert run_reader(repository, "cat", "/app") == "two"
+
+
+def test_cp_stores_the_same_few_bytes_whatever_the_subtree_size(repository):
+    repository.publish({f"file{i}": str(i) for i in range(2000)}, "/level0")
+    for level in range(1, 21):
+        for name in ("a", "b"):
+            commit(repository, "cp", f"/level{level - 1}", f"/level{level}/{name}")
+    assert run_reader(repository, "cat", "/level20/" + "a/b/" * 10 + "file1999") == "1999"
+    objects = [path for path in (repository.origin.directory / "objects").rglob("*") if path.is_file()]
+    assert sum(path.stat().st_size for path in objects) < 1 << 20
+
+
+def test_tags_are_created_moved_and_removed(repository):
+    commit(repository, "tag", "current")
+    commit(repository, "tag", "stable", "1")
+    commit(repository, "tag", "alias", "stable")
+    assert list_tags(repository) == {"current": 2, "stable": 1, "alias": 1}
+    assert "--force" in get_refusal(repository, "tag", "stable", "2")
+    assert "99" in get_refusal(repository, "tag", "future", "99")
+    assert "42" in get_refusal(repository, "tag", "42")
+    assert "absent" in get_refusal(repository, "tag", "--delete", "absent")
+    commit(repository, "tag", "stable", "2", "--force")
+    commit(repository, "tag", "--delete", "alias")
+    assert list_tags(repository) == {"current": 2, "stable": 2}
+
+
+def test_rollback_is_a_higher_revision_with_old_content(repository):
+    repository.publish({"file": "other"}, "/other", "--tag", "both")
+    assert commit(repository, "rollback", "1", "--path", "/app") == 4
+    assert run_reader(repository, "cat", "/app/file") == "one"
+    assert run_reader(repository, "cat", "/other/file") == "other"
+    assert commit(repository, "rollback", "0") == 5
+    assert run_reader(repository, "ls", "/") == ""
+    assert commit(repository, "rollback", "both") == 6
+    assert run_reader(repository, "cat", "/app/file") == "two"
+    assert "nonsense" in get_refusal(repository, "rollback", "nonsense")

@@ -1,0 +1,111 @@
+"""`zenith key`, while a client stays mounted."""
+
+import json
+import shutil
+
+import pytest
+
+from harness import run_zenith, write_tree
+
+
+def generate_key(cluster, name):
+    run_zenith("key", "generate", cluster.keys / f"{name}.key")
+    return cluster.keys / f"{name}.key", cluster.keys / f"{name}.pub"
+
+
+def change_keys(cluster, command, *arguments, root="root", **options):
+    root_option = ["--key", cluster.keys / f"{root}.key"]
+    return run_zenith("key", command, cluster.origin.url, *arguments, *root_option, **options)
+
+
+def list_keys(cluster):
+    output = run_zenith("key", "list", cluster.origin.url, "--trust", cluster.trust_key, "--json")
+    return json.loads(output.stdout)
+
+
+def expect_publish_reaches_mount(cluster, mount, content):
+    mount.wait_for_revision(cluster.publish({"file": content}, "/app")["revision"])
+    assert (mount.path / "app/file").read_text() == content
+
+
+@pytest.mark.sanitizers
+def test_a_publisher_key_works_within_its_prefixes_until_it_is_revoked(cluster, tmp_path):
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", {"file": "1"})
+
+    def try_publish(key, path):
+        arguments = ["publish", cluster.origin.url, source, "--path", path, "--key", key]
+        return run_zenith(*arguments, expected_exit_code=None).returncode == 0
+
+    first_key, first_public_key = generate_key(cluster, "first")
+    assert not try_publish(first_key, "/gcc")
+    prefixes = ["--prefix", "/gcc", "--prefix", "tools/clang/"]
+    change_keys(cluster, "add", first_public_key, "--publisher", "alice", *prefixes)
+    assert list_keys(cluster)[-1]["prefixes"] == ["/gcc", "/tools/clang"]
+    assert try_publish(first_key, "/gcc/14") and try_publish(first_key, "/tools/clang")
+    assert not any(try_publish(first_key, path) for path in ("/gcc14", "/tools", "/"))
+
+    second_key, second_public_key = generate_key(cluster, "second")
+    change_keys(cluster, "rotate", "alice", second_public_key)
+    assert try_publish(second_key, "/gcc") and not try_publish(first_key, "/gcc")
+    change_keys(cluster, "revoke", "alice")
+    assert not try_publish(second_key, "/gcc")
+
+
+def test_only_the_root_key_changes_keys(cluster):
+    cluster.start_origin()
+    _, public_key = generate_key(cluster, "new")
+    for name in ("publisher", "signing", "new"):
+        change_keys(cluster, "add", public_key, "--signing", root=name, expected_exit_code=1)
+    assert cluster.origin.get_revision() == 0
+
+
+def test_signing_and_root_keys_rotate_under_a_mount(running_cluster):
+    cluster = running_cluster
+    mount = cluster.start_mount()
+    expect_publish_reaches_mount(cluster, mount, "before")
+
+    next_key, next_public_key = generate_key(cluster, "next")
+    rotation = ["rotate", cluster.keys / "signing.pub", next_public_key]
+    assert "--key" in change_keys(cluster, *rotation, expected_exit_code=1).stderr
+    next_key.replace(cluster.keys / "signing.key")
+    change_keys(cluster, *rotation)
+    expect_publish_reaches_mount(cluster, mount, "new signing key")
+
+    new_root_key, new_root_public_key = generate_key(cluster, "root2")
+    change_keys(cluster, "rotate", cluster.trust_key, new_root_key)
+    expect_publish_reaches_mount(cluster, mount, "new root key")
+    _, spare_key = generate_key(cluster, "spare")
+    change_keys(cluster, "add", spare_key, "--signing", expected_exit_code=1)
+    change_keys(cluster, "add", spare_key, "--signing", root="root2")
+
+    cluster.origin.restart()
+    expect_publish_reaches_mount(cluster, mount, "after a restart")
+    for trusted_key in (cluster.trust_key, new_root_public_key):
+        result = run_zenith("cat", cluster.replicas[0].url, "/app/file", "--trust", trusted_key)
+        assert result.stdout == "after a restart"
+    assert [key["role"] for key in list_keys(cluster)].count("revoked") == 1
+
+
+def test_an_origin_that_lost_its_disk_recovers_after_a_rotation(cluster):
+    cluster.start_origin(replica_count=1)
+    next_key, next_public_key = generate_key(cluster, "next")
+    cluster.publish({"file": "kept"}, "/a")
+    next_key.replace(cluster.keys / "signing.key")
+    change_keys(cluster, "rotate", cluster.keys / "signing.pub", next_public_key)
+    cluster.origin.kill()
+    shutil.rmtree(cluster.origin.directory)
+    cluster.origin.start()
+    cluster.publish({"file": "new"}, "/b")
+    result = run_zenith("cat", cluster.origin.url, "/a/file", "--trust", cluster.trust_key)
+    assert result.stdout == "kept"
+
+
+def test_a_lost_signing_key_is_replaced_with_the_root_key(cluster):
+    next_key, next_public_key = generate_key(cluster, "next")
+    next_key.replace(cluster.keys / "signing.key")
+    cluster.start_origin("--allow-unlisted-key")
+    change_keys(cluster, "rotate", cluster.keys / "signing.pub", next_public_key)
+    cluster.publish({"file": "new"}, "/a")
+    result = run_zenith("cat", cluster.origin.url, "/a/file", "--trust", cluster.trust_key)
+    assert result.stdout == "new"
