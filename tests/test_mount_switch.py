@@ -1,0 +1,165 @@
+"""Switch points of the live mount, and pinned jobs."""
+
+import mmap
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness.cluster import sum_metric
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for bind mounts")
+
+
+class Shell:
+    """A long-running job that executes one line at a time."""
+
+    def __init__(self, *prefix, cwd=None):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        self.process = subprocess.Popen([*map(str, prefix), "sh"], text=True, cwd=cwd, **pipes)
+
+    def __enter__(self):
+        assert self.run("echo started") == "started"
+        return self
+
+    def __exit__(self, *_):
+        self.process.communicate(timeout=60)
+
+    def run(self, line):
+        """Returns the output with its words on one line."""
+        self.process.stdin.write(f"echo $({{ {line}; }} 2>&1)\n")
+        self.process.stdin.flush()
+        return self.process.stdout.readline().strip()
+
+
+def publish_and_wait(cluster, mount, contents, *options):
+    revision = cluster.publish(contents, "/tree", *options)["revision"]
+    mount.wait_for_revision(revision)
+
+
+@pytest.mark.sanitizers
+def test_manual_mount_moves_only_on_switch_but_jobs_get_the_adopted_revision(running_cluster):
+    running_cluster.publish({"file": "one"}, "/tree")
+    mount = running_cluster.start_mount("--switch", "manual")
+    path = mount.path / "tree/file"
+    running_cluster.publish({"file": "two"}, "/tree")
+    wait_until(lambda: mount.get_status()["adopted_revision"] == 2)
+    assert (path.read_text(), mount.get_status()["revision"]) == ("one", 1)
+    assert run_zenith("run", mount.path, "--", "cat", path).stdout == "two"
+    running_cluster.publish({"file": "three"}, "/tree")
+    assert run_zenith("switch", mount.path).stdout == "switched from revision 1 to revision 3\n"
+    assert path.read_text() == "three"
+    assert run_zenith("switch", mount.path).stdout == "already at revision 3\n"
+    assert "switched from revision 1 to 3" in mount.read_log()
+
+
+def test_mapped_file_keeps_its_bytes_when_replaced_with_equal_size_and_mtime(
+    running_cluster, tmp_path
+):
+    source = tmp_path / "source"
+    source.mkdir()
+    mount = running_cluster.start_mount()
+    mappings = []
+    for version in range(1, 4):
+        (source / "libc.so").write_bytes(bytes([version]) * 2_000_000)
+        os.utime(source / "libc.so", (1, 1))
+        publish_and_wait(running_cluster, mount, source)
+        with open(mount.path / "tree/libc.so", "rb") as file:
+            mappings.append(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+    for version, mapping in enumerate(mappings, 1):
+        assert mapping[:] == bytes([version]) * 2_000_000
+        mapping.close()
+
+
+def test_readlink_alone_sees_a_longer_target(running_cluster):
+    running_cluster.publish({"latest": Path("1")}, "/tree")
+    link = running_cluster.start_mount().path / "tree/latest"
+    assert os.readlink(link) == "1"
+    running_cluster.publish({"latest": Path("1.0.0-longer")}, "/tree")
+    wait_until(lambda: os.readlink(link) != "1")
+    assert os.readlink(link) == "1.0.0-longer"
+
+
+@needs_root
+def test_working_directory_and_stacked_mounts_survive_switches(running_cluster, tmp_path):
+    running_cluster.publish({"work/file": "1", "covered": None}, "/tree")
+    mount = running_cluster.start_mount()
+    work = mount.path / "tree/work"
+    with Shell("unshare", "--mount", cwd=work) as shell:
+        shell.run(f"mkdir {tmp_path}/bind && mount --bind {work} {tmp_path}/bind")
+        shell.run("mount -t tmpfs tmpfs ../covered && touch ../covered/marker")
+        for version in range(2, 5):
+            contents = {"work/file": str(version), f"covered/{version}": ""}
+            publish_and_wait(running_cluster, mount, contents)
+            assert shell.run("/bin/pwd; cat file") == f"{work} {version}"
+            assert shell.run(f"cat {tmp_path}/bind/file") == str(version)
+            assert shell.run("ls ../covered") == "marker"
+        publish_and_wait(running_cluster, mount, {"other": ""})
+        assert "No such file" in shell.run("cat file")
+
+
+@pytest.mark.sanitizers
+def test_pinned_job_sees_one_revision_and_no_other(running_cluster):
+    running_cluster.publish({"file": "one", "removed/file": "kept"}, "/tree")
+    mount = running_cluster.start_mount()
+    tree = mount.path / "tree"
+    with Shell(ZENITH_BINARY, "run", mount.path, "--", cwd=tree) as job:
+        publish_and_wait(running_cluster, mount, {"file": "two", "added": ""})
+        assert job.run(f"ls; cat file {tree}/removed/file") == "file removed onekept"
+        assert job.run("/bin/pwd; realpath file") == f"{tree} {tree}/file"
+        assert job.run("echo $ZENITH_REVISION; ls ../.zenith; cat ../.zenith/*") == "1 revision 1"
+        assert job.run(f"{ZENITH_BINARY} status {mount.path} | head -1") == "revision: 1"
+        assert job.run(f"{ZENITH_BINARY} run {mount.path} -- cat file") == "one"
+        for command in (f"run {mount.path} --revision 2 -- true", f"switch {mount.path}"):
+            assert "pinned to revision 1" in job.run(f"{ZENITH_BINARY} {command}")
+        assert (tree / "file").read_text() == "two"
+
+
+def test_run_selects_revisions_and_passes_on_the_exit_code(running_cluster):
+    running_cluster.publish({"file": "one", "same": "x" * 100000}, "/tree", "--tag", "stable")
+    mount = running_cluster.start_mount()
+    running_cluster.publish({"file": "two"}, "/other")
+    for selector, revision in {"--tag=stable": 1, "--revision=0": 0, "--revision=2": 2}.items():
+        result = run_zenith("run", mount.path, selector, "--", "cat", mount.path / ".zenith/revision")
+        assert result.stdout == f"{revision}\n"
+    for selector in ("--revision=1", "--revision=2"):
+        run_zenith("run", mount.path, selector, "--", "cat", mount.path / "tree/same")
+    metrics = run_zenith("status", mount.path, "--metrics").stdout
+    assert sum_metric(metrics, "zenith_mount_read_bytes_total") == 100000
+
+    run_zenith("run", mount.path, "--", "sh", "-c", "exit 42", expected_exit_code=42)
+    run_zenith("run", mount.path, "--", "/nonexistent", expected_exit_code=127)
+    run_zenith("run", mount.path, "--tag=a", "--revision=1", "--", "true", expected_exit_code=2)
+    for arguments, message in {
+        (mount.path, "--revision=9"): "no revision 9",
+        (mount.path, "--tag=absent"): "no tag",
+        (mount.path / "tree",): "must be a mount point",
+        ("/",): "not a Zenith mount",
+    }.items():
+        assert message in run_zenith("run", *arguments, "--", "true", expected_exit_code=1).stderr
+
+
+def test_unused_pinned_revisions_are_dropped_and_a_running_job_keeps_its_own(running_cluster):
+    running_cluster.publish({f"{index}/file": "" for index in range(50)}, "/tree")
+    mount = running_cluster.start_mount()
+    with Shell(ZENITH_BINARY, "run", mount.path, "--", cwd=mount.path) as job:
+        for index in range(40):
+            revision = running_cluster.publish({"file": str(index)}, "/other")["revision"]
+            run_zenith("run", mount.path, f"--revision={revision}", "--", "ls", "-lR", mount.path)
+        wait_until(lambda: mount.get_status()["inode_count"] < 20 * 55)
+        assert job.run("/bin/pwd; ls") == f"{mount.path} tree"
+
+
+def test_mount_again_while_a_job_holds_the_unmounted_one(running_cluster):
+    running_cluster.publish({"file": "one"}, "/tree")
+    mount = running_cluster.start_mount()
+    with Shell(ZENITH_BINARY, "run", mount.path, "--") as job:
+        subprocess.run(["umount", "--lazy", mount.path], check=True)
+        old_process = mount.process
+        mount.start()
+        assert (mount.path / "tree/file").read_text() == "one"
+        assert job.run(f"cat {mount.path}/tree/file") == "one"
+    assert old_process.wait(60) == 0
+    assert (mount.path / "tree/file").read_text() == "one"

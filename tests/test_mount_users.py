@@ -1,0 +1,102 @@
+"""Mounts and pinned jobs of root, of an ordinary user and in a user namespace."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, write_tree
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change users")
+
+AS_USER = "setpriv --reuid 65534 --regid 65534 --clear-groups"
+
+# Containers often restrict /dev/fuse to root. This gives the test's own mount namespace a device
+# node with the mode that distributions use, and leaves nothing mounted when the script ends.
+PROLOGUE = """
+set -eu
+mount -t tmpfs -o dev tmpfs devices
+mknod -m 666 devices/fuse c 10 229
+mount --bind devices/fuse /dev/fuse
+trap 'umount --force --lazy mount 2>/dev/null || true' EXIT
+"""
+
+
+@pytest.fixture
+def run_script(cluster, tmp_path):
+    """Runs a shell script as root in a directory that the ordinary user owns."""
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", {"file": "one\n", "private": "private\n"})
+    (source / "private").chmod(0o600)
+    cluster.publish(source, "/tree")
+    cluster.publish({"file": "two\n"}, "/later")
+    with tempfile.TemporaryDirectory() as name:
+        directory = write_tree(Path(name), {"mount": None, "devices": None})
+        directory.chmod(0o755)
+        shutil.copy(ZENITH_BINARY, directory / "zenith")
+        shutil.copy(cluster.trust_key, directory / "root.pub")
+        for path in (directory, directory / "mount"):
+            os.chown(path, 65534, 65534)
+        environment = {
+            **os.environ,
+            "AS_USER": AS_USER,
+            "MOUNT": f"./zenith mount {cluster.origin.url} mount --trust root.pub --cache cache",
+        }
+
+        def run(script):
+            command = ["unshare", "--mount", "sh", "-c", PROLOGUE + script]
+            result = subprocess.run(
+                command, cwd=directory, env=environment, capture_output=True, text=True, timeout=300
+            )
+            assert result.returncode == 0, result.stderr
+            return result.stdout.splitlines()
+
+        yield run
+
+
+def test_other_users_read_and_pin_but_do_not_control_a_root_mount(run_script):
+    output = run_script("""
+        PATH=/nonexistent $MOUNT
+        $AS_USER cat mount/tree/file
+        $AS_USER cat mount/tree/private 2>&1 || true
+        $AS_USER ./zenith probe mount
+        $AS_USER ./zenith run mount --revision 1 -- sh -c 'id -u; ls mount'
+        $AS_USER ./zenith switch mount 2>&1 || true
+        $AS_USER ./zenith reload mount 2>&1 || true
+    """)
+    assert output == [
+        "one",
+        "cat: mount/tree/private: Permission denied",
+        "OK: revision 2",
+        "65534",
+        "tree",
+        "zenith switch: permission denied: user 65534 may not switch a mount of user 0",
+        "zenith reload: permission denied: user 65534 may not reload a mount of user 0",
+    ]
+
+
+@pytest.mark.skipif(not shutil.which("fusermount3"), reason="needs fusermount3")
+def test_ordinary_user_mounts_through_fusermount(run_script):
+    output = run_script("""
+        $AS_USER $MOUNT
+        $AS_USER cat mount/tree/private
+        $AS_USER ./zenith switch mount
+        $AS_USER ./zenith run mount --revision 1 -- ls mount
+        kill $($AS_USER ./zenith status mount | awk '/^supervisor pid/ {print $3}')
+        while grep -q "$PWD/mount " /proc/self/mountinfo; do sleep 0.05; done
+    """)
+    assert output == ["private", "already at revision 2", "tree"]
+
+
+def test_ordinary_user_mounts_in_a_user_namespace(run_script):
+    output = run_script("""
+        $AS_USER unshare --map-root-user --mount sh -ec '
+            PATH=/nonexistent $MOUNT
+            cat mount/tree/private
+            ./zenith run mount --revision 1 -- ls mount
+            umount mount'
+    """)
+    assert output == ["private", "tree"]
