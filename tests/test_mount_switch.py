@@ -122,7 +122,7 @@ def test_run_selects_revisions_and_passes_on_the_exit_code(running_cluster):
     mount = running_cluster.start_mount()
     running_cluster.publish({"file": "two"}, "/other")
     for selector, revision in {"--tag=stable": 1, "--revision=0": 0, "--revision=2": 2}.items():
-        result = run_zenith("run", mount.path, selector, "--", "cat", mount.path / ".zenith/revision")
+        result = run_zenith("run", mount.path, selector, "--", "printenv", "ZENITH_REVISION")
         assert result.stdout == f"{revision}\n"
     for selector in ("--revision=1", "--revision=2"):
         run_zenith("run", mount.path, selector, "--", "cat", mount.path / "tree/same")

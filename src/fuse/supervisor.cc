@@ -16,12 +16,9 @@
 namespace zenith {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
-
 constexpr int kMaxFailedStartCount = 60;
-constexpr Duration kRestartDelay = 500ms;
-constexpr Duration kEarlyCrashTime = 2s;
+constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
+constexpr Duration kEarlyCrashTime = std::chrono::seconds(2);
 constexpr int kCrashLoopCount = 4;
 constexpr timespec kWorkerExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
 
