@@ -64,6 +64,11 @@ void RequestLoop::Start(bool fail_pending_requests) {
     channel_.SendError(request, EIO);
     journal_.ReleaseSlot(slot_index);
   }
+  // On a new mount this is INIT, before whose reply the kernel refuses notifications.
+  const std::span<char> buffer = journal_.PrepareReceiveBuffer(0);
+  if (const size_t size = TryReadRequest(buffer); size > 0)
+    DispatchRequest(Request(buffer.first(size)));
+  RequestJournal::ClearBuffer(buffer);
   WakeReader();
 }
 
@@ -148,7 +153,6 @@ void RequestLoop::DispatchRequest(const Request& request) {
     SubmitSlot(*slot_index);
     return;
   }
-  WakeReader();
   handler_(request, /*may_block=*/true);
 }
 
