@@ -153,6 +153,8 @@ TEST_F(RevisionSwitchTest, ReplyInFlightReachesTheKernelBeforeTheInvalidation) {
 TEST_F(RevisionSwitchTest, HeldDirectoryFollowsItsPathThroughRemovalAndReturn) {
   Mount({{"a/b/file", "one"}});
   const FileDescriptor directory = OpenPath("a/b");
+  // The kernel drops unused dentries with their directory, but not that of an open file.
+  const FileDescriptor file = OpenPath("a/b/file");
   EXPECT_EQ(ReadRelativePath(directory, "file"), "one");
   EXPECT_EQ(ReadRelativePath(directory, "later"), "ENOENT");
   SwitchTo({});
