@@ -1,22 +1,25 @@
 #include "fuse/pinned_mount.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
 
 #include <cerrno>
 #include <filesystem>
 
-#include "base/file_system.h"
+#include "base/file_descriptor.h"
 #include "base/text.h"
 #include "fuse/control_client.h"
 
 namespace zenith {
 namespace {
 
+// These files accept one write, and no pwrite.
 Status WriteProcessFile(const std::string& name, const std::string& content) {
-  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                          GetRealFileSystem().OpenFile("/proc/self/" + name, OpenMode::kReadWrite));
-  return file->WriteAt(0, content);
+  const std::string path = "/proc/self/" + name;
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (file.is_valid() && write(file.get(), content.data(), content.size()) >= 0) return OkStatus();
+  return ErrnoError(errno, "write " + path);
 }
 
 // The working directory may be in the live tree, which the bind mount has only covered.

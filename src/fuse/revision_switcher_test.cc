@@ -222,6 +222,22 @@ TEST_F(RevisionSwitchTest, ReadersNeverSeeAnOlderRevisionThanOneAlreadySeen) {
   }
 }
 
+TEST_F(RevisionSwitchTest, DirectoryAttributesAreNeverOlderThanTheLiveRevision) {
+  Mount({});
+  SwitchTo({{"d/", ""}}, 2);
+  const FileDescriptor directory = OpenPath("d");
+  const auto readers = StartReaders([&] {
+    const auto minimum = static_cast<int64_t>(GetLiveRevision());
+    struct stat attributes = {};
+    ASSERT_EQ(fstat(directory.get(), &attributes), 0);
+    ASSERT_GE(attributes.st_mtime, minimum);
+  });
+  for (int64_t number = 3; number < 1000 && !HasFailure(); ++number) {
+    SwitchTo({{"d/", ""}}, number);
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
+}
+
 TEST_F(RevisionSwitchTest, FailedSwitchLeavesTheOldRevisionCacheable) {
   Mount({{"file", "old"}});
   EXPECT_EQ(ReadPath("file"), "old");
