@@ -1,0 +1,58 @@
+# Alert rules for one repository, whose nodes are scraped by jobs with names that start with
+# "zenith". docs/monitoring.md says what to do about each.
+groups:
+  - name: zenith
+    rules:
+      - alert: ZenithNodeDown
+        expr: up{job=~"zenith.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: ZenithManifestNotServed
+        expr: zenith_repository_serving == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has not caught up and serves no manifest"}
+
+      - alert: ZenithReplicaLagging
+        expr: zenith_replica_lag_seconds > 300 or time() - zenith_replica_last_sync_timestamp_seconds > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Replica {{ $labels.instance }} is behind, or cannot reach an upstream"}
+
+      - alert: ZenithClientStale
+        # Compares with the past, so that frequent publishes do not keep the alert pending.
+        expr: >
+          zenith_client_adopted_revision < scalar(max(zenith_repository_revision offset 10m))
+          or time() - zenith_client_last_contact_timestamp_seconds > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Worker {{ $labels.instance }} does not receive new revisions"}
+
+      - alert: ZenithVerificationFailures
+        expr: >
+          increase(zenith_fetch_verification_failures_total[15m]) > 0
+          or increase(zenith_proxy_verification_failures_total[15m]) > 0
+          or increase(zenith_proxy_cache_damaged_entries_total[15m]) > 0
+          or increase(zenith_client_rejected_manifests_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refused data that failed verification"}
+
+      - alert: ZenithObjectsDamaged
+        expr: zenith_damaged_objects > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot repair stored objects"}
+
+      - alert: ZenithReadErrors
+        expr: increase(zenith_client_io_errors_total[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Jobs on {{ $labels.instance }} received I/O errors"}
+
+      - alert: ZenithProxyCachePressure
+        expr: >
+          increase(zenith_proxy_cache_evicted_bytes_total[1h]) > zenith_proxy_cache_capacity_bytes / 2
+          or increase(zenith_proxy_cache_write_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The cache of proxy {{ $labels.instance }} is too small or cannot be written"}

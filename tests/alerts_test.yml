@@ -1,0 +1,86 @@
+# For `promtool test rules`. In each case instance "a" must alert and instance "b" must not.
+rule_files: [../packaging/prometheus/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="zenith-proxy",instance="a"}', values: 0x30}
+      - {series: 'up{job="zenith-proxy",instance="b"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, job: zenith-proxy}
+            exp_annotations: {summary: "a does not answer"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_repository_serving{instance="a"}', values: 0x30}
+      - {series: 'zenith_repository_serving{instance="b"}', values: 0x3 1x26}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithManifestNotServed
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a has not caught up and serves no manifest"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_replica_lag_seconds{instance="a"}', values: 0+60x30}
+      - {series: 'zenith_replica_lag_seconds{instance="b"}', values: 5x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithReplicaLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Replica a is behind, or cannot reach an upstream"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_repository_revision{instance="replica"}', values: 1+1x30}
+      - {series: 'zenith_client_adopted_revision{instance="a"}', values: 3x30}
+      - {series: 'zenith_client_adopted_revision{instance="b"}', values: 0+1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithClientStale
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Worker a does not receive new revisions"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_fetch_verification_failures_total{instance="a"}', values: 0x15 1x14}
+      - {series: 'zenith_fetch_verification_failures_total{instance="b"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithVerificationFailures
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a refused data that failed verification"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_damaged_objects{instance="a"}', values: 1x30}
+      - {series: 'zenith_damaged_objects{instance="b"}', values: 0x18 1x11}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithObjectsDamaged
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a cannot repair stored objects"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_client_io_errors_total{instance="a"}', values: 0+1x30}
+      - {series: 'zenith_client_io_errors_total{instance="b"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithReadErrors
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "Jobs on a received I/O errors"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_proxy_cache_evicted_bytes_total{instance="a"}', values: 0+100x30}
+      - {series: 'zenith_proxy_cache_evicted_bytes_total{instance="b"}', values: 0+1x30}
+      - {series: 'zenith_proxy_cache_capacity_bytes{instance="a"}', values: 1000x30}
+      - {series: 'zenith_proxy_cache_capacity_bytes{instance="b"}', values: 1000x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithProxyCachePressure
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The cache of proxy a is too small or cannot be written"}
