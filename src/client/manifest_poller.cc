@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/metrics.h"
-
 namespace zenith {
 namespace {
 
@@ -25,6 +23,7 @@ ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, Error
       pool_("manifest", fetcher.sources().replica_count() + 1) {}
 
 void ManifestPoller::Start() {
+  if (tracker_.GetLastContactTime()) contact_time_.Set(static_cast<double>(GetUnixSeconds()));
   // The age of the answers that the mount saw is not known here, so the first round comes early.
   const Duration delay = std::min<Duration>(GetLifetime() / 2, kMaxDelayAfterFailure);
   for (int replica = 0; replica < fetcher_.sources().replica_count(); ++replica) {
@@ -76,10 +75,6 @@ void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
 }
 
 void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done) {
-  static Counter& rejections = GetCounter("zenith_client_rejected_manifests_total",
-                                          "Manifests that failed verification or adoption.");
-  static Gauge& contact_time = GetGauge("zenith_client_last_contact_timestamp_seconds",
-                                        "When a replica last confirmed a trusted manifest.");
   // A request that a partition swallowed must not hold up polling for longer than a lifetime.
   request.timeout = std::clamp<Duration>(GetLifetime() / 2, kMinTimeout, kMaxTimeout);
   fetcher_.FetchManifest(request, [=, this](StatusOr<FetchedManifest> fetched) {
@@ -87,9 +82,9 @@ void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outc
     pool_.Submit([=, this, manifest = *std::move(fetched)] {
       const Status status = tracker_.OfferManifest(request.replica, manifest);
       if (status.ok()) {
-        contact_time.Set(static_cast<double>(GetUnixSeconds()));
+        contact_time_.Set(static_cast<double>(GetUnixSeconds()));
       } else if (!absl::IsCancelled(status)) {
-        rejections.Increment();
+        rejections_.Increment();
         errors_.AddWarning(std::string(GetMessage(status)));
       }
       on_done({.is_trusted = status.ok(), .was_rejected = !status.ok(), .age = manifest.age});

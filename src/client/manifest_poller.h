@@ -1,6 +1,7 @@
 // Keeps a client fresh by polling the replicas for manifests.
 #pragma once
 
+#include "base/metrics.h"
 #include "base/thread_pool.h"
 #include "client/revision_tracker.h"
 
@@ -34,6 +35,10 @@ class ManifestPoller {
   Fetcher& fetcher_;
   RevisionTracker& tracker_;
   ErrorLog& errors_;
+  Counter& rejections_ = GetCounter("zenith_client_rejected_manifests_total",
+                                    "Manifests that failed verification or adoption.");
+  Gauge& contact_time_ = GetGauge("zenith_client_last_contact_timestamp_seconds",
+                                  "When a replica last confirmed a trusted manifest.");
   // Verification may fetch a key list, which must not happen on the network thread. One thread per
   // poll keeps a replica that names unavailable objects from delaying the others.
   ThreadPool pool_;
