@@ -60,7 +60,7 @@ def check_single_read(deployed: Deployment, system: Zenith, job: jobs.Job, tool:
     report_check(pack_count == 1,
                  f"mounting and reading one file fetched {pack_count} pack and "
                  f"{counters['wan_object_requests'] - pack_count} other objects "
-                 f"({counters['wan_bytes']} WAN bytes, {counters['lan_bytes']} LAN bytes)")
+                 f"({counters['wan_bytes']} WAN bytes)")
 
 
 def check_whole_tree(deployed: Deployment, system: Zenith, job: jobs.Job, tool: Path) -> None:

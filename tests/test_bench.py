@@ -1,0 +1,82 @@
+"""Smoke tests of the benchmark: its workloads, its checks and its network emulation."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parent.parent
+TOOL = ROOT / "build/release/zenith-bench"
+SMALL_RELEASE = ("--files=6000", "--mean-file-size=1000")
+
+needs_namespaces = pytest.mark.skipif(
+    os.geteuid() != 0 or not Path("/dev/net/tun").exists(),
+    reason="the benchmark needs root and /dev/net/tun")
+
+
+def run_checked(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def generate_files(directory, *options):
+    run_checked(TOOL, "generate", directory, *SMALL_RELEASE, *options)
+    return read_files(directory)
+
+
+def read_files(directory):
+    return {(path.relative_to(directory), path.stat().st_mode, path.stat().st_mtime,
+             path.read_bytes())
+            for path in directory.rglob("*") if path.is_file() and not path.is_symlink()}
+
+
+def test_tar_stream_equals_directory(tmp_path):
+    expected = generate_files(tmp_path / "directory")
+    archive = run_checked(TOOL, "generate", "-", *SMALL_RELEASE)
+    (tmp_path / "extracted").mkdir()
+    run_checked("tar", "-xp", "-C", tmp_path / "extracted", input=archive)
+    assert len(expected) == 6000
+    assert read_files(tmp_path / "extracted") == expected
+
+
+def test_releases_mostly_repeat_and_seeds_do_not(tmp_path):
+    first, second, other_seed = (
+        {entry[-1] for entry in generate_files(tmp_path / name, option)}
+        for name, option in (("a", "--release=1"), ("b", "--release=2"), ("c", "--seed=2")))
+    assert 0.6 < len(first & second) / len(first) < 1
+    assert len(first & other_seed) / len(first) < 0.01
+
+
+def test_job_detects_one_changed_byte(tmp_path):
+    tree, plan = tmp_path / "tree", tmp_path / "plan"
+    generate_files(tree)
+    plan.write_bytes(run_checked(TOOL, "plan", tree, "--files=500"))
+    run_checked(TOOL, "job", tree, plan)
+    changed = tree / plan.read_text().splitlines()[-1].split()[2]
+    content = changed.read_bytes()
+    changed.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    result = subprocess.run([TOOL, "job", tree, plan], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert str(changed) in result.stderr
+
+
+@needs_namespaces
+def test_start_measures_every_state_and_cleans_up(tmp_path):
+    run_checked(ROOT / "bench/run", "start", "--files=300", "--workers=2", "--wan-rtt-ms=5",
+                "--work-directory", tmp_path, "--json", tmp_path / "results")
+    records = {(record["system"], record["state"]): record
+               for record in map(json.loads, (tmp_path / "results").read_text().splitlines())}
+    assert len(records) == 6
+    assert all(record["failed_jobs"] == 0 for record in records.values())
+    cold = records["zenith", "cold-proxy"]
+    assert cold["wan_bytes"] > 100_000 and cold["lan_bytes"] > 200_000
+    assert cold["lan_requests"] > 0 and cold["wan_distinct_objects"] > 0
+    assert not list((tmp_path / "runs").iterdir())
+
+
+@needs_namespaces
+def test_verify_accepts_a_generated_tree(tmp_path):
+    output = run_checked(ROOT / "bench/run", "verify", "--job=synthetic", "--files=2000",
+                         "--workers=3", "--wan-rtt-ms=5", "--work-directory", tmp_path, text=True)
+    assert output.count("ok: ") == 6
