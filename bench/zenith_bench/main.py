@@ -3,7 +3,8 @@
 import argparse
 import sys
 
-from . import corpus, distributed, plot, publishing, report, results, start, suite, verify
+from . import (corpus, distributed, plot, proxy_load, publishing, report, results, start, suite,
+               verify, wan_miss)
 from .processes import BenchmarkError
 
 COMMANDS = {
@@ -21,6 +22,10 @@ COMMANDS = {
               "combine the outputs of `workers`"),
     "publishing": (publishing.add_arguments, publishing.run_command,
                    "measure the time, memory and storage of publishing"),
+    "proxy-load": (proxy_load.add_arguments, proxy_load.run_command,
+                   "measure the proxy's hit path beside nginx and Squid"),
+    "wan-miss": (wan_miss.add_arguments, wan_miss.run_command,
+                 "measure the latency and throughput of proxy misses"),
     "plot": (plot.add_arguments, plot.run_command, "plot start time against worker count"),
     "corpus": (corpus.add_arguments, corpus.run_command, "install the real corpus"),
     "table": (results.add_arguments, results.run_command, "print result files as one table"),

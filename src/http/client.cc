@@ -1,5 +1,7 @@
 #include "http/client.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
@@ -12,6 +14,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "base/status.h"
 #include "http/curl_transfer.h"
 #include "http/message.h"
 
@@ -223,6 +226,9 @@ absl::Status HttpClientResponse::ToStatus() const {
 
 absl::StatusOr<std::unique_ptr<HttpClient>> HttpClient::Create(HttpClientOptions options) {
   static const CURLcode kInitResult = curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (!options.ca_file.empty() && access(options.ca_file.c_str(), R_OK) != 0) {
+    return ErrnoError(errno, "cannot read the certificates in " + options.ca_file);
+  }
   CURLM* multi = kInitResult == CURLE_OK ? curl_multi_init() : nullptr;
   if (multi == nullptr) return absl::InternalError("cannot initialize libcurl");
   if (const char* path = secure_getenv("SSL_CERT_FILE"); path && options.ca_file.empty()) {

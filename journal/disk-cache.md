@@ -1,0 +1,40 @@
+# The disk cache
+
+**Problem.** One cache serves two users. A worker inserts tens of thousands of 40 KB blocks while its job waits, and
+must start at once. A proxy stores 2 MiB packs and sends ranges of them with `sendfile`. Neither may need `fsync`, fail
+on a full disk, or return damaged bytes.
+
+## Options
+
+| Design | For | Against |
+|---|---|---|
+| One file per entry | Simplest; exact LRU | A create and a rename per insert, an open per hit, an unlink per eviction, and a scan of every name at start |
+| Segments with a memory-mapped index | No work at start | A truncated index or a full disk raises SIGBUS in a process that serves a mount. Not built. |
+| LMDB | Already a dependency | The same mapping, and its file never shrinks when the disk fills. Not built. |
+| **Segments, each with an append-only list, indexed in memory** | An insert is two writes and a hit opens nothing | Eviction is by segment; the lists are read at start |
+
+Measured with 25,000 entries of 40 KB on ext4, three runs on a busy 32-core VM:
+
+| | One file per entry | Segments |
+|---|---|---|
+| Insert | 113 to 149 us | 34 to 38 us |
+| Get a descriptor for `sendfile` | 5.1 to 5.8 us (open, fstat, close) | 0.6 to 1.0 us (one fstat) |
+| Start with 25,000 entries | not measured | 3 to 4 ms |
+| Start with 500,000 entries (a full 20 GB worker cache) | not measured | 110 to 217 ms |
+
+## Decisions
+
+- **Eviction is FIFO by segment, with a second chance.** An entry that is read in the oldest quarter of a full cache is
+  appended again. Copying survivors at eviction time would have put up to a gigabyte of I/O into one insert.
+- **`sendfile` never sees the bytes, so verification is remembered, and forgotten early.** An entry is verified on its
+  first use after a start, after ten minutes without use, after its file's size or time changed from outside, and when a
+  worker sends `no-cache`. The idle rule has a second purpose: an entry that may have left the page cache is read by a
+  pool thread, so an event loop rarely waits for the disk. A fixed re-verification period was rejected: a lone job
+  touches each pack once, and would pay 2 ms for each.
+- **The index holds 128 bits of the hash**, which makes an entry 32 bytes. With 64 bits, a publisher could find two
+  objects with the same key in about 2^32 hashes.
+- **Capacity follows free space**, checked after each MiB written. Quota-only eviction is a known cause of EIO on
+  CernVM-FS workers whose partition fills.
+- **A proxy keeps up to 128 MiB that the disk refuses in memory.** Otherwise a full disk would turn every 40 KB range
+  request into a 2 MiB WAN fetch.
+- **One process per directory.** Sharing would need an index in shared memory, which is the rejected second design.

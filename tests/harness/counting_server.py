@@ -1,0 +1,56 @@
+"""A static web server for a repository directory that counts requests and can misbehave."""
+
+import collections
+import contextlib
+import http.server
+import threading
+import time
+
+
+class CountingServer(contextlib.AbstractContextManager):
+    def __init__(self, directory, manifest_max_age=2):
+        self.request_counts = collections.Counter()
+        self.object_delay_seconds = 0
+        self.paths_to_corrupt_once = set()
+        lock = threading.Lock()
+        server = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self):
+                path = self.path.partition("?")[0]
+                with lock:
+                    server.request_counts[path] += 1
+                if not (directory / path[1:]).is_file():
+                    return self.send_error(404)
+                body = (directory / path[1:]).read_bytes()
+                is_object = path.startswith("/objects/")
+                time.sleep(server.object_delay_seconds if is_object else 0)
+                if path in server.paths_to_corrupt_once:
+                    server.paths_to_corrupt_once.discard(path)
+                    body = bytes(len(body))
+                self.send_response(200)
+                max_age = 31536000 if is_object else manifest_max_age
+                self.send_header("Cache-Control", f"public, max-age={max_age}")
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+            def log_message(self, *arguments):
+                pass
+
+        class HttpServer(http.server.ThreadingHTTPServer):
+            request_queue_size = 512
+
+        self._server = HttpServer(("127.0.0.1", 0), Handler)
+        self.port = self._server.server_port
+        self.url = f"http://127.0.0.1:{self.port}"
+        threading.Thread(target=self._server.serve_forever, daemon=True).start()
+
+    def __exit__(self, *exception):
+        self._server.shutdown()
+        self._server.server_close()
+
+    def get_object_request_counts(self):
+        return {path: count for path, count in self.request_counts.items() if "/objects/" in path}

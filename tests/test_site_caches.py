@@ -1,0 +1,113 @@
+"""Stock Squid and nginx between Zenith's parts, configured by the shipped examples."""
+
+import concurrent.futures
+import http.client
+import random
+import subprocess
+import types
+
+import pytest
+
+from harness import describe_tree, find_free_port, run_zenith, wait_until, write_tree
+from harness.counting_server import CountingServer
+from harness.third_party import load_example, run_nginx, run_nginx_cache, run_squid
+
+CONTENTS = {f"lib/{index}": random.Random(index).randbytes(300_000) for index in range(30)}
+
+
+@pytest.fixture(params=[run_squid, run_nginx_cache], ids=["squid", "nginx"])
+def site(request, cluster, tmp_path):
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", CONTENTS)
+    cluster.publish(source, "/release")
+    port = find_free_port()
+    with CountingServer(cluster.origin.directory) as upstream:
+        with request.param([upstream.port, cluster.origin.port], tmp_path / "cache", port):
+            yield types.SimpleNamespace(
+                upstream=upstream,
+                port=port,
+                expected=describe_tree(source),
+                start_mount=lambda replica=upstream: cluster.start_mount(
+                    sources=[replica], proxies=[f"http://127.0.0.1:{port}"]
+                ),
+            )
+
+
+def test_concurrent_mounts_fetch_each_object_once(site):
+    site.upstream.object_delay_seconds = 0.2
+    mounts = [site.start_mount() for _ in range(6)]
+    with concurrent.futures.ThreadPoolExecutor(len(mounts)) as executor:
+        trees = list(executor.map(lambda mount: describe_tree(mount.path / "release"), mounts))
+    assert trees == [site.expected] * len(mounts)
+    assert set(site.upstream.get_object_request_counts().values()) == {1}
+
+
+def test_a_mount_adopts_new_revisions(site, cluster):
+    mount = site.start_mount()
+    for content in (b"first", b"second"):
+        mount.wait_for_revision(cluster.publish({"file": content}, "/next")["revision"])
+        assert (mount.path / "next/file").read_bytes() == content
+
+
+def test_a_damaged_copy_in_the_cache_is_replaced(site, cluster):
+    objects = cluster.origin.directory.glob("objects/*/*")
+    paths = {f"/objects/{path.parent.name}/{path.name}" for path in objects}
+    site.upstream.paths_to_corrupt_once |= paths
+    assert describe_tree(site.start_mount().path / "release") == site.expected
+    counts = site.upstream.get_object_request_counts()
+    assert min(counts.values()) >= 2
+    assert describe_tree(site.start_mount().path / "release") == site.expected
+    assert site.upstream.get_object_request_counts() == counts
+
+
+def test_the_cache_stores_what_a_zenith_server_sends(site, cluster):
+    assert describe_tree(site.start_mount(cluster.origin).path / "release") == site.expected
+    sent_bytes = cluster.origin.get_metric("zenith_http_response_bytes_total")
+    assert describe_tree(site.start_mount(cluster.origin).path / "release") == site.expected
+    assert cluster.origin.get_metric("zenith_http_response_bytes_total") < sent_bytes + 1_000_000
+
+
+def test_the_cache_is_no_open_relay(site, cluster):
+    with CountingServer(cluster.origin.directory) as unlisted:
+        connection = http.client.HTTPConnection("127.0.0.1", site.port, timeout=60)
+        connection.request("GET", f"{unlisted.url}/manifest")
+        assert connection.getresponse().status == 403
+        assert not unlisted.request_counts
+
+
+@pytest.fixture
+def https_replica(cluster, tmp_path):
+    """nginx in front of a replica's directory, with a self-signed certificate."""
+    cluster.start_origin(replica_count=1)
+    cluster.replicas[0].wait_for_revision(0)
+    cluster.publish({"file": b"first"}, "/release")
+    certificate, key, port = tmp_path / "server.pem", tmp_path / "server.key", find_free_port()
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test"
+    options = ["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]
+    subprocess.run([*command.split(), *options], check=True, capture_output=True)
+    replacements = {
+        "0.0.0.0:443": f"127.0.0.1:{port}",
+        "/etc/ssl/certs/zenith-replica.pem": certificate,
+        "/etc/ssl/private/zenith-replica.key": key,
+        "/var/lib/zenith-replica": cluster.replicas[0].directory,
+    }
+    with run_nginx(load_example("nginx-replica.conf", replacements), tmp_path / "nginx", port):
+        yield types.SimpleNamespace(url=f"https://127.0.0.1:{port}", certificate=certificate)
+
+
+def test_a_proxy_follows_a_static_https_replica(cluster, https_replica):
+    proxy = cluster.start_proxy("--ca-file", https_replica.certificate, allowed=[https_replica])
+    mount = cluster.start_mount(sources=[https_replica])
+    assert (mount.path / "release/file").read_bytes() == b"first"
+    mount.wait_for_revision(cluster.publish({"file": b"second"}, "/release")["revision"])
+    assert (mount.path / "release/file").read_bytes() == b"second"
+    assert proxy.get_metric("zenith_proxy_upstream_fetches_total") > 0
+
+
+def test_https_needs_a_trusted_certificate(cluster, https_replica, monkeypatch):
+    command = ["cat", https_replica.url, "/release/file", "--trust", cluster.trust_key]
+    assert "certificate" in run_zenith(*command, "--timeout", "1s", expected_exit_code=1).stderr
+    monkeypatch.setenv("SSL_CERT_FILE", str(https_replica.certificate))
+    assert run_zenith(*command).stdout == "first"
+    follower = cluster.start_replica(upstreams=[https_replica])
+    wait_until(lambda: follower.get_revision() == 1, "the replica that follows over HTTPS")
