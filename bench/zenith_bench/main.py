@@ -3,8 +3,8 @@
 import argparse
 import sys
 
-from . import (corpus, distributed, plot, proxy_load, publishing, report, results, start, suite,
-               verify, wan_miss)
+from . import (corpus, distributed, plot, proxy_load, publishing, report, results, scale, start,
+               suite, verify, wan_miss)
 from .processes import BenchmarkError
 
 COMMANDS = {
@@ -26,6 +26,8 @@ COMMANDS = {
                    "measure the proxy's hit path beside nginx and Squid"),
     "wan-miss": (wan_miss.add_arguments, wan_miss.run_command,
                  "measure the latency and throughput of proxy misses"),
+    "scale": (scale.add_arguments, scale.run_command,
+              "measure how costs grow from 100,000 to 900 million entries"),
     "plot": (plot.add_arguments, plot.run_command, "plot start time against worker count"),
     "corpus": (corpus.add_arguments, corpus.run_command, "install the real corpus"),
     "table": (results.add_arguments, results.run_command, "print result files as one table"),

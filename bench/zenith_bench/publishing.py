@@ -18,7 +18,6 @@ from .processes import BenchmarkError, Command, ProcessGroup, run_checked
 from .trees import Tree
 from .workspace import Workspace
 
-ORIGIN_ADDRESS = "127.0.0.1:8001"
 ONE_FILE_REPEATS = 15
 Measurement = dict[str, Any]
 
@@ -43,15 +42,17 @@ class Repository:
     """A new Zenith repository with a running origin and no replicas."""
 
     def __init__(self, paths: Workspace, group: ProcessGroup,
-                 arguments: argparse.Namespace) -> None:
+                 arguments: argparse.Namespace, address: str = "127.0.0.1:8001") -> None:
+        self.url = f"http://{address}"
         self.directory = paths.make_directory("repository")
-        self._binary = paths.copy_binary(arguments.binary)
+        self.binary = paths.copy_binary(arguments.binary)
         self._group = group
         self._options = arguments.publish_option
         keys, origin = self.directory / "keys", self.directory / "origin"
-        run_checked([self._binary, "init", origin, "--name", "bench", "--keys", keys])
-        group.start_server("origin", [self._binary, "origin", origin, "--listen", ORIGIN_ADDRESS,
-                                      "--key", keys / "signing.key"])
+        run_checked([self.binary, "init", origin, "--name", "bench", "--keys", keys])
+        self.origin_command: Command = [
+            self.binary, "origin", origin, "--listen", address, "--key", keys / "signing.key"]
+        self.origin = group.start_server("origin", self.origin_command)
 
     def get_stored_bytes(self) -> int:
         return get_directory_bytes(self.directory / "origin" / "objects")
@@ -63,7 +64,7 @@ class Repository:
         producer = None if isinstance(source, Path) else subprocess.Popen(
             source, stdout=subprocess.PIPE)
         with producer or contextlib.nullcontext(), subprocess.Popen(
-                [self._binary, "publish", f"http://{ORIGIN_ADDRESS}",
+                [self.binary, "publish", self.url,
                  source if isinstance(source, Path) else "-", "--path", path, "--json", "--quiet",
                  "--key", self.directory / "keys" / "publisher.key", *self._options, *options],
                 stdin=producer.stdout if producer else None, stdout=subprocess.PIPE) as publisher:
