@@ -100,7 +100,13 @@ StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) 
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,
                           FetchStatusWithRetries(*http, url, options.client));
-  if (status.role == kOriginRole) return CollectOnOrigin(options, key, status.unix_seconds);
+  if (status.role == kOriginRole) {
+    StatusOr<GcResult> result = CollectOnOrigin(options, key, status.unix_seconds);
+    if (!absl::IsResourceExhausted(result.status())) return result;
+    // Expiring revisions needs space for a commit. At time 0 nothing expires, so this only sweeps.
+    ZENITH_RETURN_IF_ERROR(CollectOnOrigin(options, key, /*origin_unix_seconds=*/0).status());
+    return CollectOnOrigin(options, key, status.unix_seconds);
+  }
   GcResult result;
   result.revision = status.revision.value_or(0);
   ZENITH_ASSIGN_OR_RETURN(result.report, CollectOnReplica(*http, url, options, key));

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
+#include "replica/problem_filter.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 
@@ -79,10 +80,9 @@ class ReplicationImpl final : public Replication {
  private:
   bool HasReplicas() const { return !options_.replica_urls.empty(); }
 
-  // Returns whether it has changed.
-  bool SetReadiness(const Status& status) {
+  void SetReadiness(const Status& status) {
     const std::lock_guard lock(readiness_mutex_);
-    return std::exchange(readiness_, status) != status;
+    readiness_ = status;
   }
 
   void BecomeReady() {
@@ -118,6 +118,7 @@ class ReplicationImpl final : public Replication {
   bool Recover() {
     Recovery recovery({repository_, synchronizer_, epochs_, *http_, make_offer_, stop_token_},
                       options_.replica_urls, options_.force_recovery);
+    ProblemFilter problem_filter;
     do {
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
       if (stop_token_.stop_requested()) break;
@@ -129,7 +130,8 @@ class ReplicationImpl final : public Replication {
                 result->epoch.first_revision);
         return true;
       }
-      if (SetReadiness(UnavailableError("the origin is recovering: {}", result.status()))) {
+      SetReadiness(UnavailableError("the origin is recovering: {}", result.status()));
+      if (problem_filter.ShouldLog(result.status())) {
         LogWarning("not accepting publishes yet: {}", result.status());
       }
       // Nothing suggests that the disk is old, so readers and new replicas need not wait.
@@ -139,7 +141,7 @@ class ReplicationImpl final : public Replication {
   }
 
   void MaintainEpoch() {
-    Status last_status;
+    ProblemFilter problem_filter;
     while (!stop_token_.stop_requested()) {
       const ReplicaMonitor::Needs needs = monitor_.WaitForNeeds();
       Status status;
@@ -148,7 +150,7 @@ class ReplicationImpl final : public Replication {
         if (status.ok()) monitor_.ProposeExtension(*needs.extension);
       }
       if (needs.empty_revision) status.Update(options_.commit_empty_revision());
-      if (std::exchange(last_status, status) != status && !status.ok()) {
+      if (problem_filter.ShouldLog(status)) {
         LogError("cannot maintain the epoch: {}", status);
       }
       if (!status.ok()) SleepUnlessStopped(kRetryDelay, stop_token_);

@@ -62,7 +62,7 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
 
 StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response,
                                     std::string_view nonce) {
-  if (!response.ok()) return RemoveNonce(response.status(), nonce);
+  ZENITH_RETURN_IF_ERROR(response.status());
   ZENITH_RETURN_IF_ERROR(response->ToStatus());
   return DecodeNodeStatus(response->body, nonce);
 }
@@ -92,15 +92,6 @@ struct SurveyProgress {
 }  // namespace
 
 std::string GenerateNonce() { return EncodeHex(GenerateRandomBytes(16)); }
-
-Status RemoveNonce(const Status& error, std::string_view nonce) {
-  std::string message(GetMessage(error));
-  const std::string parameter = fmt::format("{}={}", kNonceParameter, nonce);
-  if (const size_t start = message.find(parameter); start != std::string::npos && start > 0) {
-    message.erase(start - 1, parameter.size() + 1);
-  }
-  return {error.code(), message};
-}
 
 std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   nlohmann::json value = {{"role", status.role},

@@ -50,8 +50,6 @@ struct NodeStatus {
 // The query parameter by which a node tells a fresh response from a cached or replayed one.
 inline constexpr std::string_view kNonceParameter = "nonce";
 std::string GenerateNonce();
-// Takes the nonce out of the URL in `error`, so that repeated errors compare equal.
-Status RemoveNonce(const Status& error, std::string_view nonce);
 
 // The JSON has a checksum over `nonce` and the other members, since a damaged or outdated status
 // could otherwise confirm a publish.

@@ -31,7 +31,17 @@ TEST(ProtocolModelTest, IsSafeWithTwoReplicas) {
   ExpectSafe({.replica_count = 2, .start_count = 3, .disk_loss_count = 2});
 }
 
-TEST(ProtocolModelTest, IsSafeWithThreeReplicas) { ExpectSafe(kThreeReplicas); }
+TEST(ProtocolModelTest, IsSafeWithThreeReplicas) {
+  ExpectSafe({.replica_count = 3, .start_count = 2, .disk_loss_count = 3, .extension_count = 1});
+}
+
+TEST(ProtocolModelTest, IsSafeWithThreeReplicasOverThreeStarts) {
+  ExpectSafe({.replica_count = 3, .start_count = 3, .disk_loss_count = 2, .reserved_count = 1});
+}
+
+TEST(ProtocolModelTest, IsSafeWithFourReplicas) {
+  ExpectSafe({.replica_count = 4, .start_count = 2, .publish_count = 1, .disk_loss_count = 2});
+}
 
 TEST(ProtocolModelTest, IsSafeWhileTwoOriginsRun) {
   ModelBounds bounds = kTwoOrigins;

@@ -104,9 +104,10 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   void CatchUpAndServe() {
     scrubber_.WaitForStartupCheck();
+    ProblemFilter problem_filter;
     while (!stop_token_.stop_requested()) {
-      const Status status =
-          catch_up_.TryToCatchUp(follower_.GetProgress(), service_.GetStatus(), stop_token_);
+      const FollowerProgress progress = follower_.GetProgress();
+      const Status status = catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_);
       if (stop_token_.stop_requested()) return;
       if (status.ok()) {
         repository_->MarkCaughtUp();
@@ -114,7 +115,9 @@ class ReplicaServerImpl final : public ReplicaServer {
         return LogInfo("caught up; serving revision {}", repository_->GetHead()->manifest.revision);
       }
       std::unique_lock lock(mutex_);
-      if (std::exchange(catch_up_status_, status) != status) LogInfo("not serving yet: {}", status);
+      catch_up_status_ = status;
+      if (progress.has_tried_every_upstream && problem_filter.ShouldLog(status))
+        LogInfo("not serving yet: {}", status);
       progress_changed_.wait_for(lock, stop_token_, kCatchUpRetryDelay,
                                  [&] { return std::exchange(has_new_progress_, false); });
     }

@@ -71,7 +71,7 @@ StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
   request.stall_timeout = wait + kResponseTimeout;
   request.total_timeout = wait + 2 * kResponseTimeout;
   StatusOr<HttpClientResponse> response = http_.Send(std::move(request), stop_token_);
-  if (!response.ok()) return RemoveNonce(response.status(), nonce);
+  ZENITH_RETURN_IF_ERROR(response.status());
   ZENITH_RETURN_IF_ERROR(response->ToStatus());
   const HttpHeaders& headers = response->headers;
   if (headers.Contains(kRoleHeader) || headers.Contains(kNonceHeader)) {
@@ -112,7 +112,7 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
   lock.unlock();
   if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", urls_[index]);
-  if (!result.ok() && previous_error != GetMessage(result)) {
+  if (upstream.problem_filter.ShouldLog(result)) {
     LogWarning("upstream {}: {}", urls_[index], result);
   }
   on_attempt_finished_();

@@ -11,6 +11,7 @@
 
 #include "http/client.h"
 #include "replica/node_status.h"
+#include "replica/problem_filter.h"
 #include "replica/synchronizer.h"
 
 namespace zenith {
@@ -43,6 +44,7 @@ class UpstreamFollower {
     PeerStatus status;
     bool has_been_tried = false;
     std::optional<MonotonicTime> lag_start_time;
+    ProblemFilter problem_filter;  // Only the upstream's own thread uses it.
   };
 
   void Follow(size_t index);

@@ -1,0 +1,60 @@
+"""An HTTP relay to one server, through which a test injects faults."""
+
+import http.client
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+
+class RelayHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        relay = self.server
+        relay.paths.append(self.path)
+        request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        connection = http.client.HTTPConnection("127.0.0.1", relay.target_port, timeout=120)
+        try:
+            if relay.is_cut:
+                return
+            connection.request(self.command, self.path, request_body, dict(self.headers))
+            response = connection.getresponse()
+            status, body = relay.rewrite(self.path, response.status, response.read())
+            if relay.is_cut:
+                return
+            self.send_response(status)
+            for name, value in response.getheaders():
+                is_length = name.lower() == "content-length"
+                self.send_header(name, max(int(value), len(body)) if is_length else value)
+            self.end_headers()
+            self.wfile.write(body)
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+            self.close_connection = True
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+class FaultRelay(ThreadingHTTPServer):
+    """Set is_cut to drop everything, or rewrite(path, status, body) -> (status, body).
+
+    A body that is shorter than the server's is sent as a truncated response.
+    """
+
+    request_queue_size = 256
+    block_on_close = False
+
+    def __init__(self, target_port):
+        super().__init__(("127.0.0.1", 0), RelayHandler)
+        self.target_port = target_port
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.paths = []
+        self.is_cut = False
+        self.rewrite = lambda path, status, body: (status, body)
+        threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()

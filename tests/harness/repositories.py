@@ -1,0 +1,77 @@
+"""Inspects and damages the directories and servers of origins and replicas."""
+
+import contextlib
+import json
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from harness.processes import run_zenith, wait_until
+
+
+def generate_release(seed, size=100_000):
+    """Returns the contents of a release that shares nothing with any other seed's."""
+    return {"data": random.Random(seed).randbytes(size), "name": f"release {seed}"}
+
+
+def list_objects(directory):
+    return sorted(directory.glob("objects/*/*"))
+
+
+def get_status(server):
+    return json.loads(server.fetch("status"))
+
+
+def wait_for_problem(server, text):
+    wait_until(lambda: text in get_status(server)["problem"], f"{text!r} at {server.url}")
+
+
+def wait_until_ready(origin):
+    wait_until(lambda: get_status(origin)["problem"] == "", "the origin's recovery")
+
+
+def wait_for_voters(replicas):
+    wait_until(lambda: all(get_status(replica)["voter"] for replica in replicas), "voters")
+
+
+def check_directory(cluster, server, *options, **run_options):
+    arguments = [server.directory, "--trust", cluster.trust_key, "--json", *options]
+    return json.loads(run_zenith("check", *arguments, **run_options).stdout)
+
+
+def list_root(cluster, server):
+    return run_zenith("ls", server.url, "--trust", cluster.trust_key).stdout.split()
+
+
+def destroy_disk(server):
+    server.kill()
+    shutil.rmtree(server.directory)
+
+
+def save_disk(server, name="backup"):
+    """Copies the directory, and returns a function that kills the server and restores the copy."""
+    backup = server.directory.with_suffix(f".{name}")
+    shutil.copytree(server.directory, backup)
+
+    def restore_disk():
+        destroy_disk(server)
+        shutil.copytree(backup, server.directory)
+
+    return restore_disk
+
+
+@contextlib.contextmanager
+def mount_small_disk(directory, size):
+    """Mounts a tmpfs of `size`, such as "4m", that starts with the content of `directory`."""
+    directory.mkdir(exist_ok=True)
+    content = directory.rename(directory.with_suffix(".content"))
+    directory.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", directory]).returncode:
+        pytest.skip("mounting a tmpfs needs root")
+    try:
+        shutil.copytree(content, directory, dirs_exist_ok=True)
+        yield directory
+    finally:
+        subprocess.run(["umount", "--lazy", directory])

@@ -1,0 +1,318 @@
+"""Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
+
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+
+from harness import Server, find_free_port, run_zenith, wait_until, write_tree
+from harness.cluster import repeat_option
+from harness.fault_relay import FaultRelay
+from harness.repositories import (
+    check_directory,
+    destroy_disk,
+    generate_release,
+    get_status,
+    list_objects,
+    list_root,
+    save_disk,
+    wait_for_problem,
+    wait_for_voters,
+    wait_until_ready,
+)
+
+EXIT_UNCONFIRMED = 3
+NO_QUORUM = "recovery needs all"
+
+
+def create_origin(cluster, replica_urls, name="origin"):
+    options = ["--key", cluster.keys / "signing.key", *repeat_option("--replica", replica_urls)]
+    return Server("origin", cluster.directory / name, options)
+
+
+def start_group(cluster, replica_count=3):
+    """Starts replicas that know only the origin's URL, and then the origin."""
+    ports = [find_free_port() for _ in range(replica_count)]
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports])
+    replicas = [cluster.start_replica(port=port) for port in ports]
+    cluster.origin.start()
+    wait_for_voters(replicas)
+    return replicas
+
+
+def publish(cluster, name, *options, expected_exit_code=0):
+    """Publishes a directory called `name`, and returns the revision without waiting for it."""
+    source = write_tree(cluster.directory / f"source-{name}", generate_release(name))
+    options = ["--path", name, "--publish-id", name, "--json", *options]
+    result = cluster.run_publisher_command(
+        "publish", source, *options, expected_exit_code=expected_exit_code
+    )
+    return json.loads(result.stdout)["revision"] if result.stdout else None
+
+
+def publish_unconfirmed(cluster, name):
+    return publish(cluster, name, "--confirm-timeout", "500ms", expected_exit_code=EXIT_UNCONFIRMED)
+
+
+def assert_publish_is_refused(cluster):
+    publish(cluster, "refused", "--retry-timeout", "500ms", expected_exit_code=1)
+
+
+@contextlib.contextmanager
+def pause(*servers):
+    for server in servers:
+        server.send_signal(signal.SIGSTOP)
+    yield
+    for server in servers:
+        server.send_signal(signal.SIGCONT)
+
+
+def assert_converges(cluster, expected_names):
+    for server in [cluster.origin, *cluster.replicas]:
+        wait_until(lambda: server.get_revision() == cluster.origin.get_revision(), server.url)
+        assert list_root(cluster, server) == sorted(expected_names)
+        assert check_directory(cluster, server)["damaged"] == 0
+
+
+@pytest.mark.parametrize("replica_count, quorum", [(1, 1), (2, 1), (3, 2), (4, 2)])
+def test_confirmation_needs_half_of_the_replicas(cluster, replica_count, quorum):
+    replicas = start_group(cluster, replica_count)
+    for replica in replicas[quorum:]:
+        replica.kill()
+    assert publish(cluster, "first") == 1
+    assert [replica.get_revision() for replica in replicas[:quorum]] == [1] * quorum
+    replicas[0].kill()
+    assert publish_unconfirmed(cluster, "second") == 2
+    replicas[-1].start()
+    assert publish(cluster, "second") == 2
+
+
+def test_replicas_may_start_one_by_one_after_the_origin(cluster):
+    ports = [find_free_port() for _ in range(3)]
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports]).start()
+    for port in ports:
+        assert_publish_is_refused(cluster)
+        cluster.start_replica(port=port).wait_for_revision(0)
+    assert publish(cluster, "first") == 1
+
+
+def test_replica_listed_under_two_urls_counts_once(cluster):
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}", relay.url]).start()
+        cluster.start_replica(port=port)
+        wait_for_problem(cluster.origin, "same process")
+
+
+@pytest.mark.parametrize("replica_count", [0, 3])
+def test_revisions_are_consecutive_across_graceful_restarts(cluster, replica_count):
+    replicas = start_group(cluster, replica_count)
+    assert publish(cluster, "first") == 1
+    cluster.origin.restart()
+    wait_until_ready(cluster.origin)
+    for server in [*replicas, cluster.origin]:
+        assert server.stop() == 0
+    for server in [cluster.origin, *replicas]:
+        server.start()
+    assert publish(cluster, "first") == 1
+    assert publish(cluster, "second") == 2
+
+
+@pytest.mark.sanitizers
+def test_origin_crash_with_one_replica_down(cluster):
+    replicas = start_group(cluster)
+    replicas[2].kill()
+    publish(cluster, "first")
+    cluster.origin.kill()
+    cluster.origin.start()
+    assert publish(cluster, "first") == 1
+    assert cluster.origin.get_revision() == 1
+    assert publish(cluster, "second") > 1
+    replicas[2].start()
+    assert_converges(cluster, ["first", "second"])
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("disk", ["empty", "old", "initial"])
+def test_origin_recovers_its_disk_from_the_replicas(cluster, disk):
+    start_group(cluster)
+    restore_initial_disk = save_disk(cluster.origin, "initial")
+    publish(cluster, "first")
+    restore_old_disk = save_disk(cluster.origin)
+    publish(cluster, "second")
+    if disk == "empty":
+        destroy_disk(cluster.origin)
+    else:
+        (restore_old_disk if disk == "old" else restore_initial_disk)()
+    cluster.origin.start()
+    assert wait_until(cluster.origin.get_revision) == 2
+    assert publish(cluster, "second") == 2
+    assert publish(cluster, "third") > 2
+    assert_converges(cluster, ["first", "second", "third"])
+
+
+def test_unconfirmed_revision_on_unreachable_replica_while_origin_loses_disk_twice(cluster):
+    first, second, third = start_group(cluster)
+    revisions = [publish(cluster, "base")]
+    for round_index in range(2):
+        for replica in (first, second):
+            replica.wait_for_revision(revisions[-1])
+        # A paused replica cannot fetch the new objects, and stays a voter.
+        with pause(first, second):
+            revisions.append(publish_unconfirmed(cluster, f"lost{round_index}"))
+            third.wait_for_revision(revisions[-1])
+            destroy_disk(cluster.origin)
+        with pause(third):
+            cluster.origin.start()
+            revisions.append(publish(cluster, f"kept{round_index}"))
+    assert revisions == sorted(set(revisions))
+    assert_converges(cluster, ["base", "kept0", "kept1"])
+
+
+def test_unconfirmed_revision_that_reappears_is_superseded(cluster):
+    first, second, third = start_group(cluster)
+    with pause(first, second):
+        lost_revision = publish_unconfirmed(cluster, "lost")
+        third.wait_for_revision(lost_revision)
+        destroy_disk(cluster.origin)
+    with pause(third):
+        cluster.origin.start()
+        wait_until_ready(cluster.origin)
+    third.wait_for_revision(lost_revision + 1)
+    assert_converges(cluster, [])
+
+
+def test_retry_after_two_crashes_is_confirmed_through_new_revision(cluster):
+    start_group(cluster)
+    publish(cluster, "first")
+    for _ in range(2):
+        cluster.origin.kill()
+        wait_until_ready(cluster.origin.start())
+    assert publish(cluster, "first") == 1
+    assert cluster.origin.get_revision() > 1
+    assert_converges(cluster, ["first"])
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_origin_and_replica_lose_disks_and_first_reach_lagging_replica(cluster, disk):
+    first, second, third = start_group(cluster)
+    for replica in (first, second, third):
+        replica.wait_for_revision(publish(cluster, "base"))
+    restore_functions = [save_disk(server) for server in (first, cluster.origin)]
+    with pause(third):
+        confirmed_revision = publish(cluster, "confirmed")
+        for server, restore_disk in zip((first, cluster.origin), restore_functions):
+            restore_disk() if disk == "old" else destroy_disk(server)
+    with pause(second):
+        first.arguments += ["--upstream", third.url]
+        first.start()
+        cluster.origin.start()
+        wait_for_problem(first, "waiting for the origin")
+        wait_for_problem(cluster.origin, NO_QUORUM)
+        assert_publish_is_refused(cluster)
+        assert first.get_revision() is None and cluster.origin.get_revision() is None
+    assert wait_until(first.get_revision) == confirmed_revision
+    publish(cluster, "later")
+    assert_converges(cluster, ["base", "confirmed", "later"])
+
+
+@pytest.mark.sanitizers
+def test_all_replicas_restart_while_origin_is_down(cluster):
+    replicas = start_group(cluster)
+    replicas[2].kill()
+    publish(cluster, "first")
+    for server in [cluster.origin, *replicas]:
+        server.kill()
+    replicas[2].start()
+    wait_for_problem(replicas[2], "waiting for the origin")
+    assert replicas[2].get_revision() is None
+    for replica in replicas[:2]:
+        replica.start()
+    assert [wait_until(replica.get_revision) for replica in replicas] == [1, 1, 1]
+
+
+def test_second_origin_fences_the_first(cluster):
+    replicas = start_group(cluster)
+    publish(cluster, "first")
+    old_origin = cluster.origin
+    try:
+        with pause(old_origin):
+            cluster.origin = create_origin(cluster, replicas, "new-origin").start()
+            wait_until_ready(cluster.origin)
+        wait_for_problem(old_origin, "another origin has taken over")
+        for replica in replicas:
+            replica.arguments += ["--upstream", cluster.origin.url]
+            replica.restart()
+        publish(cluster, "second")
+    finally:
+        old_origin.stop()
+    assert_converges(cluster, ["first", "second"])
+
+
+def test_replayed_status_confirms_nothing(cluster):
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        cluster.origin = create_origin(cluster, [relay.url]).start()
+        replica = cluster.start_replica(port=port)
+        publish(cluster, "first")
+        destroy_disk(cluster.origin)
+        recorded = replica.fetch("status")
+        relay.rewrite = lambda path, status, body: (status, recorded.ljust(len(body)))
+        cluster.origin.start()
+        wait_for_problem(cluster.origin, "earlier request")
+
+
+def test_forced_recovery_without_quorum_skips_unknown_revision_numbers(cluster):
+    first, second, third = start_group(cluster)
+    first.wait_for_revision(publish(cluster, "first"))
+    for server in (cluster.origin, second, third):
+        destroy_disk(server)
+    cluster.origin.start()
+    wait_for_problem(cluster.origin, NO_QUORUM)
+    cluster.origin.arguments.append("--force-recovery")
+    cluster.origin.restart()
+    assert publish_unconfirmed(cluster, "second") > 100_000
+    second.start()
+    third.start()
+    publish(cluster, "second")
+    assert_converges(cluster, ["first", "second"])
+
+
+def test_dead_replica_is_replaced(cluster):
+    first, second, third = start_group(cluster)
+    destroy_disk(third)
+    publish(cluster, "first")
+    cluster.replicas.remove(third)
+    replacement = cluster.start_replica()
+    replacement.wait_for_revision(1)
+    cluster.origin.arguments[cluster.origin.arguments.index(third.url)] = replacement.url
+    cluster.origin.restart()
+    wait_for_voters([replacement])
+    first.kill()
+    assert publish(cluster, "second") == 2
+    assert replacement.get_revision() == 2
+
+
+def test_replica_directory_becomes_origin_without_replicas(cluster):
+    cluster.start_origin()
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(publish(cluster, "first"))
+    destroy_disk(cluster.origin)
+    assert "zenith init" in run_zenith(*cluster.origin.arguments, expected_exit_code=1).stderr
+    shutil.copytree(mirror.directory, cluster.origin.directory, dirs_exist_ok=True)
+    cluster.origin.start()
+    assert publish(cluster, "second") == 2
+    assert_converges(cluster, ["first", "second"])
+
+
+def test_origin_repairs_its_objects_from_replica(cluster):
+    start_group(cluster, 1)
+    publish(cluster, "first")
+    for file in list_objects(cluster.origin.directory):
+        file.write_bytes(b"damaged")
+    run_zenith("check", cluster.origin.url, "--trust", cluster.trust_key)
+    publish(cluster, "second")
+    assert list_root(cluster, cluster.origin) == ["first", "second"]
+    assert get_status(cluster.origin)["damaged_objects"] == 0
