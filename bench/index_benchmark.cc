@@ -25,7 +25,7 @@ Hash MakeHash(uint64_t number, uint64_t domain) {
   return std::bit_cast<Hash>(words);
 }
 
-IndexedExtent MakeKey(uint64_t number) {
+IndexEntry MakeKey(uint64_t number) {
   const BlockRef block{{MakeHash(number / kKeysPerPack, 1), 2 * kMiB},
                        static_cast<uint32_t>(number % kKeysPerPack / kKeysPerBlock * 40'000),
                        40'000,
@@ -51,9 +51,8 @@ void MeasurePhase(std::string_view name, uint64_t operation_count,
 void MeasureLookups(const ContentIndex& index, uint64_t key_count, int thread_count) {
   for (const bool is_present : {true, false}) {
     const auto look_up_key = [&](size_t i) {
-      const IndexedExtent key = MakeKey(MixBits(i) % key_count + (is_present ? 0 : key_count));
-      ZENITH_CHECK(index.FindExtents(key.content_hash) ==
-                   std::vector(is_present ? 1 : 0, key.extent));
+      const IndexEntry key = MakeKey(MixBits(i) % key_count + (is_present ? 0 : key_count));
+      ZENITH_CHECK(index.FindExtents(key.hash) == std::vector(is_present ? 1 : 0, key.extent));
       return OkStatus();
     };
     MeasurePhase(fmt::format("{} on {} threads", is_present ? "hit" : "miss", thread_count),
@@ -65,12 +64,12 @@ void MeasureLookups(const ContentIndex& index, uint64_t key_count, int thread_co
 void RunBenchmark(const std::string& directory, uint64_t key_count) {
   std::unique_ptr<ContentIndex> index = ContentIndex::Open(GetRealFileSystem(), directory).value();
   MeasurePhase("insert", key_count, [&] {
-    std::vector<IndexedExtent> keys;
+    std::vector<IndexEntry> keys;
     for (uint64_t number = 0; number < key_count; ++number) {
       keys.push_back(MakeKey(number));
-      if (keys.size() == kKeysPerCatalog) index->AddExtents(std::exchange(keys, {}));
+      if (keys.size() == kKeysPerCatalog) index->AddEntries(std::exchange(keys, {}));
     }
-    index->AddExtents(keys);
+    index->AddEntries(keys);
     index->WaitForMerges();
   });
   index.reset();

@@ -34,7 +34,8 @@ def get_refusal(cluster, *arguments):
 
 
 def list_tags(cluster):
-    return {tag["name"]: tag["revision"] for tag in json.loads(run_reader(cluster, "tag", "--json"))}
+    tags = json.loads(run_reader(cluster, "tag", "--json"))
+    return {tag["name"]: tag["revision"] for tag in tags}
 
 
 @pytest.mark.sanitizers
@@ -80,7 +81,7 @@ def test_cp_stores_the_same_few_bytes_whatever_the_subtree_size(repository):
         for name in ("a", "b"):
             commit(repository, "cp", f"/level{level - 1}", f"/level{level}/{name}")
     assert run_reader(repository, "cat", "/level20/" + "a/b/" * 10 + "file1999") == "1999"
-    objects = [path for path in (repository.origin.directory / "objects").rglob("*") if path.is_file()]
+    objects = (repository.origin.directory / "objects").glob("*/*")
     assert sum(path.stat().st_size for path in objects) < 1 << 20
 
 

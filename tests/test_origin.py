@@ -1,5 +1,6 @@
 """`zenith init` and `zenith origin` as real processes."""
 
+import functools
 import json
 import os
 import random
@@ -16,7 +17,8 @@ from harness import find_free_port, run_zenith, wait_until, write_tree
 
 
 def read_file(cluster, path):
-    return run_zenith("cat", cluster.origin.url, path, "--trust", cluster.trust_key, text=False).stdout
+    arguments = ["cat", cluster.origin.url, path, "--trust", cluster.trust_key]
+    return run_zenith(*arguments, text=False).stdout
 
 
 def read_log(cluster):
@@ -41,8 +43,8 @@ def test_init_overwrites_neither_a_repository_nor_keys(cluster, tmp_path):
         (cluster.directory / "origin", tmp_path / "other-keys"),
         (tmp_path / "other-origin", cluster.keys),
     ):
-        result = run_zenith("init", directory, "--name", "x", "--keys", key_directory, expected_exit_code=1)
-        assert "already exists" in result.stderr
+        arguments = ["init", directory, "--name", "x", "--keys", key_directory]
+        assert "already exists" in run_zenith(*arguments, expected_exit_code=1).stderr
     assert keys == {path.name: path.read_bytes() for path in cluster.keys.iterdir()}
     assert list(tmp_path.iterdir()) == [cluster.directory]
 
@@ -76,7 +78,8 @@ def test_origin_names_the_cause_of_a_wrong_start(cluster, tmp_path):
 def test_origin_refuses_unsigned_requests_and_serves_no_state(cluster):
     origin = cluster.start_origin()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    for path, body in (("publish", b""), ("publish", os.urandom(4096)), ("state/index/log", None)):
+    requests = (("publish", b""), ("publish", os.urandom(4096)), ("state/index/a/log", None))
+    for path, body in requests:
         with pytest.raises(urllib.error.HTTPError) as error:
             opener.open(f"{origin.url}/{path}", data=body, timeout=60)
         assert error.value.code == (404 if body is None else 401)
@@ -96,6 +99,21 @@ def test_a_lost_index_is_rebuilt(cluster):
     origin.start()
     cluster.publish(files, "/second")
     assert count_object_bytes(cluster) - stored_bytes < 100_000
+
+
+def test_gc_shrinks_the_index_and_collected_content_is_uploaded_again(cluster):
+    origin = cluster.start_origin()
+    files = {f"file{i}": f"content {i}" for i in range(2000)}
+    cluster.publish({"file": "kept"}, "/kept")
+    cluster.publish(files, "/a")
+    assert origin.get_metric("zenith_origin_index_keys") > 2000
+    cluster.run_publisher_command("rm", "/a")
+    for _ in range(2):  # A run keeps the revision that was current when it started.
+        cluster.run_publisher_command("gc", "--keep", "0s", "--grace", "0s")
+    assert origin.get_metric("zenith_origin_index_keys") < 20
+    assert cluster.publish({"file": "kept"}, "/kept-again")["new_bytes"] == 0
+    cluster.publish(files, "/b")
+    assert read_file(cluster, "/b/file1999") == b"content 1999"
 
 
 def test_an_index_newer_than_the_objects_causes_no_dangling_reference(cluster, tmp_path):
@@ -119,7 +137,7 @@ def test_an_unreplicated_commit_has_its_own_exit_code_until_it_is_confirmed(clus
     cluster.publish({"file": "1"}, "/a")
     cluster.replicas[0].stop()
     arguments = ["cp", "/a", "/b", "--publish-id", "copy", "--json"]
-    result = cluster.run_publisher_command(*arguments, "--confirm-timeout", "1s", expected_exit_code=3)
+    result = cluster.run_publisher_command(*arguments, "--confirm-timeout=1s", expected_exit_code=3)
     first = json.loads(result.stdout)
     assert not first["confirmed"] and "--publish-id copy" in result.stderr
     cluster.replicas[0].start()
@@ -136,7 +154,8 @@ def test_publishes_are_applied_once_while_the_origin_is_killed(cluster, tmp_path
     def publish_until_confirmed(index):
         source = write_tree(tmp_path / f"source{index}", {"file": str(index) * 100_000})
         arguments = ["publish", source, "--path", f"/{index}", "--publish-id", f"id{index}"]
-        wait_until(lambda: cluster.run_publisher_command(*arguments, expected_exit_code=None).returncode == 0)
+        run_publish = functools.partial(cluster.run_publisher_command, expected_exit_code=None)
+        wait_until(lambda: run_publish(*arguments).returncode == 0)
 
     with ThreadPoolExecutor(3) as executor:
         results = executor.map(publish_until_confirmed, range(publish_count))

@@ -23,10 +23,12 @@ Status CommitHistory::Synchronize(const Manifest& manifest) {
                           RevisionIndex::Open(reader_, manifest.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records,
                           index.ListRevisions(kMaxPublishCount));
+  // Recovery may have replaced the revisions that were loaded before.
+  publishes_ = std::make_unique<PublishCache>(kMaxPublishCount);
   ObjectRef previous_root;
   for (const RevisionRecord& record : records) {
-    publishes_.Insert({record.publisher, record.publish_id},
-                      {record.revision, record.description, record.root != previous_root}, 1);
+    publishes_->Insert({record.publisher, record.publish_id},
+                       {record.revision, record.description, record.root != previous_root}, 1);
     previous_root = record.root;
   }
   recent_commits_ = {{manifest.revision, {}}};
@@ -36,8 +38,8 @@ Status CommitHistory::Synchronize(const Manifest& manifest) {
 
 void CommitHistory::AddCommit(const RevisionRecord& record, const ChangeSet& change_set,
                               bool tree_changed) {
-  publishes_.Insert({record.publisher, record.publish_id},
-                    {record.revision, record.description, tree_changed}, 1);
+  publishes_->Insert({record.publisher, record.publish_id},
+                     {record.revision, record.description, tree_changed}, 1);
   recent_commits_.push_back({record.revision, ListWrittenPaths(change_set)});
   recent_path_count_ += recent_commits_.back().paths.size();
   while (recent_path_count_ + recent_commits_.size() > kMaxRecentPathCount) {
@@ -48,7 +50,7 @@ void CommitHistory::AddCommit(const RevisionRecord& record, const ChangeSet& cha
 
 std::optional<AppliedPublish> CommitHistory::FindPublish(const std::string& publisher,
                                                          const std::string& publish_id) {
-  return publishes_.Find({publisher, publish_id});
+  return publishes_->Find({publisher, publish_id});
 }
 
 Status CommitHistory::CheckForOverlap(const ChangeSet& change_set, const Manifest& manifest) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -43,6 +44,9 @@ class CommitHistory {
   static constexpr uint64_t kMaxPublishCount = 200'000;
   static constexpr size_t kMaxRecentPathCount = 100'000;
 
+  // By publisher and publish id.
+  using PublishCache = LruCache<std::pair<std::string, std::string>, AppliedPublish>;
+
   struct RecentCommit {
     uint64_t revision = 0;
     std::vector<TreePath> paths;
@@ -52,7 +56,7 @@ class CommitHistory {
   Status CompareWithBaseTree(const ChangeSet& change_set, const Manifest& manifest) const;
 
   const TreeReader& reader_;
-  LruCache<std::pair<std::string, std::string>, AppliedPublish> publishes_{kMaxPublishCount};
+  std::unique_ptr<PublishCache> publishes_ = std::make_unique<PublishCache>(kMaxPublishCount);
   std::deque<RecentCommit> recent_commits_;  // Consecutive, up to the current revision.
   size_t recent_path_count_ = 0;
 };

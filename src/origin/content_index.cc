@@ -4,58 +4,14 @@
 #include <bit>
 
 #include "base/logging.h"
+#include "base/lru_cache.h"
 #include "base/metrics.h"
-#include "format/wire_fields.h"
 
 namespace zenith {
 namespace {
 
-// A record is a checksum, a length and a payload. The payload is a type, a block unless the record
-// holds markers, and a list of hashes, each with its offset and length in that block.
-enum class RecordType : uint8_t { kExtents = 1, kMarkers = 2 };
-
-constexpr size_t kChecksumBytes = 8;
-constexpr size_t kMaxRecordKeyCount = 16;
-constexpr size_t kMaxRecordBytes = 768;
-constexpr size_t kMaxCandidateCount = 16;
-constexpr size_t kReplayBufferBytes = kMiB;
-
-// The keys of one record. Markers have no extent.block.
-using Record = std::vector<IndexedExtent>;
-
-std::string ComputeChecksum(std::string_view payload) {
-  return std::string(ComputeHash(payload).AsBytes().substr(0, kChecksumBytes));
-}
-
-void WriteRecord(ByteWriter& output, std::span<const IndexedExtent> keys) {
-  const std::optional<BlockRef>& block = keys.front().extent.block;
-  ByteWriter payload;
-  payload.WriteVarint(static_cast<uint8_t>(block ? RecordType::kExtents : RecordType::kMarkers));
-  if (block) WriteBlockRef(payload, *block);
-  payload.WriteVarint(keys.size());
-  for (const IndexedExtent& key : keys) {
-    payload.WriteHash(key.content_hash);
-    if (!block) continue;
-    payload.WriteVarint(key.extent.block_offset);
-    payload.WriteVarint(key.extent.length);
-  }
-  output.WriteBytes(ComputeChecksum(payload.bytes()));
-  output.WriteString(payload.bytes());
-}
-
-// Returns an empty record if `input` does not start with an intact one.
-Record ReadRecord(ByteReader& input) {
-  const std::string_view checksum = input.ReadBytes(kChecksumBytes);
-  const std::string_view payload = input.ReadString(kMaxRecordBytes);
-  if (input.failed() || checksum != ComputeChecksum(payload)) return {};
-  ByteReader reader(payload);
-  std::optional<BlockRef> block;
-  if (ReadEnum(reader, RecordType::kMarkers) == RecordType::kExtents) block = ReadBlockRef(reader);
-  Record record = ReadList(reader, kMaxRecordKeyCount, [&block](ByteReader& keys) {
-    return IndexedExtent{keys.ReadHash(), block ? ReadExtentInBlock(keys, *block) : Extent()};
-  });
-  return reader.IsFullyConsumed() ? std::move(record) : Record();
-}
+constexpr size_t kCopyBatchEntryCount = 4096;
+constexpr size_t kPresenceCacheObjectCount = 4096;
 
 void ReportError(const Status& status) {
   static Counter& errors = GetCounter("zenith_origin_index_errors_total",
@@ -67,126 +23,120 @@ void ReportError(const Status& status) {
   }
 }
 
+// Copies the records from `offset` on whose owner is present, and returns where they end.
+StatusOr<uint64_t> CopyLiveRecords(const IndexLog& source, uint64_t offset,
+                                   const ContentIndex::PresenceCheck& is_present,
+                                   IndexLog& target) {
+  std::vector<IndexEntry> batch;
+  const auto copy_record = [&](uint64_t, std::span<const IndexEntry> entries) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_live, is_present(entries.front().GetOwner()));
+    if (is_live) batch.insert(batch.end(), entries.begin(), entries.end());
+    return batch.size() < kCopyBatchEntryCount ? OkStatus()
+                                               : target.Append(std::exchange(batch, {}));
+  };
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t end_offset, source.Scan(offset, copy_record));
+  ZENITH_RETURN_IF_ERROR(target.Append(batch));
+  ZENITH_RETURN_IF_ERROR(target.Sync());
+  return end_offset;
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<ContentIndex>> ContentIndex::Open(FileSystem& file_system,
                                                            const std::string& directory,
                                                            size_t flush_key_count) {
-  std::unique_ptr<ContentIndex> index(new ContentIndex(flush_key_count));
-  ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  ZENITH_ASSIGN_OR_RETURN(index->log_,
-                          file_system.OpenFile(directory + "/log", OpenMode::kReadWrite));
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, index->log_->GetSize());
-  ZENITH_ASSIGN_OR_RETURN(index->table_,
-                          OffsetTable::Open(file_system, directory + "/runs", file_size));
-  ZENITH_RETURN_IF_ERROR(index->ReplayLog(file_size));
+  std::unique_ptr<ContentIndex> index(new ContentIndex(file_system, directory, flush_key_count));
+  const bool uses_second_slot = ReadFile(file_system, directory + "/slot", 1).value_or("") == "b";
+  index->uses_second_slot_ = uses_second_slot;
+  ZENITH_RETURN_IF_ERROR(IndexLog::RemoveFiles(file_system, index->GetSlotPath(!uses_second_slot)));
+  ZENITH_ASSIGN_OR_RETURN(
+      index->log_,
+      IndexLog::Open(file_system, index->GetSlotPath(uses_second_slot), flush_key_count));
   return index;
 }
 
-// Stops at the first damaged record, which later appends overwrite.
-Status ContentIndex::ReplayLog(uint64_t file_size) {
-  log_size_ = table_->GetFlushedLogSize();
-  std::string buffer(kReplayBufferBytes, '\0');
-  while (log_size_ < file_size) {
-    ZENITH_ASSIGN_OR_RETURN(const size_t size, log_->ReadAt(log_size_, buffer));
-    ByteReader reader(std::string_view(buffer).substr(0, size));
-    const uint64_t buffer_offset = log_size_;
-    std::vector<KeyOffset> pairs;
-    for (Record record; !(record = ReadRecord(reader)).empty();) {
-      for (const IndexedExtent& key : record) {
-        pairs.push_back({key.content_hash.GetPrefix(), log_size_});
-      }
-      log_size_ = buffer_offset + size - reader.remaining_size();
-    }
-    if (pairs.empty()) break;
-    table_->Insert(pairs);
-    ZENITH_RETURN_IF_ERROR(FlushTableIfFull());
-  }
-  return OkStatus();
-}
-
-void ContentIndex::AddExtents(std::span<const IndexedExtent> extents) {
-  ByteWriter records;
-  std::vector<KeyOffset> pairs;
-  while (!extents.empty()) {
-    size_t count = 0;
-    while (count < std::min(extents.size(), kMaxRecordKeyCount) &&
-           extents[count].extent.block == extents.front().extent.block) {
-      pairs.push_back({extents[count++].content_hash.GetPrefix(), records.bytes().size()});
-    }
-    WriteRecord(records, extents.first(count));
-    extents = extents.subspan(count);
-  }
-  if (!pairs.empty()) AppendRecords(records.bytes(), std::move(pairs));
-}
-
-void ContentIndex::AddMarkers(std::span<const Hash> markers) {
-  Record keys;
-  for (const Hash& marker : markers) keys.push_back({marker, Extent()});
-  AddExtents(keys);
-}
-
-void ContentIndex::AppendRecords(std::string_view records, std::vector<KeyOffset> pairs) {
-  std::sort(pairs.begin(), pairs.end());
+void ContentIndex::AddEntries(std::span<const IndexEntry> entries) {
+  if (entries.empty()) return;
   const std::lock_guard lock(append_mutex_);
-  // Flushing first keeps the memory bounded while flushes fail.
-  Status status = FlushTableIfFull();
-  if (status.ok()) status = log_->WriteAt(log_size_, records);
-  if (!status.ok()) return ReportError(status);
-  for (KeyOffset& pair : pairs) pair.offset += log_size_;
-  table_->Insert(pairs);
-  log_size_ += records.size();
-}
-
-Status ContentIndex::FlushTableIfFull() {
-  if (table_->GetUnflushedPairCount() < flush_key_count_) return OkStatus();
-  ZENITH_RETURN_IF_ERROR(log_->Sync());
-  return table_->Flush(log_size_);
-}
-
-std::vector<std::string> ContentIndex::ReadCandidates(const Hash& hash) const {
-  const StatusOr<std::vector<uint64_t>> offsets =
-      table_->Find(hash.GetPrefix(), kMaxCandidateCount);
-  if (!offsets.ok()) {
-    ReportError(offsets.status());
-    return {};
-  }
-  std::vector<std::string> candidates;
-  for (const uint64_t offset : *offsets) {
-    std::string bytes(kMaxRecordBytes, '\0');
-    const StatusOr<size_t> size = log_->ReadAt(offset, bytes);
-    if (size.ok()) {
-      bytes.resize(*size);
-      candidates.push_back(std::move(bytes));
-    } else {
-      ReportError(size.status());
-    }
-  }
-  return candidates;
+  if (const Status status = GetLog()->Append(entries); !status.ok()) ReportError(status);
 }
 
 std::vector<Extent> ContentIndex::FindExtents(const Hash& content_hash) const {
   std::vector<Extent> extents;
-  for (const std::string& bytes : ReadCandidates(content_hash)) {
-    ByteReader reader(bytes);
-    for (const IndexedExtent& key : ReadRecord(reader)) {
-      if (key.content_hash == content_hash && key.extent.block &&
-          std::ranges::find(extents, key.extent) == extents.end()) {
-        extents.push_back(key.extent);
-      }
+  for (const IndexEntry& entry : FindEntries(content_hash)) {
+    if (entry.extent.block && std::ranges::find(extents, entry.extent) == extents.end()) {
+      extents.push_back(entry.extent);
     }
   }
   return extents;
 }
 
 bool ContentIndex::HasMarker(const Hash& marker) const {
-  for (const std::string& bytes : ReadCandidates(marker)) {
-    ByteReader reader(bytes);
-    for (const IndexedExtent& key : ReadRecord(reader)) {
-      if (key.content_hash == marker && !key.extent.block) return true;
-    }
+  return std::ranges::any_of(FindEntries(marker),
+                             [](const IndexEntry& entry) { return !entry.extent.block; });
+}
+
+Status ContentIndex::Compact(const PresenceCheck& is_present, const std::stop_token& stop_token) {
+  LruCache<ObjectRef, bool> presence_cache(kPresenceCacheObjectCount);
+  const PresenceCheck check_presence = [&](const ObjectRef& object) -> StatusOr<bool> {
+    if (stop_token.stop_requested()) return CancelledError("the index compaction was cancelled");
+    if (const std::optional<bool> cached = presence_cache.Find(object)) return *cached;
+    ZENITH_ASSIGN_OR_RETURN(const bool result, is_present(object));
+    presence_cache.Insert(object, result, 1);
+    return result;
+  };
+  uint64_t dead_count = 0;
+  const auto count_record = [&](uint64_t, std::span<const IndexEntry> entries) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_live, check_presence(entries.front().GetOwner()));
+    dead_count += is_live ? 0 : entries.size();
+    return OkStatus();
+  };
+  ZENITH_RETURN_IF_ERROR(GetLog()->Scan(0, count_record).status());
+  if (dead_count == 0 || 3 * dead_count < GetKeyCount()) return OkStatus();
+
+  Status status = RewriteLog(check_presence);
+  status.Update(IndexLog::RemoveFiles(file_system_, GetSlotPath(!uses_second_slot_)));
+  return status;
+}
+
+Status ContentIndex::RewriteLog(const PresenceCheck& is_present) {
+  const std::string target_path = GetSlotPath(!uses_second_slot_);
+  ZENITH_RETURN_IF_ERROR(IndexLog::RemoveFiles(file_system_, target_path));
+  ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<IndexLog> target,
+                          IndexLog::Open(file_system_, target_path, flush_key_count_));
+  const std::shared_ptr<IndexLog> source = GetLog();
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t offset, CopyLiveRecords(*source, 0, is_present, *target));
+  ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(target_path));
+  {
+    // Only what was appended during the copy delays other appends. Its owners are new, so a cached
+    // "absent" must not apply to them.
+    const std::lock_guard append_lock(append_mutex_);
+    const auto keep_all = [](const ObjectRef&) { return true; };
+    ZENITH_RETURN_IF_ERROR(CopyLiveRecords(*source, offset, keep_all, *target).status());
+    ZENITH_RETURN_IF_ERROR(
+        WriteFileDurably(file_system_, directory_ + "/slot", uses_second_slot_ ? "a" : "b"));
+    uses_second_slot_ = !uses_second_slot_;
+    const std::lock_guard log_lock(log_mutex_);
+    log_ = std::move(target);
   }
-  return false;
+  source->WaitForMerges();  // A merge would create a file in the slot that is about to be emptied.
+  return OkStatus();
+}
+
+std::shared_ptr<IndexLog> ContentIndex::GetLog() const {
+  const std::lock_guard lock(log_mutex_);
+  return log_;
+}
+
+std::vector<IndexEntry> ContentIndex::FindEntries(const Hash& hash) const {
+  StatusOr<std::vector<IndexEntry>> entries = GetLog()->Find(hash);
+  if (entries.ok()) return *std::move(entries);
+  ReportError(entries.status());
+  return {};
+}
+
+std::string ContentIndex::GetSlotPath(bool is_second_slot) const {
+  return directory_ + (is_second_slot ? "/b" : "/a");
 }
 
 }  // namespace zenith

@@ -2,66 +2,67 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
-#include "base/file_system.h"
-#include "format/entry.h"
-#include "origin/offset_table.h"
+#include "origin/index_log.h"
 
 namespace zenith {
-
-struct IndexedExtent {
-  Hash content_hash;
-  Extent extent;  // Has a block.
-};
 
 // Records facts that the origin has verified: "this extent has this content hash", and markers,
 // which are hashes that stand for any other fact. Packs are immutable, so a fact stays true for
 // good; whether its pack is still present is for the caller to check.
 //
-// Facts are checksummed records in an append-only log, found through an OffsetTable. Any part of
-// the directory may be lost or damaged, which loses facts but never yields a false one. An I/O
-// error is logged and counts as a lost fact too, so it cannot fail a publish. Thread-safe.
+// Losing a fact only costs deduplication or repeated work. So an I/O error is logged and counts as
+// a lost fact, and cannot fail a publish. Thread-safe.
 class ContentIndex {
  public:
   static constexpr size_t kDefaultFlushKeyCount = size_t{1} << 18;
 
-  // `flush_key_count` bounds the keys that are held in memory, and read again at the next start.
+  // See IndexLog::Open for `flush_key_count`.
   static StatusOr<std::unique_ptr<ContentIndex>> Open(
       FileSystem& file_system, const std::string& directory,
       size_t flush_key_count = kDefaultFlushKeyCount);
 
-  // Neighbouring extents of the same block share a record.
-  void AddExtents(std::span<const IndexedExtent> extents);
-  void AddMarkers(std::span<const Hash> markers);
+  void AddEntries(std::span<const IndexEntry> entries);
 
   // Returns the newest distinct extents that hold the content, the newest first.
   std::vector<Extent> FindExtents(const Hash& content_hash) const;
   bool HasMarker(const Hash& marker) const;
 
-  uint64_t GetKeyCount() const { return table_->GetPairCount(); }
-  void WaitForMerges() { table_->WaitForMerges(); }
+  // Drops the entries whose owner is absent, unless they are under a third of all. Other calls
+  // continue meanwhile, but not another Compact. After an error the index is unchanged.
+  using PresenceCheck = std::function<StatusOr<bool>(const ObjectRef&)>;
+  Status Compact(const PresenceCheck& is_present, const std::stop_token& stop_token);
+
+  uint64_t GetKeyCount() const { return GetLog()->GetEntryCount(); }
+  void WaitForMerges() { GetLog()->WaitForMerges(); }
 
  private:
-  explicit ContentIndex(size_t flush_key_count) : flush_key_count_(flush_key_count) {}
+  ContentIndex(FileSystem& file_system, std::string directory, size_t flush_key_count)
+      : file_system_(file_system),
+        directory_(std::move(directory)),
+        flush_key_count_(flush_key_count) {}
 
-  Status ReplayLog(uint64_t file_size);
-  // `pairs` has offsets relative to the start of `records`.
-  void AppendRecords(std::string_view records, std::vector<KeyOffset> pairs);
-  Status FlushTableIfFull();
-  // Returns the bytes at each log offset that the table has for `hash`.
-  std::vector<std::string> ReadCandidates(const Hash& hash) const;
+  std::shared_ptr<IndexLog> GetLog() const;
+  std::vector<IndexEntry> FindEntries(const Hash& hash) const;
+  std::string GetSlotPath(bool is_second_slot) const;
+  Status RewriteLog(const PresenceCheck& is_present);
 
+  FileSystem& file_system_;
+  const std::string directory_;
   const size_t flush_key_count_;
-  std::unique_ptr<File> log_;
-  std::unique_ptr<OffsetTable> table_;
 
-  std::mutex append_mutex_;  // Guards log_size_ and serializes the writes to log_ and table_.
-  uint64_t log_size_ = 0;
+  std::mutex append_mutex_;  // Serializes appends, and the replacement of log_.
+  // Compaction copies the log from one slot to the other. The file "slot" names the current one.
+  bool uses_second_slot_ = false;
+  mutable std::mutex log_mutex_;  // Guards the pointer log_.
+  std::shared_ptr<IndexLog> log_;
 };
 
 }  // namespace zenith

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/testing/faulty_file_system.h"
 #include "base/testing/status_matchers.h"
@@ -35,14 +36,14 @@ class ContentIndexTest : public testing::Test {
   // Each pack gets 40 distinct contents out of 3000.
   void AddPacks(int pack_count) {
     for (int i = 0; i < pack_count; ++i, ++next_pack_) {
-      std::vector<IndexedExtent> extents;
+      std::vector<IndexEntry> extents;
       const uint64_t first_content = random_() % 3000;
       for (uint32_t j = 0; j < 40; ++j) {
         extents.push_back({MakeContentHash(first_content + j), MakeExtent(next_pack_, j)});
-        std::vector<Extent>& copies = model_[extents.back().content_hash];
+        std::vector<Extent>& copies = model_[extents.back().hash];
         copies.insert(copies.begin(), extents.back().extent);
       }
-      index_->AddExtents(extents);
+      index_->AddEntries(extents);
     }
   }
 
@@ -58,9 +59,9 @@ class ContentIndexTest : public testing::Test {
   }
 
   void ExpectNewFactsAreFound() {
-    const IndexedExtent fact{MakeContentHash(random_()), MakeExtent(0, 0)};
-    index_->AddExtents({&fact, 1});
-    EXPECT_THAT(index_->FindExtents(fact.content_hash), testing::ElementsAre(fact.extent));
+    const IndexEntry fact{MakeContentHash(random_()), MakeExtent(0, 0)};
+    index_->AddEntries({&fact, 1});
+    EXPECT_THAT(index_->FindExtents(fact.hash), testing::ElementsAre(fact.extent));
   }
 
   TemporaryDirectory directory_;
@@ -79,7 +80,7 @@ TEST_F(ContentIndexTest, MatchesAModelAcrossFlushesMergesAndRestarts) {
     ExpectEqualToModel();
   }
   index_->WaitForMerges();
-  ASSERT_OK_AND_ASSIGN(const auto runs, file_system_.ListDirectory(directory_.GetPath("runs")));
+  ASSERT_OK_AND_ASSIGN(const auto runs, file_system_.ListDirectory(directory_.GetPath("a/runs")));
   EXPECT_LE(runs.size(), 8);
   EXPECT_EQ(index_->GetKeyCount(), 4 * 60 * 40);
 }
@@ -87,8 +88,8 @@ TEST_F(ContentIndexTest, MatchesAModelAcrossFlushesMergesAndRestarts) {
 TEST_F(ContentIndexTest, ReturnsTheNewestCopiesOfFrequentContent) {
   OpenIndex();
   for (uint64_t pack = 0; pack < 1000; ++pack) {
-    const IndexedExtent fact{MakeContentHash(1), MakeExtent(pack, 0)};
-    index_->AddExtents({&fact, 1});
+    const IndexEntry fact{MakeContentHash(1), MakeExtent(pack, 0)};
+    index_->AddEntries({&fact, 1});
   }
   index_->WaitForMerges();
   const std::vector<Extent> copies = index_->FindExtents(MakeContentHash(1));
@@ -98,20 +99,20 @@ TEST_F(ContentIndexTest, ReturnsTheNewestCopiesOfFrequentContent) {
 
 TEST_F(ContentIndexTest, MarkersAndContentHashesDoNotAlias) {
   OpenIndex();
-  const IndexedExtent fact{MakeContentHash(1), MakeExtent(0, 0)};
-  const Hash marker = MakeContentHash(2);
-  index_->AddExtents({&fact, 1});
-  index_->AddMarkers({&marker, 1});
-  EXPECT_TRUE(index_->HasMarker(marker));
-  EXPECT_FALSE(index_->HasMarker(fact.content_hash));
-  EXPECT_THAT(index_->FindExtents(marker), testing::IsEmpty());
+  const IndexEntry fact{MakeContentHash(1), MakeExtent(0, 0)};
+  const IndexEntry marker{MakeContentHash(2), Extent(), MakeObjectRef("owner")};
+  index_->AddEntries({&fact, 1});
+  index_->AddEntries({&marker, 1});
+  EXPECT_TRUE(index_->HasMarker(marker.hash));
+  EXPECT_FALSE(index_->HasMarker(fact.hash));
+  EXPECT_THAT(index_->FindExtents(marker.hash), testing::IsEmpty());
 }
 
 TEST_F(ContentIndexTest, HashesWithTheSameKeyPrefixDoNotAlias) {
   OpenIndex();
-  const IndexedExtent fact{MakeContentHash(1), MakeExtent(0, 0)};
-  index_->AddExtents({&fact, 1});
-  Hash similar = fact.content_hash;
+  const IndexEntry fact{MakeContentHash(1), MakeExtent(0, 0)};
+  index_->AddEntries({&fact, 1});
+  Hash similar = fact.hash;
   similar.bytes.back() ^= 1;
   EXPECT_THAT(index_->FindExtents(similar), testing::IsEmpty());
 }
@@ -120,16 +121,42 @@ TEST_F(ContentIndexTest, RestoresLostRunsFromTheLog) {
   OpenIndex();
   AddPacks(50);
   index_.reset();
-  std::filesystem::remove_all(directory_.GetPath("runs"));
+  std::filesystem::remove_all(directory_.GetPath("a/runs"));
   OpenIndex();
   ExpectEqualToModel();
+}
+
+TEST_F(ContentIndexTest, CompactionKeepsLiveEntriesAndThoseAddedMeanwhile) {
+  OpenIndex();
+  for (int round = 0; round < 3; ++round) {
+    AddPacks(60);
+    std::set<ObjectRef> absent_packs;
+    for (uint64_t pack = next_pack_ - 50; pack < next_pack_; ++pack) {
+      absent_packs.insert(MakeExtent(pack, 0).block.value().pack);
+    }
+    int call_count = 0;
+    const auto is_present = [&](const ObjectRef& pack) {
+      if (++call_count % 20 == 0) AddPacks(1);
+      return !absent_packs.contains(pack);
+    };
+    ASSERT_OK(index_->Compact(is_present, {}));
+    for (auto& [hash, copies] : model_) {
+      std::erase_if(copies, [&](const Extent& copy) {
+        return absent_packs.contains(copy.block.value().pack);
+      });
+    }
+    ExpectEqualToModel();
+    OpenIndex();
+    ExpectEqualToModel();
+  }
 }
 
 TEST_F(ContentIndexTest, PowerLossAndWriteErrorsYieldNoFalseFact) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     OpenIndex();
-    file_system_.FailAfter(static_cast<int64_t>(random_() % 60), ErrnoError(ENOSPC, "injected"));
+    file_system_.FailAfter(static_cast<int64_t>(random_() % 120), ErrnoError(ENOSPC, "injected"));
     AddPacks(20);
+    index_->Compact([&](const ObjectRef&) { return random_() % 2 == 0; }, {}).IgnoreError();
     index_.reset();
     file_system_.SimulatePowerLoss(seed);
     OpenIndex();

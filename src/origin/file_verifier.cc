@@ -15,14 +15,15 @@ constexpr uint64_t kWindowBytes = 8 * kMiB;
 // cannot be parallelized.
 constexpr int kLargeFileThreadCount = 4;
 constexpr uint64_t kMinParallelFileBytes = 16 * kMiB;
-constexpr size_t kMaxBufferedExtentCount = 4096;
+constexpr size_t kMaxBufferedEntryCount = 4096;
 
 bool HasSingleStoredExtent(const Entry& file) {
   return file.extents.size() == 1 && file.extents.front().block.has_value();
 }
 
 // Stands for the fact that the extents of `file` have its content hash.
-Hash MakeFileMarker(const Entry& file) {
+IndexEntry MakeFileMarker(const Entry& file) {
+  IndexEntry marker;
   ByteWriter writer;
   writer.WriteString("verified file");
   writer.WriteHash(file.content_hash);
@@ -30,13 +31,17 @@ Hash MakeFileMarker(const Entry& file) {
   for (const Extent& extent : file.extents) {
     writer.WriteVarint(extent.length);
     writer.WriteVarint(extent.block ? uint64_t{extent.block_offset} + 1 : 0);
-    if (extent.block) WriteBlockRef(writer, *extent.block);
+    if (!extent.block) continue;
+    WriteBlockRef(writer, *extent.block);
+    marker.marker_owner = extent.block->pack;
   }
   for (const ExtentPageRef& page : file.extent_pages) {
     WriteObjectRef(writer, page.object);
     writer.WriteVarint(page.length);
+    marker.marker_owner = page.object;
   }
-  return ComputeHash(writer.bytes());
+  marker.hash = ComputeHash(writer.bytes());
+  return marker;
 }
 
 }  // namespace
@@ -68,12 +73,12 @@ Status FileVerifier::VerifyFile(const Entry& file) {
     LoadedExtent loaded{file.extents.front()};
     ZENITH_RETURN_IF_ERROR(LoadExtent(loaded));
     content_hash = loaded.content_hash;
-    new_extents_.push_back({content_hash, loaded.extent});
+    new_entries_.push_back({content_hash, loaded.extent});
   } else if (file.size > 0) {
-    const Hash marker = MakeFileMarker(file);
-    if (storage_.index.HasMarker(marker)) return OkStatus();
+    const IndexEntry marker = MakeFileMarker(file);
+    if (storage_.index.HasMarker(marker.hash)) return OkStatus();
     ZENITH_ASSIGN_OR_RETURN(content_hash, HashLargeFile(file));
-    if (content_hash == file.content_hash) new_markers_.push_back(marker);
+    if (content_hash == file.content_hash) new_entries_.push_back(marker);
   }
   if (content_hash == file.content_hash) return OkStatus();
   return DataLossError("its extents have content hash {}, not {}", content_hash, file.content_hash);
@@ -81,8 +86,8 @@ Status FileVerifier::VerifyFile(const Entry& file) {
 
 Status FileVerifier::IndexCommittedFile(const Entry& file) {
   if (!HasSingleStoredExtent(file)) return VerifyFile(file);
-  const IndexedExtent candidate{file.content_hash, file.extents.front()};
-  if (!IsIndexed(candidate)) new_extents_.push_back(candidate);
+  const IndexEntry candidate{file.content_hash, file.extents.front()};
+  if (!IsIndexed(candidate)) new_entries_.push_back(candidate);
   return OkStatus();
 }
 
@@ -90,8 +95,8 @@ std::string_view FileVerifier::LoadedExtent::GetContent() const {
   return std::string_view(*block_content).substr(extent.block_offset, extent.length);
 }
 
-bool FileVerifier::IsIndexed(const IndexedExtent& candidate) const {
-  const std::vector<Extent> copies = storage_.index.FindExtents(candidate.content_hash);
+bool FileVerifier::IsIndexed(const IndexEntry& candidate) const {
+  const std::vector<Extent> copies = storage_.index.FindExtents(candidate.hash);
   return std::ranges::find(copies, candidate.extent) != copies.end();
 }
 
@@ -154,19 +159,16 @@ StatusOr<Hash> FileVerifier::HashLargeFile(const Entry& file) {
       return task == 0 ? HashExtents(previous_window, hasher) : LoadExtent(window[task - 1]);
     }));
     for (const LoadedExtent& loaded : window) {
-      const IndexedExtent candidate{loaded.content_hash, loaded.extent};
-      if (loaded.extent.block && !IsIndexed(candidate)) new_extents_.push_back(candidate);
+      const IndexEntry candidate{loaded.content_hash, loaded.extent};
+      if (loaded.extent.block && !IsIndexed(candidate)) new_entries_.push_back(candidate);
     }
-    if (new_extents_.size() >= kMaxBufferedExtentCount) FlushToIndex();
+    if (new_entries_.size() >= kMaxBufferedEntryCount) FlushToIndex();
     previous_window = std::move(window);
   }
   ZENITH_RETURN_IF_ERROR(HashExtents(previous_window, hasher));
   return hasher.Finish();
 }
 
-void FileVerifier::FlushToIndex() {
-  storage_.index.AddExtents(std::exchange(new_extents_, {}));
-  storage_.index.AddMarkers(std::exchange(new_markers_, {}));
-}
+void FileVerifier::FlushToIndex() { storage_.index.AddEntries(std::exchange(new_entries_, {})); }
 
 }  // namespace zenith

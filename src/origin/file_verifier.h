@@ -53,7 +53,7 @@ class FileVerifier {
     std::string_view GetContent() const;
   };
 
-  bool IsIndexed(const IndexedExtent& candidate) const;
+  bool IsIndexed(const IndexEntry& candidate) const;
   Status LoadExtent(LoadedExtent& loaded);
   Status HashExtents(std::span<const LoadedExtent> extents, Hasher& hasher) const;
   // Returns the hash of the whole content, and indexes the extents.
@@ -63,8 +63,7 @@ class FileVerifier {
   const ContentStorage storage_;
   const std::stop_token stop_token_;
   LruCache<std::string, std::shared_ptr<const std::string>> blocks_{2 * kMiB};
-  std::vector<IndexedExtent> new_extents_;
-  std::vector<Hash> new_markers_;
+  std::vector<IndexEntry> new_entries_;
 };
 
 }  // namespace zenith

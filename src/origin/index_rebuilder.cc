@@ -2,15 +2,17 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <algorithm>
-
 #include "base/logging.h"
 
 namespace zenith {
 namespace {
 
-Hash MakeCatalogMarker(const ObjectRef& catalog) {
-  return ComputeHash(fmt::format("indexed catalog {}", catalog.hash));
+IndexEntry MakeCatalogMarker(const ObjectRef& catalog) {
+  return {ComputeHash(fmt::format("indexed catalog {}", catalog.hash)), Extent(), catalog};
+}
+
+bool IsCatalogIndexed(const ContentIndex& index, const ObjectRef& catalog) {
+  return index.HasMarker(MakeCatalogMarker(catalog).hash);
 }
 
 // Indexes the files of one catalog, and returns its shards.
@@ -27,9 +29,11 @@ StatusOr<std::vector<Shard>> IndexCatalog(const ContentStorage& storage, const O
 }  // namespace
 
 void MarkCatalogsIndexed(ContentIndex& index, std::span<const ObjectRef> catalogs) {
-  std::vector<Hash> markers(catalogs.size());
-  std::ranges::transform(catalogs, markers.begin(), MakeCatalogMarker);
-  index.AddMarkers(markers);
+  std::vector<IndexEntry> markers;
+  for (const ObjectRef& catalog : catalogs) {
+    if (!IsCatalogIndexed(index, catalog)) markers.push_back(MakeCatalogMarker(catalog));
+  }
+  index.AddEntries(markers);
 }
 
 uint64_t RebuildIndex(const ContentStorage& storage, const ObjectRef& root_catalog,
@@ -44,7 +48,7 @@ uint64_t RebuildIndex(const ContentStorage& storage, const ObjectRef& root_catal
   absl::flat_hash_set<ObjectRef> failed_catalogs;
   uint64_t catalog_count = 0;
   const auto enter_catalog = [&](const ObjectRef catalog) {
-    if (storage.index.HasMarker(MakeCatalogMarker(catalog))) return;
+    if (IsCatalogIndexed(storage.index, catalog)) return;
     if (failed_catalogs.contains(catalog)) return stack.push_back({catalog, {}, 0, true});
     ++catalog_count;
     StatusOr<std::vector<Shard>> shards = IndexCatalog(storage, catalog, stop_token);
@@ -64,10 +68,9 @@ uint64_t RebuildIndex(const ContentStorage& storage, const ObjectRef& root_catal
     const Frame finished = std::move(stack.back());
     stack.pop_back();
     if (!finished.failed) {
-      const Hash marker = MakeCatalogMarker(finished.catalog);
-      storage.index.AddMarkers({&marker, 1});
+      MarkCatalogsIndexed(storage.index, {&finished.catalog, 1});
       // If the index cannot be written, shared subtrees would be walked once per path to them.
-      if (!storage.index.HasMarker(marker)) break;
+      if (!IsCatalogIndexed(storage.index, finished.catalog)) break;
       continue;
     }
     failed_catalogs.insert(finished.catalog);

@@ -118,9 +118,10 @@ HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
   static Gauge& index_keys =
       GetGauge("zenith_origin_index_keys", "Keys in the deduplication index.");
   StatusOr<std::string> reply = publish_service_->HandleRequest(request.body);
+  const StatusCode code = reply.status().code();
   index_keys.Set(static_cast<double>(index_->GetKeyCount()));
   GetCounter("zenith_origin_publish_requests_total", "Requests of the publish protocol.",
-             {{"result", absl::StatusCodeToString(reply.status().code())}})
+             {{"result", absl::StatusCodeToString(code)}})
       .Increment();
   HttpResponse response;
   if (reply.ok()) {
@@ -128,12 +129,10 @@ HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
     response.body = HttpBody::FromString(*std::move(reply));
   } else {
     LogWarning("refused a publish request from {}: {}", request.client_address, reply.status());
-    response = MakeErrorResponse(
-        {reply.status().code(), reply.status().message().substr(0, kMaxErrorMessageBytes)});
+    response = MakeErrorResponse({code, reply.status().message().substr(0, kMaxErrorMessageBytes)});
   }
-  response.headers.Add(
-      kResponseChecksumHeader,
-      ComputeResponseChecksum(request.body, reply.status().code(), response.body.bytes()));
+  response.headers.Add(kResponseChecksumHeader,
+                       ComputeResponseChecksum(request.body, code, response.body.bytes()));
   return response;
 }
 

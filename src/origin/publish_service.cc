@@ -185,9 +185,8 @@ StatusOr<std::string> PublishService::CollectGarbage(const PublishSession& sessi
         collection_result_.wait_for(Duration::zero()) != std::future_status::ready) {
       return FailedPreconditionError("another garbage collection is running");
     }
-    std::packaged_task task([this, parameters](const std::stop_token& stop_token) {
-      return RunCollectRequest(&dependencies_.repository, parameters, stop_token);
-    });
+    std::packaged_task<StatusOr<std::string>(std::stop_token)> task(
+        std::bind_front(&PublishService::RunCollection, this, parameters));
     collection_key_ = key;
     collection_result_ = task.get_future();
     collection_thread_ = std::jthread(std::move(task));
@@ -199,6 +198,18 @@ StatusOr<std::string> PublishService::CollectGarbage(const PublishSession& sessi
   }
   ZENITH_ASSIGN_OR_RETURN(std::string report, result.get());
   return EncodeMessage(CollectReply{true, std::move(report)});
+}
+
+StatusOr<std::string> PublishService::RunCollection(const std::string& parameters,
+                                                    const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(std::string report,
+                          RunCollectRequest(&dependencies_.repository, parameters, stop_token));
+  ZENITH_ASSIGN_OR_RETURN(const CollectOptions options, DecodeCollectOptions(parameters));
+  if (options.dry_run) return report;
+  const Status status = storage_.index.Compact(
+      std::bind_front(&ObjectStore::Contains, &storage_.objects), stop_token);
+  if (!status.ok()) LogWarning("cannot compact the deduplication index: {}", status);
+  return report;
 }
 
 void PublishService::CatchUpIndex(const std::stop_token& stop_token) {

@@ -40,6 +40,8 @@ class PublishService {
                                         const PublishRequest& request);
   StatusOr<std::string> CollectGarbage(const PublishSession& session,
                                        const std::string& parameters);
+  StatusOr<std::string> RunCollection(const std::string& parameters,
+                                      const std::stop_token& stop_token);
   void CatchUpIndex(const std::stop_token& stop_token);
 
   const Dependencies dependencies_;
@@ -48,7 +50,7 @@ class PublishService {
   ThreadPool file_threads_;
   SessionTable sessions_;
 
-  // Queries wait for the index until it has caught up, or until a deadline if that takes long.
+  // The first queries wait for the index to catch up, unless that takes long.
   std::promise<void> index_promise_;
   const std::shared_future<void> index_caught_up_ = index_promise_.get_future();
   std::once_flag index_wait_flag_;
