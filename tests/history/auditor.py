@@ -1,0 +1,133 @@
+"""Records the manifests that a server serves, and audits its directory after each one."""
+
+import http.client
+import threading
+from pathlib import Path
+from typing import Callable, Optional
+
+from . import model
+from .catalog_format import FormatError, Reference
+from .events import EventLog, ServedManifest, StoredRevision, get_time
+from .repository import MissingObjectError, Repository
+from .signed_format import SignedText, parse_manifest, read_public_key, verify_manifest
+
+RETRY_INTERVAL_S = 0.02
+FULL_AUDIT_INTERVAL_S = 3.0
+LONG_POLL_S = 1
+REQUEST_TIMEOUT_S = 30
+
+Address = tuple[str, int]
+
+_decoded_areas: dict[Reference, tuple[list[int], list[str]]] = {}
+
+
+def _decode_areas(repository: Repository, root: Reference,
+                  area_count: int) -> tuple[list[int], list[str]]:
+    """Returns the version and the tree digest of each area below the root catalog `root`."""
+    if root not in _decoded_areas:
+        versions, digests = [], []
+        for area in range(area_count):
+            directory = repository.find_entry(repository.load_root(root), model.get_area_path(area))
+            file = repository.find_entry(directory, "version") if directory else None
+            versions.append(model.parse_version(repository.read_file(file)) if file else 0)
+            digests.append(model.describe_collection(repository.describe_tree(directory))
+                           if directory else "ENOENT")
+        _decoded_areas[root] = versions, digests
+    return _decoded_areas[root]
+
+
+class Auditor:
+    """Audits one origin or replica, whose directory must be on this machine.
+
+    The directory is read directly, because a replica that is asked for a missing object over HTTP
+    fetches it first, which would hide a premature manifest.
+    """
+
+    def __init__(self, name: str, is_replica: bool, directory: Path, trust_key: Path,
+                 area_count: int, log: EventLog) -> None:
+        self._name, self._is_replica = name, is_replica
+        self._trusted_key = read_public_key(trust_key)
+        self._area_count, self._log = area_count, log
+        self._repository = Repository(directory)
+        self._recorded: set[tuple[int, Reference]] = set()
+        self._visited: set[Reference] = set()
+        self._lock = threading.Lock()
+        self._full_audit_time = 0.0
+        self.served_manifests: list[bytes] = []
+        self.last_served: Optional[ServedManifest] = None
+
+    def run(self, get_address: Callable[[], Optional[Address]], stop: threading.Event) -> None:
+        while not stop.wait(RETRY_INTERVAL_S):
+            if address := get_address():
+                connection = http.client.HTTPConnection(*address, timeout=REQUEST_TIMEOUT_S)
+                try:
+                    self._follow_manifests(connection, stop)
+                except (OSError, http.client.HTTPException):
+                    continue
+                finally:
+                    connection.close()
+
+    def request_full_audit(self) -> None:
+        """Makes the audit of the next requested manifest visit every object."""
+        self._full_audit_time = 0.0
+
+    def record_stored_manifest(self) -> None:
+        """Records the revisions on the disk of a stopped server, before that disk is lost."""
+        path = self._repository.directory / "manifest"
+        if path.exists():
+            with self._lock:
+                self._record_revisions(parse_manifest(path.read_bytes()), 0)
+
+    def _follow_manifests(self, connection: http.client.HTTPConnection,
+                          stop: threading.Event) -> None:
+        """Returns when the server refuses its manifest, and raises when the connection breaks."""
+        query, first_revision, previous = "", 0, b""
+        while not stop.is_set():
+            start = get_time()
+            if is_full_audit := not previous or start > self._full_audit_time:
+                self._full_audit_time = start + FULL_AUDIT_INTERVAL_S
+            connection.request("GET", f"/manifest{query}")
+            reply = connection.getresponse()
+            data, end = reply.read(), get_time()
+            if reply.status != 200:
+                return
+            if is_full_audit:
+                self._visited.clear()
+                first_revision = 0
+            elif data == previous:
+                stop.wait(RETRY_INTERVAL_S)
+                continue
+            with self._lock:
+                served = self._audit_manifest(data, start, end, first_revision)
+            self._log.append(served)
+            self.served_manifests.append(data)
+            self.last_served, previous, first_revision = served, data, max(0, served.revision)
+            query = f"?after={first_revision}&wait={LONG_POLL_S}"
+
+    def _audit_manifest(self, data: bytes, start: float, end: float,
+                        first_revision: int) -> ServedManifest:
+        served = ServedManifest(self._name, self._is_replica, start, end, end, revision=-1,
+                                is_full_audit=not self._visited)
+        try:
+            manifest = parse_manifest(data)
+            served.revision = manifest.get_number("revision")
+            served.missing_objects = self._repository.list_missing_objects(manifest, self._visited)
+            verify_manifest(manifest, self._trusted_key, self._repository.load_object)
+            self._record_revisions(manifest, first_revision)
+        except MissingObjectError as error:
+            served.missing_objects.append(str(error))
+        except FormatError as error:
+            served.verification_error = str(error)
+        if served.missing_objects:
+            self._visited.clear()
+        served.audit_end = get_time()
+        return served
+
+    def _record_revisions(self, manifest: SignedText, first_revision: int) -> None:
+        roots = list(self._repository.list_revisions(manifest, first_revision).items())
+        roots.append((manifest.get_number("revision"), manifest.get_reference("root")))
+        for revision, root in roots:
+            if (revision, root) not in self._recorded:
+                versions, digests = _decode_areas(self._repository, root, self._area_count)
+                self._log.append(StoredRevision(self._name, revision, root.hash, versions, digests))
+                self._recorded.add((revision, root))

@@ -1,0 +1,107 @@
+"""Checks that mounts keep answering and keep up: freshness, availability and bounded failure."""
+
+import bisect
+import collections
+from typing import Iterator, Union
+
+from .commands import HANG_TIMEOUT_S
+from .events import (
+    Job, Observation, Phase, ProcessFailure, ReadFailure, RevisionRead, Route, ServedManifest,
+    Session,
+)
+from .probes import is_failure
+from .timeline import Timeline, Violation, group_by
+
+# EFAULT is how an I/O error surfaces when a system call touches a mapping.
+IO_ERRORS = frozenset({"EIO", "EFAULT", "RUN_FAILED"})
+DISCONNECTION_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED"})
+# A node under one of these faults is still reachable and healthy.
+HARMLESS_FAULTS = frozenset({"clock_jump"})
+
+
+def _list_revision_samples(timeline: Timeline, mount: str) -> list[tuple[float, float, int]]:
+    """Returns (start, end, revision) of every read that shows what `mount` has adopted."""
+    history = timeline.history
+    samples = [(job.start, job.end, job.revisions[0]) for job in history.get_events(Job)
+               if job.mount == mount and job.requested_revision is None]
+    if not any(session.mount == mount and session.manual_switch
+               for session in history.get_events(Session)):
+        samples += [(read.start, read.end, read.revision)
+                    for read in history.get_events(RevisionRead) if read.mount == mount]
+    return sorted(samples)
+
+
+def check_freshness(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+    """Checks the bound wherever a replica, a mount and its proxies were all free of faults."""
+    manifests = [served for served in timeline.history.get_events(ServedManifest)
+                 if served.is_replica and not served.verification_error]
+    for route in timeline.history.get_events(Route):
+        samples = _list_revision_samples(timeline, route.mount)
+        reported_index = -1
+        for served in manifests:
+            deadline = served.end + route.freshness_bound_s + timeline.clock_skew_s
+            index = bisect.bisect_left(samples, (deadline, 0.0, 0))
+            if index == len(samples):
+                continue
+            start, end, revision = samples[index]
+            if any(fault.kind not in HARMLESS_FAULTS
+                   for node in (route.mount, served.server, *route.proxies)
+                   for fault in timeline.list_faults(node, served.end, end)):
+                continue
+            counts["freshness_checks"] += 1
+            if revision < served.revision and index != reported_index:
+                reported_index = index
+                yield Violation("freshness", f"{route.mount} showed revision {revision} at {start}, "
+                                f"{start - served.end:.2f} s after {served.server} served revision "
+                                f"{served.revision}; the bound is {route.freshness_bound_s} s")
+
+
+def _list_failures(timeline: Timeline) -> list[ReadFailure]:
+    return timeline.history.get_events(ReadFailure) + [
+        ReadFailure(job.mount, job.start, job.end, f"job: {probe}", result, job.revisions[0])
+        for job in timeline.history.get_events(Job)
+        for probe, result in zip(timeline.probes, job.results) if is_failure(result)]
+
+
+def _is_unmounted(timeline: Timeline, failure: ReadFailure) -> bool:
+    """Returns whether the read was disconnected because a fault ended its whole mount."""
+    session_start = timeline.get_session_start(failure.mount, failure.start)
+    return failure.error in DISCONNECTION_ERRORS and any(
+        max(session_start, fault.start) <= restart.time <= fault.end
+        for fault in timeline.list_faults(failure.mount, session_start, failure.end)
+        for restart in timeline.restarts.get(failure.mount, ()))
+
+
+def check_failures(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+    """Checks that a read fails only as an I/O error, that none hangs and that nothing crashes."""
+    history = timeline.history
+    failures = _list_failures(timeline)
+    for failure in failures:
+        counts[f"read_failures: {failure.error}"] += 1
+        if failure.error not in IO_ERRORS and not _is_unmounted(timeline, failure):
+            yield Violation("bounded failure", f"unexpected error in {failure}")
+    reads: list[Union[ReadFailure, RevisionRead, Observation]] = [
+        *history.get_events(ReadFailure), *history.get_events(RevisionRead),
+        *history.get_events(Observation)]
+    for read in reads:
+        if read.end - read.start >= HANG_TIMEOUT_S:
+            yield Violation("bounded failure", f"no answer within {HANG_TIMEOUT_S} s: {read}")
+    for process_failure in history.get_events(ProcessFailure):
+        yield Violation("bounded failure", str(process_failure))
+
+
+def check_phases(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+    """Checks that in each phase no read failed and every mount completed a whole job."""
+    failures = _list_failures(timeline)
+    jobs = group_by(timeline.history.get_events(Job), "mount")
+    for phase in timeline.history.get_events(Phase):
+        counts["phases"] += 1
+        for failure in failures:
+            if (phase.start <= failure.start and failure.end <= phase.end
+                    and (failure.revision is None or failure.revision >= phase.first_revision)
+                    and not _is_unmounted(timeline, failure)):
+                yield Violation("availability", f"in phase {phase.name}: {failure}")
+        for route in timeline.history.get_events(Route):
+            if not any(phase.start <= job.start and job.end <= phase.end
+                       for job in jobs[route.mount]):
+                yield Violation("availability", f"{route.mount} ran no job in phase {phase.name}")

@@ -1,0 +1,119 @@
+"""Checks what servers stored and served: atomicity, durability, uniqueness and completeness."""
+
+import bisect
+import collections
+from typing import Iterator, Optional
+
+from . import model
+from .events import ServedManifest, StoredRevision, Update
+from .timeline import Timeline, Violation
+
+# While one of these faults lasts, the audited directory may not be the one that was served.
+DISK_REPLACING_FAULTS = frozenset({"old_disk", "empty_disk"})
+
+
+def check_stored_revisions(
+    timeline: Timeline, counts: "collections.Counter[str]",
+) -> Iterator[Violation]:
+    """Checks that a number names one tree, and that each area is one whole submitted version."""
+    submitted = {(update.area, update.version) for update in timeline.history.get_events(Update)}
+    first_seen: dict[int, StoredRevision] = {}
+    for stored in timeline.history.get_events(StoredRevision):
+        first = first_seen.setdefault(stored.revision, stored)
+        if first.root_hash != stored.root_hash:
+            yield Violation("unique revision", f"revision {stored.revision} has two roots: "
+                            f"{first} and {stored}")
+        for area, (version, digest) in enumerate(zip(stored.versions, stored.tree_digests)):
+            if digest != model.get_expected_result(area, version, "tree", "") or (
+                    version and (area, version) not in submitted):
+                yield Violation("atomic publish", f"area {area} is not a whole submitted "
+                                f"version in {stored}")
+    counts["revisions"] = len(first_seen)
+
+
+def _get_written_version(timeline: Timeline, update: Update, area: int) -> Optional[int]:
+    """Returns the version that `update` gives to `area`, or None if it leaves the area alone."""
+    if update.target_revision in timeline.versions:
+        return timeline.versions[update.target_revision or 0][area]
+    return update.version if update.area == area else None
+
+
+def _check_area_durability(timeline: Timeline, area: int) -> Iterator[Violation]:
+    """Each revision has the last confirmed write, or an unconfirmed one that did not precede it."""
+    confirmed: dict[int, Update] = {}
+    unconfirmed_ends: dict[int, float] = collections.defaultdict(float)
+    for update in timeline.history.get_events(Update):
+        version = _get_written_version(timeline, update, area)
+        if version is not None and update.confirmed and update.revision is not None:
+            confirmed[update.revision] = update
+        elif version is not None:
+            unconfirmed_ends[version] = max(unconfirmed_ends[version], update.end)
+    last_write: Optional[Update] = None
+    for revision in timeline.revisions:
+        last_write = confirmed.get(revision, last_write)
+        version = timeline.versions[revision][area]
+        if last_write is None or version == _get_written_version(timeline, last_write, area):
+            continue
+        if revision == last_write.revision or unconfirmed_ends[version] < last_write.start:
+            yield Violation("durable publish", f"revision {revision} has version {version} of "
+                            f"area {area} after the confirmed {last_write}")
+            last_write = None
+
+
+class ConfirmationIndex:
+    """Answers which revision had been confirmed by a given time."""
+
+    def __init__(self, timeline: Timeline) -> None:
+        self._ends: list[float] = []
+        self._highest_revisions = [-1]
+        for update in sorted(timeline.history.get_events(Update), key=lambda update: update.end):
+            if update.confirmed and update.revision is not None:
+                self._ends.append(update.end + timeline.clock_skew_s)
+                self._highest_revisions.append(max(self._highest_revisions[-1], update.revision))
+
+    def get_highest_revision(self, time: float) -> int:
+        return self._highest_revisions[bisect.bisect_left(self._ends, time)]
+
+
+def check_confirmations(
+    timeline: Timeline, counts: "collections.Counter[str]",
+) -> Iterator[Violation]:
+    index = ConfirmationIndex(timeline)
+    for update in timeline.history.get_events(Update):
+        counts[f"{'confirmed' if update.confirmed else 'unconfirmed'}: {update.operation}"] += 1
+        if not update.confirmed or update.revision is None:
+            continue
+        if update.revision not in timeline.versions:
+            yield Violation("durable publish", f"no server stored the confirmed {update}")
+        earlier_revision = index.get_highest_revision(update.start)
+        # An operation that changes nothing may report the current revision.
+        if update.revision < earlier_revision + (update.operation == "publish"):
+            yield Violation("unique revision", f"{update} started after revision "
+                            f"{earlier_revision} was confirmed")
+    for area in range(timeline.area_count):
+        yield from _check_area_durability(timeline, area)
+
+
+def check_served_manifests(
+    timeline: Timeline, counts: "collections.Counter[str]",
+) -> Iterator[Violation]:
+    """Checks that a served manifest is authentic and complete, and not stale after a restart."""
+    index = ConfirmationIndex(timeline)
+    for served in timeline.history.get_events(ServedManifest):
+        counts["manifest_audits"] += 1
+        context = f"{served.server} served revision {served.revision} at {served.end}"
+        if served.verification_error:
+            yield Violation("integrity", f"{context}: {served.verification_error}")
+            continue
+        faults = timeline.list_faults(served.server, served.start, served.audit_end)
+        missing = set(served.missing_objects).difference(
+            *(fault.damaged_objects for fault in faults))
+        if missing and not any(fault.kind in DISK_REPLACING_FAULTS for fault in faults):
+            yield Violation("complete replica" if served.is_replica else "durable publish",
+                            f"{context} without objects {sorted(missing)[:3]}")
+        restart_time = max((restart.time for restart in timeline.restarts.get(served.server, ())
+                            if restart.time + timeline.clock_skew_s < served.start), default=0.0)
+        required_revision = index.get_highest_revision(restart_time)
+        if served.is_replica and served.revision < required_revision:
+            yield Violation("catch-up", f"{context}, but revision {required_revision} was "
+                            f"confirmed before its restart at {restart_time}")

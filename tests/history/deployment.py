@@ -1,0 +1,122 @@
+"""A local cluster in which every link is a relay and every node has its own disk and clock."""
+
+import contextlib
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Optional
+
+from harness import run_zenith
+from harness.cluster import repeat_option
+
+from .auditor import Address, Auditor
+from .events import EventLog, Route
+from .nodes import Node, build_clock_library
+from .relay import LOOPBACK_HOST, Relay
+
+AREA_COUNT = 2
+REPLICA_COUNT = 3
+LIFETIME_S = 5
+SYNC_INTERVAL_S = 1
+WAN_ROUND_TRIP_S = 0.01
+
+
+@dataclass(frozen=True)
+class Site:
+    """Mounts behind shared proxies. Mounts in a site without proxies contact the replicas."""
+
+    name: str
+    proxy_count: int
+    switch_modes: tuple[str, ...]  # One mount for each.
+
+
+SITES = (Site("a", 2, ("auto", "manual")), Site("b", 1, ("auto",)), Site("c", 0, ("auto",)))
+
+
+class Deployment(contextlib.ExitStack):
+    """An origin, three replicas and SITES. Leaving the context removes all of it."""
+
+    def __init__(self, directory: Path, log: EventLog) -> None:
+        super().__init__()
+        self.directory, self.log = directory, log
+        self.keys = directory / "keys"
+        self.trust_key = self.keys / "root.pub"
+        self.nodes: dict[str, Node] = {}
+        self.links: list[Relay] = []
+        self.auditors: dict[str, Auditor] = {}
+        self.routes: list[Route] = []
+        self.origin_url = ""  # As publishers reach it.
+        self._clock_library = build_clock_library(directory)
+
+    def list_nodes(self, *roles: str) -> list[Node]:
+        return [node for node in self.nodes.values() if node.role in roles]
+
+    def list_links(self, name: str) -> list[Relay]:
+        return [link for link in self.links if name == link.callee or name in link.callers]
+
+    def create_nodes(self) -> None:
+        origin = self._add_node("origin", "origin")
+        replicas = [self._add_node(f"replica-{index}", "replica") for index in range(REPLICA_COUNT)]
+        run_zenith("init", origin.data_directory, "--name", "history", "--keys", self.keys,
+                   "--lifetime", f"{LIFETIME_S}s")
+        self.origin_url = self._add_links(["publisher"], [origin], 0.0)[0].url
+        self._set_server_arguments(origin, "--key", self.keys / "signing.key", *repeat_option(
+            "--replica", self._add_links([origin.name], replicas, WAN_ROUND_TRIP_S)))
+        for replica in replicas:
+            upstreams = [origin, *(sibling for sibling in replicas if sibling is not replica)]
+            self._set_server_arguments(
+                replica, "--trust", self.trust_key, "--sync-interval", f"{SYNC_INTERVAL_S}s",
+                *repeat_option(
+                    "--upstream", self._add_links([replica.name], upstreams, WAN_ROUND_TRIP_S)))
+        for site in SITES:
+            self._add_site(site, replicas)
+
+    def start_servers(self) -> None:
+        """Starts the servers, and the auditors of the origin and the replicas."""
+        stop = threading.Event()
+        self.callback(stop.set)
+        for node in self.list_nodes("origin", "replica", "proxy"):
+            node.start()
+        for node in self.list_nodes("origin", "replica"):
+            def get_address(node: Node = node) -> Optional[Address]:
+                return (LOOPBACK_HOST, port) if (port := node.port) else None
+
+            self.auditors[node.name] = auditor = Auditor(
+                node.name, node.role == "replica", node.data_directory, self.trust_key, AREA_COUNT,
+                self.log)
+            threading.Thread(target=auditor.run, args=(get_address, stop), daemon=True).start()
+
+    def _add_node(self, name: str, role: str) -> Node:
+        self.nodes[name] = node = Node(name, role, self.directory, self._clock_library)
+        self.callback(node.close)
+        return node
+
+    def _add_links(self, callers: list[str], callees: list[Node],
+                   round_trip_s: float) -> list[Relay]:
+        links = [Relay(callers, callee.name, callee.get_port, round_trip_s) for callee in callees]
+        for link in links:
+            self.callback(link.close)
+        self.links += links
+        return links
+
+    @staticmethod
+    def _set_server_arguments(node: Node, *options: object) -> None:
+        node.arguments = [node.role, str(node.data_directory), "--listen", f"{LOOPBACK_HOST}:0",
+                          *map(str, options)]
+
+    def _add_site(self, site: Site, replicas: list[Node]) -> None:
+        proxies = [self._add_node(f"proxy-{site.name}{index}", "proxy")
+                   for index in range(site.proxy_count)]
+        mounts = [self._add_node(f"mount-{site.name}{index}", "mount")
+                  for index in range(len(site.switch_modes))]
+        wan_links = self._add_links(
+            [node.name for node in proxies or mounts], replicas, WAN_ROUND_TRIP_S)
+        for proxy in proxies:
+            self._set_server_arguments(proxy, *repeat_option("--allow", wan_links))
+        for mount, switch_mode in zip(mounts, site.switch_modes):
+            mount.arguments = list(map(str, [
+                "mount", ",".join(link.url for link in wan_links), mount.mountpoint, "--foreground",
+                "--trust", self.trust_key, "--cache", mount.data_directory, "--switch", switch_mode,
+                *repeat_option("--proxy", self._add_links([mount.name], proxies, 0.0))]))
+            self.routes.append(Route(
+                mount.name, [proxy.name for proxy in proxies], LIFETIME_S + SYNC_INTERVAL_S))

@@ -1,0 +1,174 @@
+"""One seeded run: publishers and readers under random faults, then the availability phases."""
+
+import concurrent.futures
+import contextlib
+import random
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Iterator
+
+from harness import wait_until
+
+from . import commands
+from .deployment import AREA_COUNT, Deployment
+from .events import EventLog, Fault, Phase, ProcessFailure, get_time
+from .injector import FaultInjector
+from .nodes import Node
+from .publisher import AreaPublisher
+from .reader import ReaderOptions, record_job
+from .schedule import generate_rounds
+
+PUBLISH_INTERVAL_S = 0.1
+ROUND_GAP_RANGE_S = (0.0, 0.6)
+
+
+@dataclass
+class RunOptions:
+    """The run lasts until it has injected `fault_count` faults and seen `switch_count` switches."""
+
+    seed: int
+    output_directory: Path
+    fault_count: int
+    switch_count: int = 0
+    long_fault_probability: float = 0.0
+
+
+class Driver:
+    """Writes the history of one run, and the logs of its nodes, to the output directory."""
+
+    def __init__(self, options: RunOptions) -> None:
+        self._options, self._directory = options, options.output_directory
+        self._directory.mkdir(parents=True)
+        self._log = EventLog(self._directory / "driver.jsonl")
+        self._deployment = Deployment(self._directory, self._log)
+        self._injector = FaultInjector(self._deployment)
+        self._publishers: list[AreaPublisher] = []
+
+    def run(self) -> None:
+        # The relays are threads of this process, and must not wait long for the interpreter lock.
+        sys.setswitchinterval(0.001)
+        with self._deployment as deployment:
+            try:
+                self._start_cluster()
+                with self._run_readers():
+                    with self._run_publishers():
+                        self._inject_faults()
+                    self._run_availability_phases()
+            except Exception:
+                self._log.append(ProcessFailure("driver", get_time(), traceback.format_exc()))
+            for node in reversed(deployment.nodes.values()):
+                self._injector.stop_node(node, graceful=True)
+                for report in node.list_sanitizer_reports():
+                    self._log.append(ProcessFailure(node.name, get_time(), report))
+
+    def _start_cluster(self) -> None:
+        deployment = self._deployment
+        deployment.create_nodes()
+        deployment.start_servers()
+        self._publishers = [
+            AreaPublisher(deployment.origin_url, deployment.keys / "publisher.key", area,
+                          self._directory / "sources" / str(area), self._log)
+            for area in range(AREA_COUNT)]
+        self._publish_every_area()
+        for mount in deployment.list_nodes("mount"):
+            mount.start()
+        for node in deployment.nodes.values():
+            with node.pause():
+                node.save_snapshot()
+        for route in deployment.routes:
+            self._log.append(route)
+
+    def _publish_every_area(self) -> int:
+        """Returns the last confirmed revision, once every replica serves it."""
+        revision = max(publisher.publish_until_confirmed() for publisher in self._publishers)
+        for auditor in self._deployment.auditors.values():
+            wait_until(lambda: auditor.last_served and auditor.last_served.revision >= revision,
+                       f"revision {revision} on every server")
+        return revision
+
+    @contextlib.contextmanager
+    def _run_readers(self) -> Iterator[None]:
+        readers = {mount.name: subprocess.Popen(commands.build_module_command(
+            "history", "read", mount.mountpoint, "--name", mount.name, "--areas", AREA_COUNT,
+            "--seed", self._options.seed, "--events", self._directory / f"{mount.name}.jsonl",
+            *(["--manual-switch"] if "manual" in mount.arguments else [])),
+            cwd=commands.TESTS_DIRECTORY) for mount in self._deployment.list_nodes("mount")}
+        try:
+            yield
+        finally:
+            for reader in readers.values():
+                reader.terminate()
+            for name, reader in readers.items():
+                if reader.wait(2 * commands.HANG_TIMEOUT_S) != 0:
+                    self._log.append(ProcessFailure(
+                        name, get_time(), f"the reader exited with {reader.returncode}"))
+
+    @contextlib.contextmanager
+    def _run_publishers(self) -> Iterator[None]:
+        stop = threading.Event()
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            futures = [executor.submit(publisher.run, stop, PUBLISH_INTERVAL_S)
+                       for publisher in self._publishers]
+            try:
+                yield
+            finally:
+                stop.set()
+            for future in futures:
+                future.result()
+
+    def _count_logged_switches(self) -> int:
+        """Returns the number of times that the readers have seen a live mount move forward."""
+        return sum(path.read_bytes().count(b'"is_switch":true')
+                   for path in self._directory.glob("mount-*.jsonl"))
+
+    def _inject_faults(self) -> None:
+        options = self._options
+        generator = random.Random(options.seed)
+        roles = {node.name: node.role for node in self._deployment.nodes.values()}
+        fault_count = 0
+        for plans in generate_rounds(options.seed, roles, options.long_fault_probability):
+            time.sleep(generator.uniform(*ROUND_GAP_RANGE_S))
+            for node in self._deployment.nodes.values():
+                assert node.is_running(), f"{node.name} exited: {node.read_log()[-1000:]}"
+            self._injector.run_round(plans)
+            fault_count += len(plans)
+            if (fault_count >= options.fault_count
+                    and self._count_logged_switches() >= options.switch_count):
+                return
+
+    def _run_phase(self, name: str, first_revision: int) -> None:
+        start = get_time()
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(self._run_job, self._deployment.list_nodes("mount")))
+        self._log.append(Phase(name, start, get_time(), first_revision))
+
+    def _run_job(self, mount: Node) -> None:
+        options = ReaderOptions(mount.name, mount.mountpoint, AREA_COUNT)
+        record_job(options, self._log, revision=None, duration_s=1.0)
+
+    def _run_availability_phases(self) -> None:
+        """Stops the origin, then every server, and then also mounts again from the cache."""
+        deployment = self._deployment
+        revision = self._publish_every_area()
+        mounts = deployment.list_nodes("mount")
+        for mount in mounts:
+            wait_until(lambda: int((mount.mountpoint / ".zenith/revision").read_text()) >= revision,
+                       f"revision {revision} on {mount.name}")
+        self._injector.stop_node(deployment.nodes["origin"])
+        self._run_phase("origin down", first_revision=0)
+        start = get_time()
+        for node in deployment.list_nodes("replica", "proxy"):
+            self._injector.stop_node(node)
+            self._log.append(Fault(node.name, "outage", start, float("inf")))
+        self._run_phase("all servers down", revision)
+        for mount in mounts:
+            start = get_time()
+            self._injector.stop_node(mount)
+            self._injector.start_node(mount)
+            self._log.append(Fault(mount.name, "kill", start, get_time()))
+        self._run_phase("mounted again with all servers down", revision)

@@ -1,0 +1,129 @@
+"""Applies planned faults to a deployment, and records them."""
+
+import concurrent.futures
+import contextlib
+import http.client
+import random
+import time
+
+from harness import wait_until
+
+from .deployment import Deployment
+from .events import Fault, ProcessFailure, Restart, get_time
+from .network_faults import LINK_FAULTS, apply_link_fault
+from .nodes import Node
+from .relay import LOOPBACK_HOST
+from .schedule import DATA_LOSS_FAULTS, PlannedFault
+
+DAY_S = 86_400
+CLOCK_OFFSETS_S = (-400 * DAY_S, -3600, -30, 30, 3600, 400 * DAY_S)
+DAMAGED_OBJECT_COUNT = 3
+DAMAGED_CACHE_FILE_COUNT = 40
+WORKER_KILL_INTERVAL_S = 0.25
+DISKS_BY_RESTART_FAULT = {"kill": "kept", "terminate": "kept", "old_disk": "old",
+                          "empty_disk": "empty", "damaged_disk": "damaged"}
+
+
+class FaultInjector:
+    """Runs one round of faults at a time."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment, self._log = deployment, deployment.log
+
+    def run_round(self, plans: list[PlannedFault]) -> None:
+        """Returns once every fault is removed and every server has recovered its lost data."""
+        events = [Fault(plan.node, plan.kind, 0.0, 0.0) for plan in plans]
+        try:
+            with concurrent.futures.ThreadPoolExecutor(len(plans)) as executor:
+                list(executor.map(self._inject_fault, plans, events))
+            for event in events:
+                if event.kind in DATA_LOSS_FAULTS and event.node in self._deployment.auditors:
+                    self._wait_for_recovery(self._deployment.nodes[event.node], event)
+        finally:
+            for event in events:
+                event.end = event.end or get_time()
+                self._log.append(event)
+
+    def stop_node(self, node: Node, graceful: bool = False) -> None:
+        if failure := node.shut_down(graceful):
+            self._log.append(ProcessFailure(node.name, get_time(), failure))
+
+    def start_node(self, node: Node, disk: str = "kept") -> None:
+        self._log.append(Restart(node.name, get_time(), disk))
+        node.start()
+
+    def _inject_fault(self, plan: PlannedFault, event: Fault) -> None:
+        time.sleep(plan.delay_s)
+        node, generator = self._deployment.nodes[plan.node], random.Random(plan.seed)
+        event.start = get_time()
+        if plan.kind == "worker_kill":
+            for _ in range(1 + int(plan.duration_s / WORKER_KILL_INTERVAL_S)):
+                wait_until(node.kill_children, f"a worker process of {node.name}")
+                time.sleep(WORKER_KILL_INTERVAL_S)
+        elif plan.kind == "damaged_disk" and node.name in self._deployment.auditors:
+            paths = node.damage_files(generator, DAMAGED_OBJECT_COUNT, "objects")
+            event.damaged_objects = [path.parent.name + path.name for path in paths]
+        elif plan.kind in DISKS_BY_RESTART_FAULT:
+            self._restart_node(node, plan, generator)
+        else:
+            with self._make_fault_context(node, plan.kind, generator):
+                time.sleep(plan.duration_s)
+        event.end = get_time()
+
+    def _make_fault_context(self, node: Node, kind: str,
+                            generator: random.Random) -> contextlib.AbstractContextManager[None]:
+        if kind in LINK_FAULTS:
+            old_manifests = self._deployment.auditors["origin"].served_manifests
+            return apply_link_fault(
+                kind, node.name, self._deployment.list_links(node.name), generator, old_manifests)
+        if kind == "pause":
+            return node.pause()
+        if kind == "full_disk":
+            return node.fill_disk(generator.choice((0, 8192, 100_000)))
+        assert kind == "clock_jump", kind
+        return node.shift_clock(generator.choice(CLOCK_OFFSETS_S))
+
+    def _restart_node(self, node: Node, plan: PlannedFault, generator: random.Random) -> None:
+        if plan.kind == "damaged_disk":
+            # The cache is damaged once under the running process, and once more while it is down.
+            node.damage_files(generator, DAMAGED_CACHE_FILE_COUNT)
+            time.sleep(plan.duration_s)
+        self.stop_node(node, graceful=plan.kind == "terminate")
+        if plan.kind in DATA_LOSS_FAULTS and node.name in self._deployment.auditors:
+            self._deployment.auditors[node.name].record_stored_manifest()
+        if plan.kind == "damaged_disk":
+            node.damage_files(generator, DAMAGED_CACHE_FILE_COUNT)
+        elif plan.kind == "empty_disk":
+            node.erase_disk()
+        elif plan.kind == "old_disk":
+            node.restore_snapshot()
+        elif plan.kind == "kill":
+            node.save_snapshot()
+        time.sleep(0 if plan.kind == "damaged_disk" else plan.duration_s)
+        self.start_node(node, DISKS_BY_RESTART_FAULT[plan.kind])
+
+    def _wait_for_recovery(self, node: Node, event: Fault) -> None:
+        """Waits until a server serves a complete manifest again, and extends `event` to then."""
+        auditor = self._deployment.auditors[node.name]
+
+        def is_complete() -> bool:
+            for object_hash in event.damaged_objects:
+                _request_object(node, object_hash)
+            auditor.request_full_audit()
+            served = auditor.last_served
+            return (served is not None and served.start > event.end and served.is_full_audit
+                    and not served.missing_objects)
+
+        try:
+            wait_until(is_complete, f"{node.name} to recover from {event}")
+        finally:
+            event.end = get_time()
+
+
+def _request_object(node: Node, object_hash: str) -> None:
+    """Requests an object as a client does after it has received a damaged copy."""
+    connection = http.client.HTTPConnection(LOOPBACK_HOST, node.port, timeout=30)
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("GET", f"/objects/{object_hash[:2]}/{object_hash[2:]}",
+                           headers={"Cache-Control": "no-cache"})
+        connection.getresponse().read()

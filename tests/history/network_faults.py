@@ -1,0 +1,97 @@
+"""Faults on the links of one node. Each function returns the filters to install on each link."""
+
+import contextlib
+import random
+import threading
+from dataclasses import dataclass
+from typing import Callable, Iterator
+
+from .relay import Exchange, Filter, Relay, flip_random_bit
+from .signed_format import forge_manifest
+
+FilterPlacement = tuple[list[Filter], Filter]
+
+
+@dataclass
+class LinkFault:
+    """The state of one fault on the links of `node`; its methods are the filters."""
+
+    node: str
+    generator: random.Random
+    old_manifests: list[bytes]
+    healed: threading.Event
+
+    def hold_message(self, exchange: Exchange) -> None:
+        """Loses packets: after the heal, TCP either delivers the message late or has given up."""
+        self.healed.wait()
+        if self.generator.random() < 0.5:
+            raise ConnectionResetError("the connection timed out during the partition")
+
+    def corrupt_reply(self, exchange: Exchange) -> None:
+        exchange.reply_body = flip_random_bit(exchange.reply_body, self.generator)
+
+    def corrupt_request(self, exchange: Exchange) -> None:
+        if self.generator.random() < 0.3:
+            exchange.request_body = flip_random_bit(exchange.request_body, self.generator)
+
+    def truncate_reply(self, exchange: Exchange) -> None:
+        """Cuts the body, with either the original or a matching Content-Length."""
+        offset = self.generator.randint(0, max(0, len(exchange.reply_body) - 1))
+        if self.generator.random() < 0.5:
+            exchange.cut_offset = offset
+        else:
+            exchange.reply_body = exchange.reply_body[:offset]
+
+    def stall_reply(self, exchange: Exchange) -> None:
+        exchange.cut_offset = len(exchange.reply_body) // 2
+        exchange.on_cut = self.healed.wait
+
+    def replace_with_error(self, exchange: Exchange) -> None:
+        exchange.status = self.generator.choice((403, 404, 500, 503))
+        exchange.reply_headers, exchange.reply_body = {}, b"injected error\n"
+
+    def replay_manifest(self, exchange: Exchange) -> None:
+        if exchange.is_manifest_request() and exchange.status == 200 and self.old_manifests:
+            exchange.reply_body = self.generator.choice(self.old_manifests)
+
+    def sign_with_wrong_key(self, exchange: Exchange) -> None:
+        if exchange.is_manifest_request() and exchange.status == 200:
+            exchange.reply_body = forge_manifest(exchange.reply_body, self.generator)
+
+    def drop_inbound(self, link: Relay) -> list[FilterPlacement]:
+        inbound = link.request_filters if link.callee == self.node else link.reply_filters
+        return [(inbound, self.hold_message)]
+
+    def drop_outbound(self, link: Relay) -> list[FilterPlacement]:
+        outbound = link.reply_filters if link.callee == self.node else link.request_filters
+        return [(outbound, self.hold_message)]
+
+
+LINK_FAULTS: dict[str, Callable[[LinkFault, Relay], list[FilterPlacement]]] = {
+    "partition": lambda fault, link: fault.drop_inbound(link) + fault.drop_outbound(link),
+    "inbound_partition": LinkFault.drop_inbound,
+    "outbound_partition": LinkFault.drop_outbound,
+    "corrupt_reply": lambda fault, link: [(link.reply_filters, fault.corrupt_reply),
+                                          (link.request_filters, fault.corrupt_request)],
+    "truncated_reply": lambda fault, link: [(link.reply_filters, fault.truncate_reply)],
+    "stalled_reply": lambda fault, link: [(link.reply_filters, fault.stall_reply)],
+    "error_reply": lambda fault, link: [(link.reply_filters, fault.replace_with_error)],
+    "replayed_manifest": lambda fault, link: [(link.reply_filters, fault.replay_manifest)],
+    "wrong_key": lambda fault, link: [(link.reply_filters, fault.sign_with_wrong_key)],
+}
+
+
+@contextlib.contextmanager
+def apply_link_fault(kind: str, node: str, links: list[Relay], generator: random.Random,
+                     old_manifests: list[bytes]) -> Iterator[None]:
+    """Applies the fault `kind` of `node` to `links` for the duration of the context."""
+    fault = LinkFault(node, generator, old_manifests, threading.Event())
+    placements = [placement for link in links for placement in LINK_FAULTS[kind](fault, link)]
+    for filters, link_filter in placements:
+        filters.append(link_filter)
+    try:
+        yield
+    finally:
+        for filters, link_filter in placements:
+            filters.remove(link_filter)
+        fault.healed.set()

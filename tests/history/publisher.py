@@ -1,0 +1,95 @@
+"""Publishes successive versions of one area and records each outcome."""
+
+import json
+import os
+import threading
+from pathlib import Path
+from typing import Any, Optional
+
+from harness import wait_until
+
+from . import commands, model
+from .events import EventLog, Update, get_time
+
+RETRY_DELAY_S = 0.2
+
+
+def write_tree(directory: Path, old_tree: model.Tree, new_tree: model.Tree) -> None:
+    """Changes the content of `directory` from `old_tree` to `new_tree`."""
+    for name in sorted(old_tree, reverse=True):
+        old_node, new_node = old_tree[name], new_tree.get(name)
+        if old_node.kind != "d" and old_node != new_node:
+            (directory / name).unlink()
+        elif old_node.kind == "d" and (new_node is None or new_node.kind != "d"):
+            (directory / name).rmdir()
+    changed = [name for name, node in sorted(new_tree.items())
+               if node.kind == "d" or old_tree.get(name) != node]
+    for name in changed:
+        path, node = directory / name, new_tree[name]
+        if node.kind == "l":
+            path.symlink_to(node.label)
+            continue
+        if node.kind == "d":
+            path.mkdir(parents=True, exist_ok=True)
+        else:
+            path.write_bytes(model.generate_content(node))
+        path.chmod(node.mode)
+    for name in changed:
+        mtime_ns = new_tree[name].mtime_ns
+        os.utime(directory / name, ns=(mtime_ns, mtime_ns), follow_symlinks=False)
+
+
+def _parse_revision(output: str) -> Optional[int]:
+    try:
+        revision: Optional[int] = json.loads(output).get("revision")
+    except ValueError:
+        return None
+    return revision
+
+
+def record_update(log: EventLog, operation: str, arguments: list[object], **fields: Any) -> Update:
+    """Runs `zenith ARGUMENTS --json` and records it. Only exit code 0 is a confirmation."""
+    start = get_time()
+    result = commands.try_zenith(*arguments, "--json")
+    confirmed = result.returncode == 0
+    update = Update(start, get_time(), operation, confirmed, _parse_revision(result.stdout),
+                    message="" if confirmed else f"exit {result.returncode}: {result.stderr[-300:]}",
+                    **fields)
+    log.append(update)
+    return update
+
+
+class AreaPublisher:
+    """The only writer of one area. It never submits a version twice."""
+
+    def __init__(self, origin_url: str, key: Path, area: int, source_directory: Path,
+                 log: EventLog, first_version: int = 1) -> None:
+        self._origin_url, self._key, self._area = origin_url, key, area
+        self._source_directory, self._log = source_directory, log
+        self._version = first_version - 1
+        self._tree: model.Tree = {}
+        source_directory.mkdir(parents=True)
+
+    def publish_next_version(self) -> Update:
+        self._version += 1
+        tree = model.build_tree(self._area, self._version)
+        write_tree(self._source_directory, self._tree, tree)
+        self._tree = tree
+        arguments: list[object] = ["publish", self._origin_url, self._source_directory,
+                                   "--path", model.get_area_path(self._area), "--key", self._key]
+        return record_update(
+            self._log, "publish", arguments, area=self._area, version=self._version)
+
+    def publish_until_confirmed(self) -> int:
+        """Returns the revision of the first confirmed publish."""
+        def try_publish() -> Optional[int]:
+            update = self.publish_next_version()
+            return update.revision if update.confirmed else None
+
+        revision: int = wait_until(try_publish, f"a confirmed publish of area {self._area}")
+        return revision
+
+    def run(self, stop: threading.Event, interval_s: float) -> None:
+        while not stop.is_set():
+            confirmed = self.publish_next_version().confirmed
+            stop.wait(interval_s if confirmed else max(interval_s, RETRY_DELAY_S))

@@ -1,0 +1,146 @@
+"""An HTTP relay on one loopback link between two nodes, where network faults are injected."""
+
+import http.client
+import http.server
+import random
+import socket
+import sys
+import threading
+import time
+import urllib.parse
+from dataclasses import dataclass
+from typing import Any, Callable, Optional
+
+LOOPBACK_HOST = "127.0.0.1"
+UPSTREAM_TIMEOUT_S = 300
+_HOP_BY_HOP_HEADERS = frozenset(
+    {"connection", "content-length", "expect", "keep-alive", "transfer-encoding"})
+
+
+@dataclass
+class Exchange:
+    """A request and its reply. Filters change them in place."""
+
+    method: str
+    target: str
+    request_headers: dict[str, str]
+    request_body: bytes
+    status: int = 0  # A request filter that sets this answers in place of the server.
+    reply_headers: Optional[dict[str, str]] = None
+    reply_body: bytes = b""
+    # If set, only this many body bytes are sent; then `on_cut` runs and the connection closes.
+    cut_offset: Optional[int] = None
+    on_cut: Callable[[], object] = lambda: None
+
+    def is_manifest_request(self) -> bool:
+        return self.method == "GET" and urllib.parse.urlsplit(self.target).path == "/manifest"
+
+    def is_object_request(self) -> bool:
+        return self.method == "GET" and "/objects/" in self.target
+
+
+# A filter may block, and may raise ConnectionError to close the caller's connection.
+Filter = Callable[[Exchange], None]
+
+
+class _RelayHandler(http.server.BaseHTTPRequestHandler):
+    """Relays the requests of one connection over one connection to the callee."""
+
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: "Relay"
+    _upstream: Optional[http.client.HTTPConnection] = None
+
+    def relay_request(self) -> None:
+        body_size = int(self.headers.get("Content-Length", 0))
+        exchange = Exchange(self.command, self.path, _select_end_to_end(self.headers.items()),
+                            self.rfile.read(body_size))
+        if len(exchange.request_body) != body_size:
+            raise ConnectionError("the caller closed the connection inside the request body")
+        for request_filter in list(self.server.request_filters):
+            request_filter(exchange)
+        time.sleep(self.server.round_trip_s / 2)
+        if not exchange.status:
+            self._forward(exchange)
+        time.sleep(self.server.round_trip_s / 2)
+        for reply_filter in list(self.server.reply_filters):
+            reply_filter(exchange)
+        self._send_reply(exchange)
+
+    do_GET = do_HEAD = do_POST = do_PUT = do_DELETE = relay_request
+
+    def finish(self) -> None:
+        if self._upstream is not None:
+            self._upstream.close()
+        super().finish()
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Suppresses the access log."""
+
+    def _forward(self, exchange: Exchange) -> None:
+        port = self.server.get_callee_port()
+        if port is None:
+            raise ConnectionRefusedError(f"{self.server.callee} is not running")
+        if self._upstream is None or self._upstream.port != port:
+            self._upstream = http.client.HTTPConnection(LOOPBACK_HOST, port, UPSTREAM_TIMEOUT_S)
+        self._upstream.request(exchange.method, exchange.target, exchange.request_body or None,
+                               exchange.request_headers)
+        reply = self._upstream.getresponse()
+        exchange.status, exchange.reply_body = reply.status, reply.read()
+        exchange.reply_headers = _select_end_to_end(reply.getheaders())
+        if exchange.method == "HEAD":
+            exchange.reply_headers["Content-Length"] = reply.getheader("Content-Length", "0")
+
+    def _send_reply(self, exchange: Exchange) -> None:
+        self.send_response_only(exchange.status)
+        headers = {"Content-Length": str(len(exchange.reply_body)), **(exchange.reply_headers or {})}
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(exchange.reply_body[:exchange.cut_offset])
+        if exchange.cut_offset is not None:
+            exchange.on_cut()
+            self.close_connection = True
+
+
+def _select_end_to_end(headers: list[tuple[str, str]]) -> dict[str, str]:
+    return {name: value for name, value in headers if name.lower() not in _HOP_BY_HOP_HEADERS}
+
+
+class Relay(http.server.ThreadingHTTPServer):
+    """Forwards every request from `callers` to `callee`, through lists of filters.
+
+    Its URL stays the same when the callee restarts on another port. The filter lists may be
+    changed from any thread; a change also applies to the replies of requests in flight.
+    """
+
+    request_queue_size = socket.SOMAXCONN
+    block_on_close = False
+
+    def __init__(self, callers: list[str], callee: str,
+                 get_callee_port: Callable[[], Optional[int]], round_trip_s: float = 0.0) -> None:
+        super().__init__((LOOPBACK_HOST, 0), _RelayHandler)
+        self.callers, self.callee = callers, callee
+        self.get_callee_port = get_callee_port
+        self.round_trip_s = round_trip_s
+        self.request_filters: list[Filter] = []
+        self.reply_filters: list[Filter] = []
+        self.url = f"http://{LOOPBACK_HOST}:{self.server_port}"
+        threading.Thread(target=self.serve_forever, args=(0.1,), daemon=True).start()
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        """Closes the connection silently on network errors, which faults cause all the time."""
+        if not isinstance(sys.exc_info()[1], (OSError, http.client.HTTPException)):
+            super().handle_error(request, client_address)
+
+    def close(self) -> None:
+        self.shutdown()
+        self.server_close()
+
+
+def flip_random_bit(data: bytes, generator: random.Random) -> bytes:
+    if not data:
+        return data
+    changed = bytearray(data)
+    changed[generator.randrange(len(data))] ^= 1 << generator.randrange(8)
+    return bytes(changed)

@@ -1,0 +1,179 @@
+"""The checker accepts a correct history and names the promise of each planted violation."""
+
+import dataclasses
+
+import pytest
+
+from . import model
+from .checker import check_history, measure_visibility
+from .events import (
+    EventLog, Fault, History, Job, Observation, Phase, ProcessFailure, ReadFailure, Restart,
+    RevisionRead, Route, ServedManifest, Session, StoredRevision, SwitchCommand, Update,
+    load_history,
+)
+from .probes import Probe, list_probes
+
+PROBES = list_probes(1)
+READ_VERSION = PROBES.index(Probe(0, "read", "version"))
+LIST_NAMES = PROBES.index(Probe(0, "list", "names"))
+WALK_LATEST = PROBES.index(Probe(0, "read", "latest/data", is_walk=True))
+LAST_REVISION = 3
+
+
+def make_stored(revision, version):
+    digest = model.get_expected_result(0, version, "tree", "")
+    return StoredRevision("replica", revision, f"root-{version}", [version], [digest])
+
+
+def make_observation(start, before, after, probe_index, version):
+    result = PROBES[probe_index].get_expected_result([version])
+    return Observation("mount", start, start + 0.01, before, after, probe_index, result)
+
+
+def make_job(start, revision):
+    results = [probe.get_expected_result([revision]) for probe in PROBES]
+    return Job("mount", start, start + 1, None, [revision, revision], results)
+
+
+def make_served(time, revision, **fields):
+    return ServedManifest("replica", True, time, time + 0.1, time + 0.2, revision, **fields)
+
+
+def make_correct_events():
+    """Revision N holds version N; it is published at 10 * N s and shown 2 s later."""
+    events = [Session("mount", 11), Route("mount", ["proxy"], freshness_bound_s=5)]
+    for revision in range(1, LAST_REVISION + 1):
+        time = 10 * revision
+        events += [
+            Update(time, time + 1, "publish", True, revision, area=0, version=revision),
+            make_stored(revision, revision),
+            make_served(time, revision),
+            RevisionRead("mount", time + 2, time + 2.01, revision),
+            make_observation(time + 3, revision, revision, READ_VERSION, revision),
+            make_job(time + 4, revision),
+            RevisionRead("mount", time + 9, time + 9.01, revision),
+        ]
+    return events + [Phase("origin down", 33, 38)]
+
+
+def list_violated_promises(*extra_events):
+    report = check_history(History([*make_correct_events(), *extra_events]))
+    return {violation.promise for violation in report.violations}
+
+
+def make_mixed_job():
+    job = make_job(24, 2)
+    job.results[LIST_NAMES] = PROBES[LIST_NAMES].get_expected_result([3])
+    return job
+
+
+def replace_result(observation, result):
+    return dataclasses.replace(observation, result=result)
+
+
+FOURTH_PUBLISH = [Update(40, 41, "publish", True, 4, area=0, version=4), make_stored(4, 4),
+                  make_served(40, 4)]
+
+PLANTED_VIOLATIONS = {
+    "wrong bytes": ("integrity", [
+        replace_result(make_observation(25, 2, 2, READ_VERSION, 2), "f 644 0 40 bad")]),
+    "wrong bytes in a straddling walk": ("integrity", [
+        replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "f 644 0 40 bad")]),
+    "forged revision": ("integrity", [RevisionRead("mount", 50, 50.1, 1000)]),
+    "manifest with a bad signature": ("integrity", [
+        make_served(25, 2, verification_error="bad signature")]),
+    "stale listing after a switch": ("single revision", [
+        make_observation(25, 2, 2, LIST_NAMES, 1)]),
+    "new content before a switch": ("single revision", [
+        make_observation(15, 1, 1, READ_VERSION, 2)]),
+    "new and then old during a switch": ("single revision", [
+        make_observation(21, 1, 2, READ_VERSION, 2), make_observation(21.1, 1, 2, LIST_NAMES, 1)]),
+    "missing file outside a switch": ("integrity", [
+        replace_result(make_observation(25, 2, 2, WALK_LATEST, 2), "ENOENT")]),
+    "mixed job": ("single revision", [make_mixed_job()]),
+    "job on another revision than requested": ("single revision", [
+        dataclasses.replace(make_job(24, 2), requested_revision=1)]),
+    "backward revision": ("monotonic revision", [RevisionRead("mount", 23.5, 23.6, 1)]),
+    "backward revision after a restart": ("monotonic revision", [
+        Restart("mount", 50, "kept"), Session("mount", 51), RevisionRead("mount", 52, 52.1, 2),
+        Fault("mount", "kill", 49, 51)]),
+    "job behind its mount": ("monotonic revision", [make_job(23, 1)]),
+    "manual mount that moves by itself": ("switch points", [
+        Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True)]),
+    "partial publish": ("atomic publish", [
+        dataclasses.replace(make_stored(4, 3), tree_digests=["1 entries 0"])]),
+    "lost confirmed publish": ("durable publish", [make_stored(1004, 2)]),
+    "confirmed revision stored nowhere": ("durable publish", [FOURTH_PUBLISH[0]]),
+    "two trees under one number": ("unique revision", [
+        dataclasses.replace(make_stored(3, 3), root_hash="other")]),
+    "premature manifest": ("complete replica", [make_served(25, 2, missing_objects=["ab"])]),
+    "stale manifest after a restart": ("catch-up", [
+        Restart("replica", 35, "old"), make_served(36, 2)]),
+    "late adoption": ("freshness", [*FOURTH_PUBLISH, RevisionRead("mount", 46, 46.1, 3)]),
+    "error while the origin is down": ("availability", [
+        ReadFailure("mount", 35, 36, "version", "EIO")]),
+    "no job while the origin is down": ("availability", [Phase("all down", 50, 60)]),
+    "stale handle": ("bounded failure", [ReadFailure("mount", 15, 16, "version", "ESTALE")]),
+    "disconnection after a worker kill": ("bounded failure", [
+        Fault("mount", "worker_kill", 14, 17), ReadFailure("mount", 15, 16, "", "ENOTCONN")]),
+    "hung read": ("bounded failure", [ReadFailure("mount", 40, 200, "version", "EIO")]),
+    "crash": ("bounded failure", [ProcessFailure("proxy", 20, "exit code -11")]),
+}
+
+PERMITTED_BEHAVIOURS = {
+    "nothing else": [],
+    "old and then new during a switch": [
+        make_observation(21, 1, 2, LIST_NAMES, 1), make_observation(21.1, 1, 2, READ_VERSION, 2)],
+    "I/O error outside a phase": [ReadFailure("mount", 15, 16, "version", "EIO")],
+    "disconnection after a kill of the mount": [
+        Fault("mount", "kill", 14, 17), Restart("mount", 16.5, "kept"),
+        ReadFailure("mount", 15, 16, "", "ENOTCONN")],
+    "older revision after losing the cache": [
+        Fault("mount", "empty_disk", 49, 51), Restart("mount", 50, "empty"), Session("mount", 51),
+        RevisionRead("mount", 52, 52.1, 2)],
+    "late adoption behind a paused proxy": [
+        *FOURTH_PUBLISH, RevisionRead("mount", 46, 46.1, 3), Fault("proxy", "pause", 42, 43)],
+    "unconfirmed publish that is lost": [
+        Update(40, 41, "publish", False, area=0, version=4), make_stored(4, 4),
+        make_stored(1004, 3)],
+    "rollback": [Update(40, 41, "rollback", True, 4, target_revision=1), make_stored(4, 1)],
+    "manual switches": [
+        Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True),
+        SwitchCommand("mount", 31, 31.5, True)],
+}
+
+
+@pytest.mark.parametrize("name", PLANTED_VIOLATIONS)
+def test_reports_planted_violation(name):
+    promise, events = PLANTED_VIOLATIONS[name]
+    assert list_violated_promises(*events) == {promise}
+
+
+@pytest.mark.parametrize("name", PERMITTED_BEHAVIOURS)
+def test_accepts_permitted_behaviour(name):
+    assert list_violated_promises(*PERMITTED_BEHAVIOURS[name]) == set()
+
+
+def test_rejects_empty_history():
+    assert check_history(History()).violations
+
+
+def test_counts_switches_and_straddling_walks():
+    walk = replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")
+    report = check_history(History([*make_correct_events(), walk]))
+    assert not report.violations
+    assert report.counts["straddling_walks_in_no_revision"] == 1
+    assert report.counts["switches"] == LAST_REVISION - 1
+
+
+def test_measures_visibility_on_the_last_mount():
+    slow_mount = [RevisionRead("slow", 12, 12, 1), RevisionRead("slow", 25, 25, 2)]
+    assert measure_visibility(History([*make_correct_events(), *slow_mount])) == [(4, 5)]
+
+
+def test_loads_logged_events_and_skips_a_partial_line(tmp_path):
+    log = EventLog(tmp_path / "events.jsonl")
+    log.append(make_job(1, 1))
+    with (tmp_path / "events.jsonl").open("a") as file:
+        file.write('{"type":"Jo')
+    assert load_history([tmp_path]).get_events(Job) == [make_job(1, 1)]

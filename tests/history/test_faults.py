@@ -1,0 +1,37 @@
+"""The short fault run: every fault kind once on every role, with the whole history checked."""
+
+import os
+
+import pytest
+
+from .checker import check_history
+from .driver import Driver, RunOptions
+from .events import Fault, load_history
+from .schedule import generate_rounds, list_fault_cases
+
+SEED = 1
+CASES = list_fault_cases({"origin", "replica", "proxy", "mount"})
+
+
+@pytest.mark.sanitizers
+@pytest.mark.skipif(os.geteuid() != 0, reason="the disks of the nodes are tmpfs mounts")
+def test_promises_hold_under_every_fault_on_every_role(tmp_path):
+    directory = tmp_path / "run"
+    Driver(RunOptions(SEED, directory, fault_count=len(CASES), switch_count=50)).run()
+    history = load_history(directory.glob("*.jsonl"))
+    report = check_history(history)
+    assert not report.violations, str(report)
+    injected = {(fault.node.split("-")[0], fault.kind) for fault in history.get_events(Fault)}
+    assert injected >= set(CASES)
+    for name in ("jobs", "live_probes", "manifest_audits", "manual_switches", "phases"):
+        assert report.counts[name] > 0, str(report)
+
+
+def test_schedule_depends_only_on_the_seed():
+    roles = {"o": "origin", "r": "replica", "p": "proxy", "m": "mount"}
+
+    def list_rounds(seed):
+        rounds = generate_rounds(seed, roles, long_fault_probability=0.1)
+        return [next(rounds) for _ in range(50)]
+
+    assert list_rounds(1) == list_rounds(1) != list_rounds(2)

@@ -1,0 +1,120 @@
+"""The freshness bound (manifest lifetime plus sync interval) without long polling."""
+
+import signal
+import time
+
+import pytest
+
+from harness import Cluster, wait_until
+
+LIFETIME_S = 6
+SYNC_INTERVAL_S = 1
+# The publishes fall at different phases of the polling cycles.
+PUBLISH_DELAYS_S = (0.0, 0.3, 2.1)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    created = Cluster(tmp_path / "cluster", "--lifetime", f"{LIFETIME_S}s")
+    yield created
+    created.close()
+
+
+def disable_long_polling(exchange):
+    exchange.target = exchange.target.partition("?")[0]
+
+
+class ManifestCache:
+    """Filters that cache the manifest for as long as RFC 9111 lets a shared cache do it."""
+
+    def __init__(self, relay):
+        self._entry = None
+        self.hit_count = 0
+        relay.request_filters += [disable_long_polling, self.answer_from_cache]
+        relay.reply_filters.append(self.store_reply)
+
+    def answer_from_cache(self, exchange):
+        if not exchange.is_manifest_request() or self._entry is None:
+            return
+        store_time, headers, body = self._entry
+        age_s = int(time.monotonic() - store_time)
+        directives = exchange.request_headers.get("Cache-Control", "")
+        limits_s = [int(item.split("=")[1])
+                    for item in f"{headers['Cache-Control']},{directives}".split(",")
+                    if "max-age=" in item]
+        if "no-cache" not in directives and age_s < min(limits_s):
+            self.hit_count += 1
+            exchange.status, exchange.reply_body = 200, body
+            exchange.reply_headers = {**headers, "Age": str(age_s)}
+
+    def store_reply(self, exchange):
+        if (exchange.is_manifest_request() and exchange.status == 200
+                and "Age" not in exchange.reply_headers):
+            self._entry = (time.monotonic(), exchange.reply_headers, exchange.reply_body)
+
+
+def start_polling_replica(cluster, start_relay):
+    upstream = start_relay(cluster.origin)
+    upstream.request_filters.append(disable_long_polling)
+    replica = cluster.start_replica("--sync-interval", f"{SYNC_INTERVAL_S}s", upstreams=[upstream])
+    replica.wait_for_revision(0)
+    return replica, upstream
+
+
+def assert_freshness_bound(cluster, mounts):
+    """Fails only if a read that starts after the bound still shows the old revision."""
+    for index, delay_s in enumerate(PUBLISH_DELAYS_S):
+        time.sleep(delay_s)
+        revision = cluster.publish({"file": str(index)}, "release", wait=False)["revision"]
+        deadline = time.monotonic() + LIFETIME_S + SYNC_INTERVAL_S
+
+        def is_adopted():
+            is_late = time.monotonic() > deadline
+            revisions = [mount.get_revision() for mount in mounts]
+            assert not is_late or min(revisions) >= revision, f"{revisions}, expected {revision}"
+            return min(revisions) >= revision
+
+        wait_until(is_adopted, f"revision {revision}")
+        assert (mounts[0].path / "release/file").read_text() == str(index)
+
+
+def test_bound_holds_with_plain_polling(cluster, start_relay):
+    cluster.start_origin()
+    replica, _ = start_polling_replica(cluster, start_relay)
+    source = start_relay(replica)
+    source.request_filters.append(disable_long_polling)
+    proxy = cluster.start_proxy(allowed=[source])
+    assert_freshness_bound(cluster, [cluster.start_mount(sources=[source], proxies=proxies)
+                                     for proxies in ([], [proxy])])
+
+
+def test_bound_holds_behind_a_caching_proxy(cluster, start_relay):
+    cluster.start_origin()
+    replica, _ = start_polling_replica(cluster, start_relay)
+    caching_proxy = start_relay(replica)
+    cache = ManifestCache(caching_proxy)
+    zenith_proxy = cluster.start_proxy(allowed=[caching_proxy])
+    mounts = []
+    for sources, proxies in (([replica], [caching_proxy]), ([caching_proxy], []),
+                             ([caching_proxy], [zenith_proxy]), ([replica], [caching_proxy])):
+        mounts.append(cluster.start_mount(sources=sources, proxies=proxies))
+        time.sleep(LIFETIME_S / 5)  # Each mount then finds a cached copy of another age.
+    assert_freshness_bound(cluster, mounts)
+    assert cache.hit_count > 0
+
+
+@pytest.mark.parametrize("freeze", ["cut off from the origin", "unresponsive"])
+def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, freeze):
+    cluster.start_origin()
+    preferred, preferred_upstream = start_polling_replica(cluster, start_relay)
+    distant, _ = start_polling_replica(cluster, start_relay)
+    sources = [start_relay(preferred), start_relay(distant)]
+    sources[1].round_trip_s = 0.1
+    sources[1].request_filters.append(disable_long_polling)
+    proxy = cluster.start_proxy(allowed=sources)
+    mounts = [cluster.start_mount(sources=sources, proxies=proxies) for proxies in ([], [proxy])]
+    if freeze == "unresponsive":
+        preferred.send_signal(signal.SIGSTOP)
+    else:
+        preferred_upstream.get_callee_port = lambda: None
+    assert_freshness_bound(cluster, mounts)

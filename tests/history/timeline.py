@@ -1,0 +1,73 @@
+"""Indexes over a history that several checkers share."""
+
+import bisect
+import collections
+from typing import Iterable, NamedTuple, Optional, TypeVar
+
+from .events import Fault, History, Restart, Session, StoredRevision
+from .probes import Probe, list_probes
+
+ItemT = TypeVar("ItemT")
+
+
+class Violation(NamedTuple):
+    """`promise` is a heading of docs/guarantees.md."""
+
+    promise: str
+    message: str
+
+
+def group_by(items: Iterable[ItemT], attribute: str) -> dict[str, list[ItemT]]:
+    groups = collections.defaultdict(list)
+    for item in items:
+        groups[getattr(item, attribute)].append(item)
+    return groups
+
+
+class Timeline:
+    """A history, with its revisions ordered and its faults grouped by node.
+
+    `clock_skew_s` bounds the difference between the clocks of two recorders' machines.
+    """
+
+    def __init__(self, history: History, clock_skew_s: float = 0.0) -> None:
+        self.history = history
+        self.clock_skew_s = clock_skew_s
+        self.versions = {
+            stored.revision: stored.versions for stored in history.get_events(StoredRevision)}
+        self.revisions = sorted(self.versions)
+        self.area_count = max(map(len, self.versions.values()), default=0)
+        self.probes: list[Probe] = list_probes(self.area_count)
+        self.faults = group_by(history.get_events(Fault), "node")
+        self.restarts = group_by(history.get_events(Restart), "node")
+        self._session_starts = {
+            mount: sorted(session.start for session in sessions)
+            for mount, sessions in group_by(history.get_events(Session), "mount").items()}
+
+    def list_revisions(self, first: int, last: int) -> list[int]:
+        """Returns the stored revisions from `first` to `last`, both included."""
+        return self.revisions[bisect.bisect_left(self.revisions, first):
+                              bisect.bisect_right(self.revisions, last)]
+
+    def find_revision(self, probe: Probe, result: str, first: int, last: int) -> Optional[int]:
+        """Returns the lowest revision from `first` to `last` in which `probe` yields `result`."""
+        return next((revision for revision in self.list_revisions(first, last)
+                     if probe.get_expected_result(self.versions[revision]) == result), None)
+
+    def list_faults(self, node: str, start: float, end: float) -> list[Fault]:
+        """Returns the faults of `node` that overlap the interval from `start` to `end`."""
+        return [fault for fault in self.faults.get(node, ())
+                if fault.start <= end + self.clock_skew_s and start <= fault.end + self.clock_skew_s]
+
+    def get_session_start(self, mount: str, time: float) -> float:
+        """Returns the start of the session that was current on `mount` at `time`."""
+        starts = self._session_starts.get(mount, [])
+        index = bisect.bisect_right(starts, time)
+        return starts[index - 1] if index else 0.0
+
+    def list_state_losses(self, mount: str) -> list[float]:
+        """Returns the start of each session that followed a loss of the mount's stored state."""
+        starts = self._session_starts.get(mount, [])
+        indexes = {bisect.bisect_left(starts, restart.time - self.clock_skew_s)
+                   for restart in self.restarts.get(mount, ()) if restart.disk != "kept"}
+        return [starts[index] for index in sorted(indexes) if index < len(starts)]
