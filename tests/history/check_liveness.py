@@ -1,7 +1,6 @@
 """Checks that mounts keep answering and keep up: freshness, availability and bounded failure."""
 
 import bisect
-import collections
 from typing import Iterator, Union
 
 from .commands import HANG_TIMEOUT_S
@@ -10,7 +9,7 @@ from .events import (
     Session,
 )
 from .probes import is_failure
-from .timeline import Timeline, Violation, group_by
+from .timeline import Counts, Timeline, Violation, group_by
 
 # EFAULT is how an I/O error surfaces when a system call touches a mapping.
 IO_ERRORS = frozenset({"EIO", "EFAULT", "RUN_FAILED"})
@@ -31,7 +30,7 @@ def _list_revision_samples(timeline: Timeline, mount: str) -> list[tuple[float, 
     return sorted(samples)
 
 
-def check_freshness(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+def check_freshness(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks the bound wherever a replica, a mount and its proxies were all free of faults."""
     manifests = [served for served in timeline.history.get_events(ServedManifest)
                  if served.is_replica and not served.verification_error]
@@ -51,7 +50,7 @@ def check_freshness(timeline: Timeline, counts: "collections.Counter[str]") -> I
             counts["freshness_checks"] += 1
             if revision < served.revision and index != reported_index:
                 reported_index = index
-                yield Violation("freshness", f"{route.mount} showed revision {revision} at {start}, "
+                yield Violation("freshness", f"{route.mount} had revision {revision} at {start}, "
                                 f"{start - served.end:.2f} s after {served.server} served revision "
                                 f"{served.revision}; the bound is {route.freshness_bound_s} s")
 
@@ -72,7 +71,7 @@ def _is_unmounted(timeline: Timeline, failure: ReadFailure) -> bool:
         for restart in timeline.restarts.get(failure.mount, ()))
 
 
-def check_failures(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+def check_failures(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that a read fails only as an I/O error, that none hangs and that nothing crashes."""
     history = timeline.history
     failures = _list_failures(timeline)
@@ -90,7 +89,7 @@ def check_failures(timeline: Timeline, counts: "collections.Counter[str]") -> It
         yield Violation("bounded failure", str(process_failure))
 
 
-def check_phases(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+def check_phases(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that in each phase no read failed and every mount completed a whole job."""
     failures = _list_failures(timeline)
     jobs = group_by(timeline.history.get_events(Job), "mount")

@@ -7,15 +7,17 @@ import math
 from typing import Iterator, Union
 
 from . import model
-from .events import Job, Observation, Restart, RevisionRead, Session, SwitchCommand
+from .events import Job, Observation, RevisionRead, Session, SwitchCommand
 from .probes import ANSWER_ERRORS, Probe, is_failure
-from .timeline import Timeline, Violation, group_by
+from .timeline import Counts, Timeline, Violation, group_by
 
 EMPTY_LISTING = model.describe_collection([])
 LiveRead = Union[RevisionRead, Observation]
 
 
-def _classify_wrong_result(timeline: Timeline, probe: Probe, result: str, context: str) -> Violation:
+def _classify_wrong_result(
+    timeline: Timeline, probe: Probe, result: str, context: str,
+) -> Violation:
     """Distinguishes the content of another revision from content that was never published."""
     revision = timeline.find_revision(probe, result, 0, timeline.revisions[-1])
     if revision is None:
@@ -32,7 +34,7 @@ def _describe_observation(timeline: Timeline, read: Observation) -> str:
 
 
 def _check_straddling_walk(
-    timeline: Timeline, read: Observation, counts: "collections.Counter[str]",
+    timeline: Timeline, read: Observation, counts: Counts,
 ) -> Iterator[Violation]:
     """A walk across a switch may miss a path that moved, but may not return foreign content."""
     probe = timeline.probes[read.probe_index]
@@ -48,7 +50,7 @@ def _check_straddling_walk(
 
 
 def _check_live_mount(
-    timeline: Timeline, mount: str, reads: list[LiveRead], counts: "collections.Counter[str]",
+    timeline: Timeline, mount: str, reads: list[LiveRead], counts: Counts,
 ) -> Iterator[Violation]:
     """Checks that the reads are linearizable on a revision number that never decreases.
 
@@ -70,8 +72,9 @@ def _check_live_mount(
                 yield Violation("integrity", f"{context}, which no server stored")
                 continue
             if read.revision < floor:
-                promise = "monotonic revision" if read.revision < highest_read else "single revision"
-                yield Violation(promise, f"{context} after an answer from revision {floor}")
+                yield Violation(
+                    "monotonic revision" if read.revision < highest_read else "single revision",
+                    f"{context} after an answer from revision {floor}")
                 unfinished, floor, highest_read = [], -1, -1
             counts["switches"] += 0 <= highest_read < read.revision
             highest_read = max(highest_read, read.revision)
@@ -90,7 +93,7 @@ def _check_live_mount(
             heapq.heappush(unfinished, (read.end, revision))
 
 
-def check_live_mounts(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+def check_live_mounts(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     reads: list[LiveRead] = [*timeline.history.get_events(RevisionRead),
                              *timeline.history.get_events(Observation)]
     for mount, mount_reads in group_by(reads, "mount").items():
@@ -113,7 +116,7 @@ def _check_job_content(timeline: Timeline, job: Job) -> Iterator[Violation]:
                 timeline, probe, result, f"{context}, expected {expected!r}")
 
 
-def check_jobs(timeline: Timeline, counts: "collections.Counter[str]") -> Iterator[Violation]:
+def check_jobs(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks each job whole, and that it got at least the revision that the mount had shown."""
     samples = {
         mount: sorted((read.end, read.revision) for read in reads)
@@ -144,20 +147,18 @@ def _list_switch_points(timeline: Timeline, mount: str) -> list[tuple[float, flo
             # A failed command may still take effect, until the next one has succeeded.
             next_success_end = command.end if command.succeeded else next_success_end
             intervals.append((command.start, next_success_end))
-    return intervals + [(restart.time, restart.time)
-                        for restart in timeline.history.get_events(Restart) if restart.node == mount]
+    return intervals
 
 
-def check_manual_switches(
-    timeline: Timeline, counts: "collections.Counter[str]",
-) -> Iterator[Violation]:
+def check_manual_switches(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     samples = group_by(timeline.history.get_events(RevisionRead), "mount")
     sessions = timeline.history.get_events(Session)
     for mount in {session.mount for session in sessions if session.manual_switch}:
         switch_points = _list_switch_points(timeline, mount)
         reads = sorted(samples[mount], key=lambda read: read.start)
         for old, new in zip(reads, reads[1:]):
-            if old.revision == new.revision or timeline.get_session_start(mount, new.start) > old.end:
+            is_mounted_again = timeline.get_session_start(mount, new.start) > old.end
+            if old.revision == new.revision or is_mounted_again:
                 continue
             counts["manual_switches"] += 1
             last_end = max(old.end, new.end)

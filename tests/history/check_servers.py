@@ -6,17 +6,16 @@ from typing import Iterator, Optional
 
 from . import model
 from .events import ServedManifest, StoredRevision, Update
-from .timeline import Timeline, Violation
+from .timeline import Counts, Timeline, Violation
 
 # While one of these faults lasts, the audited directory may not be the one that was served.
 DISK_REPLACING_FAULTS = frozenset({"old_disk", "empty_disk"})
 
 
-def check_stored_revisions(
-    timeline: Timeline, counts: "collections.Counter[str]",
-) -> Iterator[Violation]:
+def check_stored_revisions(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that a number names one tree, and that each area is one whole submitted version."""
-    submitted = {(update.area, update.version) for update in timeline.history.get_events(Update)}
+    submitted = {(update.area, update.version) for update in timeline.history.get_events(Update)
+                 if not update.refused}
     first_seen: dict[int, StoredRevision] = {}
     for stored in timeline.history.get_events(StoredRevision):
         first = first_seen.setdefault(stored.revision, stored)
@@ -26,16 +25,18 @@ def check_stored_revisions(
         for area, (version, digest) in enumerate(zip(stored.versions, stored.tree_digests)):
             if digest != model.get_expected_result(area, version, "tree", "") or (
                     version and (area, version) not in submitted):
-                yield Violation("atomic publish", f"area {area} is not a whole submitted "
-                                f"version in {stored}")
+                yield Violation("atomic publish", f"area {area} is not one whole version that "
+                                f"was submitted and not refused in {stored}")
     counts["revisions"] = len(first_seen)
 
 
 def _get_written_version(timeline: Timeline, update: Update, area: int) -> Optional[int]:
     """Returns the version that `update` gives to `area`, or None if it leaves the area alone."""
+    if update.refused or update.area not in (area, None):
+        return None
     if update.target_revision in timeline.versions:
         return timeline.versions[update.target_revision or 0][area]
-    return update.version if update.area == area else None
+    return update.version
 
 
 def _check_area_durability(timeline: Timeline, area: int) -> Iterator[Violation]:
@@ -75,9 +76,7 @@ class ConfirmationIndex:
         return self._highest_revisions[bisect.bisect_left(self._ends, time)]
 
 
-def check_confirmations(
-    timeline: Timeline, counts: "collections.Counter[str]",
-) -> Iterator[Violation]:
+def check_confirmations(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     index = ConfirmationIndex(timeline)
     for update in timeline.history.get_events(Update):
         counts[f"{'confirmed' if update.confirmed else 'unconfirmed'}: {update.operation}"] += 1
@@ -94,9 +93,7 @@ def check_confirmations(
         yield from _check_area_durability(timeline, area)
 
 
-def check_served_manifests(
-    timeline: Timeline, counts: "collections.Counter[str]",
-) -> Iterator[Violation]:
+def check_served_manifests(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that a served manifest is authentic and complete, and not stale after a restart."""
     index = ConfirmationIndex(timeline)
     for served in timeline.history.get_events(ServedManifest):

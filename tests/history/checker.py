@@ -1,13 +1,12 @@
 """Checks a history against every promise, and measures how fast publishes became visible."""
 
 import bisect
-import collections
 import itertools
 from dataclasses import dataclass, field
 
 from . import check_liveness, check_reads, check_servers
 from .events import Fault, History, ProbeCount, RevisionRead, Session, Update
-from .timeline import Timeline, Violation, group_by
+from .timeline import Counts, Timeline, Violation, group_by
 
 CHECKS = (
     check_reads.check_live_mounts,
@@ -28,7 +27,7 @@ class Report:
     """The violations in a history, and counts of what was checked."""
 
     violations: list[Violation] = field(default_factory=list)
-    counts: "collections.Counter[str]" = field(default_factory=collections.Counter)
+    counts: Counts = field(default_factory=Counts)
 
     def __str__(self) -> str:
         lines = [f"{name}: {count}" for name, count in sorted(self.counts.items())]
@@ -51,7 +50,7 @@ def check_history(history: History, clock_skew_s: float = 0.0) -> Report:
         report.counts["live_probes"] += count.probe_count
         report.counts["straddling_walks"] += count.straddling_walk_count
     for fault in history.get_events(Fault):
-        report.counts["faults"] += 1
+        report.counts["faults"] += fault.kind != "final_restart"
         report.counts[f"faults: {fault.kind}"] += 1
     return report
 
@@ -67,11 +66,12 @@ def measure_visibility(history: History) -> list[tuple[float, float]]:
     for mount, reads in group_by(history.get_events(RevisionRead), "mount").items():
         if mount not in manual:
             reads.sort(key=lambda read: read.end)
-            mounts.append((list(itertools.accumulate((read.revision for read in reads), max)), reads))
-    first_session_end = max((reads[0].end for _, reads in mounts), default=0.0)
+            highest_revisions = list(itertools.accumulate((read.revision for read in reads), max))
+            mounts.append((highest_revisions, reads))
+    all_mounted_time = max((reads[0].end for _, reads in mounts), default=0.0)
     delays = []
     for update in history.get_events(Update):
-        if update.operation != "publish" or not update.confirmed or update.start < first_session_end:
+        if update.operation != "publish" or not update.confirmed or update.start < all_mounted_time:
             continue
         indexes = [bisect.bisect_left(revisions, update.revision or 0) for revisions, _ in mounts]
         if mounts and all(index < len(reads) for index, (_, reads) in zip(indexes, mounts)):

@@ -9,6 +9,7 @@ from typing import Optional
 from harness import run_zenith
 from harness.cluster import repeat_option
 
+from .administrator import GC_GRACE_S, SIGNING_KEY_FILES
 from .auditor import Address, Auditor
 from .events import EventLog, Route
 from .nodes import Node, build_clock_library
@@ -59,13 +60,16 @@ class Deployment(contextlib.ExitStack):
         replicas = [self._add_node(f"replica-{index}", "replica") for index in range(REPLICA_COUNT)]
         run_zenith("init", origin.data_directory, "--name", "history", "--keys", self.keys,
                    "--lifetime", f"{LIFETIME_S}s")
+        run_zenith("key", "generate", self.keys / SIGNING_KEY_FILES[1])
         self.origin_url = self._add_links(["publisher"], [origin], 0.0)[0].url
-        self._set_server_arguments(origin, "--key", self.keys / "signing.key", *repeat_option(
-            "--replica", self._add_links([origin.name], replicas, WAN_ROUND_TRIP_S)))
+        self._set_server_arguments(
+            origin, *repeat_option("--key", [self.keys / name for name in SIGNING_KEY_FILES]),
+            *repeat_option("--replica", self._add_links([origin.name], replicas, WAN_ROUND_TRIP_S)))
         for replica in replicas:
             upstreams = [origin, *(sibling for sibling in replicas if sibling is not replica)]
             self._set_server_arguments(
                 replica, "--trust", self.trust_key, "--sync-interval", f"{SYNC_INTERVAL_S}s",
+                "--gc-interval", f"{GC_GRACE_S // 2}s", "--gc-grace", f"{GC_GRACE_S}s",
                 *repeat_option(
                     "--upstream", self._add_links([replica.name], upstreams, WAN_ROUND_TRIP_S)))
         for site in SITES:

@@ -15,6 +15,7 @@ from typing import Iterator
 from harness import wait_until
 
 from . import commands
+from .administrator import Administrator
 from .deployment import AREA_COUNT, Deployment
 from .events import EventLog, Fault, Phase, ProcessFailure, get_time
 from .injector import FaultInjector
@@ -108,12 +109,20 @@ class Driver:
                     self._log.append(ProcessFailure(
                         name, get_time(), f"the reader exited with {reader.returncode}"))
 
+    def _choose_recent_revision(self, generator: random.Random) -> int:
+        return generator.choice(self._publishers[-1].confirmed_revisions[-10:])
+
     @contextlib.contextmanager
     def _run_publishers(self) -> Iterator[None]:
+        deployment = self._deployment
+        administrator = Administrator(deployment.origin_url, deployment.keys, AREA_COUNT, self._log,
+                                      self._choose_recent_revision)
         stop = threading.Event()
         with concurrent.futures.ThreadPoolExecutor() as executor:
             futures = [executor.submit(publisher.run, stop, PUBLISH_INTERVAL_S)
                        for publisher in self._publishers]
+            futures.append(
+                executor.submit(administrator.run, stop, random.Random(self._options.seed)))
             try:
                 yield
             finally:
@@ -151,6 +160,16 @@ class Driver:
         options = ReaderOptions(mount.name, mount.mountpoint, AREA_COUNT)
         record_job(options, self._log, revision=None, duration_s=1.0)
 
+    def _restart_nodes(self, nodes: list[Node], disk: str) -> None:
+        start = get_time()
+        for node in nodes:
+            self._injector.stop_node(node)
+        for node in nodes:
+            if disk == "empty":
+                node.erase_disk()
+            self._injector.start_node(node, disk)
+            self._log.append(Fault(node.name, "final_restart", start, get_time()))
+
     def _run_availability_phases(self) -> None:
         """Stops the origin, then every server, and then also mounts again from the cache."""
         deployment = self._deployment
@@ -160,15 +179,17 @@ class Driver:
             wait_until(lambda: int((mount.mountpoint / ".zenith/revision").read_text()) >= revision,
                        f"revision {revision} on {mount.name}")
         self._injector.stop_node(deployment.nodes["origin"])
-        self._run_phase("origin down", first_revision=0)
-        start = get_time()
+        self._run_phase("origin down", revision)
+        self._restart_nodes(deployment.list_nodes("replica"), "kept")
+        restart_time = get_time()
+        for replica in deployment.list_nodes("replica"):
+            auditor = deployment.auditors[replica.name]
+            wait_until(lambda: auditor.last_served and auditor.last_served.start > restart_time,
+                       f"a manifest from {replica.name} with the origin down")
+        self._restart_nodes(deployment.list_nodes("proxy", "mount"), "empty")
+        self._run_phase("origin down, replicas restarted, caches empty", revision)
         for node in deployment.list_nodes("replica", "proxy"):
             self._injector.stop_node(node)
-            self._log.append(Fault(node.name, "outage", start, float("inf")))
         self._run_phase("all servers down", revision)
-        for mount in mounts:
-            start = get_time()
-            self._injector.stop_node(mount)
-            self._injector.start_node(mount)
-            self._log.append(Fault(mount.name, "kill", start, get_time()))
-        self._run_phase("mounted again with all servers down", revision)
+        self._restart_nodes(mounts, "kept")
+        self._run_phase("all servers down, mounted again", revision)

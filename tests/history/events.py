@@ -28,9 +28,10 @@ class Update:
     operation: str  # "publish", "rollback", or an operation that leaves the tree unchanged.
     confirmed: bool
     revision: Optional[int] = None  # None if the command reported no revision.
-    area: Optional[int] = None  # The area and version that a publish writes.
-    version: Optional[int] = None
+    area: Optional[int] = None  # The area that is written; None for a rollback of all of them.
+    version: Optional[int] = None  # The version that a publish writes.
     target_revision: Optional[int] = None  # The revision that a rollback restores.
+    refused: bool = False  # The command reported that it changed nothing.
     message: str = ""
 
 

@@ -6,12 +6,16 @@ import threading
 from pathlib import Path
 from typing import Any, Optional
 
-from harness import wait_until
+from harness.processes import SANITIZER_REPORT, wait_until
 
 from . import commands, model
-from .events import EventLog, Update, get_time
+from .events import EventLog, ProcessFailure, Update, get_time
 
 RETRY_DELAY_S = 0.2
+DOCUMENTED_EXIT_CODES = (0, 1, 3)
+UNKNOWN_OUTCOME_TEXT = "may or may not be committed"
+# Every second version of an area gives up early, so that histories contain unknown outcomes.
+SHORT_TIMEOUT_OPTIONS = ["--retry-timeout", "1s", "--confirm-timeout", "1s"]
 
 
 def write_tree(directory: Path, old_tree: model.Tree, new_tree: model.Tree) -> None:
@@ -53,8 +57,13 @@ def record_update(log: EventLog, operation: str, arguments: list[object], **fiel
     result = commands.try_zenith(*arguments, "--json")
     confirmed = result.returncode == 0
     update = Update(start, get_time(), operation, confirmed, _parse_revision(result.stdout),
-                    message="" if confirmed else f"exit {result.returncode}: {result.stderr[-300:]}",
                     **fields)
+    if not confirmed:
+        update.refused = result.returncode == 1 and UNKNOWN_OUTCOME_TEXT not in result.stderr
+        update.message = f"exit {result.returncode}: {result.stderr[-400:]}"
+    if result.returncode not in DOCUMENTED_EXIT_CODES or SANITIZER_REPORT.search(result.stderr):
+        log.append(ProcessFailure(operation, update.end, f"exit {result.returncode}: "
+                                  f"{result.stderr[:2000]}"))
     log.append(update)
     return update
 
@@ -68,6 +77,7 @@ class AreaPublisher:
         self._source_directory, self._log = source_directory, log
         self._version = first_version - 1
         self._tree: model.Tree = {}
+        self.confirmed_revisions: list[int] = []
         source_directory.mkdir(parents=True)
 
     def publish_next_version(self) -> Update:
@@ -77,17 +87,18 @@ class AreaPublisher:
         self._tree = tree
         arguments: list[object] = ["publish", self._origin_url, self._source_directory,
                                    "--path", model.get_area_path(self._area), "--key", self._key]
-        return record_update(
+        arguments += SHORT_TIMEOUT_OPTIONS if self._version % 2 == 0 else []
+        update = record_update(
             self._log, "publish", arguments, area=self._area, version=self._version)
+        if update.confirmed and update.revision is not None:
+            self.confirmed_revisions.append(update.revision)
+        return update
 
     def publish_until_confirmed(self) -> int:
         """Returns the revision of the first confirmed publish."""
-        def try_publish() -> Optional[int]:
-            update = self.publish_next_version()
-            return update.revision if update.confirmed else None
-
-        revision: int = wait_until(try_publish, f"a confirmed publish of area {self._area}")
-        return revision
+        wait_until(lambda: self.publish_next_version().confirmed,
+                   f"a confirmed publish of area {self._area}")
+        return self.confirmed_revisions[-1]
 
     def run(self, stop: threading.Event, interval_s: float) -> None:
         while not stop.is_set():

@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable, Optional
 
+from harness.processes import SANITIZER_REPORT
+
 from . import commands, model
 from .events import (
-    EventLog, Job, Observation, ProbeCount, ReadFailure, RevisionRead, Session, SwitchCommand,
-    get_time,
+    EventLog, Job, Observation, ProbeCount, ProcessFailure, ReadFailure, RevisionRead, Session,
+    SwitchCommand, get_time,
 )
 from .probes import (
     REVISION_PATH, OpenFile, capture_result, get_error_name, is_failure, list_probes,
@@ -187,6 +189,8 @@ def record_job(options: ReaderOptions, log: EventLog, revision: Optional[int],
         "run", options.mountpoint, *([] if revision is None else ["--revision", revision]), "--",
         *commands.build_module_command(
             "history.job", options.mountpoint, options.area_count, duration_s))
+    if SANITIZER_REPORT.search(result.stderr):
+        log.append(ProcessFailure(options.name, get_time(), result.stderr[:2000]))
     if result.returncode == 0:
         log.append(Job(options.name, start, get_time(), revision, **json.loads(result.stdout)))
     else:

@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 import urllib.parse
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Callable, Optional
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -26,7 +26,7 @@ class Exchange:
     request_headers: dict[str, str]
     request_body: bytes
     status: int = 0  # A request filter that sets this answers in place of the server.
-    reply_headers: Optional[dict[str, str]] = None
+    reply_headers: dict[str, str] = field(default_factory=dict)
     reply_body: bytes = b""
     # If set, only this many body bytes are sent; then `on_cut` runs and the connection closes.
     cut_offset: Optional[int] = None
@@ -93,7 +93,7 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
 
     def _send_reply(self, exchange: Exchange) -> None:
         self.send_response_only(exchange.status)
-        headers = {"Content-Length": str(len(exchange.reply_body)), **(exchange.reply_headers or {})}
+        headers = {"Content-Length": str(len(exchange.reply_body)), **exchange.reply_headers}
         for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()

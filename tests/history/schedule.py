@@ -56,6 +56,7 @@ def generate_rounds(seed: int, roles_by_node: dict[str, str],
             data_loss_count += loses_data
             duration_s = generator.uniform(
                 *(LONG_DURATION_RANGE_S if is_long else SHORT_DURATION_RANGE_S))
-            faults.append(PlannedFault(generator.choice(free_nodes), kind, generator.uniform(0, 0.5),
-                                       duration_s, generator.getrandbits(32)))
+            faults.append(PlannedFault(generator.choice(free_nodes), kind,
+                                       generator.uniform(0, 0.5), duration_s,
+                                       generator.getrandbits(32)))
         yield faults

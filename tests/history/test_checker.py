@@ -102,6 +102,8 @@ PLANTED_VIOLATIONS = {
         Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True)]),
     "partial publish": ("atomic publish", [
         dataclasses.replace(make_stored(4, 3), tree_digests=["1 entries 0"])]),
+    "refused publish that took effect": ("atomic publish", [
+        Update(0, 1, "publish", False, area=0, version=9, refused=True), make_stored(0, 9)]),
     "lost confirmed publish": ("durable publish", [make_stored(1004, 2)]),
     "confirmed revision stored nowhere": ("durable publish", [FOURTH_PUBLISH[0]]),
     "two trees under one number": ("unique revision", [

@@ -87,7 +87,7 @@ def test_bad_reply_becomes_eio_and_is_not_cached(cluster, start_relay, damage_re
     cluster.publish(FILES, "release")
     for _ in range(proxy_count):
         cluster.start_proxy(allowed=[relay])
-    directory = cluster.start_mount(sources=[relay]).path / "release"
+    directory = cluster.start_mount("--timeout", "3s", sources=[relay]).path / "release"
     assert sorted(os.listdir(directory)) == sorted(FILES)
     relay.reply_filters.append(damage_reply)
     assert read_or_fail_with_eio(directory / "file-0") is None
@@ -99,7 +99,7 @@ def test_missing_catalog_is_eio_and_not_an_absent_file(cluster):
     cluster.start_origin()
     files = generate_files(seed=3, file_count=5000, file_size=10)
     cluster.publish(files, "release")
-    mount = cluster.start_mount()
+    mount = cluster.start_mount("--timeout", "3s")
     saved = {path: path.read_bytes() for path in list_object_paths(cluster.origin.directory)}
     for path in saved:
         path.unlink()

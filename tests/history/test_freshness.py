@@ -21,7 +21,8 @@ def cluster(tmp_path):
 
 
 def disable_long_polling(exchange):
-    exchange.target = exchange.target.partition("?")[0]
+    if exchange.is_manifest_request():
+        exchange.target = exchange.target.partition("?")[0]
 
 
 class ManifestCache:

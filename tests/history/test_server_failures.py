@@ -1,17 +1,18 @@
 """Failures that other content-addressed filesystems have had on their origins and replicas."""
 
+import concurrent.futures
 import itertools
-import json
 import shutil
-import threading
+from pathlib import Path
 
 import pytest
 
 from harness import Cluster, run_zenith, wait_until, write_tree
 
+from .repository import Repository
 from .scenario import (
-    MIB, assert_files_match, generate_files, list_misnamed_objects, list_missing_objects,
-    list_object_paths, load_stored_manifest,
+    MIB, assert_files_match, generate_files, invert_bytes, list_misnamed_objects,
+    list_missing_objects, list_object_paths, load_stored_manifest,
 )
 
 FILES = generate_files(seed=1, file_count=6, file_size=MIB)
@@ -112,3 +113,52 @@ def test_replica_repairs_truncated_and_deleted_objects_for_clients(running_clust
     replica.start()
     replica.wait_for_revision(revision)
     assert_files_match(cluster.start_mount().path / "release", FILES)
+
+
+def collect_garbage(cluster, url, **options):
+    return run_zenith("gc", url, "--key", cluster.publisher_key, "--keep", "0s", "--grace", "0s",
+                      **options)
+
+
+@pytest.mark.parametrize("damage", ["deleted", "corrupt"])
+def test_gc_deletes_nothing_when_a_catalog_is_unreadable(cluster, damage):
+    origin = cluster.start_origin()
+    cluster.publish({"file": "garbage once its revision expires"}, "release")
+    cluster.publish(generate_files(seed=5, file_count=3000, file_size=100), "release")
+    origin.stop()
+    repository = Repository(origin.directory)
+    root = repository.load_root(load_stored_manifest(origin.directory).get_reference("root"))
+    shard = repository.find_entry(root, "release").listing.shards[-1]
+    catalog_path = Path(repository.get_object_path(shard.catalog.hash))
+    content = catalog_path.read_bytes()
+    catalog_path.unlink()
+    if damage == "corrupt":
+        catalog_path.write_bytes(invert_bytes(content))
+    other_paths = set(list_object_paths(origin.directory)) - {catalog_path}
+    origin.start()
+    assert shard.catalog.hash in collect_garbage(cluster, origin.url, expected_exit_code=1).stderr
+    assert other_paths <= set(list_object_paths(origin.directory))
+
+
+def test_gc_without_grace_period_runs_beside_publishes_and_syncs(cluster):
+    """Alternating content makes each publish deduplicate against objects that are garbage."""
+    origin = cluster.start_origin()
+    replica = cluster.start_replica("--gc-interval", "1s", "--gc-grace", "0s")
+    contents = [generate_files(seed, file_count=3, file_size=200_000) for seed in range(2)]
+
+    def publish_releases():
+        for index in range(30):
+            cluster.publish(contents[index % 2], "release")
+            content = run_zenith("cat", origin.url, "release/file-0", "--trust", cluster.trust_key,
+                                 text=False).stdout
+            assert content == contents[index % 2]["file-0"]
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        publishing = executor.submit(publish_releases)
+        while not publishing.done():
+            collect_garbage(cluster, origin.url)
+        publishing.result()
+    replica.wait_for_revision(origin.get_revision())
+    assert list_missing_objects(origin.directory) == []
+    assert list_missing_objects(replica.directory) == []
+    assert_files_match(cluster.start_mount().path / "release", contents[1])

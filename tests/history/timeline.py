@@ -8,6 +8,7 @@ from .events import Fault, History, Restart, Session, StoredRevision
 from .probes import Probe, list_probes
 
 ItemT = TypeVar("ItemT")
+Counts = collections.Counter[str]
 
 
 class Violation(NamedTuple):
@@ -56,8 +57,9 @@ class Timeline:
 
     def list_faults(self, node: str, start: float, end: float) -> list[Fault]:
         """Returns the faults of `node` that overlap the interval from `start` to `end`."""
+        start, end = start - self.clock_skew_s, end + self.clock_skew_s
         return [fault for fault in self.faults.get(node, ())
-                if fault.start <= end + self.clock_skew_s and start <= fault.end + self.clock_skew_s]
+                if fault.start <= end and start <= fault.end]
 
     def get_session_start(self, mount: str, time: float) -> float:
         """Returns the start of the session that was current on `mount` at `time`."""
