@@ -3,11 +3,13 @@
 import concurrent.futures
 import contextlib
 import http.client
+import json
 import random
 import time
 
 from harness import wait_until
 
+from .commands import HANG_TIMEOUT_S
 from .deployment import Deployment
 from .events import Fault, ProcessFailure, Restart, get_time
 from .network_faults import LINK_FAULTS, apply_link_fault
@@ -103,27 +105,28 @@ class FaultInjector:
         self.start_node(node, DISKS_BY_RESTART_FAULT[plan.kind])
 
     def _wait_for_recovery(self, node: Node, event: Fault) -> None:
-        """Waits until a server serves a complete manifest again, and extends `event` to then."""
+        """Waits until a server is complete and no longer stale, and extends `event` to then."""
         auditor = self._deployment.auditors[node.name]
 
-        def is_complete() -> bool:
+        def is_recovered() -> bool:
             for object_hash in event.damaged_objects:
-                _request_object(node, object_hash)
+                _fetch_path(node, f"/objects/{object_hash[:2]}/{object_hash[2:]}")
             auditor.request_full_audit()
             served = auditor.last_served
-            return (served is not None and served.start > event.end and served.is_full_audit
-                    and not served.missing_objects)
+            if served is None or served.start < event.end or not served.is_full_audit:
+                return False
+            status = json.loads(_fetch_path(node, "/status"))
+            is_caught_up = status["voter"] if served.is_replica else not status["problem"]
+            return is_caught_up and not served.missing_objects
 
         try:
-            wait_until(is_complete, f"{node.name} to recover from {event}")
+            wait_until(is_recovered, f"{node.name} to recover from {event}")
         finally:
             event.end = get_time()
 
 
-def _request_object(node: Node, object_hash: str) -> None:
-    """Requests an object as a client does after it has received a damaged copy."""
-    connection = http.client.HTTPConnection(LOOPBACK_HOST, node.port, timeout=30)
-    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request("GET", f"/objects/{object_hash[:2]}/{object_hash[2:]}",
-                           headers={"Cache-Control": "no-cache"})
-        connection.getresponse().read()
+def _fetch_path(node: Node, path: str) -> bytes:
+    connection = http.client.HTTPConnection(LOOPBACK_HOST, node.port, timeout=HANG_TIMEOUT_S)
+    with contextlib.closing(connection):
+        connection.request("GET", path)
+        return connection.getresponse().read()

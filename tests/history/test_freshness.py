@@ -1,5 +1,6 @@
 """The freshness bound (manifest lifetime plus sync interval) without long polling."""
 
+import re
 import signal
 import time
 
@@ -21,8 +22,7 @@ def cluster(tmp_path):
 
 
 def disable_long_polling(exchange):
-    if exchange.is_manifest_request():
-        exchange.target = exchange.target.partition("?")[0]
+    exchange.target = re.sub(r"\bwait=[0-9.]+", "wait=0", exchange.target)
 
 
 class ManifestCache:

@@ -136,7 +136,7 @@ def test_gc_deletes_nothing_when_a_catalog_is_unreadable(cluster, damage):
         catalog_path.write_bytes(invert_bytes(content))
     other_paths = set(list_object_paths(origin.directory)) - {catalog_path}
     origin.start()
-    assert shard.catalog.hash in collect_garbage(cluster, origin.url, expected_exit_code=1).stderr
+    assert catalog_path.name in collect_garbage(cluster, origin.url, expected_exit_code=1).stderr
     assert other_paths <= set(list_object_paths(origin.directory))
 
 
