@@ -3,8 +3,8 @@
 import argparse
 import sys
 
-from . import (corpus, distributed, plot, proxy_load, publishing, report, results, scale, start,
-               suite, verify, wan_miss)
+from . import (corpus, distributed, month, plot, proxy_load, publishing, replica_sync, report,
+               results, scale, start, suite, verify, wan_miss)
 from .processes import BenchmarkError
 
 COMMANDS = {
@@ -22,6 +22,10 @@ COMMANDS = {
               "combine the outputs of `workers`"),
     "publishing": (publishing.add_arguments, publishing.run_command,
                    "measure the time, memory and storage of publishing"),
+    "replica-sync": (replica_sync.add_arguments, replica_sync.run_command,
+                     "measure a replica's first sync and confirmations over a WAN"),
+    "month": (month.add_arguments, month.run_command,
+              "replay a month of publishing with gc and a reader"),
     "proxy-load": (proxy_load.add_arguments, proxy_load.run_command,
                    "measure the proxy's hit path beside nginx and Squid"),
     "wan-miss": (wan_miss.add_arguments, wan_miss.run_command,
