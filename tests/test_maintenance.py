@@ -91,7 +91,7 @@ def test_gc_frees_space_on_full_origin(cluster, tmp_path):
         source = write_tree(tmp_path / "large", generate_release(3, 30 * RELEASE_BYTES))
         options = ["--path", "large", "--retry-timeout", "1s"]
         result = cluster.run_publisher_command("publish", source, *options, expected_exit_code=1)
-        assert "No space left on device" in result.stderr
+        assert "no space left" in result.stderr.lower()
         with contextlib.suppress(OSError):
             (directory / "filler").write_bytes(bytes(16 << 20))
         assert run_gc(cluster, origin, *IMMEDIATELY)["expired_revisions"] == [0, 1]

@@ -231,6 +231,18 @@ def test_objects_removed_while_stopped_are_fetched_again(cluster, replica):
     assert check_directory(cluster, replica)["damaged"] == 0
 
 
+def test_replica_that_starts_with_objects_missing_waits_for_a_source(cluster, replica):
+    cluster.origin.stop()
+    replica.stop()
+    pack = find_pack(replica)
+    pack.unlink()
+    wait_for_problem(replica.start(), "1 absent or damaged objects")
+    assert replica.get_revision() is None
+    cluster.origin.start()
+    replica.wait_for_revision(1)
+    assert is_intact(pack)
+
+
 def test_scrub_finds_damage_that_nobody_reads(cluster):
     cluster.start_origin()
     replica = cluster.start_replica("--scrub-interval", "1s")

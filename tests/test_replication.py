@@ -316,3 +316,59 @@ def test_origin_repairs_its_objects_from_replica(cluster):
     publish(cluster, "second")
     assert list_root(cluster, cluster.origin) == ["first", "second"]
     assert get_status(cluster.origin)["damaged_objects"] == 0
+
+
+def rotate_signing_key(cluster):
+    """Tells the origin that next.key replaces signing.key."""
+    keys = [cluster.keys / name for name in ("signing.pub", "next.pub")]
+    run_zenith("key", "rotate", cluster.origin.url, *keys, "--key", cluster.keys / "root.key")
+
+
+def overwrite_signing_key(cluster):
+    run_zenith("key", "generate", cluster.keys / "next.key")
+    (cluster.keys / "next.key").replace(cluster.keys / "signing.key")
+
+
+def test_lost_signing_key_is_replaced(cluster):
+    start_group(cluster)
+    publish(cluster, "first")
+    cluster.origin.kill()
+    overwrite_signing_key(cluster)
+    cluster.origin.arguments += ["--allow-unlisted-key", "--force-recovery"]
+    cluster.origin.start()
+    rotate_signing_key(cluster)
+    del cluster.origin.arguments[-2:]
+    cluster.origin.restart()
+    publish(cluster, "second")
+    assert_converges(cluster, ["first", "second"])
+
+
+def test_empty_origin_needs_trust_for_manifest_of_another_signing_key(cluster):
+    start_group(cluster, 1)
+    run_zenith("key", "generate", cluster.keys / "next.key")
+    arguments = [cluster.keys / "next.pub", "--signing", "--key", cluster.keys / "root.key"]
+    run_zenith("key", "add", cluster.origin.url, *arguments)
+    publish(cluster, "first")
+    destroy_disk(cluster.origin)
+    (cluster.keys / "next.key").replace(cluster.keys / "signing.key")
+    wait_for_problem(cluster.origin.start(), "pass --trust")
+    cluster.origin.arguments += ["--trust", str(cluster.trust_key)]
+    cluster.origin.restart()
+    publish(cluster, "second")
+    assert_converges(cluster, ["first", "second"])
+
+
+def test_replica_with_lost_key_change_follows_the_recovered_origin(cluster):
+    first, second, third = start_group(cluster)
+    run_zenith("key", "generate", cluster.keys / "next.key")
+    arguments = [cluster.keys / "next.pub", "--signing", "--key", cluster.keys / "root.key"]
+    with pause(first, second):
+        arguments += ["--confirm-timeout", "500ms"]
+        run_zenith("key", "add", cluster.origin.url, *arguments, expected_exit_code=3)
+        third.wait_for_revision(1)
+        destroy_disk(cluster.origin)
+    with pause(third):
+        cluster.origin.start()
+        revision = publish(cluster, "first")
+    third.wait_for_revision(revision)
+    assert_converges(cluster, ["first"])

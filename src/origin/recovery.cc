@@ -15,6 +15,16 @@ constexpr uint64_t kSkippedEpochCount = 100;
 // Fits the integers of every JSON reader.
 uint64_t GenerateEpochId() { return ComputeHash(GenerateRandomBytes(16)).GetPrefix() >> 11; }
 
+// `highest_number` is the highest revision number that is known to have been reserved.
+Status ValidateAnswer(const NodeStatus& status, uint64_t highest_number) {
+  if (status.role != kReplicaRole) return FailedPreconditionError("the node is no replica");
+  if (status.revision > highest_number + kMaxLimitIncrease / 2) {
+    return UnauthenticatedError(
+        "no origin has reserved its revision {}; the signing key may be stolen", *status.revision);
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 Recovery::Recovery(Dependencies dependencies, std::vector<std::string> replica_urls, bool is_forced)
@@ -25,9 +35,15 @@ Recovery::Recovery(Dependencies dependencies, std::vector<std::string> replica_u
 }
 
 void Recovery::AdoptAnswers(Survey& survey) {
+  const auto head = dependencies_.repository.GetHead();
+  uint64_t highest_number = head ? head->manifest.revision : 0;
+  for (const NodeAnswer& answer : survey.answers) {
+    highest_number = std::max(highest_number, answer.status.epoch.value_or(Epoch()).limit);
+  }
   std::erase_if(survey.answers, [&](const NodeAnswer& answer) {
-    if (answer.status.role != kReplicaRole) survey.errors.push_back(answer.url + ": is no replica");
-    return answer.status.role != kReplicaRole;
+    const Status status = ValidateAnswer(answer.status, highest_number);
+    if (!status.ok()) survey.errors.push_back(fmt::format("{}: {}", answer.url, status));
+    return !status.ok();
   });
   const size_t answer_count = survey.answers.size();
   dependencies_.synchronizer.SyncToAnswers(survey);

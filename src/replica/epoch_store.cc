@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::string_view kOfferType = "zenith-epoch 1";
 constexpr std::string_view kFileType = "zenith-epoch-record 1";
-// Whoever steals a signing key cannot use up the revision numbers with a few requests.
-constexpr uint64_t kMaxLimitIncrease = uint64_t{1} << 24;
 
 nlohmann::json EncodeRecord(const EpochOffer& offer) {
   return {{"epoch", EncodeEpoch(offer.epoch)}, {"replica_urls", offer.replica_urls}};

@@ -19,9 +19,12 @@ class EpochStoreTest : public testing::Test {
   TemporaryDirectory directory_;
   FaultyFileSystem file_system_;
   TestPublisher publisher_;
-  const std::unique_ptr<Repository> origin_ = Repository::Open(&file_system_, directory_.GetPath("origin")).value();
-  const std::unique_ptr<Repository> replica_ = Repository::Open(&file_system_, directory_.GetPath("replica")).value();
-  const EpochOffer offer_{{.id = 7, .first_revision = 1, .limit = 1000}, {"http://a", "http://b"}, "instance"};
+  const std::unique_ptr<Repository> origin_ =
+      Repository::Open(&file_system_, directory_.GetPath("origin")).value();
+  const std::unique_ptr<Repository> replica_ =
+      Repository::Open(&file_system_, directory_.GetPath("replica")).value();
+  const EpochOffer offer_{
+      {.id = 7, .first_revision = 1, .limit = 1000}, {"http://a", "http://b"}, "instance"};
 };
 
 TEST_F(EpochStoreTest, AcceptedRecordSurvivesPowerLoss) {
@@ -58,7 +61,8 @@ TEST_F(EpochStoreTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
 
   const PrivateKey other_key = PrivateKey::Generate();
   const std::string forged = EncodeEpochOffer(offer_, *origin_, other_key).value();
-  EXPECT_THAT(VerifyEpochOffer(forged, *replica_, root), HasError(StatusCode::kUnauthenticated, "not a signing key"));
+  EXPECT_THAT(VerifyEpochOffer(forged, *replica_, root),
+              HasError(StatusCode::kUnauthenticated, "not a signing key"));
   EXPECT_FALSE(VerifyEpochOffer(genuine, *replica_, other_key.public_key()).ok());
   for (size_t index = 0; index < genuine.size(); index += 13) {
     std::string damaged = genuine;
@@ -68,7 +72,10 @@ TEST_F(EpochStoreTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
 }
 
 TEST_F(EpochStoreTest, StatusIsRefusedIfDamagedOrReplayed) {
-  const NodeStatus status{.role = "replica", .manifest = origin_->GetHead()->text, .epoch = offer_.epoch, .lag_seconds = 0.1};
+  const NodeStatus status{.role = "replica",
+                          .manifest = origin_->GetHead()->text,
+                          .epoch = offer_.epoch,
+                          .lag_seconds = 0.1};
   const std::string json = EncodeNodeStatus(status, "first");
   EXPECT_EQ(DecodeNodeStatus(json, "first").value().revision, 0);
   EXPECT_THAT(DecodeNodeStatus(json, "second"), HasError(StatusCode::kDataLoss, "earlier request"));

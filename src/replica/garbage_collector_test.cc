@@ -32,7 +32,8 @@ class GarbageCollectorTest : public testing::Test {
   }
 
   Status Publish(const std::map<std::string, int>& releases, bool keep_history = false) {
-    return repository_->Commit(publisher_.Publish(releases, keep_history), publisher_.GetSyncOptions());
+    return repository_->Commit(publisher_.Publish(releases, keep_history),
+                               publisher_.GetSyncOptions());
   }
   StatusOr<CollectReport> Collect(const CollectOptions& options = kNoGrace) {
     return CollectGarbage(repository_.get(), options);
@@ -56,13 +57,15 @@ TEST_F(GarbageCollectorTest, RemovesExactlyTheUnreachableObjects) {
 
 TEST_F(GarbageCollectorTest, DryRunPredictsReportAndRemovesNothing) {
   const size_t stored_count = CountStoredObjects(*repository_);
-  ASSERT_OK_AND_ASSIGN(const auto predicted, Collect({.grace_period = Duration(0), .dry_run = true}));
+  ASSERT_OK_AND_ASSIGN(const auto predicted,
+                       Collect({.grace_period = Duration(0), .dry_run = true}));
   EXPECT_EQ(CountStoredObjects(*repository_), stored_count);
   EXPECT_EQ(Collect().value(), predicted);
 }
 
 TEST_F(GarbageCollectorTest, GracePeriodStartsWhenObjectBecomesUnreachable) {
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(repository_->directory() + "/objects")) {
+  for (const auto& entry :
+       std::filesystem::recursive_directory_iterator(repository_->directory() + "/objects")) {
     std::filesystem::last_write_time(entry, entry.last_write_time() - std::chrono::days(30));
   }
   ASSERT_OK_AND_ASSIGN(const CollectReport report, Collect({}));
@@ -125,7 +128,8 @@ TEST_F(GarbageCollectorTest, NeverRemovesWhatConcurrentCommitsReach) {
 
 TEST(ObjectWalkerTest, VisitsObjectOncePerKind) {
   const ObjectRef object = MakeObjectRef("both a pack and a catalog");
-  const std::vector<Reference> roots = {{ObjectKind::kPack, object}, {ObjectKind::kCatalog, object}};
+  const std::vector<Reference> roots = {{ObjectKind::kPack, object},
+                                        {ObjectKind::kCatalog, object}};
   std::atomic<int> visit_count = 0;
   ObjectWalker walker(4);
   ASSERT_OK(walker.Walk(roots, [&](const Reference&) {

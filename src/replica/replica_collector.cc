@@ -9,9 +9,9 @@
 namespace zenith {
 
 ReplicaCollector::ReplicaCollector(Repository* repository, Duration interval, Duration grace_period,
-                                   std::function<bool()> is_in_sync, std::stop_token stop_token)
+                                   std::function<bool()> can_collect, std::stop_token stop_token)
     : repository_(*repository),
-      is_in_sync_(std::move(is_in_sync)),
+      can_collect_(std::move(can_collect)),
       stop_token_(std::move(stop_token)),
       nonce_(GenerateNonce()),
       periodic_thread_([=, this] { RunPeriodically(interval, grace_period); }) {}
@@ -52,7 +52,7 @@ void ReplicaCollector::RunPeriodically(Duration interval, Duration grace_period)
   PeriodicTask task(&repository_.file_system(), repository_.state_directory() + "/last-gc",
                     interval);
   while (SleepUnlessStopped(std::chrono::seconds(1), stop_token_)) {
-    if (!task.IsDue() || !is_in_sync_()) continue;
+    if (!task.IsDue() || !can_collect_()) continue;
     const auto report = CollectGarbage(&repository_, {.grace_period = grace_period}, stop_token_);
     if (absl::IsCancelled(report.status())) return;
     task.RecordRun();

@@ -18,10 +18,9 @@ namespace zenith {
 // Thread-safe. Request a stop through `stop_token` before destroying this.
 class ReplicaCollector {
  public:
-  // A periodic collection waits until `is_in_sync`, because it would delete what an unfinished sync
-  // has fetched. An `interval` of zero disables it.
+  // A periodic collection waits until `can_collect`. An `interval` of zero disables it.
   ReplicaCollector(Repository* repository, Duration interval, Duration grace_period,
-                   std::function<bool()> is_in_sync, std::stop_token stop_token);
+                   std::function<bool()> can_collect, std::stop_token stop_token);
 
   // Answers a request for kCollectUrlPath. Never blocks.
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
@@ -31,7 +30,7 @@ class ReplicaCollector {
   void RunPeriodically(Duration interval, Duration grace_period);
 
   Repository& repository_;
-  const std::function<bool()> is_in_sync_;
+  const std::function<bool()> can_collect_;
   const std::stop_token stop_token_;
   std::mutex mutex_;
   std::string nonce_;  // Guarded by mutex_.

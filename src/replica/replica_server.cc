@@ -96,10 +96,27 @@ class ReplicaServerImpl final : public ReplicaServer {
     return catch_up_status_;
   }
 
+  // A collection deletes what an unfinished sync has fetched, but a full disk leaves no choice.
+  bool CanCollectGarbage() const {
+    const FollowerProgress progress = follower_.GetProgress();
+    return repository_->GetHead() != nullptr &&
+           (progress.is_disk_full ||
+            (service_.IsServing() && progress.lag < std::chrono::seconds(1)));
+  }
+
   void NotifySyncAttempt() {
     const std::lock_guard lock(mutex_);
     has_new_progress_ |= follower_.GetProgress().has_reached_origin;
     progress_changed_.notify_all();
+  }
+
+  Status TryToCatchUp(const FollowerProgress& progress) {
+    ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
+    if (repairer_.GetDamagedCount() > 0) scrubber_.RepairKnownDamage();
+    // What the origin lacks too is lost, and waiting for it would only take the rest offline.
+    const uint64_t damaged_count = repairer_.GetDamagedCount();
+    if (damaged_count == 0 || progress.has_reached_origin) return OkStatus();
+    return UnavailableError("waiting for a source of {} absent or damaged objects", damaged_count);
   }
 
   void CatchUpAndServe() {
@@ -107,7 +124,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     ProblemFilter problem_filter;
     while (!stop_token_.stop_requested()) {
       const FollowerProgress progress = follower_.GetProgress();
-      const Status status = catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_);
+      const Status status = TryToCatchUp(progress);
       if (stop_token_.stop_requested()) return;
       if (status.ok()) {
         repository_->MarkCaughtUp();
@@ -164,11 +181,7 @@ class ReplicaServerImpl final : public ReplicaServer {
                              [this] { NotifySyncAttempt(); },
                              stop_token_};
   ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
-                              [this] {
-                                return service_.IsServing() &&
-                                       follower_.GetProgress().lag < std::chrono::seconds(1);
-                              },
-                              stop_token_};
+                              [this] { return CanCollectGarbage(); }, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;
   std::jthread catch_up_thread_;

@@ -123,7 +123,8 @@ TEST_F(RepositoryTest, RestoredCopyIsDetectedAndCheckedAgain) {
 
   std::filesystem::copy(repository_->directory(), directory_.GetPath("copy"),
                         std::filesystem::copy_options::recursive);
-  std::filesystem::remove(directory_.GetPath("copy/" + GetObjectPath(publisher_.WriteRelease(1).hash)));
+  std::filesystem::remove(
+      directory_.GetPath("copy/" + GetObjectPath(publisher_.WriteRelease(1).hash)));
   Reopen("copy");
   Reopen("copy");
   EXPECT_TRUE(repository_->IsRestoredCopy());

@@ -57,6 +57,15 @@ bool Scrubber::CheckRepository(bool verify_packs) {
   return true;
 }
 
+bool Scrubber::RepairKnownDamage() {
+  const uint64_t damaged_count = repairer_.GetDamagedCount();
+  repairer_.RetryRepairs();
+  if (repairer_.GetDamagedCount() >= damaged_count) return false;
+  // A repaired catalog may reach further damage that no check could see so far.
+  CheckRepository(/*verify_packs=*/false);
+  return true;
+}
+
 void Scrubber::Run() {
   static Gauge& damaged_objects =
       GetGauge("zenith_damaged_objects", "Stored objects that are known to need repair.");
@@ -73,11 +82,7 @@ void Scrubber::Run() {
     const uint64_t damaged_count = repairer_.GetDamagedCount();
     damaged_objects.Set(static_cast<double>(damaged_count));
     if (damaged_count == 0 || GetMonotonicTime() < next_retry_time) continue;
-    repairer_.RetryRepairs();
-    const bool has_progressed = repairer_.GetDamagedCount() < damaged_count;
-    // A repaired catalog may reach further damage that no check could see so far.
-    if (has_progressed) CheckRepository(/*verify_packs=*/false);
-    retry_delay = has_progressed ? kTickInterval : std::min(2 * retry_delay, kMaxRetryDelay);
+    retry_delay = RepairKnownDamage() ? kTickInterval : std::min(2 * retry_delay, kMaxRetryDelay);
     next_retry_time = GetMonotonicTime() + retry_delay;
   }
 }

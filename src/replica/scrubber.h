@@ -25,6 +25,9 @@ class Scrubber {
   // a restart may. Thread-safe.
   void WaitForStartupCheck() const;
 
+  // Retries the repairs that have failed, and returns whether any succeeded. Thread-safe.
+  bool RepairKnownDamage();
+
  private:
   void Run();
   // Returns false if it was stopped, or there is nothing to check yet.

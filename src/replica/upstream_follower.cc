@@ -44,6 +44,7 @@ FollowerProgress UpstreamFollower::GetProgress() const {
   const std::lock_guard lock(mutex_);
   FollowerProgress progress;
   progress.has_tried_every_upstream = std::ranges::all_of(upstreams_, &Upstream::has_been_tried);
+  progress.is_disk_full = std::ranges::any_of(upstreams_, &Upstream::is_disk_full);
   progress.has_reached_origin = has_reached_origin_;
   progress.has_reached_replica = has_reached_replica_;
   const MonotonicTime now = GetMonotonicTime();
@@ -109,6 +110,7 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   std::unique_lock lock(mutex_);
   Upstream& upstream = upstreams_[index];
   upstream.has_been_tried = true;
+  upstream.is_disk_full = absl::IsResourceExhausted(result);
   const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
   lock.unlock();
   if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", urls_[index]);

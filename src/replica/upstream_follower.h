@@ -22,6 +22,7 @@ struct FollowerProgress {
   // server cannot say what it is a copy of, so it counts as the origin.
   bool has_reached_origin = false;
   bool has_reached_replica = false;
+  bool is_disk_full = false;  // The last sync from some upstream failed for that reason.
   Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
   std::vector<PeerStatus> upstreams;
 };
@@ -43,6 +44,7 @@ class UpstreamFollower {
   struct Upstream {
     PeerStatus status;
     bool has_been_tried = false;
+    bool is_disk_full = false;
     std::optional<MonotonicTime> lag_start_time;
     ProblemFilter problem_filter;  // Only the upstream's own thread uses it.
   };

@@ -20,7 +20,8 @@ class ObjectStoreTest : public testing::Test {
   void Reopen() {
     store_.reset();
     store_ = ObjectStore::Open(&file_system_, directory_.GetPath("objects"),
-                               directory_.GetPath("staging")).value();
+                               directory_.GetPath("staging"))
+                 .value();
   }
 
   void LosePower(uint64_t seed) {
@@ -83,7 +84,8 @@ TEST_F(ObjectStoreTest, FullDiskLeavesNoFile) {
   FailOperation("write");
   EXPECT_THAT(Put("content"), HasError(StatusCode::kResourceExhausted, "disk full"));
   EXPECT_FALSE(store_->Contains(MakeObjectRef("content")).value());
-  EXPECT_THAT(file_system_.ListDirectory(directory_.GetPath("staging")).value(), testing::IsEmpty());
+  EXPECT_THAT(file_system_.ListDirectory(directory_.GetPath("staging")).value(),
+              testing::IsEmpty());
 }
 
 TEST_F(ObjectStoreTest, FailedFlushIsReportedToEveryEarlierCaller) {
@@ -98,7 +100,8 @@ TEST_F(ObjectStoreTest, FailedFlushIsReportedToEveryEarlierCaller) {
 
 TEST_F(ObjectStoreTest, ReadErrorIsNotAbsence) {
   FailOperation("stat");
-  EXPECT_THAT(store_->Contains(MakeObjectRef("content")), HasError(StatusCode::kResourceExhausted, ""));
+  EXPECT_THAT(store_->Contains(MakeObjectRef("content")),
+              HasError(StatusCode::kResourceExhausted, ""));
 }
 
 TEST_F(ObjectStoreTest, PutReplacesDamagedCopy) {

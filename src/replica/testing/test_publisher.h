@@ -18,8 +18,8 @@ class TestPublisher {
  public:
   TestPublisher();
 
-  // Returns the manifest of a new revision. `releases` maps each directory's name to the seed of its
-  // content. Unless `keep_history`, all earlier revisions expire.
+  // Returns the manifest of a new revision. `releases` maps each directory's name to the seed of
+  // its content. Unless `keep_history`, all earlier revisions expire.
   std::string Publish(const std::map<std::string, int>& releases, bool keep_history = true);
 
   // Options with which Repository::Commit fetches from this publisher.
