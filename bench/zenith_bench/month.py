@@ -39,7 +39,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 class Replay:
     """Publishes are numbered from 0. Revision numbers differ, because each gc takes one."""
 
-    def __init__(self, paths: Workspace, group: ProcessGroup, arguments: argparse.Namespace) -> None:
+    def __init__(self, paths: Workspace, group: ProcessGroup,
+                 arguments: argparse.Namespace) -> None:
         self.paths = paths
         self.arguments = arguments
         self.repository = Repository(paths, group, arguments, "127.0.0.1:8002")

@@ -29,7 +29,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     workspace.add_arguments(parser)
 
 
-def print_sync(system: str, seconds: float, stored_bytes: int, link: Link, **details: float) -> None:
+def print_sync(system: str, seconds: float, stored_bytes: int, link: Link,
+               **details: float) -> None:
     link_share = stored_bytes * 8 / 1e6 / seconds / link.mbit_per_s
     print_measurement(system, "first sync", {"seconds": seconds, "stored_bytes": stored_bytes,
                                              "link_share": link_share, **details})
@@ -46,7 +47,8 @@ def measure_zenith(paths: Workspace, group: ProcessGroup, network: Network, link
     for index, count in enumerate((arguments.parallel_requests or [0]) * arguments.repeats):
         shutil.rmtree(directory)
         role, start = f"replica-{index}", time.monotonic()
-        replica = group.start_server(role, [*command, *[f"--parallel-requests={count}"] * (count > 0)])
+        options = [f"--parallel-requests={count}"] if count else []
+        replica = group.start_server(role, [*command, *options])
         wait_until((directory / "manifest").exists, "the first sync", 3600)
         print_sync("zenith", time.monotonic() - start, get_directory_bytes(directory / "objects"),
                    link, parallel_requests=count, cpu_s=group.get_cpu_seconds()[role],
