@@ -1,9 +1,9 @@
 """zenith publish with a directory as its source."""
 
-import hashlib
 import json
 import os
 import random
+import signal
 import socket
 import stat
 import subprocess
@@ -127,6 +127,12 @@ def test_file_that_changes_while_read_is_refused(cluster, tmp_path):
         writer.join()
 
 
+def test_file_over_the_size_limit_is_refused(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"huge": b""})
+    os.truncate(source / "huge", 2**40 + 1)
+    assert_refused(cluster, source, "the limit for one file is")
+
+
 def test_missing_source_is_refused(cluster, tmp_path):
     assert_refused(cluster, tmp_path / "absent", "No such file or directory")
 
@@ -194,19 +200,50 @@ def test_existing_tag_moves_only_on_request(cluster, tmp_path):
     assert json.loads(run_reader_command(cluster, "log", "--json").stdout)[0]["tags"] == ["stable"]
 
 
-def test_killed_publish_changes_nothing_and_can_be_repeated(cluster, tmp_path):
+def test_publishing_again_restores_a_lost_pack(cluster, tmp_path):
+    content = random.Random(3).randbytes(500_000)
+    source = write_tree(tmp_path / "source", {"data": content})
+    cluster.publish(source, "sw")
+    objects = (cluster.origin.directory / "objects").glob("*/*")
+    max(objects, key=lambda path: path.stat().st_size).unlink()
+    assert cluster.publish(source, "sw")["new_bytes"] == len(content)
+    assert run_reader_command(cluster, "cat", "sw/data", text=False).stdout == content
+
+
+@pytest.fixture
+def paused_publish(cluster, tmp_path):
+    """Yields a publish that has uploaded packs and is stopped before its commit, and its data."""
     content = random.Random(2).randbytes(200 << 20)
     source = write_tree(tmp_path / "source", {"data": content, "sparse": b""})
-    os.truncate(source / "sparse", 1 << 40)  # Keeps the publish from finishing.
+    os.truncate(source / "sparse", 4 << 30)  # Hashing it leaves time for the signal.
     command = [ZENITH_BINARY, "publish", cluster.origin.url, source, "--path", "sw"]
-    command += ["--key", cluster.publisher_key]
-    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+    with subprocess.Popen([*command, "--key", cluster.publisher_key]) as process:
+
+        def has_uploaded():
+            files = cluster.origin.directory.rglob("*")
+            return sum(1 for path in files if len(path.name) >= 62) > 20
+
         try:
-            wait_until(lambda: b"MiB\n" in process.stderr.readline(), "progress of the upload")
+            wait_until(has_uploaded, "uploaded packs")
+            process.send_signal(signal.SIGSTOP)
+            yield process, content
         finally:
             process.kill()
-    assert cluster.origin.get_revision() == 0
-    (source / "sparse").unlink()
-    cluster.publish(source, "sw")
-    published = run_reader_command(cluster, "cat", "sw/data", text=False).stdout
-    assert hashlib.sha256(published).digest() == hashlib.sha256(content).digest()
+
+
+def test_killed_publish_changes_nothing_and_can_be_repeated(cluster, tmp_path, paused_publish):
+    process, content = paused_publish
+    process.kill()
+    (tmp_path / "source/sparse").unlink()
+    assert cluster.publish(tmp_path / "source", "sw")["revision"] == 1
+    assert run_reader_command(cluster, "cat", "sw/data", text=False).stdout == content
+
+
+def test_publish_survives_a_crash_of_the_origin(cluster, paused_publish):
+    process, content = paused_publish
+    cluster.origin.kill()
+    cluster.origin.start()
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(600) == 0
+    assert cluster.origin.get_revision() == 1
+    assert run_reader_command(cluster, "cat", "sw/data", text=False).stdout == content

@@ -99,15 +99,12 @@ std::vector<PathChange> ListChanges(const PublishCommandOptions& options) {
   return changes;
 }
 
-StatusOr<int> RunPublish(PublishCommandOptions& options) {
-  const MonotonicTime start = GetMonotonicTime();
-  RaiseFileDescriptorLimit();  // One descriptor is open per directory level.
-  PublishOptions& publish = options.publish;
-  publish.dry_run = options.commit.client.dry_run;
-  publish.changes = ListChanges(options);
+StatusOr<int> AttemptPublish(PublishCommandOptions& options, MonotonicTime start) {
+  const PublishOptions& publish = options.publish;
   std::vector<TreePath> paths;
   for (const PathChange& change : publish.changes) paths.push_back(change.path);
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
+  options.commit.client.publish_id = origin->publish_id();
 
   PublishStats stats;
   auto result =
@@ -123,6 +120,17 @@ StatusOr<int> RunPublish(PublishCommandOptions& options) {
   details["path"] = FormatTreePath(options.path);
   details["tags"] = publish.tags;
   return PrintCommitResult(reply, origin->publish_id(), options.commit.json, std::move(details));
+}
+
+StatusOr<int> RunPublish(PublishCommandOptions& options) {
+  const MonotonicTime start = GetMonotonicTime();
+  RaiseFileDescriptorLimit();  // One descriptor is open per directory level.
+  options.publish.dry_run = options.commit.client.dry_run;
+  options.publish.changes = ListChanges(options);
+  StatusOr<int> result = AttemptPublish(options, start);
+  if (!CanStartOver(options.publish, result.status())) return result;
+  fmt::print(stderr, "starting over: {}\n", result.status());
+  return AttemptPublish(options, start);
 }
 
 void AddTuningOptions(Command& command, PublishOptions& options) {

@@ -1,6 +1,7 @@
 #include "publish/batch_reader.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/text.h"
 #include "publish/chunker.h"
@@ -73,10 +74,13 @@ Status BatchReader::ReadSegment(BatchItem& item, char* buffer, HashChainLink* ha
 }
 
 Status BatchReader::FindCopies(Batch& batch) const {
+  for (BatchItem& item : batch.items) {
+    if (HasSameContentAsBase(item)) ZENITH_RETURN_IF_ERROR(MarkUnchangedPieces(item));
+  }
+  ZENITH_RETURN_IF_ERROR(UnmarkLostPieces(batch));
   std::vector<Hash> hashes;
   std::vector<Piece*> queried_pieces;
   for (BatchItem& item : batch.items) {
-    if (HasSameContentAsBase(item)) ZENITH_RETURN_IF_ERROR(MarkUnchangedPieces(item));
     for (Piece& piece : item.pieces) {
       if (piece.is_zero_run || piece.is_unchanged) continue;
       hashes.push_back(piece.hash);
@@ -90,6 +94,25 @@ Status BatchReader::FindCopies(Batch& batch) const {
   }
   for (BatchItem& item : batch.items) {
     if (!HasSameContentAsBase(item)) ZENITH_RETURN_IF_ERROR(MarkUnchangedPieces(item));
+  }
+  return OkStatus();
+}
+
+Status BatchReader::UnmarkLostPieces(Batch& batch) const {
+  std::map<ObjectRef, std::vector<Piece*>> pieces_by_pack;
+  std::vector<ObjectRef> packs;
+  for (BatchItem& item : batch.items) {
+    for (Piece& piece : item.pieces) {
+      if (!piece.is_unchanged) continue;
+      const auto [found, is_new] = pieces_by_pack.try_emplace(piece.copies.front().block->pack);
+      if (is_new) packs.push_back(found->first);
+      found->second.push_back(&piece);
+    }
+  }
+  if (packs.empty()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const auto lost_packs, origin_.FindMissingObjects(packs));
+  for (const ObjectRef& pack : lost_packs) {
+    for (Piece* piece : pieces_by_pack[pack]) piece->is_unchanged = false;
   }
   return OkStatus();
 }

@@ -9,6 +9,9 @@ namespace {
 
 // A larger file is split at multiples of this size, so that many threads chunk it.
 constexpr uint64_t kSegmentBytes = 8 * kMiB;
+constexpr uint64_t kMaxQueuedBytes = 128 * kMiB;
+// The extents of one file are held in memory, at about 1 MiB per GiB.
+constexpr uint64_t kMaxSourceFileBytes = 1024 * kGiB;
 constexpr uint64_t kBatchBytes = 4 * kMiB;
 constexpr size_t kMaxBatchItemCount = 1024;
 // An unread batch keeps the directories of its files open.
@@ -27,7 +30,7 @@ BatchStream::BatchStream(Source& source, BaseTreeWalker& base_walker, const Batc
     : source_(source),
       base_walker_(base_walker),
       reader_(reader),
-      max_queued_bytes_(thread_count * kSegmentBytes),
+      max_queued_bytes_(std::min(thread_count * kSegmentBytes, kMaxQueuedBytes)),
       read_pool_("read", thread_count, kMaxUnreadBatchCount),
       scan_thread_([this] {
         Status status = ScanSource();
@@ -82,6 +85,11 @@ Status BatchStream::ScanSource() {
 }
 
 Status BatchStream::SubmitSegments(const BatchItem& file) {
+  if (file.length > kMaxSourceFileBytes) {
+    return InvalidArgumentError("{} has {} bytes; the limit for one file is {}",
+                                Quote(file.source.content->GetPath()), file.length,
+                                FormatByteSize(kMaxSourceFileBytes));
+  }
   const auto hasher = std::make_shared<Hasher>();
   std::shared_future<void> previous_done;
   for (uint64_t offset = 0; offset < file.length; offset += kSegmentBytes) {

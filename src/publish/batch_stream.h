@@ -14,7 +14,7 @@
 namespace zenith {
 
 // Scans a source on one thread, reads its batches on many, and returns them in order. It reads at
-// most 8 MiB per thread ahead of the consumer. The arguments must outlive it.
+// most 128 MiB ahead of the consumer. The arguments must outlive it.
 class BatchStream {
  public:
   BatchStream(Source& source, BaseTreeWalker& base_walker, const BatchReader& reader,

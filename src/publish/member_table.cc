@@ -8,7 +8,7 @@ namespace zenith {
 namespace {
 
 constexpr const char* kSetupSql =
-    "PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA cache_size = -262144; BEGIN;"
+    "PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA cache_size = -131072; BEGIN;"
     "CREATE TABLE members (parent INTEGER, name BLOB, attributes BLOB, target BLOB,"
     "                      PRIMARY KEY (parent, name)) WITHOUT ROWID;";
 

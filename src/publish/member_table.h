@@ -26,7 +26,7 @@ struct MemberRecord {
 };
 
 // A sorted map from (parent id, name) to a record, for more entries than fit in memory. It is a
-// SQLite database that spills to an unnamed file in $TMPDIR beyond 256 MiB. Not thread-safe.
+// SQLite database that spills to an unnamed file in $TMPDIR beyond 128 MiB. Not thread-safe.
 class MemberTable {
  public:
   static StatusOr<MemberTable> Create();

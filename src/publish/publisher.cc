@@ -1,5 +1,9 @@
 #include "publish/publisher.h"
 
+#include <sys/stat.h>
+
+#include <algorithm>
+
 #include "base/clock.h"
 #include "catalog/revision_index.h"
 #include "format/catalog_codec.h"
@@ -135,6 +139,15 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<UploadObject> last_objects, uploader.Finish());
   return origin.Commit(std::move(operations), last_objects);
+}
+
+bool CanStartOver(const PublishOptions& options, const Status& error) {
+  return absl::IsNotFound(error) && std::ranges::all_of(options.changes, [](const auto& change) {
+           if (change.type > PathChange::Type::kOverlay) return true;
+           struct stat attributes {};
+           return change.source != "-" && stat(change.source.c_str(), &attributes) == 0 &&
+                  (S_ISDIR(attributes.st_mode) || S_ISREG(attributes.st_mode));
+         });
 }
 
 }  // namespace zenith

@@ -46,4 +46,8 @@ struct PublishOptions {
 StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,
                                      PublishStats& stats);
 
+// True if `error` says that the origin lost objects of the publish, as it does when it crashes, and
+// every source can be read a second time.
+bool CanStartOver(const PublishOptions& options, const Status& error);
+
 }  // namespace zenith
