@@ -40,22 +40,28 @@ def _get_written_version(timeline: Timeline, update: Update, area: int) -> Optio
 
 
 def _check_area_durability(timeline: Timeline, area: int) -> Iterator[Violation]:
-    """Each revision has the last confirmed write, or an unconfirmed one that did not precede it."""
+    """Each revision has the last confirmed write, or a write that did not precede that one.
+
+    Such a write is unconfirmed, or was confirmed under a higher revision: the origin lost its
+    first, unconfirmed commit, and the command retried.
+    """
     confirmed: dict[int, Update] = {}
-    unconfirmed_ends: dict[int, float] = collections.defaultdict(float)
+    writes_by_version: dict[Optional[int], list[Update]] = collections.defaultdict(list)
     for update in timeline.history.get_events(Update):
         version = _get_written_version(timeline, update, area)
+        writes_by_version[version].append(update)
         if version is not None and update.confirmed and update.revision is not None:
             confirmed[update.revision] = update
-        elif version is not None:
-            unconfirmed_ends[version] = max(unconfirmed_ends[version], update.end)
     last_write: Optional[Update] = None
     for revision in timeline.revisions:
         last_write = confirmed.get(revision, last_write)
         version = timeline.versions[revision][area]
         if last_write is None or version == _get_written_version(timeline, last_write, area):
             continue
-        if revision == last_write.revision or unconfirmed_ends[version] < last_write.start:
+        if revision == last_write.revision or not any(
+                write.end >= last_write.start
+                and (not write.confirmed or (write.revision or 0) > revision)
+                for write in writes_by_version[version]):
             yield Violation("durable publish", f"revision {revision} has version {version} of "
                             f"area {area} after the confirmed {last_write}")
             last_write = None

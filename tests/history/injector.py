@@ -51,8 +51,18 @@ class FaultInjector:
             self._log.append(ProcessFailure(node.name, get_time(), failure))
 
     def start_node(self, node: Node, disk: str = "kept") -> None:
+        """A mount that has lost its cache may refuse to start while its sources are faulty."""
+        def try_start() -> bool:
+            try:
+                node.start()
+            except AssertionError:
+                if node.role != "mount" or disk == "kept" or node.process.returncode != 1:
+                    raise
+                node.shut_down()
+            return node.is_running()
+
         self._log.append(Restart(node.name, get_time(), disk))
-        node.start()
+        wait_until(try_start, f"{node.name} to start")
 
     def _inject_fault(self, plan: PlannedFault, event: Fault) -> None:
         time.sleep(plan.delay_s)

@@ -138,6 +138,9 @@ PERMITTED_BEHAVIOURS = {
     "unconfirmed publish that is lost": [
         Update(40, 41, "publish", False, area=0, version=4), make_stored(4, 4),
         make_stored(1004, 3)],
+    "publish that is lost, retried and confirmed": [
+        Update(40, 50, "publish", True, 1004, area=0, version=4), make_stored(4, 4),
+        make_stored(1003, 3), make_stored(1004, 4)],
     "rollback": [Update(40, 41, "rollback", True, 4, target_revision=1), make_stored(4, 1)],
     "manual switches": [
         Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True),
