@@ -1,0 +1,50 @@
+# Durability, completeness and garbage collection
+
+**Problem.** A manifest may be written only when everything it reaches is durable. Checking that must cost in
+proportion to the change, also for a `cp` of a huge subtree, and stay right across crashes and garbage collection.
+
+## Making objects durable
+
+| Option | Outcome |
+|---|---|
+| `fsync` and rename inside each `Put` | The origin writes the catalogs of a path one after another, so each level costs a serial flush. Not built. |
+| One `syncfs` per commit | Waits for every other writer on the file system, and reports errors only on recent kernels. Not built. |
+| **Stage, flush on 32 threads, rename, and flush the changed directories in parallel** | Four serial flushes per commit: objects, their directories, the manifest, its directory. |
+
+Two details came from asking what a second failure does. A background flush can fail after `Put` has returned, and a
+single sticky error would be consumed by whichever caller syncs first; each caller therefore compares a count of lost
+objects. And a killed process leaves renames that are visible but not durable, so the next process flushes every
+directory once.
+
+## Knowing what is complete
+
+| Option | Outcome |
+|---|---|
+| Write bottom-up, so that presence implies completeness | Uploads arrive in any order, and a pack can have the bytes of a catalog. |
+| Diff against the previous manifest | Misses a subtree that is copied from elsewhere or revived from an old revision. |
+| LMDB | A damaged file can crash the process through its mapping. |
+| **A checksummed append-only log, held in memory** | Losing a record is harmless, so appends need no flush. Only removals are flushed. |
+
+A backup taken while the server runs can hold a newer log than objects. The log is therefore dropped when the directory
+turns out to be a copy. Catalogs are recorded only when a whole commit succeeds, so a resumed sync fetches nothing
+twice but reads its local catalogs again. Recording each subtree as it finishes would save that, at the price of a
+post-order walk.
+
+## Garbage collection
+
+Holding a lock for the whole mark would stop publishing for as long as it takes to read every catalog. The collector
+marks without it, and takes the lock for 64 deletions at a time, each time after marking the manifests and leases that
+are new. It removes unmarked catalogs from the complete set, durably, before the first deletion. Otherwise a release
+that is published again would be taken as complete.
+
+An object's mtime alone is the wrong clock for the grace period: a year-old pack would vanish the moment that its
+revision expires. Replaced manifests are kept as further roots instead. The mtime protects only uploads.
+
+I first meant to tolerate absent catalogs below replaced manifests. That is unsafe: a later commit may fetch such a
+catalog, the walker would skip it as visited, and its children would be deleted. Every read error now stops the run.
+
+## Serving
+
+Each object is hashed before it is sent, at most once a minute. A request for an absent object is passed upstream,
+since the server cannot tell whether the object is reachable without a walk. As a side effect, a lagging replica can
+serve objects of a revision that it has not synced yet.
