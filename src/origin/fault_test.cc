@@ -38,6 +38,28 @@ class FaultTest : public OriginTest {
     EXPECT_EQ(ReadManifest().revision, step + 2);
     EXPECT_EQ(ReadTree().value(), GetTreeOfStep(step));
   }
+
+  HttpResponse ForwardRequest(const HttpRequest& request) {
+    const HttpClientResponse upstream =
+        http_->Send({.method = "POST", .url = url_ + request.path, .body = request.body}).value();
+    HttpResponse response{upstream.status, {}, HttpBody::FromString(upstream.body)};
+    for (const auto& [name, value] : upstream.headers.fields()) {
+      if (absl::AsciiStrToLower(name).starts_with("zenith")) response.headers.Add(name, value);
+    }
+    return response;
+  }
+
+  // The relay passes commits to `handle_commit`, and forwards other requests to the origin.
+  std::unique_ptr<HttpServer> StartRelay(const BlockingHttpHandler& handle_commit) {
+    const auto handle_request = [this, handle_commit](const HttpRequest& request) {
+      const PublishRequest::Type type = DecodePublishRequest(request.body).value().request.type;
+      return type == PublishRequest::Type::kCommit ? handle_commit(request)
+                                                   : ForwardRequest(request);
+    };
+    return HttpServer::Start({}, MakeBlockingHandler(handle_request, 1)).value();
+  }
+
+  const std::unique_ptr<HttpClient> http_ = HttpClient::Create().value();
 };
 
 TEST_F(FaultTest, APowerLossAtAnyStepLosesNoConfirmedPublish) {
@@ -82,35 +104,32 @@ TEST_F(FaultTest, ANearlyFullDiskRefusesUploadsButStillCommitsRemovals) {
 }
 
 TEST_F(FaultTest, ALostDamagedOrReplayedResponseIsRetriedAndAppliedOnce) {
-  const auto http = HttpClient::Create().value();
-  std::atomic<int> commit_count = 0;
-  HttpResponse previous_response;
-  const auto relay_request = [&](const HttpRequest& request) {
-    const HttpClientResponse upstream =
-        http->Send({.method = "POST", .url = url_ + request.path, .body = request.body}).value();
-    HttpResponse response{upstream.status, {}, HttpBody::FromString(upstream.body)};
-    for (const auto& [name, value] : upstream.headers.fields()) {
-      if (absl::AsciiStrToLower(name).starts_with("zenith")) response.headers.Add(name, value);
-    }
-    if (DecodePublishRequest(request.body)->request.type != PublishRequest::Type::kCommit ||
-        upstream.status != 200) {
-      return response;
-    }
-    const int attempt = commit_count++;
-    if (attempt == 0) {
-      previous_response = response;
-      return MakeTextResponse(502, "bad gateway");
-    }
-    if (attempt == 1)
+  std::vector<HttpResponse> responses;
+  const auto relay = StartRelay([&](const HttpRequest& request) {
+    HttpResponse response = responses.emplace_back(ForwardRequest(request));
+    if (responses.size() == 1) return MakeTextResponse(502, "bad gateway");
+    if (responses.size() == 2) {
       response.body =
           HttpBody::FromString(EncodeMessage(CommitReply{CommitReply::State::kConfirmed, 9}));
-    return attempt == 2 ? previous_response : response;
-  };
-  ASSERT_OK_AND_ASSIGN(const auto relay,
-                       HttpServer::Start({}, MakeBlockingHandler(relay_request, 1)));
+    }
+    return responses.size() == 3 ? responses.front() : response;
+  });
   EXPECT_EQ(Publish(*Begin({.url = relay->url()}), {"a"}, {{"file", "1"}}).value(),
             (CommitReply{CommitReply::State::kConfirmed, 1, true, false}));
-  EXPECT_EQ(commit_count, 4);
+  relay->Stop();
+  EXPECT_EQ(responses.size(), 4);
+  EXPECT_EQ(ReadManifest().revision, 1);
+}
+
+// libcurl sends a request again if a reused connection closes without a response.
+TEST_F(FaultTest, TheRefusalOfADuplicatedCommitIsNotReportedAsAFailure) {
+  const auto relay = StartRelay([&](const HttpRequest& request) {
+    ForwardRequest(request);
+    return ForwardRequest(request);
+  });
+  EXPECT_THAT(
+      Publish(*Begin({.url = relay->url(), .retry_timeout = kNoRetry}), {"a"}, {{"file", "1"}}),
+      HasError(StatusCode::kUnknown, "may or may not be committed"));
   EXPECT_EQ(ReadManifest().revision, 1);
 }
 

@@ -53,7 +53,9 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
     case RequestType::kCommit: {
       ZENITH_ASSIGN_OR_RETURN(const CommitReply reply,
                               CommitChangeSet(*session, principal, request));
-      if (reply.state == State::kConfirmed) sessions_.RemoveSession(session->id);
+      if (reply.state == State::kConfirmed) {
+        sessions_.FinishSession(*session, MakeVerifier(), GetMonotonicTime());
+      }
       return EncodeMessage(reply);
     }
     case RequestType::kCollectGarbage:
@@ -65,17 +67,20 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
   }
 }
 
+std::unique_ptr<TreeVerifier> PublishService::MakeVerifier() {
+  return std::make_unique<TreeVerifier>(dependencies_.repository, storage_, file_threads_);
+}
+
 StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& request,
                                                    const Principal& principal) {
   ZENITH_ASSIGN_OR_RETURN(const BeginMessage message, DecodeBeginMessage(request.request.message));
   for (const TreePath& path : message.paths)
     ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, path));
   Repository& repository = dependencies_.repository;
-  ZENITH_ASSIGN_OR_RETURN(
-      const std::shared_ptr<PublishSession> session,
-      sessions_.AddSession({"", request.signer, message.publish_id, message.dry_run,
-                            std::make_unique<TreeVerifier>(repository, storage_, file_threads_)},
-                           request.request.session_id, GetMonotonicTime()));
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<PublishSession> session,
+                          sessions_.AddSession({"", request.signer, message.publish_id,
+                                                message.dry_run, MakeVerifier()},
+                                               request.request.session_id, GetMonotonicTime()));
   // A publisher reads and reuses the base revision, which may expire before the commit.
   const SweepBlocker sweep_blocker(&repository.leases());
   const std::shared_ptr<const RepositoryHead> head = repository.GetHead();

@@ -30,6 +30,7 @@ class PublishService {
   StatusOr<std::string> HandleRequest(std::string_view body);
 
  private:
+  std::unique_ptr<TreeVerifier> MakeVerifier();
   StatusOr<std::string> BeginSession(const SignedPublishRequest& request,
                                      const Principal& principal);
   StatusOr<std::string> AnswerQuery(PublishSession& session, std::string_view message);

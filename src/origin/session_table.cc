@@ -8,11 +8,6 @@
 namespace zenith {
 namespace {
 
-void ReportSessionCount(size_t session_count) {
-  static Gauge& sessions = GetGauge("zenith_origin_sessions", "Publishes in progress.");
-  sessions.Set(static_cast<double>(session_count));
-}
-
 // An HTTP library may resend a request on a new connection, so a client that holds the key retries.
 Status MakeReplayError() { return UnavailableError("the request is a replay of an earlier one"); }
 
@@ -29,14 +24,13 @@ StatusOr<std::shared_ptr<PublishSession>> SessionTable::AddSession(PublishSessio
   nonces_.Insert(nonce, true, 1);
   while (!slots_.empty()) {
     const auto oldest = std::ranges::min_element(
-        slots_, {}, [](const auto& element) { return element.second.last_use_time; });
-    if (slots_.size() < kMaxSessionCount && now - oldest->second.last_use_time < kIdleTimeout)
-      break;
+        slots_, {}, [](const auto& element) { return element.second.expiry_time; });
+    if (slots_.size() < kMaxSessionCount && now < oldest->second.expiry_time) break;
     removed.push_back(std::move(oldest->second.session));
     slots_.erase(oldest);
   }
-  slots_[added->id] = {added, now, {}};
-  ReportSessionCount(slots_.size());
+  slots_[added->id] = {added, now + kIdleTimeout};
+  ReportSessionCount();
   return added;
 }
 
@@ -56,15 +50,34 @@ StatusOr<std::shared_ptr<PublishSession>> SessionTable::AcceptRequest(
   const bool is_below_window = numbers.size() == kSequenceWindowSize && number < *numbers.begin();
   if (is_below_window || !numbers.insert(number).second) return MakeReplayError();
   if (numbers.size() > kSequenceWindowSize) numbers.erase(numbers.begin());
-  slot.last_use_time = now;
+  if (!slot.is_finished) slot.expiry_time = now + kIdleTimeout;
   return slot.session;
+}
+
+void SessionTable::FinishSession(const PublishSession& session,
+                                 std::unique_ptr<TreeVerifier> empty_verifier, MonotonicTime now) {
+  auto replacement = std::make_shared<PublishSession>(PublishSession{
+      session.id, session.signer, session.publish_id, session.dry_run, std::move(empty_verifier)});
+  const std::lock_guard lock(mutex_);
+  const auto found = slots_.find(session.id);
+  if (found == slots_.end()) return;
+  found->second.session.swap(replacement);
+  found->second.expiry_time = now + kFinishedTimeout;
+  found->second.is_finished = true;
+  ReportSessionCount();
 }
 
 void SessionTable::RemoveSession(const std::string& session_id) {
   decltype(slots_)::node_type removed;
   const std::lock_guard lock(mutex_);
   removed = slots_.extract(session_id);
-  ReportSessionCount(slots_.size());
+  ReportSessionCount();
+}
+
+void SessionTable::ReportSessionCount() const {
+  static Gauge& sessions = GetGauge("zenith_origin_sessions", "Publishes in progress.");
+  sessions.Set(static_cast<double>(std::ranges::count_if(
+      slots_, [](const auto& element) { return !element.second.is_finished; })));
 }
 
 }  // namespace zenith

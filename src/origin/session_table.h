@@ -32,7 +32,7 @@ class SessionTable {
   static constexpr Duration kIdleTimeout = std::chrono::hours(1);
 
   // Gives `session` its id and adds it, after removing the expired sessions and, if the table is
-  // full, the least recently used one. Refuses a `nonce` that it has seen recently.
+  // full, the one that expires next. Refuses a `nonce` that it has seen recently.
   StatusOr<std::shared_ptr<PublishSession>> AddSession(PublishSession session,
                                                        const std::string& nonce, MonotonicTime now);
 
@@ -41,18 +41,27 @@ class SessionTable {
   StatusOr<std::shared_ptr<PublishSession>> AcceptRequest(const SignedPublishRequest& request,
                                                           MonotonicTime now);
 
+  // Releases the leases of a session whose commit is confirmed. For a while, a retry is still
+  // answered and a replay still recognized, so the client cannot take either for a refusal.
+  void FinishSession(const PublishSession& session, std::unique_ptr<TreeVerifier> empty_verifier,
+                     MonotonicTime now);
+
   void RemoveSession(const std::string& session_id);
 
  private:
+  static constexpr Duration kFinishedTimeout = std::chrono::minutes(5);
   static constexpr size_t kSequenceWindowSize = 1024;
   static constexpr size_t kMaxNonceCount = 65536;
 
   struct Slot {
     std::shared_ptr<PublishSession> session;
-    MonotonicTime last_use_time;
+    MonotonicTime expiry_time;
+    bool is_finished = false;
     // The highest numbers seen. Once the window is full, lower ones are refused as well.
     absl::btree_set<uint64_t> sequence_numbers;
   };
+
+  void ReportSessionCount() const;  // Needs mutex_.
 
   std::mutex mutex_;  // Guards the members below. Sessions are destroyed outside it.
   absl::flat_hash_map<std::string, Slot> slots_;

@@ -23,9 +23,15 @@ constexpr milliseconds kAbortTimeout{2'000};
 constexpr milliseconds kMinRetryDelay{10};
 constexpr milliseconds kMaxRetryDelay{500};
 
+// True unless `code` proves that the request had no effect. The origin refuses a request that the
+// HTTP library has sent twice with kUnavailable, after it has executed the first copy.
+bool IsOutcomeUnknown(StatusCode code) {
+  return code == StatusCode::kUnavailable || code == StatusCode::kDeadlineExceeded ||
+         code == StatusCode::kUnknown;
+}
+
 bool IsTransient(const Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
-         status.code() == kUnknownSessionCode;
+  return IsOutcomeUnknown(status.code()) || status.code() == kUnknownSessionCode;
 }
 
 // Returns the length of the longest prefix of `objects` that fits in one request.
@@ -193,7 +199,7 @@ class HttpOriginClient final : public OriginClient {
     }
     has_answered_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);
-    if (was_refused != nullptr) *was_refused = code != StatusCode::kUnknown;
+    if (was_refused != nullptr) *was_refused = !IsOutcomeUnknown(code);
     if (response.body.ends_with('\n')) response.body.pop_back();
     return Status(code, EscapeControlCharacters(response.body));
   }
@@ -269,7 +275,7 @@ class HttpOriginClient final : public OriginClient {
                                      : progress.reply.already_applied;
     progress.reply = *reply;
     progress.reply.already_applied = already_applied;
-    if (reply->state == State::kConfirmed) ForgetSession(session_id);  // The origin has ended it.
+    if (reply->state == State::kConfirmed) ForgetSession(session_id);  // It needs no abort.
     return OkStatus();
   }
 
