@@ -2,11 +2,44 @@
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
 
 #include "base/logging.h"
 #include "base/metrics.h"
 
 namespace zenith {
+namespace {
+
+// Small objects need many requests to hide the round trip. With as many for full packs, each
+// connection gets so little of the link that the last ones take seconds (journal/replica-sync.md).
+constexpr uint64_t kBytesInFlightPerRequest = 768 * kKiB;
+
+// Limits the bytes of the objects in flight. Thread-safe.
+class ByteBudget {
+ public:
+  explicit ByteBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  // The last acquisition may exceed the limit, so that a large object never starves.
+  void Acquire(uint64_t byte_count) {
+    std::unique_lock lock(mutex_);
+    released_.wait(lock, [&] { return used_bytes_ < limit_bytes_; });
+    used_bytes_ += byte_count;
+  }
+
+  void Release(uint64_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    used_bytes_ -= byte_count;
+    released_.notify_all();
+  }
+
+ private:
+  const uint64_t limit_bytes_;
+  std::mutex mutex_;
+  std::condition_variable released_;
+  uint64_t used_bytes_ = 0;
+};
+
+}  // namespace
 
 FetcherOptions MakeBulkFetcherOptions(std::vector<std::string> urls, int parallel_request_count) {
   FetcherOptions options;
@@ -84,8 +117,11 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   const auto previous_head = repository_.GetHead();
   std::atomic<uint64_t> object_count = 0;
   std::atomic<uint64_t> byte_count = 0;
+  ByteBudget budget(options_.parallel_request_count * kBytesInFlightPerRequest);
   const auto fetch_object = [&](const ObjectRef& object) {
+    budget.Acquire(object.size);
     StatusOr<std::string> bytes = fetcher_->GetObject(object);
+    budget.Release(object.size);
     if (!bytes.ok()) return bytes;
     ++object_count;
     byte_count += object.size;

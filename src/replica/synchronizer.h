@@ -16,7 +16,7 @@
 
 namespace zenith {
 
-// Enough packs of 2 MiB to fill 10 Gbit/s at a round trip of 100 ms. Each costs a thread.
+// Each costs a thread.
 inline constexpr int kDefaultParallelRequestCount = 64;
 
 // Returns the options of a fetcher whose many requests share one link, so that each may be slow.
