@@ -7,6 +7,8 @@ add_link_options(LINKER:--as-needed LINKER:-z,relro)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports false positives inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  # Boost.Asio uses fences that ThreadSanitizer does not model; its mutexes order the same accesses.
+  set_source_files_properties(src/http/connection.cc src/http/server.cc PROPERTIES COMPILE_OPTIONS -Wno-tsan)
 endif()
 
 if(ZENITH_SANITIZERS)

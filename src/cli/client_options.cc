@@ -38,6 +38,15 @@ void AddClientOptions(Command& command, ClientOptions& options) {
                        })
       .SetRequired();
   command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");
+  command.AddCustomOption("--peer-listen", "HOST:PORT",
+                          "Exchange blocks with the site's other workers; 0.0.0.0:0 picks a port",
+                          [&options](const std::string& address) -> Status {
+                            ZENITH_ASSIGN_OR_RETURN(options.peers.listen_address,
+                                                    ParseHostPort(address));
+                            return OkStatus();
+                          });
+  command.AddByteSizeOption("--peer-upload-rate", options.peers.upload_bytes_per_second,
+                            "Limit of the bytes per second sent to other workers");
   command
       .AddCustomOption("--no-prefetch", "",
                        "Fetch only what is read: no read-ahead, hints or access profiles",

@@ -8,6 +8,7 @@
 #include "client/file_reader.h"
 #include "client/manifest_poller.h"
 #include "client/revision_tracker.h"
+#include "fetch/peer_fetcher.h"
 
 namespace zenith {
 namespace {
@@ -151,6 +152,7 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   };
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
   ZENITH_ASSIGN_OR_RETURN(auto disk, OpenDiskCache(options));
+  ZENITH_ASSIGN_OR_RETURN(fetcher, AddPeerExchange(std::move(fetcher), options.peers, disk.get()));
   auto client = std::make_unique<ClientImpl>(std::move(options), std::move(errors),
                                              std::move(fetcher), std::move(disk));
   ZENITH_RETURN_IF_ERROR(client->Start());

@@ -6,11 +6,13 @@
 #include "base/signing.h"
 #include "base/text.h"
 #include "fetch/fetcher_options.h"
+#include "fetch/peer_options.h"
 
 namespace zenith {
 
 struct ClientOptions {
   FetcherOptions fetch;
+  PeerOptions peers;
   PublicKey trusted_root;
   std::string cache_directory;  // Created if missing.
   uint64_t cache_bytes = 20 * kGiB;

@@ -35,6 +35,8 @@ struct ProxyMetrics {
       GetLatencyHistogram("zenith_proxy_fetch_seconds", "Duration of successful object fetches.");
   Counter& dropped_hints =
       GetCounter("zenith_proxy_dropped_hints_total", "Prefetch hints dropped at the queue limit.");
+  Counter& peer_announcements = GetCounter("zenith_proxy_peer_announcements_total",
+                                           "Fetches that workers announced for peer exchange.");
   Gauge& pending_objects =
       GetGauge("zenith_proxy_pending_objects", "Objects that are queued or being fetched.");
 

@@ -16,6 +16,7 @@ using std::chrono::seconds;
 constexpr uint64_t kDemandRank = 0;
 // Hints are dropped beyond this. Requests are bounded by the server's connections.
 constexpr size_t kMaxPendingObjects = 32768;
+constexpr size_t kMaxIdleSources = 64;
 // An attempt no longer holds back those for other routes once it has received less than
 // kMinProgressBytes in one kProgressInterval.
 constexpr milliseconds kProgressInterval{1'500};
@@ -67,6 +68,7 @@ struct MissCollapser::Attempt {
   State state = State::kDeferred;
   std::vector<Callback> callbacks;
   std::shared_ptr<HttpCall> call;  // Set while bytes are expected.
+  FetchWindow::Fetch fetch;
   uint64_t watched_bytes = 0;
 };
 
@@ -95,6 +97,7 @@ void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const Ob
   for (const ObjectRef& object : absent_objects) {
     if (pending_objects_.contains(object.hash) || is_cached(object)) continue;
     if (pending_objects_.size() < kMaxPendingObjects) {
+      pending_objects_[object.hash].expected_size = object.size;
       JoinAttempt(object.hash, {upstream_url}, ++rank);
     } else {
       ProxyMetrics::Get().dropped_hints.Increment();
@@ -162,7 +165,9 @@ void MissCollapser::StartQueuedAttempts() {
       if (attempt && attempt->state == Attempt::State::kQueued) StartAttempt(attempt, source);
     }
   }
-  std::erase_if(sources_, [](const auto& item) { return item.second.window.IsIdle(); });
+  if (sources_.size() > kMaxIdleSources) {
+    std::erase_if(sources_, [](const auto& item) { return item.second.window.IsIdle(); });
+  }
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
 }
 
@@ -174,7 +179,8 @@ void MissCollapser::StartAttempt(const AttemptPointer& attempt, Source& source) 
   ProxyMetrics& metrics = ProxyMetrics::Get();
   (attempt->route.sibling_url.empty() ? metrics.upstream_fetches : metrics.sibling_fetches)
       .Increment();
-  source.window.RecordStart();
+  attempt->fetch = source.window.RecordStart(pending_objects_.at(attempt->hash).expected_size,
+                                             GetMonotonicTime());
   attempt->state = Attempt::State::kRunning;
   attempt->call =
       client_.Start(MakeObjectRequest(attempt->hash, attempt->route),
@@ -200,6 +206,8 @@ void MissCollapser::LoadFromDisk(const Hash& hash) {
 // The window stays occupied until the object is stored, so a slow disk slows the fetches down.
 void MissCollapser::FinishAttempt(const AttemptPointer& attempt,
                                   StatusOr<HttpClientResponse> result) {
+  const MonotonicTime end_time = GetMonotonicTime();
+  const uint64_t size = result.ok() ? result->body.size() : 0;
   const Status status = VerifyResult(attempt->hash, attempt->route, result);
   if (status.ok()) {
     DeliverObject(attempt->hash, cache_.Store(attempt->hash, std::move(result->body)), false);
@@ -207,7 +215,10 @@ void MissCollapser::FinishAttempt(const AttemptPointer& attempt,
     FailAttempt(attempt, status);
   }
   const std::lock_guard lock(mutex_);
-  sources_.at(attempt->GetSourceUrl()).window.RecordFinish();
+  FetchWindow& window = sources_.at(attempt->GetSourceUrl()).window;
+  if (status.ok())
+    window.RecordDelivery(attempt->fetch, size, result->time_to_first_byte, end_time);
+  window.RecordFinish(attempt->fetch);
   StartQueuedAttempts();
 }
 

@@ -57,6 +57,7 @@ class MissCollapser {
   using AttemptPointer = std::shared_ptr<Attempt>;
 
   struct PendingObject {
+    uint64_t expected_size = FetchWindow::kTypicalObjectBytes;
     bool is_loading = false;  // From the disk; attempts wait for the result.
     std::vector<AttemptPointer> attempts;
   };

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "base/json.h"
+#include "http/peer_protocol.h"
 #include "http/protocol.h"
 #include "proxy/allow_list.h"
+#include "proxy/announcement_handler.h"
+#include "proxy/connection_keeper.h"
 #include "proxy/hot_object_detector.h"
 #include "proxy/manifest_cache.h"
 #include "proxy/metrics.h"
@@ -14,18 +17,24 @@
 namespace zenith {
 namespace {
 
+constexpr int kWarmConnectionCount = 20;
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
 class SiteProxy final : public Proxy {
  public:
   SiteProxy(const ProxyOptions& options, std::unique_ptr<DiskCache> disk_cache,
-            std::unique_ptr<HttpClient> client)
+            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> object_client)
       : allow_list_(options.allowed_upstreams),
         hot_objects_(options.hot_bytes_per_second),
         cache_(std::move(disk_cache)),
-        client_(std::move(client)) {
+        client_(std::move(client)),
+        object_client_(std::move(object_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
+    for (const Url& upstream : options.allowed_upstreams) {
+      KeepConnectionsOpen(*client_, upstream.ToString(), 0);
+      KeepConnectionsOpen(*object_client_, upstream.ToString(), kWarmConnectionCount);
+    }
     ReportCacheMetrics({});
   }
 
@@ -34,6 +43,7 @@ class SiteProxy final : public Proxy {
     manifests_.Stop();
     misses_.Stop();
     client_->Stop();
+    object_client_->Stop();
   }
 
   Status Listen(const ProxyOptions& options) {
@@ -64,6 +74,9 @@ class SiteProxy final : public Proxy {
     }
     if (request.method == "POST" && resource == kPrefetchUrlPath) {
       return responder.Send(AcceptHints(*upstream_url, request));
+    }
+    if (request.method == "POST" && object && request.headers.Contains(kPeerPortHeader)) {
+      return announcements_.HandleRequest(*upstream_url, object->hash, request, responder);
     }
     if (request.method != "GET") {
       HttpResponse response = MakeTextResponse(405, "this proxy forwards only GET and HEAD");
@@ -183,8 +196,11 @@ class SiteProxy final : public Proxy {
   std::atomic<int> status_request_count_{0};
   ProxyCache cache_;
   const std::unique_ptr<HttpClient> client_;
+  // A pool of its own, so that no long poll occupies a connection that has left slow start.
+  const std::unique_ptr<HttpClient> object_client_;
   ManifestCache manifests_{client_.get()};
-  MissCollapser misses_{&cache_, client_.get()};
+  MissCollapser misses_{&cache_, object_client_.get()};
+  AnnouncementHandler announcements_{&cache_, &misses_};
   std::unique_ptr<HttpServer> server_;
 };
 
@@ -194,9 +210,11 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
                                                        .max_bytes = options.cache_bytes,
                                                        .max_entries = 14'000'000}));
-  ZENITH_ASSIGN_OR_RETURN(
-      auto client, HttpClient::Create({.max_idle_connections = 1024, .ca_file = options.ca_file}));
-  auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client));
+  const HttpClientOptions client_options{.max_idle_connections = 1024, .ca_file = options.ca_file};
+  ZENITH_ASSIGN_OR_RETURN(auto client, HttpClient::Create(client_options));
+  ZENITH_ASSIGN_OR_RETURN(auto object_client, HttpClient::Create(client_options));
+  auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client),
+                                           std::move(object_client));
   ZENITH_RETURN_IF_ERROR(proxy->Listen(options));
   return proxy;
 }

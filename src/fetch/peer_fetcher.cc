@@ -1,0 +1,89 @@
+#include "fetch/peer_fetcher.h"
+
+#include "fetch/peer_transfer.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxPeerTransfers = 256;  // Further fetches queue in the fallback.
+
+class PeerFetcher final : public Fetcher {
+ public:
+  PeerFetcher(std::unique_ptr<Fetcher> fallback, std::unique_ptr<HttpClient> http,
+              std::unique_ptr<PeerServer> server)
+      : server_(std::move(server)), http_(std::move(http)), fallback_(std::move(fallback)) {}
+
+  ~PeerFetcher() override { PeerFetcher::Stop(); }
+
+  void FetchObject(const ObjectRef& object, FetchPriority priority,
+                   BytesCallback callback) override {
+    if (!CanUsePeers(object)) return fallback_->FetchObject(object, priority, std::move(callback));
+    StartTransfer(object, {{0, object.size, object.hash}}, priority, std::move(callback));
+  }
+
+  void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks, FetchPriority priority,
+                   BytesCallback callback) override {
+    if (!CanUsePeers(pack) || blocks.size() > kMaxHintsPerRequest) {
+      return fallback_->FetchBlocks(pack, std::move(blocks), priority, std::move(callback));
+    }
+    StartTransfer(pack, std::move(blocks), priority, std::move(callback));
+  }
+
+  void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override {
+    fallback_->FetchManifest(request, std::move(callback));
+  }
+
+  void SendHints(std::span<const ObjectRef> objects) override { fallback_->SendHints(objects); }
+
+  void Schedule(Duration delay, std::function<void()> task) override {
+    fallback_->Schedule(delay, std::move(task));
+  }
+
+  void Stop() override {
+    server_->Stop();
+    http_->Stop();
+    fallback_->Stop();
+  }
+
+  SourceSelector& sources() override { return fallback_->sources(); }
+  FetchStatistics GetStatistics() const override { return fallback_->GetStatistics(); }
+
+ private:
+  bool CanUsePeers(const ObjectRef& object) const {
+    return object.size > 0 && transfer_count_ < kMaxPeerTransfers &&
+           !health_.IsPaused(GetMonotonicTime());
+  }
+
+  void StartTransfer(const ObjectRef& object, std::vector<BlockRange> blocks,
+                     FetchPriority priority, BytesCallback callback) {
+    ++transfer_count_;
+    std::make_shared<PeerTransfer>(
+        PeerContext{*fallback_, *http_, *server_, health_}, object, std::move(blocks), priority,
+        [this, callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
+          --transfer_count_;
+          callback(result);
+        })
+        ->Start();
+  }
+
+  PeerHealth health_;
+  std::atomic<int> transfer_count_{0};
+  const std::unique_ptr<PeerServer> server_;
+  const std::unique_ptr<HttpClient> http_;
+  const std::unique_ptr<Fetcher> fallback_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fallback,
+                                                   const PeerOptions& options, DiskCache* cache) {
+  if (!options.listen_address) return fallback;
+  if (fallback->sources().proxy_count() == 0) {
+    return InvalidArgumentError("peer exchange needs a --proxy, which introduces the peers");
+  }
+  ZENITH_ASSIGN_OR_RETURN(auto server, PeerServer::Start(options, cache));
+  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 128}));
+  return std::make_unique<PeerFetcher>(std::move(fallback), std::move(http), std::move(server));
+}
+
+}  // namespace zenith

@@ -1,0 +1,18 @@
+// Peer exchange: workers fetch blocks from each other instead of from their site's proxies.
+#pragma once
+
+#include <memory>
+
+#include "fetch/fetcher.h"
+#include "fetch/peer_options.h"
+#include "store/disk_cache.h"
+
+namespace zenith {
+
+// Returns a fetcher that serves `cache` to peers, tries peers first, and uses `fallback` for the
+// rest; or `fallback` itself if `options` has no listen address. Peers are never trusted. `cache`
+// is used until Stop().
+StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fallback,
+                                                   const PeerOptions& options, DiskCache* cache);
+
+}  // namespace zenith

@@ -1,0 +1,62 @@
+// One fetch of a run of blocks from peers.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fetch/fetcher.h"
+#include "fetch/peer_health.h"
+#include "fetch/peer_server.h"
+#include "http/client.h"
+
+namespace zenith {
+
+struct PeerContext {
+  Fetcher& fallback;
+  HttpClient& http;
+  PeerServer& server;
+  PeerHealth& health;
+};
+
+// Announces the run to the proxy that owns its pack, asks the peers named in the answer one after
+// another, verifies every block, and gets whatever is still missing from the fallback. Peers cost
+// it at most kMaxPeerTime. Keeps itself alive until its callback has run; its steps never overlap.
+class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
+ public:
+  static constexpr std::chrono::milliseconds kMaxPeerTime{3'000};
+
+  PeerTransfer(PeerContext context, const ObjectRef& object, std::vector<BlockRange> blocks,
+               FetchPriority priority, Fetcher::BytesCallback callback);
+
+  void Start();
+
+ private:
+  void Announce();
+  void HandleAnnouncement(const StatusOr<HttpClientResponse>& response);
+  void AskNextPeer();
+  void HandlePeerResponse(StatusOr<HttpClientResponse> response, Duration elapsed);
+  Status AcceptBlocks(HttpClientResponse response);
+  void FetchRemainder();
+  void Finish(const StatusOr<FetchedBytes>& result);
+  void FinishWithCollectedBytes();
+  bool IsWholeObject() const { return range_.size == object_.size; }
+
+  const PeerContext context_;
+  const ObjectRef object_;
+  const std::vector<BlockRange> blocks_;
+  const ByteRange range_;
+  const FetchPriority priority_;
+  const Fetcher::BytesCallback callback_;
+
+  std::shared_ptr<PeerServer::Download> download_;
+  MonotonicTime deadline_;  // Of the announcement, and then of the peers.
+  uint64_t sequence_number_ = 0;
+  bool was_miss_ = false;
+  std::deque<std::string> peer_addresses_;
+  std::vector<BlockRange> missing_blocks_;
+  std::string bytes_;  // Of `range_`, once any block has arrived.
+};
+
+}  // namespace zenith

@@ -1,0 +1,55 @@
+#include "proxy/fetch_window.h"
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+constexpr double kGain = 3;
+// Even a tiny object takes a connection.
+constexpr uint64_t kMinReservedBytes = 512 * kKiB;
+constexpr std::chrono::minutes kRoundTripLifetime{10};
+// Shorter delays are noise of the two hosts rather than a queue on the path.
+constexpr std::chrono::milliseconds kMinQueueDelay{5};
+
+}  // namespace
+
+bool FetchWindow::HasRoom(MissPriority priority) const {
+  if (priority == MissPriority::kHint) {
+    return reserved_bytes_ < window_bytes_ && fetch_count_ < kMaxFetches * 3 / 4;
+  }
+  return reserved_bytes_ < 2 * std::max(window_bytes_, kInitialBytes) && fetch_count_ < kMaxFetches;
+}
+
+FetchWindow::Fetch FetchWindow::RecordStart(uint64_t expected_size, MonotonicTime now) {
+  const Fetch fetch{std::clamp(expected_size, kMinReservedBytes, kMinBytes), delivered_bytes_, now};
+  reserved_bytes_ += fetch.reserved_bytes;
+  ++fetch_count_;
+  return fetch;
+}
+
+void FetchWindow::RecordDelivery(const Fetch& fetch, uint64_t size, Duration time_to_first_byte,
+                                 MonotonicTime now) {
+  delivered_bytes_ += size;
+  if (time_to_first_byte < round_trip_time_ || now > round_trip_expiry_) {
+    round_trip_time_ = time_to_first_byte;
+    round_trip_expiry_ = now + kRoundTripLifetime;
+  }
+  const double bytes_per_round_trip =
+      static_cast<double>(delivered_bytes_ - fetch.delivered_bytes_at_start) *
+      ToSeconds(round_trip_time_) / ToSeconds(std::max(now - fetch.start_time, Duration(1)));
+  // A low rate alone may mean few requests or new connections, so shrinking also takes a queue.
+  const bool has_queue = time_to_first_byte > round_trip_time_ * 3 / 2 + kMinQueueDelay;
+  if (kGain * bytes_per_round_trip > static_cast<double>(window_bytes_)) {
+    window_bytes_ = std::min(window_bytes_ + size, kMaxBytes);
+  } else if (has_queue) {
+    window_bytes_ = std::max(window_bytes_ - std::min(size / 2, window_bytes_), kMinBytes);
+  }
+}
+
+void FetchWindow::RecordFinish(const Fetch& fetch) {
+  reserved_bytes_ -= fetch.reserved_bytes;
+  --fetch_count_;
+}
+
+}  // namespace zenith

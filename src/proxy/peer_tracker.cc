@@ -1,0 +1,101 @@
+#include "proxy/peer_tracker.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "http/peer_protocol.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxHolders = 128;
+constexpr std::chrono::minutes kHolderLifetime{10};
+// Each worker prefers the same few peers for all objects, which lets it reuse its connections.
+constexpr uint64_t kPreferredPeerCount = 8;
+
+// One bit for each equal part of an object; a part of a usual pack is smaller than a block.
+constexpr uint64_t kPartCount = 256;
+using PartSet = std::bitset<kPartCount>;
+
+struct Holder {
+  std::string address;
+  uint64_t address_hash = 0;
+  PartSet parts;
+  MonotonicTime announce_time;
+};
+
+PartSet GetParts(uint64_t object_size, ByteRange range) {
+  const uint64_t first = range.offset * kPartCount / object_size;
+  const uint64_t last = (range.offset + range.size - 1) * kPartCount / object_size;
+  return (~PartSet() >> (kPartCount - (last - first + 1))) << first;
+}
+
+// Picks the holders that cover `parts` best, and then others to fall back on. Ties are decided by
+// rendezvous hashing, which spreads the requesters evenly.
+std::vector<std::string> ChoosePeers(std::vector<const Holder*> holders, const PartSet& parts,
+                                     uint64_t seed) {
+  std::vector<std::string> addresses;
+  PartSet uncovered = parts;
+  while (addresses.size() < kMaxPeersPerAnswer && !holders.empty()) {
+    auto best = holders.begin();
+    std::pair<size_t, uint64_t> best_score;
+    for (auto holder = holders.begin(); holder != holders.end(); ++holder) {
+      const PartSet covered = (*holder)->parts & uncovered;
+      const std::pair score(covered == uncovered ? kPartCount : covered.count(),
+                            MixBits((*holder)->address_hash ^ seed));
+      if (score > best_score) std::tie(best, best_score) = std::pair(holder, score);
+    }
+    addresses.push_back((*best)->address);
+    uncovered &= ~(*best)->parts;
+    if (uncovered.none()) uncovered = parts;
+    holders.erase(best);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+struct PeerTracker::Swarm {
+  std::mutex mutex;
+  std::vector<Holder> holders;  // Guarded by `mutex`.
+};
+
+PeerTracker::Answer PeerTracker::Announce(const ObjectRef& object, ByteRange range,
+                                          const std::string& address, MonotonicTime now) {
+  std::shared_ptr<Swarm> swarm = swarms_.Find(object.hash).value_or(nullptr);
+  if (!swarm) {
+    const std::lock_guard lock(creation_mutex_);
+    swarm = swarms_.Find(object.hash).value_or(std::make_shared<Swarm>());
+    swarms_.Insert(object.hash, swarm, kMaxHolders * sizeof(Holder));
+  }
+  const PartSet parts = GetParts(object.size, range);
+  const uint64_t address_hash = std::hash<std::string>()(address);
+
+  const std::lock_guard lock(swarm->mutex);
+  std::vector<Holder>& holders = swarm->holders;
+  std::erase_if(holders, [now](const Holder& holder) {
+    return now - holder.announce_time > kHolderLifetime;
+  });
+  std::vector<const Holder*> candidates;
+  candidates.reserve(holders.size());
+  for (const Holder& holder : holders) {
+    if (holder.address_hash != address_hash && (holder.parts & parts).any()) {
+      candidates.push_back(&holder);
+    }
+  }
+  const uint64_t seed = MixBits(address_hash + object.hash.GetPrefix() % kPreferredPeerCount);
+  Answer answer{++sequence_number_, ChoosePeers(std::move(candidates), parts, seed)};
+
+  auto own = std::ranges::find(holders, address_hash, &Holder::address_hash);
+  if (own == holders.end()) {
+    own = holders.size() < kMaxHolders
+              ? holders.emplace(holders.end())
+              : std::ranges::min_element(holders, {}, &Holder::announce_time);
+    *own = {address, address_hash};
+  }
+  own->parts |= parts;
+  own->announce_time = now;
+  return answer;
+}
+
+}  // namespace zenith

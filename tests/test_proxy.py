@@ -1,0 +1,116 @@
+"""The proxy as a process, with real mounts: sharding, failures, restarts and peer exchange."""
+
+import concurrent.futures
+import random
+import signal
+
+import pytest
+
+from harness import describe_tree, run_zenith, write_tree
+from harness.counting_server import CountingServer
+
+CONTENTS = {f"lib/{index:02}": random.Random(index).randbytes(500_000) for index in range(60)}
+TOTAL_BYTES = sum(map(len, CONTENTS.values()))
+
+
+@pytest.fixture
+def expected(cluster, tmp_path):
+    """Publishes CONTENTS, and returns the description of the tree."""
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", CONTENTS)
+    cluster.publish(source, "/release")
+    return describe_tree(source)
+
+
+@pytest.fixture
+def upstream(cluster, expected):
+    with CountingServer(cluster.origin.directory) as server:
+        yield server
+
+
+def read_concurrently(mounts):
+    with concurrent.futures.ThreadPoolExecutor(len(mounts)) as executor:
+        return list(executor.map(lambda mount: describe_tree(mount.path / "release"), mounts))
+
+
+@pytest.mark.sanitizers
+def test_each_object_crosses_the_wan_once_with_several_proxies(cluster, expected, upstream):
+    upstream.object_delay_seconds = 0.05
+    proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(3)]
+    mounts = [cluster.start_mount(sources=[upstream]) for _ in range(6)]
+    assert read_concurrently(mounts) == [expected] * len(mounts)
+    counts = upstream.get_object_request_counts()
+    assert sum(counts.values()) <= 1.05 * len(counts)
+    assert sum(proxy.get_metric("zenith_proxy_upstream_bytes_total") > 0 for proxy in proxies) > 1
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_reads_survive_the_failure_of_a_proxy(cluster, expected, fault):
+    proxies = [cluster.start_proxy() for _ in range(2)]
+    mounts = [cluster.start_mount() for _ in range(3)]
+    for mount in mounts:
+        assert (mount.path / "release/lib/00").read_bytes() == CONTENTS["lib/00"]
+    proxies[0].send_signal(fault)
+    assert read_concurrently(mounts) == [expected] * len(mounts)
+
+
+def test_the_cache_survives_a_kill_and_repairs_damage(cluster, expected, upstream):
+    proxy = cluster.start_proxy(allowed=[upstream])
+    assert read_concurrently([cluster.start_mount(sources=[upstream])]) == [expected]
+    proxy.kill()
+    largest = max(proxy.directory.iterdir(), key=lambda path: path.stat().st_size)
+    with open(largest, "r+b") as file:
+        file.seek(largest.stat().st_size // 2)
+        file.write(b"damage")
+    upstream.request_counts.clear()
+    proxy.start()
+    assert read_concurrently([cluster.start_mount(sources=[upstream])]) == [expected]
+    assert len(upstream.get_object_request_counts()) in (1, 2)
+
+
+def test_a_cache_smaller_than_the_job_stays_within_its_limit(cluster, expected):
+    proxy = cluster.start_proxy("--cache-size", "10M")
+    assert read_concurrently([cluster.start_mount() for _ in range(2)]) == [expected] * 2
+    assert sum(path.stat().st_size for path in proxy.directory.iterdir()) <= 10 << 20
+    assert proxy.stop() == 0
+
+
+def test_bad_options_name_their_cause(cluster, expected):
+    proxy = cluster.start_proxy()
+    allow = ["--allow", cluster.origin.url]
+    unused_directory = cluster.directory / "unused"
+    for arguments, message in [
+        ([unused_directory, "--listen", "127.0.0.1:0"], "--allow"),
+        ([unused_directory, "--listen", "3128", *allow], "HOST:PORT"),
+        ([unused_directory, "--listen", "127.0.0.1:0", "--allow", "ftp://host"], "scheme"),
+        ([unused_directory, "--listen", f"127.0.0.1:{proxy.port}", *allow], "already in use"),
+        ([unused_directory, "--listen", "127.0.0.1:0", *allow, "--ca-file", "absent"], "absent"),
+        ([proxy.directory, "--listen", "127.0.0.1:0", *allow], "in use by another process"),
+        ([cluster.trust_key, "--listen", "127.0.0.1:0", *allow], str(cluster.trust_key)),
+    ]:
+        result = run_zenith("proxy", *arguments, expected_exit_code=None, timeout=60)
+        assert result.returncode in (1, 2) and message in result.stderr
+
+
+def test_hot_packs_spread_to_siblings_without_crossing_the_wan_again(cluster, expected, upstream):
+    proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(3)]
+    for proxy in proxies:
+        proxy.arguments += ["--hot-rate", "1", "--sibling", ",".join(p.url for p in proxies)]
+        proxy.restart()
+    mounts = [cluster.start_mount("--no-prefetch", sources=[upstream]) for _ in range(8)]
+    assert read_concurrently(mounts) == [expected] * len(mounts)
+    assert sum(proxy.get_metric("zenith_proxy_sibling_fetches_total") for proxy in proxies) > 0
+    counts = upstream.get_object_request_counts()
+    assert sum(counts.values()) <= 1.05 * len(counts)
+
+
+@pytest.mark.sanitizers
+def test_peers_carry_the_bytes_and_their_failure_is_harmless(cluster, expected):
+    proxy = cluster.start_proxy()
+    peer_options = ["--peer-listen", "127.0.0.1:0"]
+    mounts = [cluster.start_mount(*peer_options) for _ in range(6)]
+    assert read_concurrently(mounts) == [expected] * len(mounts)
+    assert proxy.get_metric("zenith_http_response_bytes_total") < 3 * TOTAL_BYTES
+    for index, mount in enumerate(mounts):
+        mount.send_signal(signal.SIGSTOP if index % 2 else signal.SIGKILL)
+    assert read_concurrently([cluster.start_mount(*peer_options)]) == [expected]
