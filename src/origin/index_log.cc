@@ -72,10 +72,13 @@ StatusOr<std::unique_ptr<IndexLog>> IndexLog::Open(FileSystem& file_system,
                                                    size_t flush_key_count) {
   std::unique_ptr<IndexLog> log(new IndexLog(flush_key_count));
   ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  ZENITH_ASSIGN_OR_RETURN(log->file_, file_system.OpenFile(directory + "/log", OpenMode::kReadWrite));
+  ZENITH_ASSIGN_OR_RETURN(log->file_,
+                          file_system.OpenFile(directory + "/log", OpenMode::kReadWrite));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, log->file_->GetSize());
-  ZENITH_ASSIGN_OR_RETURN(log->table_, OffsetTable::Open(file_system, directory + "/runs", file_size));
-  const auto replay_record = [&log](uint64_t offset, std::span<const IndexEntry> entries) -> Status {
+  ZENITH_ASSIGN_OR_RETURN(log->table_,
+                          OffsetTable::Open(file_system, directory + "/runs", file_size));
+  const auto replay_record = [&log](uint64_t offset,
+                                    std::span<const IndexEntry> entries) -> Status {
     log->size_ = offset;
     ZENITH_RETURN_IF_ERROR(log->FlushTableIfFull());
     std::vector<KeyOffset> pairs;
@@ -102,12 +105,12 @@ Status IndexLog::Append(std::span<const IndexEntry> entries) {
   while (!entries.empty()) {
     const uint64_t offset = size_ + records.bytes().size();
     const size_t count = WriteRecord(records, entries);
-    for (const IndexEntry& entry : entries.first(count)) pairs.push_back({entry.hash.GetPrefix(), offset});
+    for (const IndexEntry& entry : entries.first(count))
+      pairs.push_back({entry.hash.GetPrefix(), offset});
     entries = entries.subspan(count);
   }
   ZENITH_RETURN_IF_ERROR(file_->WriteAt(size_, records.bytes()));
   size_ += records.bytes().size();
-  std::sort(pairs.begin(), pairs.end());
   table_->Insert(pairs);
   return OkStatus();
 }

@@ -36,18 +36,20 @@ StatusOr<std::unique_ptr<OffsetTable>> OffsetTable::Open(FileSystem& file_system
   std::ranges::sort(candidates, [](const Level& left, const Level& right) {
     return std::tie(left.log_begin, right.log_end) < std::tie(right.log_begin, left.log_end);
   });
+  std::vector<Level> levels;
   for (const Level& level : candidates) {
     const std::string path = table->MakeRunPath(level.log_begin, level.log_end);
-    if (level.log_begin == table->GetFlushedLogSize()) {
+    if (level.log_begin == (levels.empty() ? 0 : levels.back().log_end)) {
       StatusOr<SortedRun::Pointer> run = SortedRun::Open(file_system, path);
       if (run.ok()) {
-        table->levels_.push_back({level.log_begin, level.log_end, *std::move(run)});
+        levels.push_back({level.log_begin, level.log_end, *std::move(run)});
         continue;
       }
       LogWarning("discarding a file of the deduplication index: {}", run.status());
     }
     file_system.RemoveFile(path).IgnoreError();
   }
+  table->levels_ = std::make_shared<const std::vector<Level>>(std::move(levels));
   return table;
 }
 
@@ -55,25 +57,34 @@ OffsetTable::~OffsetTable() { stop_source_.request_stop(); }
 
 void OffsetTable::Insert(std::span<const KeyOffset> pairs) {
   const std::unique_lock lock(mutex_);
-  unflushed_pairs_.insert(pairs.begin(), pairs.end());
+  for (const KeyOffset& pair : pairs) {
+    auto& offsets = unflushed_offsets_[pair.key];
+    if (!offsets.empty() && offsets.back() == pair.offset) continue;
+    offsets.push_back(pair.offset);
+    ++unflushed_pair_count_;
+  }
 }
 
 Status OffsetTable::Flush(uint64_t log_size) {
   const uint64_t log_begin = GetFlushedLogSize();
   if (log_begin == log_size) return OkStatus();
-  // No lock is needed to read unflushed_pairs_, since only Insert and Flush write it.
-  auto next = unflushed_pairs_.cbegin();
-  const auto read_pair = [&]() -> std::optional<KeyOffset> {
-    if (next == unflushed_pairs_.cend()) return std::nullopt;
-    return *next++;
-  };
+  // No lock is needed to read unflushed_offsets_, since only Insert and Flush write it.
+  std::vector<KeyOffset> pairs;
+  for (const auto& [key, offsets] : unflushed_offsets_) {
+    for (const uint64_t offset : offsets) pairs.push_back({key, offset});
+  }
+  std::sort(pairs.begin(), pairs.end());
   ZENITH_ASSIGN_OR_RETURN(
       SortedRun::Pointer run,
-      SortedRun::Write(file_system_, MakeRunPath(log_begin, log_size), read_pair));
+      SortedRun::Write(file_system_, MakeRunPath(log_begin, log_size), pairs.size(),
+                       [next = pairs.begin()]() mutable { return *next++; }));
   {
     const std::unique_lock lock(mutex_);
-    levels_.push_back({log_begin, log_size, std::move(run)});
-    unflushed_pairs_.clear();
+    auto levels = std::make_shared<std::vector<Level>>(*levels_);
+    levels->push_back({log_begin, log_size, std::move(run)});
+    levels_ = std::move(levels);
+    unflushed_offsets_.clear();
+    unflushed_pair_count_ = 0;
   }
   // If the queue is full, the task that waits in it will see the new level.
   merge_thread_.TrySubmit([this] {
@@ -86,37 +97,41 @@ Status OffsetTable::Flush(uint64_t log_size) {
 
 StatusOr<std::vector<uint64_t>> OffsetTable::Find(uint64_t key, size_t max_count) const {
   std::vector<uint64_t> offsets;
-  std::vector<SortedRun::Pointer> runs;
+  std::shared_ptr<const std::vector<Level>> levels;
   {
     const std::shared_lock lock(mutex_);
-    for (auto pair = unflushed_pairs_.lower_bound({key, UINT64_MAX});
-         pair != unflushed_pairs_.end() && pair->key == key && offsets.size() < max_count; ++pair) {
-      offsets.push_back(pair->offset);
+    if (const auto found = unflushed_offsets_.find(key); found != unflushed_offsets_.end()) {
+      std::copy_n(found->second.rbegin(), std::min(found->second.size(), max_count),
+                  std::back_inserter(offsets));
     }
-    runs.reserve(levels_.size());
-    for (const Level& level : levels_) runs.push_back(level.run);
+    levels = levels_;
   }
-  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    ZENITH_RETURN_IF_ERROR((*run)->FindOffsets(key, max_count, offsets));
+  for (auto level = levels->rbegin(); level != levels->rend(); ++level) {
+    ZENITH_RETURN_IF_ERROR(level->run->FindOffsets(key, max_count, offsets));
   }
   return offsets;
 }
 
 uint64_t OffsetTable::GetFlushedLogSize() const {
-  const std::shared_lock lock(mutex_);
-  return levels_.empty() ? 0 : levels_.back().log_end;
+  const auto levels = GetLevels();
+  return levels->empty() ? 0 : levels->back().log_end;
 }
 
 size_t OffsetTable::GetUnflushedPairCount() const {
   const std::shared_lock lock(mutex_);
-  return unflushed_pairs_.size();
+  return unflushed_pair_count_;
 }
 
 uint64_t OffsetTable::GetPairCount() const {
   const std::shared_lock lock(mutex_);
-  uint64_t pair_count = unflushed_pairs_.size();
-  for (const Level& level : levels_) pair_count += level.run->pair_count();
+  uint64_t pair_count = unflushed_pair_count_;
+  for (const Level& level : *levels_) pair_count += level.run->pair_count();
   return pair_count;
+}
+
+std::shared_ptr<const std::vector<OffsetTable::Level>> OffsetTable::GetLevels() const {
+  const std::shared_lock lock(mutex_);
+  return levels_;
 }
 
 std::string OffsetTable::MakeRunPath(uint64_t log_begin, uint64_t log_end) const {
@@ -126,18 +141,14 @@ std::string OffsetTable::MakeRunPath(uint64_t log_begin, uint64_t log_end) const
 // Merges from the oldest level that is no larger than all newer ones together. Each merge thus at
 // least doubles the size of the file that holds a pair.
 Status OffsetTable::MergeNewestLevels() {
-  std::vector<Level> inputs;
-  size_t first_index = 0;
-  {
-    const std::shared_lock lock(mutex_);
-    first_index = levels_.size();
-    uint64_t newer_pair_count = 0;
-    for (size_t i = levels_.size(); i-- > 0;) {
-      if (levels_[i].run->pair_count() <= newer_pair_count) first_index = i;
-      newer_pair_count += levels_[i].run->pair_count();
-    }
-    inputs.assign(levels_.begin() + static_cast<ptrdiff_t>(first_index), levels_.end());
+  const auto snapshot = GetLevels();
+  size_t first_index = snapshot->size();
+  uint64_t newer_pair_count = 0;
+  for (size_t i = snapshot->size(); i-- > 0;) {
+    if ((*snapshot)[i].run->pair_count() <= newer_pair_count) first_index = i;
+    newer_pair_count += (*snapshot)[i].run->pair_count();
   }
+  const std::span<const Level> inputs = std::span(*snapshot).subspan(first_index);
   if (inputs.size() < kMinMergeLevelCount) return OkStatus();
 
   std::vector<SortedRun::Pointer> runs;
@@ -149,9 +160,11 @@ Status OffsetTable::MergeNewestLevels() {
                                    runs, stop_source_.get_token()));
   {
     const std::unique_lock lock(mutex_);
-    const auto first = levels_.begin() + static_cast<ptrdiff_t>(first_index);
+    auto levels = std::make_shared<std::vector<Level>>(*levels_);
+    const auto first = levels->begin() + static_cast<ptrdiff_t>(first_index);
     *first = output;
-    levels_.erase(first + 1, first + static_cast<ptrdiff_t>(inputs.size()));
+    levels->erase(first + 1, first + static_cast<ptrdiff_t>(inputs.size()));
+    levels_ = std::move(levels);
   }
   ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
   for (const Level& input : inputs) {

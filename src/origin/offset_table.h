@@ -1,7 +1,8 @@
 // A persistent multimap from 64-bit keys to offsets in an append-only log.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <memory>
@@ -31,6 +32,7 @@ class OffsetTable {
                                                      uint64_t log_size);
   ~OffsetTable();
 
+  // Offsets must not decrease.
   void Insert(std::span<const KeyOffset> pairs);
 
   // Writes the pairs in memory to a file. They must be all those below `log_size`.
@@ -56,14 +58,17 @@ class OffsetTable {
       : file_system_(file_system), directory_(std::move(directory)) {}
 
   std::string MakeRunPath(uint64_t log_begin, uint64_t log_end) const;
+  std::shared_ptr<const std::vector<Level>> GetLevels() const;
   Status MergeNewestLevels();
 
   FileSystem& file_system_;
   const std::string directory_;
 
-  mutable std::shared_mutex mutex_;  // Guards the next two members.
-  absl::btree_set<KeyOffset> unflushed_pairs_;
-  std::vector<Level> levels_;  // Adjacent ranges of the log, from offset 0 on.
+  mutable std::shared_mutex mutex_;  // Guards the next three members.
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint64_t, 1>> unflushed_offsets_;  // Ascending.
+  size_t unflushed_pair_count_ = 0;
+  // Adjacent ranges of the log, from offset 0 on. Replaced as a whole, so Find can keep a snapshot.
+  std::shared_ptr<const std::vector<Level>> levels_;
 
   std::stop_source stop_source_;
   ThreadPool merge_thread_{"index-merge", 1, 1};

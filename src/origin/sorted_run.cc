@@ -8,6 +8,21 @@ namespace {
 
 constexpr size_t kPagePairCount = 128;
 constexpr size_t kBufferPairCount = 16384;
+constexpr uint64_t kMaxFilteredPairCount = uint64_t{1} << 24;
+
+uint64_t GetFilterWordCount(uint64_t pair_count) {
+  return pair_count <= kMaxFilteredPairCount ? pair_count / 8 + 1 : 0;
+}
+
+// A key sets four bits of one word, for about 4% of false positives. Keys are uniform, so the high
+// half selects the word and the low half the bits.
+size_t GetFilterIndex(uint64_t key, uint64_t word_count) { return (key >> 32) * word_count >> 32; }
+
+uint64_t GetFilterMask(uint64_t key) {
+  uint64_t mask = 0;
+  for (int shift = 0; shift < 24; shift += 6) mask |= uint64_t{1} << (key >> shift & 63);
+  return mask;
+}
 
 template <typename Element>
 std::span<char> AsWritableChars(std::span<Element> elements) {
@@ -23,20 +38,21 @@ Status AppendElements(File& file, const std::vector<Element>& elements, uint64_t
   return OkStatus();
 }
 
-Status WriteRunFile(File& file, const SortedRun::PairSource& source) {
+Status WriteRunFile(File& file, uint64_t pair_count, const SortedRun::PairSource& source) {
   std::vector<KeyOffset> buffer;
   std::vector<uint64_t> trailer;
+  std::vector<uint64_t> filter(GetFilterWordCount(pair_count));
   uint64_t file_size = 0;
-  uint64_t pair_count = 0;
-  for (;; ++pair_count) {
-    ZENITH_ASSIGN_OR_RETURN(const std::optional<KeyOffset> pair, source());
-    if (!pair) break;
-    if (pair_count % kPagePairCount == 0) trailer.push_back(pair->key);
-    buffer.push_back(*pair);
+  for (uint64_t i = 0; i < pair_count; ++i) {
+    ZENITH_ASSIGN_OR_RETURN(const KeyOffset pair, source());
+    if (i % kPagePairCount == 0) trailer.push_back(pair.key);
+    if (!filter.empty()) filter[GetFilterIndex(pair.key, filter.size())] |= GetFilterMask(pair.key);
+    buffer.push_back(pair);
     if (buffer.size() < kBufferPairCount) continue;
     ZENITH_RETURN_IF_ERROR(AppendElements(file, buffer, file_size));
     buffer.clear();
   }
+  trailer.insert(trailer.end(), filter.begin(), filter.end());
   trailer.push_back(pair_count);
   ZENITH_RETURN_IF_ERROR(AppendElements(file, buffer, file_size));
   ZENITH_RETURN_IF_ERROR(AppendElements(file, trailer, file_size));
@@ -72,13 +88,19 @@ StatusOr<SortedRun::Pointer> SortedRun::Open(FileSystem& file_system, const std:
 
   const uint64_t page_count = (run->pair_count_ + kPagePairCount - 1) / kPagePairCount;
   const uint64_t pairs_size = run->pair_count_ * sizeof(KeyOffset);
-  if (run->pair_count_ > size || pairs_size + (page_count + 1) * sizeof(uint64_t) != size) {
+  const uint64_t filter_offset = pairs_size + page_count * sizeof(uint64_t);
+  const uint64_t filter_word_count = GetFilterWordCount(run->pair_count_);
+  if (run->pair_count_ > size ||
+      filter_offset + (filter_word_count + 1) * sizeof(uint64_t) != size) {
     return DataLossError("{} has {} bytes, which do not hold {} pairs", path, size,
                          run->pair_count_);
   }
   run->page_keys_.resize(page_count);
   ZENITH_RETURN_IF_ERROR(
       run->file_->ReadAt(pairs_size, AsWritableChars(std::span(run->page_keys_))).status());
+  run->filter_.resize(filter_word_count);
+  ZENITH_RETURN_IF_ERROR(
+      run->file_->ReadAt(filter_offset, AsWritableChars(std::span(run->filter_))).status());
   if (!std::ranges::is_sorted(run->page_keys_)) {
     return DataLossError("the page keys of {} are not sorted", path);
   }
@@ -86,11 +108,11 @@ StatusOr<SortedRun::Pointer> SortedRun::Open(FileSystem& file_system, const std:
 }
 
 StatusOr<SortedRun::Pointer> SortedRun::Write(FileSystem& file_system, const std::string& path,
-                                              const PairSource& source) {
+                                              uint64_t pair_count, const PairSource& source) {
   const std::string temporary_path = path + ".tmp";
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
                           file_system.OpenFile(temporary_path, OpenMode::kTruncate));
-  Status status = WriteRunFile(*file, source);
+  Status status = WriteRunFile(*file, pair_count, source);
   if (status.ok()) status = file_system.RenameFile(temporary_path, path);
   if (!status.ok()) {
     file_system.RemoveFile(temporary_path).IgnoreError();
@@ -103,17 +125,19 @@ StatusOr<SortedRun::Pointer> SortedRun::Merge(FileSystem& file_system, const std
                                               std::span<const Pointer> runs,
                                               const std::stop_token& stop_token) {
   std::vector<RunCursor> cursors(runs.size());
+  uint64_t pair_count = 0;
   for (size_t i = 0; i < runs.size(); ++i) {
     cursors[i].run = runs[i].get();
+    pair_count += runs[i]->pair_count();
     ZENITH_RETURN_IF_ERROR(cursors[i].Refill());
   }
-  return Write(file_system, path, [&]() -> StatusOr<std::optional<KeyOffset>> {
+  return Write(file_system, path, pair_count, [&]() -> StatusOr<KeyOffset> {
     RunCursor* lowest = nullptr;
     for (RunCursor& cursor : cursors) {
       if (cursor.pairs.empty()) continue;
       if (lowest == nullptr || cursor.pairs.front() < lowest->pairs.front()) lowest = &cursor;
     }
-    if (lowest == nullptr) return std::nullopt;
+    ZENITH_CHECK(lowest != nullptr);
     const KeyOffset pair = lowest->pairs.front();
     lowest->pairs = lowest->pairs.subspan(1);
     if (lowest->pairs.empty()) {
@@ -126,6 +150,10 @@ StatusOr<SortedRun::Pointer> SortedRun::Merge(FileSystem& file_system, const std
 
 Status SortedRun::FindOffsets(uint64_t key, size_t max_count,
                               std::vector<uint64_t>& offsets) const {
+  if (!filter_.empty() &&
+      (GetFilterMask(key) & ~filter_[GetFilterIndex(key, filter_.size())]) != 0) {
+    return OkStatus();
+  }
   // The pairs of `key` may begin in the page before the first one whose key is not lower.
   size_t page = std::ranges::lower_bound(page_keys_, key) - page_keys_.begin();
   if (page > 0) --page;

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -25,20 +24,21 @@ struct KeyOffset {
   }
 };
 
-// The file holds the pairs, the first key of every page, and the pair count, in host byte order.
-// Only the page keys are kept in memory: one byte per 16 pairs. Pairs carry no checksum, so damage
-// yields missing or wrong offsets, but never a crash. Thread-safe.
+// The file holds the pairs, the first key of every page, a Bloom filter and the pair count, in host
+// byte order. The page keys stay in memory, at one byte per 16 pairs. So does the filter, at one
+// byte per pair, which is why only runs of up to 16 million pairs have one. Nothing has a checksum,
+// so damage yields missing or wrong offsets, but never a crash. Thread-safe.
 class SortedRun {
  public:
   using Pointer = std::shared_ptr<const SortedRun>;
-  // Yields pairs in ascending order, then std::nullopt.
-  using PairSource = std::function<StatusOr<std::optional<KeyOffset>>()>;
+  // Yields pairs in ascending order.
+  using PairSource = std::function<StatusOr<KeyOffset>()>;
 
   static StatusOr<Pointer> Open(FileSystem& file_system, const std::string& path);
 
-  // Writes the pairs of `source` to `path`, which appears complete or not at all.
+  // Writes `pair_count` pairs from `source` to `path`, which appears complete or not at all.
   static StatusOr<Pointer> Write(FileSystem& file_system, const std::string& path,
-                                 const PairSource& source);
+                                 uint64_t pair_count, const PairSource& source);
 
   // Writes the union of `runs` to `path`, in constant memory per run.
   static StatusOr<Pointer> Merge(FileSystem& file_system, const std::string& path,
@@ -56,6 +56,7 @@ class SortedRun {
   std::unique_ptr<File> file_;
   uint64_t pair_count_ = 0;
   std::vector<uint64_t> page_keys_;
+  std::vector<uint64_t> filter_;
 };
 
 }  // namespace zenith
