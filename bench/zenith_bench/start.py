@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-from . import deployment, jobs, results, workers, workspace
+from . import deployment, jobs, profiles, results, workers, workspace
 from .cvmfs import Cvmfs
 from .deployment import Deployment, deploy_system
 from .jobs import Job
@@ -47,7 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--fault", choices=FAULT_SIGNALS,
                        help="applied to the first proxy during cold-proxy")
     group.add_argument("--fault-time", type=float, default=1, metavar="SECONDS")
-    for module in (deployment, workers, jobs, workspace):
+    for module in (deployment, workers, jobs, profiles, workspace):
         module.add_arguments(parser)
 
 
@@ -117,9 +117,12 @@ def run_command(arguments: argparse.Namespace) -> None:
     records: list[results.Record] = []
     for name in arguments.job or ["synthetic"]:
         job = jobs.create_job(paths, name, arguments)
+        for system in systems:
+            system.publish_tree(job.tree)
+            if arguments.profile and isinstance(system, Zenith):
+                profiles.publish_profile(paths, system, job, arguments)
         for _ in range(arguments.repeats):
             for system in systems:
-                system.publish_tree(job.tree)
                 with deploy_system(paths, system, arguments) as deployed:
                     measurements = measure_states(deployed, job, previous_job, arguments)
                 for state, measurement in measurements.items():

@@ -42,8 +42,9 @@ class System(abc.ABC):
     def count_proxy_requests(self, site: Site) -> int:
         """Returns the number of requests that the proxies have received so far."""
 
-    def wrap_job_command(self, mount_point: Path, command: Command) -> Command:
-        return command
+    def get_job_launcher(self, mount_point: Path) -> Command:
+        """Returns the words that precede the command of a job."""
+        return []
 
 
 class LocalDisk(System):

@@ -40,7 +40,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--cores-per-worker", type=int, default=0,
                        help="confine each mount and its jobs to this many cores")
     group.add_argument("--cache-size-mb", type=int, help="default: that of the system")
-    group.add_argument("--pinned", action="store_true", help="start jobs with `zenith run`")
+    group.add_argument("--pinned", action=argparse.BooleanOptionalAction, default=True,
+                       help="start jobs with `zenith run`, not on the live mount")
     group.add_argument("--timeout", type=float, default=900, metavar="SECONDS",
                        help="a job fails after this time (default: %(default)s)")
 
@@ -80,8 +81,8 @@ class Worker:
             subprocess.run(["umount", "--lazy", "--no-canonicalize", self.mount_point], check=False)
             self._is_mounted = False
 
-    def run_command(self, prefix: Path, command: Command,
-                    expected_output: str | None = None) -> float:
+    def run_command(self, prefix: Path, command: Command, expected_output: str | None = None,
+                    launcher: Command = ()) -> float:
         """Runs `command` with the mount at `prefix`. Returns its CPU time in seconds."""
         home_directory = Path(tempfile.mkdtemp(prefix="home-", dir=self.directory))
         bound = ["unshare", "--mount", "sh", "-c", BIND_SCRIPT, "sh", str(self.mount_point),
@@ -90,9 +91,9 @@ class Worker:
                 open(home_directory / "stderr", "w+", errors="replace") as errors:
             child = subprocess.Popen(
                 [*self._affinity, "timeout", "--signal=KILL", str(self._arguments.timeout),
-                 *self._system.wrap_job_command(self.mount_point, bound)], cwd=home_directory,
-                env=build_job_environment(home_directory), stdin=subprocess.DEVNULL,
-                stdout=output, stderr=errors)
+                 *(launcher or self._system.get_job_launcher(self.mount_point)), *bound],
+                cwd=home_directory, env=build_job_environment(home_directory),
+                stdin=subprocess.DEVNULL, stdout=output, stderr=errors)
             _, wait_status, usage = os.wait4(child.pid, 0)
             child.returncode = os.waitstatus_to_exitcode(wait_status)
             output.seek(0)

@@ -10,6 +10,7 @@ import shutil
 import signal
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from .network import SERVER_ADDRESS, Namespace
@@ -93,8 +94,8 @@ class ZenithClient(System):
                 *([f"--cache-size={cache_size_mb}M"] if cache_size_mb else []),
                 *self._variant.mount_options]
 
-    def wrap_job_command(self, mount_point: Path, command: Command) -> Command:
-        return [self.binary, "run", mount_point, "--", *command] if self._pinned else command
+    def get_job_launcher(self, mount_point: Path) -> Command:
+        return [self.binary, "run", mount_point, "--"] if self._pinned else []
 
 
 class Zenith(ZenithClient):
@@ -143,17 +144,29 @@ class Zenith(ZenithClient):
             "--trust", directory / "keys" / "root.pub", "--upstream", ORIGIN_URL]))
         wait_until(is_current, "the replica to serve the origin's revision", timeout_s=1800)
 
-    def _create_repository(self, tree: Tree, directory: Path) -> None:
-        run_checked([self.binary, "init", directory / "origin", "--name", "bench.example.org",
-                     "--keys", directory / "keys"])
+    @contextlib.contextmanager
+    def _serve_origin(self, directory: Path) -> Iterator[None]:
+        """Runs the origin during the `with` block, and then brings the replica up to date."""
         namespace = Namespace(os.getpid())
         with ProcessGroup(self._workspace.make_directory("publish")) as group:
             self._start_origin(group, namespace, directory)
-            publish_releases(self.binary, ORIGIN_URL, directory / "keys" / "publisher.key", tree)
+            yield
             self._start_replica(group, namespace, directory)
             for role in ("replica", "origin"):
                 group.send_signal(role, signal.SIGTERM)
                 wait_until(lambda: group.send_signal(role, 0) == 0, f"the {role} to stop")
+
+    def publish_directory(self, source: Path, path: str) -> None:
+        """Publishes into this run's copy of the current repository."""
+        with self._serve_origin(self.repository):
+            run_checked([self.binary, "publish", ORIGIN_URL, source, "--path", path,
+                         "--key", self.repository / "keys" / "publisher.key"])
+
+    def _create_repository(self, tree: Tree, directory: Path) -> None:
+        run_checked([self.binary, "init", directory / "origin", "--name", "bench.example.org",
+                     "--keys", directory / "keys"])
+        with self._serve_origin(directory):
+            publish_releases(self.binary, ORIGIN_URL, directory / "keys" / "publisher.key", tree)
         # The replica's verified objects equal the origin's, so one copy on disk is enough.
         for replica_file in (directory / "replica").glob("objects/*/*"):
             origin_file = directory / "origin" / replica_file.relative_to(directory / "replica")
