@@ -34,7 +34,7 @@ RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal, Durati
       handler_(std::move(handler)),
       on_disconnect_(std::move(on_disconnect)),
       max_reader_count_(std::clamp<size_t>(GetCoreCount(), 1, kMaxReaderCount)),
-      max_poll_time_(GetCoreCount() > 1 ? max_poll_time : Duration(0)),
+      poll_policy_(max_poll_time, HasIdleCore),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
       metadata_pool_("fuse-metadata", kMaxBlockedRequestsPerPool),
@@ -80,17 +80,19 @@ void RequestLoop::RunReader(size_t reader_index) {
     is_wakeup_pending_ = false;
   }
   int backlog_count = 0;
+  bool may_poll = false;
   while (!is_stopping_) {
     size_t size = TryReadRequest(buffer);
     backlog_count = size == 0 ? 0 : backlog_count + 1;
-    if (size == 0) size = WaitForRequest(buffer);
+    if (size == 0) size = WaitForRequest(buffer, may_poll);
     if (size == 0) continue;
     const Request request(buffer.first(size));
     if (backlog_count >= kBacklogRequestCount || IsLargeRead(request)) {
       backlog_count = 0;
       if (!has_listener_) WakeReader();
     }
-    DispatchRequest(request);
+    // A job that waits for a fetch sends no request soon.
+    may_poll = DispatchRequest(request);
     RequestJournal::ClearBuffer(buffer);
   }
 }
@@ -107,9 +109,9 @@ size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
   return 0;
 }
 
-size_t RequestLoop::WaitForRequest(std::span<char> buffer) {
+size_t RequestLoop::WaitForRequest(std::span<char> buffer, bool may_poll) {
   if (!has_listener_.exchange(true)) {
-    const size_t size = ListenForRequest(buffer);
+    const size_t size = ListenForRequest(buffer, may_poll);
     has_listener_ = false;
     return size;
   }
@@ -123,12 +125,20 @@ size_t RequestLoop::WaitForRequest(std::span<char> buffer) {
   return 0;
 }
 
-size_t RequestLoop::ListenForRequest(std::span<char> buffer) {
-  const MonotonicTime poll_deadline = GetMonotonicTime() + max_poll_time_;
+size_t RequestLoop::ListenForRequest(std::span<char> buffer, bool may_poll) {
+  const MonotonicTime start_time = GetMonotonicTime();
+  const Duration poll_time = may_poll ? poll_policy_.GetPollTime(start_time) : Duration::zero();
+  if (poll_time > Duration::zero()) {
+    size_t size = 0;
+    while (size == 0 && !is_stopping_ && GetMonotonicTime() - start_time < poll_time)
+      size = TryReadRequest(buffer);
+    poll_policy_.RecordPoll(size > 0);
+    if (size > 0) return size;
+  }
   std::array<pollfd, 2> events = {
       {{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
   while (!is_stopping_) {
-    if (GetMonotonicTime() >= poll_deadline) poll(events.data(), events.size(), -1);
+    poll(events.data(), events.size(), -1);
     if (const size_t size = TryReadRequest(buffer); size > 0) return size;
   }
   return 0;
@@ -147,13 +157,13 @@ void RequestLoop::WakeReader() {
   }
 }
 
-void RequestLoop::DispatchRequest(const Request& request) {
-  if (handler_(request, /*may_block=*/false)) return;
+bool RequestLoop::DispatchRequest(const Request& request) {
+  if (handler_(request, /*may_block=*/false)) return true;
   if (const std::optional<size_t> slot_index = journal_.StoreRequest(request)) {
     SubmitSlot(*slot_index);
-    return;
+    return false;
   }
-  handler_(request, /*may_block=*/true);
+  return handler_(request, /*may_block=*/true);
 }
 
 void RequestLoop::SubmitSlot(size_t slot_index) {

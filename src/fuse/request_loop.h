@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "fuse/channel.h"
+#include "fuse/poll_policy.h"
 #include "fuse/request_journal.h"
 
 namespace zenith {
@@ -44,10 +45,11 @@ class RequestLoop {
   // These return the size of the request read into `buffer`. The first returns 0 if none is
   // queued, and the second if the loop is stopping.
   size_t TryReadRequest(std::span<char> buffer);
-  size_t WaitForRequest(std::span<char> buffer);
-  size_t ListenForRequest(std::span<char> buffer);
+  size_t WaitForRequest(std::span<char> buffer, bool may_poll);
+  size_t ListenForRequest(std::span<char> buffer, bool may_poll);
   void WakeReader();
-  void DispatchRequest(const Request& request);
+  // Returns false if the request went to a pool.
+  bool DispatchRequest(const Request& request);
   void SubmitSlot(size_t slot_index);
 
   const Channel& channel_;
@@ -55,7 +57,7 @@ class RequestLoop {
   const RequestHandler handler_;
   const std::function<void()> on_disconnect_;
   const size_t max_reader_count_;
-  const Duration max_poll_time_;
+  PollPolicy poll_policy_;  // Used by the one reader that has set has_listener_.
   FileDescriptor stop_event_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_listener_ = false;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "base/clock.h"
+
+namespace zenith {
+
+// Decides how long a reader polls for the next request before it sleeps. Polling saves the wakeup
+// of an idle core, which is half the cost of a request, but it delays any job that needs the core.
+// So it is used only while a core is idle and requests do arrive in time
+// (journal/fuse-requests.md). Not thread-safe.
+class PollPolicy {
+ public:
+  // `has_idle_core` is called at most once per millisecond.
+  PollPolicy(Duration max_poll_time, std::function<bool()> has_idle_core)
+      : max_poll_time_(max_poll_time), has_idle_core_(std::move(has_idle_core)) {}
+
+  Duration GetPollTime(MonotonicTime now);
+  // Call after each poll of non-zero length.
+  void RecordPoll(bool has_found_request);
+
+ private:
+  const Duration max_poll_time_;
+  const std::function<bool()> has_idle_core_;
+  MonotonicTime next_sample_time_;
+  int busy_score_ = 0;
+  int miss_count_ = 0;  // Consecutive polls that found no request.
+  int skip_count_ = 0;  // Requests to wait for without polling.
+};
+
+// True if this process may use several cores, and no runnable thread of the machine lacks a core.
+bool HasIdleCore();
+
+}  // namespace zenith
