@@ -146,9 +146,12 @@ def test_readers_notice_no_kill_of_the_supervisor_and_no_reload(cluster, mount):
                 wait_until(lambda: mount.get_status()["supervisor_pid"] == status["worker_pid"])
                 run_zenith("reload", mount.path)
                 time.sleep(0.2)
-        assert mount.get_status()["restart_count"] == 10
+        status = mount.get_status()
+        assert status["restart_count"] == 10
+        os.kill(status["supervisor_pid"], signal.SIGTERM)
+        wait_until(lambda: f" {mount.path} " not in Path("/proc/self/mountinfo").read_text())
     finally:
-        subprocess.run(["umount", "--force", "--lazy", mount.path], check=True)
+        mount.kill()
 
 
 def test_stalled_request_and_switch_survive_a_kill(cluster):

@@ -28,6 +28,7 @@ Status ResumeMount(const Handover& handover, const WorkerMain& worker_main) {
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (handover.is_trial) return OkStatus();
+  Supervisor::BlockSignals();
   return SuperviseMount(handover, state_file.state(), worker_main, nullptr);
 }
 

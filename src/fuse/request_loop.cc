@@ -13,7 +13,7 @@
 namespace zenith {
 namespace {
 
-constexpr int kMaxBlockedRequestsPerPool = 256;
+constexpr int kMaxBlockedRequestsPerPool = 1024;
 constexpr int kMaxBlockedControlRequests = 32;
 // Decompressing this much takes longer than waking a second reader.
 constexpr uint32_t kLargeReadBytes = 64 * 1024;
