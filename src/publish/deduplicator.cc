@@ -6,14 +6,16 @@ namespace {
 constexpr uint64_t kWindowBytes = 64 * kMiB;
 constexpr uint64_t kItemOverheadBytes = 1024;
 constexpr uint64_t kTypicalCompressionRatio = 3;
+constexpr uint64_t kNearBlockCount = 8;
 // Just below the load limit of a hash table with 2^20 slots, which takes 65 MiB.
 constexpr size_t kPiecesPerGeneration = 900'000;
 
 StoredCopy DescribeCopy(const Extent& extent) {
   const BlockRef& block = *extent.block;
-  const double stored_bytes =
-      static_cast<double>(extent.length) * block.stored_size / block.content_size;
-  return {block.pack.hash.GetPrefix(), stored_bytes / static_cast<double>(block.pack.size)};
+  const uint64_t pack_id = block.pack.hash.GetPrefix();
+  const double block_fraction = static_cast<double>(extent.length) / block.content_size;
+  return {{pack_id, block_fraction * block.stored_size / static_cast<double>(block.pack.size)},
+          {pack_id + 1 + block.pack_offset, block_fraction}};
 }
 
 }  // namespace
@@ -21,6 +23,7 @@ StoredCopy DescribeCopy(const Extent& extent) {
 Deduplicator::Deduplicator(const ReuseOptions& reuse_options, const LayoutOptions& layout_options,
                            PackWriter& pack_writer, TreeAssembler& assembler, PublishStats& stats)
     : policy_(reuse_options),
+      block_bytes_(layout_options.block_bytes),
       region_bytes_(layout_options.pack_bytes * kTypicalCompressionRatio),
       pack_writer_(pack_writer),
       assembler_(assembler),
@@ -52,16 +55,24 @@ Status Deduplicator::CloseWindow() {
 }
 
 ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece) {
-  const uint64_t position = std::exchange(closed_position_, closed_position_ + piece.bytes.size());
   ReuseCandidate candidate{.content_id = piece.hash.GetPrefix(),
                            .size = static_cast<uint32_t>(piece.bytes.size()),
                            .is_unchanged = piece.is_unchanged};
   for (const Extent& copy : piece.copies) candidate.copies.push_back(DescribeCopy(copy));
+  const bool shares_block = pack_writer_.IsSmallPiece(candidate.size);
   if (const LocalPiece* local = FindLocalPiece(piece.hash)) {
+    // Even ids are packs and odd ones blocks. No id that comes from a hash is this small.
+    const uint64_t block_number = shares_block ? local->shared_position / block_bytes_ : 0;
+    const double size = candidate.size;
     candidate.copies.push_back(
-        {local->position / region_bytes_, candidate.size / static_cast<double>(region_bytes_)});
+        {{2 * (local->position / region_bytes_), size / static_cast<double>(region_bytes_)},
+         shares_block
+             ? ContainerShare{2 * block_number + 1, size / static_cast<double>(block_bytes_)}
+             : ContainerShare{candidate.content_id, 1}});
   } else if (piece.copies.empty()) {
-    RememberLocalPiece(piece.hash, {.position = position});
+    RememberLocalPiece(piece.hash, {.position = new_bytes_, .shared_position = new_shared_bytes_});
+    new_bytes_ += candidate.size;
+    if (shares_block) new_shared_bytes_ += candidate.size;
     stats_.new_bytes += candidate.size;
   }
   return candidate;
@@ -76,7 +87,9 @@ Status Deduplicator::WriteWindow(const Window& window) {
       std::vector<PlannedExtent> extents;
       extents.reserve(item.pieces.size());
       for (const Piece& piece : item.pieces) {
-        extents.push_back(piece.is_zero_run ? PlannedExtent() : WritePiece(piece, *decision++));
+        extents.push_back(piece.is_zero_run
+                              ? PlannedExtent()
+                              : WritePiece(piece, *decision++, item.source.entry.size));
         extents.back().extent.length = piece.bytes.size();
       }
       ZENITH_RETURN_IF_ERROR(assembler_.AddItem(std::move(item), std::move(extents)));
@@ -86,24 +99,28 @@ Status Deduplicator::WriteWindow(const Window& window) {
   return OkStatus();
 }
 
-PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision) {
-  const uint64_t position =
-      std::exchange(written_position_, written_position_ + piece.bytes.size());
+PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision, uint64_t file_size) {
   const bool is_reused = decision != ReusePolicy::kStore;
   if (is_reused && static_cast<size_t>(decision) < piece.copies.size()) {
+    pack_writer_.SkipPiece(piece.bytes.size(), file_size);
     return {.extent = piece.copies[decision]};
   }
-  const LocalPiece* local = FindLocalPiece(piece.hash);
-  PieceLocation location = local != nullptr ? local->location : PieceLocation();
+  const LocalPiece* found = FindLocalPiece(piece.hash);
+  LocalPiece local = found != nullptr ? *found : LocalPiece{new_bytes_, new_shared_bytes_};
   // A copy that this publish has just stored is as near as another one would be.
-  if (location.block == nullptr || (!is_reused && position - local->position > region_bytes_)) {
-    if (location.block != nullptr || !piece.copies.empty()) {
+  if (local.location.block != nullptr &&
+      (is_reused || written_bytes_ - local.written_position <= kNearBlockCount * block_bytes_)) {
+    pack_writer_.SkipPiece(piece.bytes.size(), file_size);
+  } else {
+    if (local.location.block != nullptr || !piece.copies.empty()) {
       stats_.rewritten_bytes += piece.bytes.size();
     }
-    location = pack_writer_.AddPiece(piece.bytes);
-    RememberLocalPiece(piece.hash, {position, location});
+    local.location = pack_writer_.AddPiece(piece.bytes, file_size);
+    local.written_position = written_bytes_;
+    written_bytes_ += piece.bytes.size();
+    RememberLocalPiece(piece.hash, local);
   }
-  return {{.block_offset = location.block_offset}, std::move(location.block)};
+  return {{.block_offset = local.location.block_offset}, std::move(local.location.block)};
 }
 
 Deduplicator::LocalPiece* Deduplicator::FindLocalPiece(const Hash& hash) {

@@ -29,7 +29,10 @@ class Deduplicator {
 
   // A piece that this publish stores.
   struct LocalPiece {
-    uint64_t position = 0;   // The number of content bytes before it in the source.
+    // The values of new_bytes_, new_shared_bytes_ and written_bytes_ before it.
+    uint64_t position = 0;
+    uint64_t shared_position = 0;
+    uint64_t written_position = 0;
     PieceLocation location;  // Without a block until its window is written.
   };
 
@@ -37,14 +40,15 @@ class Deduplicator {
   Status CloseWindow();
   ReuseCandidate MakeCandidate(const Piece& piece);
   Status WriteWindow(const Window& window);
-  PlannedExtent WritePiece(const Piece& piece, int decision);
+  PlannedExtent WritePiece(const Piece& piece, int decision, uint64_t file_size);
 
   LocalPiece* FindLocalPiece(const Hash& hash);
   void RememberLocalPiece(const Hash& hash, LocalPiece piece);
 
   ReusePolicy policy_;
-  // The content that one pack typically holds. The packs of this publish do not exist yet when the
-  // policy runs, so ranges of positions of this size stand in for them.
+  // The blocks and packs of this publish do not exist yet when the policy runs, so ranges of
+  // positions of these sizes stand in for them.
+  const uint64_t block_bytes_;
   const uint64_t region_bytes_;
   PackWriter& pack_writer_;
   TreeAssembler& assembler_;
@@ -53,8 +57,9 @@ class Deduplicator {
   Window open_window_;
   uint64_t open_window_bytes_ = 0;
   Window closed_window_;
-  uint64_t closed_position_ = 0;
-  uint64_t written_position_ = 0;
+  uint64_t new_bytes_ = 0;
+  uint64_t new_shared_bytes_ = 0;  // Those in pieces that share a block.
+  uint64_t written_bytes_ = 0;
   absl::flat_hash_map<Hash, LocalPiece> recent_pieces_;
   absl::flat_hash_map<Hash, LocalPiece> older_pieces_;
 };

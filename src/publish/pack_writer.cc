@@ -6,6 +6,11 @@ namespace zenith {
 namespace {
 
 constexpr size_t kCompressingBlocksPerThread = 8;
+// A gap is this many blocks' worth of skipped content. It ends a block or pack that has reached its
+// normal size divided by its divisor.
+constexpr uint64_t kGapBlockCount = 2;
+constexpr uint64_t kMinBlockDivisor = 8;
+constexpr uint64_t kMinPackDivisor = 4;
 
 }  // namespace
 
@@ -15,22 +20,38 @@ PackWriter::PackWriter(const LayoutOptions& options, int thread_count, PackConsu
       consumer_(std::move(consumer)),
       pool_("compress", thread_count) {}
 
-PieceLocation PackWriter::AddPiece(std::string_view bytes) {
-  if (bytes.size() >= options_.block_bytes / 2) {
+PackWriter::Stream& PackWriter::GetStream(uint64_t file_size) {
+  return streams_[file_size >= options_.pack_bytes / 2 ? 1 : 0];
+}
+
+void PackWriter::SkipPiece(uint64_t size, uint64_t file_size) {
+  GetStream(file_size).skipped_bytes += size;
+}
+
+PieceLocation PackWriter::AddPiece(std::string_view bytes, uint64_t file_size) {
+  Stream& stream = GetStream(file_size);
+  OpenBlock& shared_block = stream.shared_block;
+  if (std::exchange(stream.skipped_bytes, 0) >= kGapBlockCount * options_.block_bytes) {
+    if (shared_block.content.size() >= options_.block_bytes / kMinBlockDivisor) {
+      CompressBlock(stream, std::exchange(shared_block, {}));
+    }
+    stream.is_after_gap = true;
+  }
+  if (!IsSmallPiece(bytes.size())) {
     auto block = std::make_shared<PendingBlock>();
-    CompressBlock({block, std::string(bytes)});
+    CompressBlock(stream, {block, std::string(bytes)});
     return {block, 0};
   }
-  if (shared_block_.content.size() + bytes.size() > options_.block_bytes) {
-    CompressBlock(std::exchange(shared_block_, {}));
+  if (shared_block.content.size() + bytes.size() > options_.block_bytes) {
+    CompressBlock(stream, std::exchange(shared_block, {}));
   }
-  if (shared_block_.block == nullptr) {
-    shared_block_.block = std::make_shared<PendingBlock>();
-    shared_block_.content.reserve(options_.block_bytes);
+  if (shared_block.block == nullptr) {
+    shared_block.block = std::make_shared<PendingBlock>();
+    shared_block.content.reserve(options_.block_bytes);
   }
-  const auto block_offset = static_cast<uint32_t>(shared_block_.content.size());
-  shared_block_.content += bytes;
-  return {shared_block_.block, block_offset};
+  const auto block_offset = static_cast<uint32_t>(shared_block.content.size());
+  shared_block.content += bytes;
+  return {shared_block.block, block_offset};
 }
 
 bool PackWriter::IsResolved(const PendingBlock& block) {
@@ -52,15 +73,20 @@ void PackWriter::Finish() {
 }
 
 void PackWriter::FlushOpenBlocks() {
-  if (shared_block_.block != nullptr) CompressBlock(std::exchange(shared_block_, {}));
-  while (!compressing_blocks_.empty()) PackOldestBlock();
-  if (!pack_blocks_.empty()) SealPack();
+  for (Stream& stream : streams_) {
+    if (stream.shared_block.block != nullptr) {
+      CompressBlock(stream, std::exchange(stream.shared_block, {}));
+    }
+    while (!compressing_blocks_.empty()) PackOldestBlock();
+    if (!stream.pack_blocks.empty()) SealPack(stream);
+  }
 }
 
-void PackWriter::CompressBlock(OpenBlock open_block) {
+void PackWriter::CompressBlock(Stream& stream, OpenBlock open_block) {
   if (compressing_blocks_.size() >= max_compressing_count_) PackOldestBlock();
   auto stored = std::make_shared<std::promise<std::string>>();
-  compressing_blocks_.push_back({open_block.block, stored->get_future()});
+  compressing_blocks_.push_back(
+      {&stream, std::exchange(stream.is_after_gap, false), open_block.block, stored->get_future()});
   pool_.Submit([this, stored, input = std::move(open_block)] {
     std::string bytes = EncodeBlock(input.content, options_.zstd_level);
     input.block->ref.content_size = input.content.size();
@@ -74,18 +100,22 @@ void PackWriter::PackOldestBlock() {
   CompressingBlock oldest = std::move(compressing_blocks_.front());
   compressing_blocks_.pop_front();
   const std::string stored = oldest.stored.get();
-  if (!pack_blocks_.empty() && pack_bytes_.size() + stored.size() > options_.pack_bytes) SealPack();
-  if (pack_blocks_.empty()) pack_bytes_.reserve(options_.pack_bytes);
-  oldest.block->ref.pack_offset = pack_bytes_.size();
-  pack_bytes_ += stored;
-  pack_blocks_.push_back(std::move(oldest.block));
+  Stream& stream = *oldest.stream;
+  const uint64_t max_bytes = options_.pack_bytes / (oldest.is_after_gap ? kMinPackDivisor : 1);
+  if (!stream.pack_blocks.empty() && stream.pack_bytes.size() + stored.size() > max_bytes) {
+    SealPack(stream);
+  }
+  if (stream.pack_blocks.empty()) stream.pack_bytes.reserve(options_.pack_bytes);
+  oldest.block->ref.pack_offset = stream.pack_bytes.size();
+  stream.pack_bytes += stored;
+  stream.pack_blocks.push_back(std::move(oldest.block));
 }
 
-void PackWriter::SealPack() {
+void PackWriter::SealPack(Stream& stream) {
   auto promise = std::make_shared<std::promise<ObjectRef>>();
   const std::shared_future<ObjectRef> pack = promise->get_future();
-  for (const auto& block : std::exchange(pack_blocks_, {})) block->pack = pack;
-  pool_.Submit([this, promise, bytes = std::exchange(pack_bytes_, {})]() mutable {
+  for (const auto& block : std::exchange(stream.pack_blocks, {})) block->pack = pack;
+  pool_.Submit([this, promise, bytes = std::exchange(stream.pack_bytes, {})]() mutable {
     const ObjectRef ref = MakeObjectRef(bytes);
     promise->set_value(ref);
     consumer_(ref, std::move(bytes));

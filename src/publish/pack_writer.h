@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <future>
@@ -32,6 +33,10 @@ struct PieceLocation {
 
 // Groups pieces into blocks, compresses those in parallel, and concatenates them in order into
 // packs. The packs depend only on the sequence of calls. Not thread-safe.
+//
+// A later release pays for the whole of a pack that it uses a part of, so a pack should hold
+// content that is replaced together. Large files therefore get packs of their own, and a pack ends
+// early where the source continues after a long stretch of deduplicated content.
 class PackWriter {
  public:
   // Receives each pack, on any thread. It may block to slow the writer down.
@@ -39,8 +44,12 @@ class PackWriter {
 
   PackWriter(const LayoutOptions& options, int thread_count, PackConsumer consumer);
 
-  // Copies `bytes`, at most kMaxBlockContentBytes, into a block.
-  PieceLocation AddPiece(std::string_view bytes);
+  // Copies `bytes`, at most kMaxBlockContentBytes of a file of `file_size` bytes, into a block.
+  PieceLocation AddPiece(std::string_view bytes, uint64_t file_size);
+  // Notes that the next piece of the source is stored elsewhere.
+  void SkipPiece(uint64_t size, uint64_t file_size);
+  // True if a piece of this size shares its block with its neighbors.
+  bool IsSmallPiece(uint64_t size) const { return size < options_.block_bytes / 2; }
 
   // True if ResolveBlock would neither wait nor end a pack early.
   static bool IsResolved(const PendingBlock& block);
@@ -55,24 +64,33 @@ class PackWriter {
     std::shared_ptr<PendingBlock> block;
     std::string content;
   };
+  // A sequence of packs.
+  struct Stream {
+    OpenBlock shared_block;      // Collects small pieces.
+    uint64_t skipped_bytes = 0;  // Since the last piece that was added.
+    bool is_after_gap = false;   // Applies to the next block.
+    std::string pack_bytes;
+    std::vector<std::shared_ptr<PendingBlock>> pack_blocks;
+  };
   struct CompressingBlock {
+    Stream* stream;
+    bool is_after_gap;
     std::shared_ptr<PendingBlock> block;
     std::future<std::string> stored;
   };
 
-  void CompressBlock(OpenBlock open_block);
+  Stream& GetStream(uint64_t file_size);
+  void CompressBlock(Stream& stream, OpenBlock open_block);
   void PackOldestBlock();
-  void SealPack();
+  void SealPack(Stream& stream);
   void FlushOpenBlocks();
 
   const LayoutOptions options_;
   const size_t max_compressing_count_;
   const PackConsumer consumer_;
 
-  OpenBlock shared_block_;  // Collects small pieces.
+  std::array<Stream, 2> streams_;  // For small and for large files.
   std::deque<CompressingBlock> compressing_blocks_;
-  std::string pack_bytes_;
-  std::vector<std::shared_ptr<PendingBlock>> pack_blocks_;
   ThreadPool pool_;
 };
 

@@ -1,30 +1,23 @@
 #include "publish/reuse_policy.h"
 
-#include <algorithm>
-#include <tuple>
-#include <utility>
+#include <absl/container/flat_hash_set.h>
 
-#include "absl/container/flat_hash_set.h"
+#include <algorithm>
+#include <utility>
 
 namespace zenith {
 namespace {
 
-// What the current window would reference in one pack.
-struct PackUse {
-  uint64_t pack_id = 0;
-  double utilization = 0;  // By the previous, current and next window.
-  double current_utilization = 0;
-  double current_bytes = 0;
-  bool has_unchanged_piece = false;
-};
+// A block id and a content id.
+using CopyKey = std::pair<uint64_t, uint64_t>;
 
-// Returns the index of the copy in the most used pack, or kStore if there is no copy.
+// Returns the index of the copy whose pack and block are used most.
 int ChooseCopy(const ReuseCandidate& piece,
                const absl::flat_hash_map<uint64_t, double>& utilization) {
-  if (piece.copies.empty()) return ReusePolicy::kStore;
-  if (piece.is_unchanged) return 0;
-  const auto* best = std::ranges::max_element(
-      piece.copies, {}, [&](const StoredCopy& copy) { return utilization.at(copy.pack_id); });
+  if (piece.is_unchanged || piece.copies.size() == 1) return 0;
+  const auto* best = std::ranges::max_element(piece.copies, {}, [&](const StoredCopy& copy) {
+    return utilization.at(copy.pack.id) * utilization.at(copy.block.id);
+  });
   return static_cast<int>(best - piece.copies.begin());
 }
 
@@ -41,76 +34,95 @@ void ReusePolicy::AddWindow(std::vector<ReuseCandidate> window) {
   windows_.push_back(std::move(window));
 }
 
-ReusePolicy::PackUtilization ReusePolicy::GetPossibleUtilization() const {
-  PackUtilization utilization = previous_utilization_;
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> counted;
-  for (const Window& window : windows_) {
+ReusePolicy::Utilization ReusePolicy::GetPossibleUtilization() const {
+  Utilization utilization = previous_utilization_;
+  absl::flat_hash_set<CopyKey> counted;
+  for (const auto& window : windows_) {
     for (const ReuseCandidate& piece : window) {
       for (const StoredCopy& copy : piece.copies) {
-        if (counted.emplace(copy.pack_id, piece.content_id).second) {
-          utilization[copy.pack_id] += copy.pack_fraction;
-        }
+        if (!counted.emplace(copy.block.id, piece.content_id).second) continue;
+        utilization[copy.pack.id] += copy.pack.fraction;
+        utilization[copy.block.id] += copy.block.fraction;
       }
     }
   }
   return utilization;
 }
 
-bool ReusePolicy::TrySpendBudget(double utilization, double size, bool has_unchanged_piece) {
-  if (utilization >= options_.sufficient_utilization) return false;
-  const bool is_stray = utilization < options_.stray_utilization && !has_unchanged_piece;
-  double& budget_bytes =
-      is_stray && size <= stray_budget_bytes_ ? stray_budget_bytes_ : budget_bytes_;
-  if (size > budget_bytes) return false;
-  budget_bytes -= size;
-  return true;
+void ReusePolicy::AbandonContainers(ContainerShare StoredCopy::*kind, double sufficient_utilization,
+                                    bool may_use_stray_budget, std::vector<Reference>& references) {
+  struct Container {
+    double utilization = 0;
+    double current_bytes = 0;
+    bool has_unchanged_piece = false;
+    bool is_abandoned = false;
+  };
+  absl::flat_hash_map<uint64_t, Container> containers;
+  for (const Reference& reference : references) {
+    if (reference.is_abandoned) continue;
+    Container& container = containers[(reference.copy.*kind).id];
+    container.utilization += (reference.copy.*kind).fraction;
+    if (reference.is_current) container.current_bytes += reference.size;
+    container.has_unchanged_piece |= reference.is_unchanged;
+  }
+  std::vector<std::pair<double, uint64_t>> ranking;
+  for (const auto& [id, container] : containers) {
+    const double utilization = container.utilization + previous_utilization_[id];
+    if (utilization < sufficient_utilization) ranking.emplace_back(utilization, id);
+  }
+  std::ranges::sort(ranking);
+  for (const auto& [utilization, id] : ranking) {
+    Container& container = containers[id];
+    const bool uses_stray_budget = may_use_stray_budget && !container.has_unchanged_piece &&
+                                   container.current_bytes <= stray_budget_bytes_;
+    double& budget_bytes = uses_stray_budget ? stray_budget_bytes_ : budget_bytes_;
+    container.is_abandoned = container.current_bytes <= budget_bytes;
+    if (container.is_abandoned) budget_bytes -= container.current_bytes;
+  }
+  for (Reference& reference : references) {
+    reference.is_abandoned |=
+        reference.is_current && containers[(reference.copy.*kind).id].is_abandoned;
+  }
 }
 
 std::vector<int> ReusePolicy::DecideWindow() {
-  const PackUtilization possible_utilization = GetPossibleUtilization();
-  const Window& current = windows_.front();
-  std::vector<int> decisions;
-  absl::flat_hash_map<uint64_t, PackUse> uses;
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> counted;
-  for (const Window& window : windows_) {
-    for (const ReuseCandidate& piece : window) {
+  const Utilization possible_utilization = GetPossibleUtilization();
+  std::vector<Reference> references;
+  absl::flat_hash_map<CopyKey, size_t> reference_indexes;
+  std::vector<int> decisions(windows_.front().size(), kStore);
+  std::vector<std::pair<size_t, size_t>> piece_references;  // Of the current window, as indexes.
+  for (const auto& window : windows_) {
+    const bool is_current = &window == &windows_.front();
+    for (size_t index = 0; index < window.size(); ++index) {
+      const ReuseCandidate& piece = window[index];
+      if (piece.copies.empty()) continue;
       const int choice = ChooseCopy(piece, possible_utilization);
-      if (&window == &current) decisions.push_back(choice);
-      if (choice == kStore) continue;
       const StoredCopy& copy = piece.copies[choice];
-      if (!counted.emplace(copy.pack_id, piece.content_id).second) continue;
-      PackUse& use = uses[copy.pack_id];
-      use.utilization += copy.pack_fraction;
-      if (&window != &current) continue;
-      use.current_utilization += copy.pack_fraction;
-      use.current_bytes += piece.size;
-      use.has_unchanged_piece |= piece.is_unchanged;
-    }
-  }
-
-  std::vector<PackUse> ranked_uses;
-  for (auto& [pack_id, use] : uses) {
-    use.pack_id = pack_id;
-    use.utilization += previous_utilization_[pack_id];
-    if (use.current_bytes > 0) ranked_uses.push_back(use);
-  }
-  std::ranges::sort(ranked_uses, {},
-                    [](const PackUse& use) { return std::tie(use.utilization, use.pack_id); });
-  previous_utilization_.clear();
-  for (const PackUse& use : ranked_uses) {
-    if (!TrySpendBudget(use.utilization, use.current_bytes, use.has_unchanged_piece)) {
-      previous_utilization_[use.pack_id] = use.current_utilization;
-    }
-  }
-
-  for (size_t index = 0; index < current.size(); ++index) {
-    int& decision = decisions[index];
-    if (decision != kStore &&
-        !previous_utilization_.contains(current[index].copies[decision].pack_id)) {
-      decision = kStore;
+      const auto [found, is_new] =
+          reference_indexes.try_emplace({copy.block.id, piece.content_id}, references.size());
+      if (is_new) references.push_back({copy, piece.size, is_current});
+      references[found->second].is_unchanged |= piece.is_unchanged;
+      if (!is_current) continue;
+      decisions[index] = choice;
+      piece_references.emplace_back(index, found->second);
     }
   }
   windows_.pop_front();
+
+  // Stray packs are the cheapest to leave. Blocks come next: every worker pays for them.
+  AbandonContainers(&StoredCopy::pack, options_.stray_utilization, true, references);
+  AbandonContainers(&StoredCopy::block, options_.sufficient_block_utilization, false, references);
+  AbandonContainers(&StoredCopy::pack, options_.sufficient_pack_utilization, false, references);
+
+  previous_utilization_.clear();
+  for (const Reference& reference : references) {
+    if (!reference.is_current || reference.is_abandoned) continue;
+    previous_utilization_[reference.copy.pack.id] += reference.copy.pack.fraction;
+    previous_utilization_[reference.copy.block.id] += reference.copy.block.fraction;
+  }
+  for (const auto& [piece_index, reference_index] : piece_references) {
+    if (references[reference_index].is_abandoned) decisions[piece_index] = kStore;
+  }
   return decisions;
 }
 

@@ -1,30 +1,37 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <deque>
 #include <vector>
-
-#include "absl/container/flat_hash_map.h"
-#include "absl/container/inlined_vector.h"
 
 namespace zenith {
 
 // See journal/deduplication.md for the measurements behind the defaults.
 struct ReuseOptions {
-  // A pack of which the publish uses at least this fraction is always reused.
-  double sufficient_utilization = 0.5;
+  // A block or pack of which the publish uses at least this fraction is always reused.
+  double sufficient_block_utilization = 0.5;
+  double sufficient_pack_utilization = 0.6;
   // Bytes that may be stored again per byte of new content. This bounds the storage overhead.
-  double rewrite_ratio = 0.35;
+  double rewrite_ratio = 0.48;
   // Bytes that may be stored again per byte of known content, so that a release with little new
-  // content can still avoid packs of which it uses less than `stray_utilization`.
-  double stray_rewrite_ratio = 0.01;
+  // content can still avoid the packs of which it uses less than `stray_utilization`.
+  double stray_rewrite_ratio = 0.005;
   double stray_utilization = 0.125;
 };
 
-// One place in which a piece is already stored.
+// The part of a container, a block or a pack, that a piece takes up.
+struct ContainerShare {
+  uint64_t id = 0;  // Differs between any two containers.
+  double fraction = 0;
+};
+
+// One location at which a piece is already stored.
 struct StoredCopy {
-  uint64_t pack_id = 0;      // Any value that identifies the pack.
-  double pack_fraction = 0;  // The share of the pack's size that the piece accounts for.
+  ContainerShare pack;
+  ContainerShare block;
 };
 
 struct ReuseCandidate {
@@ -33,16 +40,15 @@ struct ReuseCandidate {
   // The piece is at the same path in the previous revision, stored as `copies[0]`. Only new content
   // elsewhere in the publish can make it move.
   bool is_unchanged = false;
-  absl::InlinedVector<StoredCopy, 2> copies;  // Preferred first. Empty for new content.
+  absl::InlinedVector<StoredCopy, 1> copies;  // Preferred first. Empty for new content.
 };
 
 // Decides which known pieces a publish references and which it stores again.
 //
-// A site downloads whole packs, so a release that uses a small part of many old packs starts
-// slowly. The policy sees the pieces in directory order, one window at a time, measures how much of
-// each old pack the previous, current and next window use, and abandons the least used packs first,
-// as far as the budget of ReuseOptions allows. Memory is proportional to the windows held. Not
-// thread-safe.
+// A worker downloads whole blocks and a site whole packs, so a release that uses a small part of
+// many old ones starts slowly. The policy sees the pieces in directory order, one window at a time,
+// measures how much of each container the previous, current and next window use, and abandons the
+// least used ones as far as the budget allows. Memory follows the windows held. Not thread-safe.
 class ReusePolicy {
  public:
   // The decision to store a piece rather than reference one of its copies.
@@ -57,18 +63,28 @@ class ReusePolicy {
   std::vector<int> DecideWindow();
 
  private:
-  using Window = std::vector<ReuseCandidate>;
-  using PackUtilization = absl::flat_hash_map<uint64_t, double>;
+  using Utilization = absl::flat_hash_map<uint64_t, double>;
 
-  // Returns the utilization of each pack if every piece that has a copy in it used that copy.
-  PackUtilization GetPossibleUtilization() const;
+  // The pieces that would reference one copy of one content.
+  struct Reference {
+    StoredCopy copy;
+    uint32_t size = 0;
+    bool is_current = false;  // One of them is in the oldest window.
+    bool is_unchanged = false;
+    bool is_abandoned = false;
+  };
 
-  // Deducts `size` from the budget if a pack with this utilization is worth abandoning.
-  bool TrySpendBudget(double utilization, double size, bool has_unchanged_piece);
+  // Returns the utilization of each container if every piece that has a copy in it used that copy.
+  Utilization GetPossibleUtilization() const;
+
+  // Abandons the references of the current window into those containers of one `kind` that are used
+  // less than `sufficient_utilization`, the least used first.
+  void AbandonContainers(ContainerShare StoredCopy::*kind, double sufficient_utilization,
+                         bool may_use_stray_budget, std::vector<Reference>& references);
 
   const ReuseOptions options_;
-  std::deque<Window> windows_;
-  PackUtilization previous_utilization_;
+  std::deque<std::vector<ReuseCandidate>> windows_;
+  Utilization previous_utilization_;
   double budget_bytes_ = 0;
   double stray_budget_bytes_ = 0;
 };

@@ -9,16 +9,20 @@ namespace {
 
 using Window = std::vector<ReuseCandidate>;
 
-// Appends `count` distinct pieces of 1000 bytes, each a hundredth of every pack in `pack_ids`.
+// Appends `count` distinct pieces of 1000 bytes. Each fills a block, and a hundredth of every pack
+// in `pack_ids`.
 void AppendPieces(Window& window, int count, const std::vector<uint64_t>& pack_ids,
                   bool is_unchanged = false) {
   static uint64_t next_content_id = 0;
+  static uint64_t next_block_id = 1'000'000;
   for (int index = 0; index < count; ++index) {
     ReuseCandidate& piece = window.emplace_back();
     piece.content_id = next_content_id++;
     piece.size = 1000;
     piece.is_unchanged = is_unchanged;
-    for (const uint64_t pack_id : pack_ids) piece.copies.push_back({pack_id, 0.01});
+    for (const uint64_t pack_id : pack_ids) {
+      piece.copies.push_back({{pack_id, 0.01}, {next_block_id++, 1}});
+    }
   }
 }
 
@@ -46,11 +50,21 @@ TEST(ReusePolicyTest, SpendsALimitedBudgetOnTheLeastUsedPack) {
   Window window;
   AppendPieces(window, 30, {1});
   AppendPieces(window, 20, {2});
-  AppendPieces(window, 100, {});
+  AppendPieces(window, 80, {});
   const std::vector<int> decisions = DecideAlone(window);
   EXPECT_EQ(decisions[0], 0);
   EXPECT_EQ(decisions[30], ReusePolicy::kStore);
-  EXPECT_EQ(CountStored(decisions), 120);
+  EXPECT_EQ(CountStored(decisions), 100);
+}
+
+TEST(ReusePolicyTest, AbandonsABarelyUsedBlockOfAWellUsedPack) {
+  Window window;
+  AppendPieces(window, 90, {1});
+  window[7].copies[0].block.fraction = 0.2;
+  AppendPieces(window, 10, {});
+  const std::vector<int> decisions = DecideAlone(window);
+  EXPECT_EQ(decisions[7], ReusePolicy::kStore);
+  EXPECT_EQ(CountStored(decisions), 11);
 }
 
 TEST(ReusePolicyTest, PrefersTheCopyInTheMoreUsedPack) {

@@ -5,8 +5,8 @@
 namespace zenith {
 namespace {
 
-// About 100 MiB of memory. Beyond it, a pack that fills slowly is ended early.
-constexpr uint64_t kMaxPendingWeight = 400'000;
+// About 50 MiB of memory. Beyond it, a pack that fills slowly is ended early.
+constexpr uint64_t kMaxPendingWeight = 150'000;
 
 bool IsResolved(const PlannedExtent& extent) {
   return extent.pending_block == nullptr || PackWriter::IsResolved(*extent.pending_block);
