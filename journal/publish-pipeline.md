@@ -1,0 +1,48 @@
+# The publish pipeline
+
+## Problem
+
+CernVM-FS needed 111 s and 531 CPU seconds for a 7.3 GB corpus, after 67 s to copy it in, and 323 s for
+a million tiny files. A publish must also fit in 2 GB of memory whatever the size of the tree, and the
+packs must follow directory order although many threads produce them.
+
+## Design
+
+One thread scans and cuts the tree into batches, a pool reads, chunks and hashes them and asks the origin
+for copies, one thread decides and orders, a pool compresses, and 16 connections upload. Each stage hands
+its results on in source order, so the objects do not depend on timing or on the number of threads.
+
+| Decision | Alternative, and why not |
+|---|---|
+| Read each byte once, and hold two windows of 64 MiB while the reuse policy looks ahead. | Hashing everything first would give the policy a global view, but reads new content twice and needs memory per file. |
+| Split files over 8 MiB at fixed offsets, and chunk the segments in parallel. | Chunking a whole file on one thread keeps about two more chunks per segment after an insertion (3%, estimated), but limits one large file to one core. Only the file's SHA-256 stays serial. |
+| Find zero runs in the content. | `SEEK_HOLE` would save reading holes, but hashing them costs more than that, and a sparse file would get other extents than its dense copy. |
+| Unpack a tar archive into one temporary file, and sort its members in SQLite. | Packing in archive order needs no temporary space, but makes locality depend on the producer, and uploads members that a later one replaces. LMDB would do, but its mapped pages count as resident memory. |
+| Recognize private keys by deriving the public key from every candidate. | File names miss a renamed key. Refusing every Zenith key would block test fixtures. The search costs 1.4% of the CPU time. |
+| Compare inode, size, mtime and ctime after each read, and wait out the clock tick of a very recent write. | mtime alone misses a writer that restores it. |
+
+## Where the time goes
+
+The corpus (9.2 GB, 6.1 GB distinct), by `perf`: zstd 55%, SHA-256 18%, the kernel 15%, chunking 3%. The
+publisher used 85 to 95 CPU seconds, and the origin 40 more to verify and store. zstd level 3 alone needs 50
+of them, so the publisher is within twice that floor.
+
+With a million files of 500 bytes the profile is flat. The scanning thread and the ordering thread each take
+21% of 30 CPU seconds, so about 6 s is the floor on any number of cores. Parallel `stat` calls and catalog
+encoding would lower it; they were not tried.
+
+## What libarchive 3.6 does not check
+
+- An archive that ends between two members reads as complete. The reader therefore requires the
+  end-of-archive marker; a test truncates an archive every 256 bytes.
+- Its gzip filter ignores the CRC. The input goes through zlib's `gzread` first, which passes other formats on.
+- It stops at the end marker, before the checksum of a compressed stream. `read_concatenated_archives` makes it
+  read to the end.
+- In a UTF-8 locale it normalizes pax names. In the C locale it warns and keeps the bytes, so that one
+  warning is accepted.
+
+## A bug
+
+The first version reused the extents of unchanged files without asking the origin. After the origin lost a
+pack, publishing the same directory again, which is the obvious repair, failed every time. Each batch now
+checks those packs first.
