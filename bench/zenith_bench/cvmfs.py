@@ -120,7 +120,8 @@ def add_tree(tree: Tree, directory: Path) -> None:
     for release in tree.releases:
         (markers / release).mkdir()
         (markers / release / ".cvmfscatalog").touch()
-    root_catalog_hash = manifest.read_text(errors="replace").splitlines()[0].removeprefix("C")
+    published = (directory / "storage" / ".cvmfspublished").read_text(errors="replace")
+    root_catalog_hash = published.splitlines()[0].removeprefix("C")
     run_checked(["unshare", "--mount", "sh", "-c", SYNC_SCRIPT, "sh", markers, tree.directory,
                  union, REPOSITORY_NAME, "cvmfs_swissknife", "sync", "-f", "overlayfs",
                  "-u", union, "-s", union, "-c", directory / "empty", "-b", root_catalog_hash,

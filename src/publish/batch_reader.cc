@@ -15,6 +15,16 @@ bool HasSameContentAsBase(const BatchItem& item) {
          item.base->content_hash == item.source.entry.content_hash;
 }
 
+// Returns whether `extent` holds the bytes of `piece`. The origin names only the newest copies, so
+// `extent` need not be one of them.
+bool HasCopyInEqualBlock(const Piece& piece, const Extent& extent) {
+  return std::ranges::any_of(piece.copies, [&extent](const Extent& copy) {
+    return copy.block->hash == extent.block->hash &&
+           copy.block->content_size == extent.block->content_size &&
+           copy.block_offset == extent.block_offset;
+  });
+}
+
 }  // namespace
 
 Status BatchReader::ReadBatch(Batch& batch) const {
@@ -95,7 +105,7 @@ Status BatchReader::FindCopies(Batch& batch) const {
   for (BatchItem& item : batch.items) {
     if (!HasSameContentAsBase(item)) ZENITH_RETURN_IF_ERROR(MarkUnchangedPieces(item));
   }
-  return OkStatus();
+  return UnmarkLostPieces(batch);
 }
 
 Status BatchReader::UnmarkLostPieces(Batch& batch) const {
@@ -112,7 +122,10 @@ Status BatchReader::UnmarkLostPieces(Batch& batch) const {
   if (packs.empty()) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const auto lost_packs, origin_.FindMissingObjects(packs));
   for (const ObjectRef& pack : lost_packs) {
-    for (Piece* piece : pieces_by_pack[pack]) piece->is_unchanged = false;
+    for (Piece* piece : pieces_by_pack[pack]) {
+      piece->is_unchanged = false;
+      piece->copies.clear();
+    }
   }
   return OkStatus();
 }
@@ -134,7 +147,7 @@ Status BatchReader::MarkUnchangedPieces(BatchItem& item) const {
         extent.length != piece.bytes.size()) {
       continue;
     }
-    if (HasSameContentAsBase(item) || std::ranges::count(piece.copies, extent) > 0) {
+    if (HasSameContentAsBase(item) || HasCopyInEqualBlock(piece, extent)) {
       piece.is_unchanged = true;
       piece.copies = {extent};
     }

@@ -45,7 +45,7 @@ Status Deduplicator::CloseWindow() {
   for (const auto& batch : open_window_) {
     for (const BatchItem& item : batch->items) {
       for (const Piece& piece : item.pieces) {
-        if (!piece.is_zero_run) candidates.push_back(MakeCandidate(piece));
+        if (!piece.is_zero_run) candidates.push_back(MakeCandidate(piece, item.source.entry.size));
       }
     }
   }
@@ -54,12 +54,12 @@ Status Deduplicator::CloseWindow() {
   return WriteWindow(std::exchange(closed_window_, std::exchange(open_window_, {})));
 }
 
-ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece) {
+ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece, uint64_t file_size) {
   ReuseCandidate candidate{.content_id = piece.hash.GetPrefix(),
                            .size = static_cast<uint32_t>(piece.bytes.size()),
                            .is_unchanged = piece.is_unchanged};
   for (const Extent& copy : piece.copies) candidate.copies.push_back(DescribeCopy(copy));
-  const bool shares_block = pack_writer_.IsSmallPiece(candidate.size);
+  const bool shares_block = pack_writer_.IsSharingBlock(candidate.size, file_size);
   if (const LocalPiece* local = FindLocalPiece(piece.hash)) {
     // Even ids are packs and odd ones blocks. No id that comes from a hash is this small.
     const uint64_t block_number = shares_block ? local->shared_position / block_bytes_ : 0;

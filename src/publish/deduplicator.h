@@ -38,7 +38,7 @@ class Deduplicator {
 
   // Shows the open window to the policy, and writes the one before it.
   Status CloseWindow();
-  ReuseCandidate MakeCandidate(const Piece& piece);
+  ReuseCandidate MakeCandidate(const Piece& piece, uint64_t file_size);
   Status WriteWindow(const Window& window);
   PlannedExtent WritePiece(const Piece& piece, int decision, uint64_t file_size);
 

@@ -21,7 +21,7 @@ PackWriter::PackWriter(const LayoutOptions& options, int thread_count, PackConsu
       pool_("compress", thread_count) {}
 
 PackWriter::Stream& PackWriter::GetStream(uint64_t file_size) {
-  return streams_[file_size >= options_.pack_bytes / 2 ? 1 : 0];
+  return streams_[IsLargeFile(file_size) ? 1 : 0];
 }
 
 void PackWriter::SkipPiece(uint64_t size, uint64_t file_size) {
@@ -37,7 +37,7 @@ PieceLocation PackWriter::AddPiece(std::string_view bytes, uint64_t file_size) {
     }
     stream.is_after_gap = true;
   }
-  if (!IsSmallPiece(bytes.size())) {
+  if (!IsSharingBlock(bytes.size(), file_size)) {
     auto block = std::make_shared<PendingBlock>();
     CompressBlock(stream, {block, std::string(bytes)});
     return {block, 0};

@@ -49,7 +49,9 @@ class PackWriter {
   // Notes that the next piece of the source is stored elsewhere.
   void SkipPiece(uint64_t size, uint64_t file_size);
   // True if a piece of this size shares its block with its neighbors.
-  bool IsSmallPiece(uint64_t size) const { return size < options_.block_bytes / 2; }
+  bool IsSharingBlock(uint64_t size, uint64_t file_size) const {
+    return size < options_.block_bytes / 2 && !IsLargeFile(file_size);
+  }
 
   // True if ResolveBlock would neither wait nor end a pack early.
   static bool IsResolved(const PendingBlock& block);
@@ -79,6 +81,7 @@ class PackWriter {
     std::future<std::string> stored;
   };
 
+  bool IsLargeFile(uint64_t file_size) const { return file_size >= options_.pack_bytes / 2; }
   Stream& GetStream(uint64_t file_size);
   void CompressBlock(Stream& stream, OpenBlock open_block);
   void PackOldestBlock();

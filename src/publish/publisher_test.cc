@@ -100,6 +100,16 @@ TEST_F(PublisherTest, UnchangedTreeUploadsNothing) {
   EXPECT_EQ(stats_->uploaded_pack_bytes, 0);
 }
 
+TEST_F(PublisherTest, UnchangedLargeFileKeepsItsExtentsDespiteManyNewerCopies) {
+  const std::string common = MakeRandomBytes(100 * kKiB);
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    WriteFile(name, common + std::string(8 * kMiB, '\0') + MakeRandomBytes(kMiB));
+    ASSERT_OK(Publish("a"));
+  }
+  ASSERT_OK(Publish("a"));
+  EXPECT_EQ(stats_->uploaded_object_count, 0);
+}
+
 TEST_F(PublisherTest, StoresDuplicatesWithinAPublishOnce) {
   const std::string content = MakeRandomBytes(2 * kMiB);
   for (const char* name : {"a", "b", "c"}) WriteFile(name, content);
