@@ -4,7 +4,7 @@ import argparse
 import sys
 
 from . import (corpus, distributed, month, plot, proxy_load, publishing, replica_sync, report,
-               results, scale, start, suite, verify, wan_miss)
+               results, roofline, scale, start, suite, verify, wan_miss)
 from .processes import BenchmarkError
 
 COMMANDS = {
@@ -12,6 +12,8 @@ COMMANDS = {
     "suite": (suite.add_arguments, suite.run_command, "run the cases of docs/performance.md"),
     "report": (results.add_arguments, report.run_command,
                "compare the suite's results with the targets"),
+    "roofline": (roofline.add_arguments, roofline.run_command,
+                 "measure the CPU cost of each stage of a read"),
     "verify": (verify.add_arguments, verify.run_command,
                "check a mount against its source, and what it fetches"),
     "publish": (distributed.add_publish_arguments, distributed.run_publish,
