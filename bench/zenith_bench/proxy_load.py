@@ -135,6 +135,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     if not shutil.which("wrk"):
         raise BenchmarkError("wrk is not installed")
     paths = workspace.isolate_run(arguments)
+    # Zenith avoids BBR's pacing by itself. This spares nginx and Squid that cost too.
+    Path("/proc/sys/net/ipv4/tcp_congestion_control").write_text("reno")
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     binary = paths.copy_binary(arguments.zenith)

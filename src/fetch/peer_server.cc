@@ -41,7 +41,8 @@ StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& optio
                          .max_total_body_bytes = 8 * kMiB,
                          .idle_timeout = std::chrono::seconds(20),
                          .stall_timeout = std::chrono::seconds(3),
-                         .stop_timeout = std::chrono::milliseconds(0)},
+                         .stop_timeout = std::chrono::milliseconds(0),
+                         .congestion_control = kLanCongestionControl},
                         std::bind_front(&PeerServer::HandleRequest, server.get())));
   return server;
 }

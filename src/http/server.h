@@ -52,6 +52,10 @@ using BlockingHttpHandler = std::function<HttpResponse(const HttpRequest& reques
 HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count,
                                 size_t max_queued_requests = 1024);
 
+// BBR does not restart slow start on an idle connection, which matters on a WAN. On a LAN its
+// pacing only costs CPU time. See journal/wan-connections.md.
+inline constexpr char kLanCongestionControl[] = "cubic";
+
 struct HttpServerOptions {
   HostPort listen_address{"127.0.0.1", 0};
   int thread_count = 0;  // 0: one per usable core, at most 32.

@@ -49,7 +49,8 @@ class SiteProxy final : public Proxy {
   Status Listen(const ProxyOptions& options) {
     HttpServerOptions server_options{.listen_address = options.listen_address,
                                      .thread_count = options.thread_count,
-                                     .max_connections = options.max_connections};
+                                     .max_connections = options.max_connections,
+                                     .congestion_control = kLanCongestionControl};
     server_options.response_headers.Add(kProxyHeader, "1");
     ZENITH_ASSIGN_OR_RETURN(server_, HttpServer::Start(std::move(server_options),
                                                        std::bind_front(&SiteProxy::Route, this)));
