@@ -1,9 +1,9 @@
 """The installed tree: mount helper, systemd units, example configurations and alert rules."""
 
+import os
 import re
 import subprocess
 import tomllib
-from pathlib import Path
 
 import pytest
 
@@ -15,7 +15,7 @@ PACKAGING = PROJECT_ROOT / "packaging"
 @pytest.fixture(scope="module")
 def prefix(tmp_path_factory):
     path = tmp_path_factory.mktemp("prefix")
-    subprocess.run(["cmake", "--install", PROJECT_ROOT / "build/release", "--prefix", path], check=True)
+    subprocess.check_call(["cmake", "--install", PROJECT_ROOT / "build/release", "--prefix", path])
     return path
 
 
@@ -42,6 +42,16 @@ def test_mount_helper_mounts_with_fstab_options(prefix, running_cluster, tmp_pat
         subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
+def test_job_wrapper_pins_the_tagged_revision(prefix, running_cluster):
+    running_cluster.publish({"file": "old"}, "/app", "--tag", "stable")
+    running_cluster.publish({"file": "new"}, "/app")
+    mount = running_cluster.start_mount()
+    command = [prefix / "share/zenith/recipes/htcondor-job-wrapper", "cat", mount.path / "app/file"]
+    environment = {"PATH": f"{prefix}/bin:{os.defpath}", "ZENITH_MOUNT_POINT": mount.path}
+    assert subprocess.check_output(command, env=environment) == b"new"
+    assert subprocess.check_output(command, env={**environment, "ZENITH_TAG": "stable"}) == b"old"
+
+
 @pytest.mark.parametrize("role", ["origin", "replica", "proxy"])
 def test_unit_runs_installed_program_without_privileges(prefix, role):
     unit = (prefix / f"lib/systemd/system/zenith-{role}.service").read_text()
@@ -61,7 +71,7 @@ def test_example_configuration_has_only_known_keys(role, tmp_path):
 
 def test_alert_rules_fire_as_specified():
     subprocess.run(["promtool", "check", "rules", PACKAGING / "prometheus/alerts.yml"], check=True)
-    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
+    subprocess.check_call(["promtool", "test", "rules", PROJECT_ROOT / "tests/alerts_test.yml"])
 
 
 def test_alert_rules_use_only_exported_metrics(running_cluster):
@@ -74,4 +84,5 @@ def test_alert_rules_use_only_exported_metrics(running_cluster):
     exported += run_zenith("status", mount.path, "--metrics").stdout
     used = set(re.findall(r"zenith_\w+", (PACKAGING / "prometheus/alerts.yml").read_text()))
     assert used and used - set(re.findall(r"zenith_\w+", exported)) == set()
-    subprocess.run(["promtool", "check", "metrics"], input=cluster.origin.fetch("metrics"), check=True)
+    for server in servers:
+        subprocess.run(["promtool", "check", "metrics"], input=server.fetch("metrics"), check=True)
