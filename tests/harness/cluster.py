@@ -90,7 +90,8 @@ class Cluster:
         self.mounts = []
         self._source_count = 0
         directory.mkdir(exist_ok=True)
-        run_zenith("init", directory / "origin", "--name", "test", "--keys", self.keys, *init_options)
+        options = ["--name", "test", "--keys", self.keys, *init_options]
+        run_zenith("init", directory / "origin", *options)
 
     def start_origin(self, *options, replica_count=0):
         """Starts the origin, and replica_count replicas that it waits for to confirm a publish."""
@@ -146,7 +147,7 @@ class Cluster:
         return result
 
     def close(self):
-        nodes = [node for node in (self.origin, *self.replicas, *self.proxies, *self.mounts) if node]
+        nodes = list(filter(None, (self.origin, *self.replicas, *self.proxies, *self.mounts)))
         with contextlib.ExitStack() as stack:
             for node in nodes:
                 stack.callback(node.stop)
