@@ -1,0 +1,101 @@
+# Switching the live tree while the kernel caches everything
+
+## Problem
+
+Warm access is fast only if the kernel keeps entries, attributes, listings and pages with no timeout.
+A switch must then replace all that differs, and no program may see the new revision and afterwards
+the old one.
+
+## Options
+
+The first four rows come from a prototype on in-memory trees.
+
+| Option | Result |
+|---|---|
+| Change the revision, then invalidate | 45,884 violations in 103 switches. |
+| Mount the new revision over the old | Needs root and Linux 6.5, and leaves working directories and containers on the old revision. Not built. |
+| Invalidate with `FUSE_EXPIRE_ONLY`, or with `FUSE_NOTIFY_INC_EPOCH` | The first revived a removed directory; the second detached bind mounts. |
+| Two phases: answer from the old revision with zero timeouts while invalidating, then change the revision | One stale directory attribute in about 8,800 switches, and 1,919 mixed walks through links in 2,895. Chosen; both races are treated below. |
+
+## What to invalidate: the kernel's names, not the tree's differences
+
+The obvious plan is a diff of the two trees. It has two faults. It downloads every changed catalog,
+though a worker has seen almost none of them. And it needs the old revision, which may have been
+garbage-collected under a `--switch manual` mount, which could then never move again.
+
+So the inode table records every name that the kernel may cache, absent names included, and the
+plan looks up only those in the new tree. The old tree serves only to skip equal subtrees, and only
+from the local cache. The kernel never reports that it has dropped an absent name, so those records
+are bounded at 262,144, and a switch clears them all once half of that is reached.
+
+The plan runs twice: once to fetch the catalogs, and once with caching suspended.
+
+## The rules, and the test that fails without each
+
+Each rule was removed in turn, and the tests of `revision_switcher_test.cc` were run on Linux 7.3.
+
+| Rule removed | Fails |
+|---|---|
+| Replies during a switch are not cacheable | `ReadersNeverSeeAnOlderRevisionThanOneAlreadySeen` |
+| The listing cookie names the directory's version | `ListingFinishesInTheRevisionInWhichItBegan` and three others |
+| A listing begun during a switch is invalidated before its end | `NothingThatIsReadDuringSwitchStaysCached` |
+| A listing that ends at a page boundary is not cached | `OldListingIsNotCutShortByNewOneThatEndsAtPageBoundary` |
+| A barrier on each changed directory's lock | `ReplyInFlightReachesTheKernelBeforeTheInvalidation` |
+| Removed directories are invalidated inside | `DirectoryOpenedBeforeItsRemovalListsItsLastEntries` |
+| Lookups of changed links are held for 20 ms | `WalkThroughChangedLinksStaysInOneRevision` |
+| Chained links are held in stages | the same test |
+| Changed directories settle before their attributes are cached | `DirectoryAttributesAreNeverOlderThanTheLiveRevision` |
+
+The same runs showed a failure that no removal explained: Linux 7.3 refuses notifications until INIT
+is answered, so a switch right after mounting failed in 2 of 100 runs. The request loop now answers
+INIT before anything else starts.
+
+## The stale attribute
+
+The search began with replies in flight, and found nothing: the kernel's attribute version discards
+them correctly. The cause is in how a *new* reply is stored. The kernel first marks the inode's
+attributes valid and then writes the fields, and `stat` reads them with no lock. A thread that
+arrives in between gets the old mtime, marked valid. Nothing stale stays cached, which is why it was
+so rare.
+
+The fix is to keep a changed directory's attributes uncacheable until the new values are known to be
+stored. A delay would only make the race rarer. A second request from the same thread proves that the
+first reply was processed; one reply may lose against a late one from the old revision, so the third
+is cacheable. That costs two extra requests per changed directory.
+
+With eight threads calling `fstat`, in runs of 997 switches that stop at the first violation: 12 of 40
+runs failed without the rule, and 0 of 39 with it.
+
+## A truncated listing, found by reading the kernel
+
+A reader in the middle of an old listing searches the kernel's cache of the new one for its cookie.
+If that cache ends exactly at a page boundary, the search reports the end of the directory instead of
+asking the daemon. A test with 126 new names reproduced it at once. The cookie now carries the fill of
+the cache's last page, and such listings of the live tree stay uncached after a switch. That affects
+about one in a hundred of the directories with more than a page of names.
+
+## Walks through links
+
+A walk that reads the old `current -> v1` and goes on after the switch may find `v1` gone. In the
+prototype, holding lookups of changed links for 20 ms before the switch gave 0 such walks in 1,852
+switches; answering `ESTALE` to restart the walk did not help.
+
+Holding all changed links at once makes chains worse: a walk past `libz.so` is held at `libz.so.1` and
+resumes in the new tree. Restarting held walks with `ESTALE` was considered and dropped, because the
+kernel retries only once and other threads that wait for the same name are not restarted. Links are
+instead ordered by whose target leads to whom, and held in up to four stages.
+
+The drain is time-based. The kernel does not tell a file system where a walk begins or ends, so a
+walk that stalls for longer than the drain, on a fetch or for a core, can still straddle a switch.
+Pinned mounts have no such limit.
+
+A directory that a switch has replaced with a link needs no drain. Operations inside it answer
+`ESTALE`, and the kernel repeats the walk.
+
+## Pinned trees
+
+The kernel keeps a pinned tree after its last job ends, so memory would grow with every revision.
+Invalidating a tree that is in use detaches what is mounted inside it and breaks `getcwd` at its root.
+The daemon therefore keeps the 16 most recently used trees, and drops the others once
+`/proc/*/mountinfo` and `/proc/*/cwd` show no user. After 1,500 revisions, each read live and pinned,
+fewer than 160 nodes remain.
