@@ -10,14 +10,15 @@ namespace {
 constexpr uint64_t kDecodedCacheBytes = 64 * kMiB;
 constexpr uint64_t kEntryOverheadBytes = 256;
 constexpr int kMaxDecoderThreads = 8;
-constexpr size_t kMaxQueuedBlocks = 1024;
+constexpr size_t kBlocksPerTask = 6;
+constexpr size_t kMaxQueuedTasks = 128;
 
 }  // namespace
 
 BlockCache::BlockCache(BlockFetcher& fetcher)
     : fetcher_(fetcher),
       decoded_(kDecodedCacheBytes),
-      decoder_pool_("decoder", std::min(GetCoreCount(), kMaxDecoderThreads), kMaxQueuedBlocks) {}
+      decoder_pool_("decoder", std::min(GetCoreCount(), kMaxDecoderThreads), kMaxQueuedTasks) {}
 
 StatusOr<DecodedBlockPtr> BlockCache::Load(const BlockRef& block, FetchMode mode) {
   if (DecodedBlockPtr decoded = Find(block)) return decoded;
@@ -59,16 +60,26 @@ void BlockCache::StartDecoding(std::span<const BlockRef> blocks) {
   // With one core, decoding ahead only adds context switches.
   static const bool kHasSpareCores = GetCoreCount() > 1;
   if (!kHasSpareCores) return;
+  std::vector<BlockRef> batch;
+  const std::lock_guard lock(mutex_);
   for (const BlockRef& block : blocks) {
     const Key key = MakeKey(block);
-    const std::lock_guard lock(mutex_);
-    if (decoded_.Contains(key) || decoding_.contains(key) || queued_.contains(key)) continue;
-    const bool is_submitted = decoder_pool_.TrySubmit([this, block, key] {
-      if (const std::lock_guard task_lock(mutex_); queued_.erase(key) == 0) return;
-      DecodeOnce(block, std::nullopt).IgnoreError();  // A reader meets the same error.
-    });
-    if (!is_submitted) return;
-    queued_.insert(key);
+    if (!decoded_.Contains(key) && !decoding_.contains(key) && queued_.insert(key).second) {
+      batch.push_back(block);
+    }
+    if (batch.empty() || (batch.size() < kBlocksPerTask && &block != &blocks.back())) continue;
+    if (!decoder_pool_.TrySubmit([this, batch] { DecodeQueued(batch); })) {
+      for (const BlockRef& dropped : batch) queued_.erase(MakeKey(dropped));
+      return;
+    }
+    batch.clear();
+  }
+}
+
+void BlockCache::DecodeQueued(std::span<const BlockRef> blocks) {
+  for (const BlockRef& block : blocks) {
+    if (const std::lock_guard lock(mutex_); queued_.erase(MakeKey(block)) == 0) continue;
+    DecodeOnce(block, std::nullopt).IgnoreError();  // A reader meets the same error.
   }
 }
 

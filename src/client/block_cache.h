@@ -46,6 +46,7 @@ class BlockCache {
   using Key = std::pair<Hash, uint32_t>;
   static Key MakeKey(const BlockRef& block) { return {block.hash, block.content_size}; }
 
+  void DecodeQueued(std::span<const BlockRef> blocks);
   // Uses `fetched` if it is set, and otherwise the local copy.
   StatusOr<DecodedBlockPtr> DecodeOnce(const BlockRef& block, std::optional<StoredBlock> fetched);
 

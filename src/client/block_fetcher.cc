@@ -22,6 +22,21 @@ StoredBlock WrapBlock(std::string bytes) {
   return {.buffer = buffer, .bytes = *buffer};
 }
 
+std::vector<BlockRange> ListRanges(std::span<const BlockRef> run) {
+  std::vector<BlockRange> ranges;
+  ranges.reserve(run.size());
+  for (const BlockRef& block : run) {
+    ranges.push_back({block.pack_offset, block.stored_size, block.hash});
+  }
+  return ranges;
+}
+
+uint64_t SumStoredBytes(std::span<const BlockRef> blocks) {
+  uint64_t byte_count = 0;
+  for (const BlockRef& block : blocks) byte_count += block.stored_size;
+  return byte_count;
+}
+
 // Calls `on_done` with the first error when its last reference is dropped.
 class CompletionGroup {
  public:
@@ -73,36 +88,45 @@ BlockFetcher::Location BlockFetcher::Locate(const BlockRef& block) const {
   return IsOnDisk(block) ? Location::kLocal : Location::kAbsent;
 }
 
+std::vector<BlockRef> BlockFetcher::RegisterAbsent(std::span<const BlockRef> blocks) {
+  std::vector<BlockRef> absent_blocks;
+  const std::lock_guard lock(mutex_);
+  for (const BlockRef& block : blocks) {
+    if (pending_.contains(block.hash) || IsOnDisk(block)) continue;
+    pending_.emplace(block.hash, std::make_shared<PendingBlock>());
+    absent_blocks.push_back(block);
+  }
+  return absent_blocks;
+}
+
+void BlockFetcher::FetchForReader(std::span<const BlockRef> blocks) {
+  const std::vector<BlockRef> absent_blocks = RegisterAbsent(blocks);
+  if (absent_blocks.empty()) return;
+  const std::vector<std::span<const BlockRef>> runs = SplitIntoRuns(absent_blocks);
+  for (const auto run : std::span(runs).subspan(1)) FetchRun(run, FetchPriority::kDemand, {});
+  const std::span<const BlockRef> run = runs.front();
+  if (const auto fetched = fetcher_.TryGetBlocksInline(run.front().pack, ListRanges(run))) {
+    FinishRun({run.begin(), run.end()}, *fetched);
+  } else {
+    FetchRun(run, FetchPriority::kDemand, {});
+  }
+}
+
 uint64_t BlockFetcher::StartFetch(std::span<const BlockRef> blocks, FetchPriority priority,
                                   std::function<void(const Status&)> on_done) {
-  std::vector<BlockRef> absent_blocks;
-  uint64_t byte_count = 0;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const BlockRef& block : blocks) {
-      if (pending_.contains(block.hash) || IsOnDisk(block)) continue;
-      pending_.emplace(block.hash, std::make_shared<PendingBlock>());
-      absent_blocks.push_back(block);
-      byte_count += block.stored_size;
-    }
-  }
+  const std::vector<BlockRef> absent_blocks = RegisterAbsent(blocks);
   std::function<void(const Status&)> on_run_done;
   if (on_done) {
     on_run_done = [group = std::make_shared<CompletionGroup>(std::move(on_done))](
                       const Status& status) { group->Record(status); };
   }
   for (const auto run : SplitIntoRuns(absent_blocks)) FetchRun(run, priority, on_run_done);
-  return byte_count;
+  return SumStoredBytes(absent_blocks);
 }
 
 void BlockFetcher::FetchRun(std::span<const BlockRef> run, FetchPriority priority,
                             std::function<void(const Status&)> on_done) {
-  std::vector<BlockRange> ranges;
-  ranges.reserve(run.size());
-  for (const BlockRef& block : run) {
-    ranges.push_back({block.pack_offset, block.stored_size, block.hash});
-  }
-  fetcher_.FetchBlocks(run.front().pack, std::move(ranges), priority,
+  fetcher_.FetchBlocks(run.front().pack, ListRanges(run), priority,
                        [this, run = std::vector(run.begin(), run.end()),
                         on_done = std::move(on_done)](const StatusOr<FetchedBytes>& fetched) {
                          FinishRun(run, fetched);

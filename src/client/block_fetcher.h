@@ -38,6 +38,9 @@ class BlockFetcher {
   uint64_t StartFetch(std::span<const BlockRef> blocks, FetchPriority priority,
                       std::function<void(const Status&)> on_done = {});
 
+  // Like StartFetch, for a reader that will wait for `blocks`. May fetch them before it returns.
+  void FetchForReader(std::span<const BlockRef> blocks);
+
   // Never waits for the network.
   std::optional<StoredBlock> LoadLocal(const BlockRef& block);
 
@@ -55,6 +58,8 @@ class BlockFetcher {
   using PendingBlockPtr = std::shared_ptr<PendingBlock>;
 
   bool IsOnDisk(const BlockRef& block) const;
+  // Registers and returns those of `blocks` that are absent.
+  std::vector<BlockRef> RegisterAbsent(std::span<const BlockRef> blocks);
   // The blocks of `run` are registered.
   void FetchRun(std::span<const BlockRef> run, FetchPriority priority,
                 std::function<void(const Status&)> on_done);

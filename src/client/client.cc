@@ -7,7 +7,9 @@
 #include "client/client_status.h"
 #include "client/file_reader.h"
 #include "client/manifest_poller.h"
+#include "client/profile_recorder.h"
 #include "client/revision_tracker.h"
+#include "client/speculator.h"
 #include "fetch/peer_fetcher.h"
 
 namespace zenith {
@@ -41,7 +43,11 @@ class ClientImpl final : public Client {
         errors_(std::move(errors)),
         fetcher_(std::move(fetcher)),
         disk_(std::move(disk)) {}
-  ~ClientImpl() override { Stop(); }
+  ~ClientImpl() override {
+    Stop();
+    speculator_.WaitUntilIdle();
+    objects_.WaitForWrites();
+  }
 
   Status Start() {
     ZENITH_RETURN_IF_ERROR(tracker_.Start());
@@ -67,7 +73,9 @@ class ClientImpl final : public Client {
   }
   StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
                         const AccessContext& context, FetchMode mode) override;
-  void ObserveListing(const AccessContext& /*context*/) override {}
+  void ObserveListing(const AccessContext& context) override {
+    if (options_.enable_speculation) speculator_.ObserveListing(context);
+  }
   void ReportIoError(std::string_view path, const Status& error) override {
     io_errors_.Add();
     errors_->AddError(fmt::format("I/O error on {}: {}", Quote(path), error));
@@ -103,6 +111,9 @@ class ClientImpl final : public Client {
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
   const TreeReader blocking_reader_ = MakeTreeReader(FetchMode::kBlocking);
   const TreeReader non_blocking_reader_ = MakeTreeReader(FetchMode::kNonBlocking);
+  Prefetcher prefetcher_{*fetcher_, objects_, block_fetcher_, block_cache_};
+  Speculator speculator_{{blocking_reader_, non_blocking_reader_, files_, block_fetcher_,
+                          block_cache_, prefetcher_, *errors_, options_.cache_bytes}};
   RevisionTracker tracker_{options_, *fetcher_, objects_, *errors_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };
@@ -131,13 +142,17 @@ StatusOr<Revision> ClientImpl::FindTag(std::string_view name) {
 }
 
 StatusOr<size_t> ClientImpl::Read(const Entry& file, uint64_t offset, std::span<char> output,
-                                  const AccessContext& /*context*/, FetchMode mode) {
+                                  const AccessContext& context, FetchMode mode) {
   if (offset >= file.size || output.empty()) return 0;
   output = output.first(std::min<uint64_t>(output.size(), file.size - offset));
   ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
                           GetTreeReader(mode).GetExtents(file, offset, output.size()));
+  if (options_.enable_speculation) speculator_.ObserveRead(context, file, offset, extents);
   ZENITH_RETURN_IF_ERROR(files_.StartLoading(extents, mode));
   ZENITH_RETURN_IF_ERROR(files_.CopyExtents(extents, offset, output, mode));
+  if (options_.recorder != nullptr) {
+    options_.recorder->RecordRead(context.path, file.size, offset, output.size());
+  }
   return output.size();
 }
 

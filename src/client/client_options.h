@@ -10,6 +10,8 @@
 
 namespace zenith {
 
+class ProfileRecorder;
+
 struct ClientOptions {
   FetcherOptions fetch;
   PeerOptions peers;
@@ -21,6 +23,8 @@ struct ClientOptions {
   // If the cache directory records a revision, start from it without asking any replica first. For
   // the restart of a daemon whose readers are waiting.
   bool start_from_record = false;
+  // If set, it is told of every successful read. It must outlive the client.
+  ProfileRecorder* recorder = nullptr;
 };
 
 }  // namespace zenith

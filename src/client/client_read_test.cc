@@ -91,15 +91,16 @@ TEST_P(ClientReadTest, ReadingOneFileFetchesOnlyItsOwnPack) {
   EXPECT_THAT(proxy_.GetHints(), ::testing::IsEmpty());
 }
 
-TEST_P(ClientReadTest, NonBlockingReadStartsTheFetchAndLaterSucceeds) {
+TEST_P(ClientReadTest, NonBlockingReadSucceedsOnlyFromTheCache) {
   ASSERT_OK(OpenClient());
   const auto read = [&] { return ReadFile("large", 5, 100, FetchMode::kNonBlocking); };
   EXPECT_TRUE(IsWouldBlock(read().status()));
-  ASSERT_TRUE(WaitUntil([&] { return read().ok(); }));
+  ASSERT_OK(ReadFile("large", 0, 10));
   EXPECT_EQ(read().value(), files_.at("large").substr(5, 100));
 }
 
 TEST_P(ClientReadTest, ServesCachedDataOfflineAfterARestart) {
+  options_.enable_speculation = false;
   ASSERT_OK(OpenClient());
   ASSERT_OK(ReadFile("large"));
   ASSERT_OK(LookUp("text"));

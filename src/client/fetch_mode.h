@@ -6,8 +6,8 @@ namespace zenith {
 
 enum class FetchMode {
   kBlocking,
-  // Uses memory and the disk cache only, for a bounded amount of work. Otherwise it starts the
-  // fetch and returns an error for which IsWouldBlock is true; repeat the call with kBlocking.
+  // Uses memory and the disk cache only. Otherwise it returns an error for which IsWouldBlock is
+  // true, and may start the fetch; repeat the call with kBlocking.
   kNonBlocking,
 };
 

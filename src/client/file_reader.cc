@@ -6,8 +6,8 @@
 namespace zenith {
 namespace {
 
-// Decompressing a block takes about as long as handing the read to another thread and back.
-constexpr size_t kMaxNonBlockingDecodes = 2;
+// A reader decompresses this many blocks itself; waking another thread costs as much as one.
+constexpr size_t kOwnDecodeCount = 3;
 
 }  // namespace
 
@@ -26,27 +26,36 @@ Status FileReader::StartLoading(std::span<const FileExtent> extents, FetchMode m
   const bool is_local = std::ranges::all_of(blocks, [&](const BlockRef& block) {
     return fetcher_.Locate(block) == BlockFetcher::Location::kLocal;
   });
-  const bool is_blocking = mode == FetchMode::kBlocking;
-  if (is_local) {
-    // The reader decompresses the first block itself.
-    if (blocks.size() > 1) cache_.StartDecoding(std::span(blocks).subspan(1));
-    return is_blocking || blocks.size() <= kMaxNonBlockingDecodes ? OkStatus()
-                                                                  : MakeWouldBlockError();
-  }
-  std::function<void(const Status&)> decode_others;
-  if (blocks.size() > 1) {
-    decode_others = [this, blocks](const Status&) {
-      cache_.StartDecoding(std::span(blocks).subspan(1));
-    };
-  }
-  if (fetcher_.StartFetch(blocks, FetchPriority::kDemand, std::move(decode_others)) > 0) {
+  if (!is_local) {
+    if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
     counters_.read_misses.Add();
+    fetcher_.FetchForReader(blocks);
   }
-  return is_blocking ? OkStatus() : MakeWouldBlockError();
+  if (blocks.size() > kOwnDecodeCount) {
+    cache_.StartDecoding(std::span(blocks).subspan(blocks.size() / 2));
+  }
+  return OkStatus();
 }
 
 Status FileReader::CopyExtents(std::span<const FileExtent> extents, uint64_t offset,
                                std::span<char> output, FetchMode mode) {
+  ZENITH_RETURN_IF_ERROR(CopyBlocks(extents, offset, output, mode, true));
+  counters_.reads.Add();
+  counters_.read_bytes.Add(output.size());
+  return OkStatus();
+}
+
+StatusOr<std::string> FileReader::ReadRange(const TreeReader& reader, const Entry& file,
+                                            uint64_t offset, uint64_t size) {
+  ZENITH_ASSIGN_OR_RETURN(const auto extents, reader.GetExtents(file, offset, size));
+  std::string bytes(extents.empty() ? 0 : std::min(size, file.size - offset), '\0');
+  fetcher_.StartFetch(ListBlocks(extents), FetchPriority::kSpeculative);
+  ZENITH_RETURN_IF_ERROR(CopyBlocks(extents, offset, bytes, FetchMode::kBlocking, false));
+  return bytes;
+}
+
+Status FileReader::CopyBlocks(std::span<const FileExtent> extents, uint64_t offset,
+                              std::span<char> output, FetchMode mode, bool should_consume) {
   DecodedBlockPtr decoded;
   const BlockRef* decoded_block = nullptr;
   for (const auto& [file_offset, extent] : extents) {
@@ -63,10 +72,8 @@ Status FileReader::CopyExtents(std::span<const FileExtent> extents, uint64_t off
     }
     std::memcpy(destination, decoded->content.get() + extent.block_offset + (begin - file_offset),
                 end - begin);
-    cache_.Consume(*decoded_block, *decoded, end - begin);
+    if (should_consume) cache_.Consume(*decoded_block, *decoded, end - begin);
   }
-  counters_.reads.Add();
-  counters_.read_bytes.Add(output.size());
   return OkStatus();
 }
 

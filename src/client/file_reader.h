@@ -25,17 +25,25 @@ class FileReader {
  public:
   FileReader(BlockFetcher& fetcher, BlockCache& cache) : fetcher_(fetcher), cache_(cache) {}
 
-  // Starts to fetch and decompress what CopyExtents will need, all at once. Returns a would-block
-  // error if `mode` is kNonBlocking and that takes more than a moment.
+  // Requests all that CopyExtents will need at once. Returns a would-block error instead if `mode` is
+  // kNonBlocking and a block is not local.
   Status StartLoading(std::span<const FileExtent> extents, FetchMode mode);
 
   // Fills `output` with the file's bytes from `offset`, which `extents` cover.
   Status CopyExtents(std::span<const FileExtent> extents, uint64_t offset, std::span<char> output,
                      FetchMode mode);
 
+  // Returns up to `size` bytes of `file`, for speculation: it is not counted as a read, and leaves
+  // the blocks in memory for the job. Blocks.
+  StatusOr<std::string> ReadRange(const TreeReader& reader, const Entry& file, uint64_t offset,
+                                  uint64_t size);
+
   const ReadCounters& counters() const { return counters_; }
 
  private:
+  Status CopyBlocks(std::span<const FileExtent> extents, uint64_t offset, std::span<char> output,
+                    FetchMode mode, bool should_consume);
+
   BlockFetcher& fetcher_;
   BlockCache& cache_;
   ReadCounters counters_;

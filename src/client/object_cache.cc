@@ -7,6 +7,9 @@ namespace {
 
 constexpr uint64_t kMaxUnwrittenBytes = 32 * kMiB;
 constexpr uint64_t kMaxQueuedWriteBytes = 48 * kMiB;
+// Writes are batched, since waking the writer costs more than writing a block.
+constexpr uint64_t kWriteBatchBytes = 2 * kMiB;
+constexpr std::chrono::milliseconds kWriteBatchDelay{25};
 
 }  // namespace
 
@@ -63,13 +66,35 @@ void ObjectCache::Insert(const Hash& hash, const BytesPtr& bytes) {
 }
 
 bool ObjectCache::SubmitWrite(uint64_t byte_count, std::function<void()> write) {
-  const bool is_submitted = (queued_write_bytes_ += byte_count) <= kMaxQueuedWriteBytes &&
-                            writer_pool_.TrySubmit([this, byte_count, write = std::move(write)] {
-                              write();
-                              queued_write_bytes_ -= byte_count;
-                            });
-  if (!is_submitted) queued_write_bytes_ -= byte_count;
-  return is_submitted;
+  if (queued_write_bytes_ + byte_count > kMaxQueuedWriteBytes) return false;
+  queued_write_bytes_ += byte_count;
+  std::unique_lock lock(batch_mutex_);
+  batch_.push_back(std::move(write));
+  batch_bytes_ += byte_count;
+  const bool is_full = batch_bytes_ >= kWriteBatchBytes;
+  const bool is_first = batch_.size() == 1;
+  lock.unlock();
+  if (is_full) {
+    StartWriteBatch();
+  } else if (is_first) {
+    fetcher_.Schedule(kWriteBatchDelay, [this] { StartWriteBatch(); });
+  }
+  return true;
+}
+
+void ObjectCache::StartWriteBatch() {
+  const std::lock_guard lock(batch_mutex_);
+  if (batch_.empty()) return;
+  writer_pool_.Submit(
+      [this, batch = std::exchange(batch_, {}), byte_count = std::exchange(batch_bytes_, 0)] {
+        for (const std::function<void()>& write : batch) write();
+        queued_write_bytes_ -= byte_count;
+      });
+}
+
+void ObjectCache::WaitForWrites() {
+  StartWriteBatch();
+  writer_pool_.WaitUntilIdle();
 }
 
 bool ObjectCache::WriteToDisk(const Hash& hash, std::string_view bytes) {

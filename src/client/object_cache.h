@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -47,16 +48,21 @@ class ObjectCache {
   bool SubmitWrite(uint64_t byte_count, std::function<void()> write);
   // For use inside such a write. A failure costs only a later fetch, so it is just reported.
   bool WriteToDisk(const Hash& hash, std::string_view bytes);
-  void WaitForWrites() { writer_pool_.WaitUntilIdle(); }
+  void WaitForWrites();
 
   DiskCache& disk() { return disk_; }
 
  private:
+  void StartWriteBatch();
+
   Fetcher& fetcher_;
   DiskCache& disk_;
   ErrorLog& errors_;
   LruCache<Hash, BytesPtr> unwritten_;
   std::atomic<uint64_t> queued_write_bytes_ = 0;
+  std::mutex batch_mutex_;  // Guards the next two members.
+  std::vector<std::function<void()>> batch_;
+  uint64_t batch_bytes_ = 0;
   ThreadPool writer_pool_{"cache-writer", 2};
 };
 

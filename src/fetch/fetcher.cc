@@ -13,12 +13,16 @@
 #include "fetch/hint_sender.h"
 #include "fetch/transfer.h"
 #include "format/manifest.h"
+#include "http/synchronous_client.h"
 #include "http/url.h"
 
 namespace zenith {
 namespace {
 
 constexpr size_t kMaxPendingFetches = 1 << 20;
+constexpr size_t kMaxInlineRequests = 4;
+// Long enough for most misses, yet it delays the detection of a paused proxy only a little.
+constexpr std::chrono::milliseconds kInlineTimeout{300};
 
 StatusOr<std::vector<std::string>> NormalizeUrls(const std::vector<std::string>& lists) {
   std::vector<std::string> urls;
@@ -31,8 +35,12 @@ StatusOr<std::vector<std::string>> NormalizeUrls(const std::vector<std::string>&
   return urls;
 }
 
+ByteRange GetCoveredRange(std::span<const BlockRange> blocks) {
+  return {blocks.front().offset, blocks.back().offset + blocks.back().size - blocks.front().offset};
+}
+
 Status VerifyBlocks(std::span<const BlockRange> blocks, std::string_view body) {
-  const uint64_t expected_size = blocks.back().offset + blocks.back().size - blocks.front().offset;
+  const uint64_t expected_size = GetCoveredRange(blocks).size;
   if (body.size() != expected_size) {
     return DataLossError("range has {} bytes, expected {}", body.size(), expected_size);
   }
@@ -42,6 +50,14 @@ Status VerifyBlocks(std::span<const BlockRange> blocks, std::string_view body) {
     }
   }
   return OkStatus();
+}
+
+bool HasWaitedForWan(const HttpClientResponse& response) {
+  constexpr std::chrono::milliseconds kMinWanLatency{8};
+  if (response.headers.Contains(kProxyHeader)) {
+    return response.headers.Get(kCacheHeader) == kCacheMiss;
+  }
+  return response.time_to_first_byte >= kMinWanLatency;
 }
 
 Status MakeStoppedError() { return CancelledError("the fetcher has stopped"); }
@@ -58,6 +74,8 @@ class FetcherImpl final : public Fetcher {
   }
   void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks, FetchPriority priority,
                    BytesCallback callback) override;
+  std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& pack,
+                                                 std::span<const BlockRange> blocks) override;
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override;
   void SendHints(std::span<const ObjectRef> objects) override { hint_sender_.Send(objects); }
   void Schedule(Duration delay, std::function<void()> task) override {
@@ -65,6 +83,8 @@ class FetcherImpl final : public Fetcher {
   }
   void Stop() override;
   SourceSelector& sources() override { return selector_; }
+  MonotonicTime GetLastMissTime() const override { return last_miss_time_; }
+  void RecordMiss() override { last_miss_time_ = GetMonotonicTime(); }
   FetchStatistics GetStatistics() const override;
 
  private:
@@ -86,6 +106,7 @@ class FetcherImpl final : public Fetcher {
   std::deque<Key>& GetQueue(FetchPriority priority) {
     return priority == FetchPriority::kDemand ? demand_queue_ : speculative_queue_;
   }
+  void RecordDelivery(const Hash& object, const HttpClientResponse& response);
   void StartQueuedFetches();
   void FinishFetch(const Key& key, StatusOr<TransferResult> result);
   StatusOr<FetchedManifest> ConvertManifestResult(const ManifestRequest& request,
@@ -95,9 +116,11 @@ class FetcherImpl final : public Fetcher {
   const std::unique_ptr<HttpClient> http_;
   SourceSelector selector_{options_.replica_urls, options_.proxy_urls, options_.allow_direct};
   FetchCounters counters_;
+  std::atomic<MonotonicTime> last_miss_time_;
   ThreadPool verification_pool_{"verify", std::min(GetCoreCount(), 8)};
   TransferContext context_{options_, *http_, selector_, verification_pool_, counters_};
   HintSender hint_sender_{*http_, selector_, counters_};
+  SynchronousHttpClient inline_http_{kMaxInlineRequests, options_.proxy_urls.size()};
   // Differs between workers, so that their polls spread over the proxies.
   const Hash manifest_key_ = Hash::FromBytes(GenerateRandomBytes(Hash::kSize));
 
@@ -119,6 +142,41 @@ void FetcherImpl::FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blo
   Submit(pack, std::move(blocks), priority, std::move(callback));
 }
 
+std::optional<FetchedBytes> FetcherImpl::TryGetBlocksInline(const ObjectRef& pack,
+                                                            std::span<const BlockRange> blocks) {
+  const int proxy = selector_.RankProxies(pack.hash).front();
+  if (!selector_.IsZenithProxy(proxy) || !selector_.IsProxyHealthy(proxy) ||
+      !selector_.proxy_url(proxy).starts_with("http://") || selector_.IsHotObject(pack.hash)) {
+    return std::nullopt;
+  }
+  if (const std::lock_guard lock(mutex_); is_stopped_) return std::nullopt;
+  const ByteRange range = GetCoveredRange(blocks);
+  StatusOr<HttpClientResponse> response = inline_http_.Send(
+      {.url = selector_.replica_url(selector_.RankReplicas().front()) + MakeObjectUrlPath(pack.hash),
+       .proxy_url = selector_.proxy_url(proxy),
+       .range = range,
+       .max_response_bytes = range.size,
+       .total_timeout = kInlineTimeout});
+  if (!absl::IsResourceExhausted(response.status())) counters_.requests.Add();
+  // FetchBlocks meets a lasting fault again, and then reports it and blames its source.
+  if (!response.ok() || response->status != 206) return std::nullopt;
+  if (!VerifyBlocks(blocks, response->body).ok()) {
+    counters_.verification_failures.Add();
+    return std::nullopt;
+  }
+  RecordDelivery(pack.hash, *response);
+  return FetchedBytes{.bytes = std::make_shared<const std::string>(std::move(response->body)),
+                      .offset = range.offset,
+                      .is_whole_object = false};
+}
+
+void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& response) {
+  counters_.fetched_bytes.Add(response.body.size());
+  if (response.headers.Get(kCacheHeader) == kCacheMiss) counters_.proxy_misses.Add();
+  if (HasWaitedForWan(response)) RecordMiss();
+  if (response.headers.Contains(kHotHeader)) selector_.ReportHotObject(object);
+}
+
 void FetcherImpl::Submit(const ObjectRef& object, std::vector<BlockRange> blocks,
                          FetchPriority priority, BytesCallback callback) {
   TransferRequest request{.url_path = MakeObjectUrlPath(object.hash),
@@ -127,9 +185,8 @@ void FetcherImpl::Submit(const ObjectRef& object, std::vector<BlockRange> blocks
                           .timeout = options_.timeout};
   Key key(object, 0, 0);
   if (!blocks.empty()) {
-    const uint64_t offset = blocks.front().offset;
-    request.range = {offset, blocks.back().offset + blocks.back().size - offset};
-    key = {object, offset, request.range->size};
+    request.range = GetCoveredRange(blocks);
+    key = {object, request.range->offset, request.range->size};
   }
   request.verify = [object, blocks = std::move(blocks)](std::string_view body, bool is_range) {
     return is_range ? VerifyBlocks(blocks, body) : VerifyObject(object, body);
@@ -180,10 +237,10 @@ void FetcherImpl::FinishFetch(const Key& key, StatusOr<TransferResult> result) {
   StatusOr<FetchedBytes> fetched =
       result.ok() ? StatusOr<FetchedBytes>(FetchedBytes()) : result.status();
   if (result.ok()) {
+    RecordDelivery(std::get<0>(key).hash, result->response);
     *fetched = {.bytes = std::make_shared<const std::string>(std::move(result->response.body)),
                 .offset = result->is_range ? std::get<1>(key) : 0,
-                .is_whole_object = !result->is_range,
-                .was_miss = result->response.headers.Get(kCacheHeader) == kCacheMiss};
+                .is_whole_object = !result->is_range};
   }
   // The fetch stays registered while its callbacks run: until they have cached the bytes, another
   // request for them must join it.

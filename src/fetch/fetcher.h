@@ -32,7 +32,6 @@ struct FetchedBytes {
   std::shared_ptr<const std::string> bytes;
   uint64_t offset = 0;
   bool is_whole_object = true;
-  bool was_miss = false;  // A Zenith proxy had to wait for its upstream.
 };
 
 struct ManifestRequest {
@@ -88,6 +87,13 @@ class Fetcher {
   virtual void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                            FetchPriority priority, BytesCallback callback) = 0;
 
+  // A shortcut for a reader that waits anyway: makes one short attempt at FetchBlocks on the calling
+  // thread, if a healthy Zenith proxy owns `pack`. After std::nullopt, call FetchBlocks.
+  virtual std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& /*pack*/,
+                                                         std::span<const BlockRange> /*blocks*/) {
+    return std::nullopt;
+  }
+
   // Asks one replica, with failover among proxies but no retries. Successive calls take turns among
   // the healthy proxies. After verifying the result, call sources().ReportReplicaRevision.
   virtual void FetchManifest(const ManifestRequest& request, ManifestCallback callback) = 0;
@@ -103,6 +109,10 @@ class Fetcher {
   virtual void Stop() = 0;
 
   virtual SourceSelector& sources() = 0;
+  // When an object request last waited for the WAN: it missed in a Zenith proxy, or another source was
+  // slow to answer. MonotonicTime() if none has.
+  virtual MonotonicTime GetLastMissTime() const = 0;
+  virtual void RecordMiss() = 0;
   virtual FetchStatistics GetStatistics() const = 0;
 
   // Blocking forms. Not for use in a callback.

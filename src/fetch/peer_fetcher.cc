@@ -46,6 +46,8 @@ class PeerFetcher final : public Fetcher {
   }
 
   SourceSelector& sources() override { return fallback_->sources(); }
+  MonotonicTime GetLastMissTime() const override { return fallback_->GetLastMissTime(); }
+  void RecordMiss() override { fallback_->RecordMiss(); }
   FetchStatistics GetStatistics() const override { return fallback_->GetStatistics(); }
 
  private:

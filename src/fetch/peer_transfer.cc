@@ -68,11 +68,11 @@ void PeerTransfer::Announce() {
 
 void PeerTransfer::HandleAnnouncement(const StatusOr<HttpClientResponse>& response) {
   if (response.ok() && response->status == kStillWaitingStatus) {
-    was_miss_ = true;
+    context_.fallback.RecordMiss();
     return Announce();
   }
   if (!response.ok() || response->status != 200) return FetchRemainder();
-  was_miss_ |= response->headers.Get(kCacheHeader) == kCacheMiss;
+  if (response->headers.Get(kCacheHeader) == kCacheMiss) context_.fallback.RecordMiss();
   sequence_number_ = response->headers.GetNumber(kSequenceHeader).value_or(0);
   context_.server.SetSequenceNumber(*download_, sequence_number_);
   for (const std::string_view line : SplitText(response->body, '\n')) {
@@ -162,7 +162,6 @@ Status PeerTransfer::AcceptBlocks(HttpClientResponse response) {
 
 void PeerTransfer::FetchRemainder() {
   const auto handle_result = [this, self = shared_from_this()](StatusOr<FetchedBytes> result) {
-    if (result.ok()) was_miss_ = result->was_miss |= was_miss_;
     if (!result.ok() || result->is_whole_object || result->bytes->size() == range_.size) {
       return Finish(result);
     }
@@ -184,8 +183,7 @@ void PeerTransfer::FinishWithCollectedBytes() {
   // Blocks that happen to span their pack have not been checked against the pack's hash.
   Finish(FetchedBytes{.bytes = std::make_shared<const std::string>(std::move(bytes_)),
                       .offset = range_.offset,
-                      .is_whole_object = IsWholeObject() && blocks_.front().hash == object_.hash,
-                      .was_miss = was_miss_});
+                      .is_whole_object = IsWholeObject() && blocks_.front().hash == object_.hash});
 }
 
 void PeerTransfer::Finish(const StatusOr<FetchedBytes>& result) {

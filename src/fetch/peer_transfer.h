@@ -53,7 +53,6 @@ class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
   std::shared_ptr<PeerServer::Download> download_;
   MonotonicTime deadline_;  // Of the announcement, and then of the peers.
   uint64_t sequence_number_ = 0;
-  bool was_miss_ = false;
   std::deque<std::string> peer_addresses_;
   std::vector<BlockRange> missing_blocks_;
   std::string bytes_;  // Of `range_`, once any block has arrived.

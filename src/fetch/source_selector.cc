@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kFirstBackoff{500};
 constexpr int kMaxBackoffDoublings = 6;
+constexpr size_t kMaxHotObjects = 4096;
 
 // Latencies up to 1.5 times the lowest plus this margin count as equal.
 constexpr std::chrono::milliseconds kLatencyMargin{15};
@@ -105,6 +106,17 @@ std::vector<int> SourceSelector::ListProxiesToProbe(MonotonicTime now) const {
     if (!source.status.is_healthy && now >= source.backoff_end) result.push_back(proxy);
   }
   return result;
+}
+
+void SourceSelector::ReportHotObject(const Hash& object) {
+  const std::lock_guard lock(mutex_);
+  if (hot_objects_.size() >= kMaxHotObjects) hot_objects_.clear();
+  hot_objects_.insert(object);
+}
+
+bool SourceSelector::IsHotObject(const Hash& object) const {
+  const std::lock_guard lock(mutex_);
+  return hot_objects_.contains(object);
 }
 
 void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {

@@ -1,6 +1,8 @@
 // What a node knows about its replicas and proxies, and the order in which to use them.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -54,6 +56,10 @@ class SourceSelector {
   // Returns the failed proxies whose backoff has expired.
   std::vector<int> ListProxiesToProbe(MonotonicTime now) const;
 
+  // A proxy has asked for the requests for `object` to be spread over more proxies.
+  void ReportHotObject(const Hash& object);
+  bool IsHotObject(const Hash& object) const;
+
   void ReportProxyKind(int proxy, bool is_zenith_proxy);
   void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now);
   void ReportProxyAlive(int proxy, MonotonicTime now);
@@ -88,6 +94,7 @@ class SourceSelector {
 
   mutable std::mutex mutex_;
   std::vector<Source> replicas_;  // Guarded by mutex_.
+  absl::flat_hash_set<Hash> hot_objects_;  // Guarded by mutex_.
   std::vector<Source> proxies_;   // Guarded by mutex_.
 };
 

@@ -21,7 +21,6 @@ constexpr size_t kMaxRetryDoublings = 4;
 constexpr size_t kMaxRoundSize = 12;
 constexpr size_t kMaxConcurrentAttempts = 6;
 constexpr size_t kHotProxyCount = 4;
-constexpr size_t kMaxHotObjects = 4096;
 // Hashing this much takes about as long as handing it to another thread and back.
 constexpr size_t kMaxInlineVerificationBytes = 192 << 10;
 
@@ -41,7 +40,7 @@ void Transfer::Start() {
 
 std::vector<int> Transfer::RankProxies() const {
   std::vector<int> proxies = context_.selector.RankProxies(request_.key);
-  const bool is_hot = context_.hot_objects.contains(request_.key);
+  const bool is_hot = context_.selector.IsHotObject(request_.key);
   if (!is_hot && request_.proxy_rotation == 0) return proxies;
   const size_t healthy_count = std::ranges::count_if(proxies, [&](int proxy) {
     return proxy != kDirect && context_.selector.IsProxyHealthy(proxy);
@@ -91,7 +90,7 @@ void Transfer::StartAttempt(Route route) {
   if (attempt->is_range) request.range = request_.range;
   if (request_.bypass_cache) request.headers.Add("Cache-Control", "no-cache");
   if (request_.allow_stale) request.headers.Add("Cache-Control", "max-stale");
-  if (is_zenith_proxy && context_.hot_objects.contains(request_.key)) {
+  if (is_zenith_proxy && context_.selector.IsHotObject(request_.key)) {
     const int owner = selector.RankProxies(request_.key).front();
     if (owner != route.proxy && owner != kDirect) {
       request.headers.Add(kOwnerHeader, selector.proxy_url(owner));
@@ -184,12 +183,6 @@ void Transfer::HandleVerification(AttemptIterator attempt, const Status& verific
     const bool was_miss = response.headers.Get(kCacheHeader) == kCacheMiss;
     if (route.proxy != kDirect) selector.ReportProxyDelivery(route.proxy);
     if (route.proxy == kDirect || was_miss) selector.ReportReplicaDelivery(route.replica);
-    if (was_miss) context_.counters.proxy_misses.Add();
-    context_.counters.fetched_bytes.Add(response.body.size());
-    if (response.headers.Contains(kHotHeader)) {
-      if (context_.hot_objects.size() >= kMaxHotObjects) context_.hot_objects.clear();
-      context_.hot_objects.insert(request_.key);
-    }
   }
   for (const Attempt& other : attempts_) {
     if (other.is_hedged && other.route.replica != route.replica &&

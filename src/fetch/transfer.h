@@ -1,9 +1,6 @@
 // One download, with its retries, failover and hedged requests. Internal to the fetch library.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -31,7 +28,6 @@ struct TransferContext {
   std::minstd_rand random{std::random_device()()};
   // Which of the first few proxies this worker uses for a hot object.
   const size_t spread_index = random();
-  absl::flat_hash_set<Hash> hot_objects;
   // A transfer has timed out and nothing has succeeded since, so further ones give up sooner.
   bool is_in_outage = false;
 };

@@ -1,0 +1,110 @@
+#include <memory>
+
+#include "base/json.h"
+#include "catalog/revision_index.h"
+#include "cli/command.h"
+#include "client/cache_warmer.h"
+#include "fetch/latest_manifest.h"
+#include "fuse/mounted_path.h"
+
+namespace zenith {
+namespace {
+
+struct PrefetchOptions {
+  std::string target;
+  std::string path;
+  std::string trust_path;
+  std::vector<std::string> proxy_urls;
+  bool only_proxies = false;
+  bool only_profiles = false;
+  bool json = false;
+};
+
+// The mount point is empty if the target is a URL.
+StatusOr<MountedPath> LocateTarget(const PrefetchOptions& options) {
+  if (options.target.find("://") == std::string::npos) {
+    if (!options.path.empty() || !options.trust_path.empty() || !options.proxy_urls.empty()) {
+      return InvalidArgumentError("--path, --trust and --proxy go with a URL, not a mounted path");
+    }
+    return LocateInMount(options.target);
+  }
+  if (options.path.empty() || options.trust_path.empty() || options.proxy_urls.empty()) {
+    return InvalidArgumentError("a URL needs --path, --trust and --proxy");
+  }
+  MountedPath target;
+  target.options.fetch = {.replica_urls = {options.target}, .proxy_urls = options.proxy_urls};
+  ZENITH_ASSIGN_OR_RETURN(target.options.trusted_root, PublicKey::Load(options.trust_path));
+  ZENITH_ASSIGN_OR_RETURN(target.path, ParseTreePath(options.path));
+  return target;
+}
+
+StatusOr<ObjectRef> FindRoot(Fetcher& fetcher, const MountedPath& target) {
+  ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest latest,
+                          FetchLatestManifest(fetcher, target.options.trusted_root));
+  if (target.mount_point.empty() || target.revision == latest.manifest.revision) {
+    return latest.manifest.root;
+  }
+  const TreeReader reader([&](const ObjectRef& object) { return fetcher.GetObject(object); });
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          RevisionIndex::Open(reader, latest.manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(target.revision));
+  if (!record) return NotFoundError("no replica offers the mounted revision {}", target.revision);
+  return record->root;
+}
+
+Status Prefetch(const PrefetchOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const MountedPath located, LocateTarget(options));
+  const bool has_proxies = !located.options.fetch.proxy_urls.empty();
+  if (options.only_proxies && !has_proxies) {
+    return FailedPreconditionError("the mount at {} uses no proxy", Quote(located.mount_point));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(located.options.fetch));
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef root, FindRoot(*fetcher, located));
+  const WarmingTarget target{root, located.path, options.only_profiles};
+  CacheWarmer warmer(*fetcher);
+  const WarmingResult& result = warmer.result();
+  if (has_proxies) {
+    ZENITH_RETURN_IF_ERROR(warmer.WarmProxies(target));
+    if (!options.json) {
+      fmt::print("proxies: {} in {} packs\n", FormatByteSize(result.pack_bytes), result.pack_count);
+    }
+  }
+  if (!options.only_proxies && !located.mount_point.empty()) {
+    ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, located.mount_point));
+    if (!options.json) fmt::print("worker: {} read\n", FormatByteSize(result.read_bytes));
+  }
+  if (options.json) {
+    fmt::print("{}\n", SerializeJson({{"packs", result.pack_count},
+                                      {"pack_bytes", result.pack_bytes},
+                                      {"read_bytes", result.read_bytes}}));
+  }
+  return OkStatus();
+}
+
+const CommandRegistration kRegistration(
+    "prefetch", "Fill the caches of a worker or a site with a release", [](Command& command) {
+      auto options = std::make_shared<PrefetchOptions>();
+      command
+          .AddOption("TARGET", options->target,
+                     "A file or directory in a mount, or URL[,URL...] to warm proxies without one")
+          .SetRequired();
+      command.AddFlag("--proxies-only", options->only_proxies,
+                      "Move the data to the site's proxies, but not to this worker");
+      command.AddFlag("--profiles", options->only_profiles,
+                      "Only what the access profiles of the release list");
+      command.AddOption("--path", options->path, "With a URL: the path in the repository")
+          .SetValueName("PATH");
+      command.AddOption("--trust", options->trust_path, "With a URL: the public root key")
+          .SetValueName("FILE");
+      command.AddOption("--proxy", options->proxy_urls, "With a URL: every proxy of the site")
+          .SetValueName("URL");
+      command.AddFlag("--json", options->json, "Print the result as JSON");
+      command.AddExample("zenith prefetch /sw/app/2.1 --profiles");
+      command.AddExample(
+          "zenith prefetch http://replica:8000 --path app/2.1 --trust root.pub --proxy "
+          "http://proxy:3128");
+      command.SetAction([options] { return Prefetch(*options); });
+    });
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,35 @@
+// Fetches the catalogs of the subtree that a job works in.
+#pragma once
+
+#include <mutex>
+
+#include "client/speculation_budget.h"
+#include "client/speculation_context.h"
+
+namespace zenith {
+
+// A job meets a release's catalogs one after another, a WAN round trip each. Fetched level by level,
+// all of them take three or four. Thread-safe; never blocks.
+class CatalogPrefetch {
+ public:
+  explicit CatalogPrefetch(const SpeculationContext& context);
+
+  void HandleRead(const ReadEvent& event);
+  // A program such as `find` lists `path`, and has listed other directories that share its first
+  // `common_depth` names.
+  void HandleTreeWalk(const ObjectRef& root, const TreePath& path, size_t common_depth);
+  void Reset();
+
+ private:
+  void PrefetchSubtree(const ObjectRef& root, const TreePath& path, size_t min_depth);
+  void PrefetchListing(const Listing& listing);
+  void PrefetchObject(const ObjectRef& object, std::function<void()> on_cached);
+
+  const SpeculationContext& context_;
+  std::mutex mutex_;  // Guards every member below.
+  SpeculationBudget budget_;
+  RecentSet<Hash> requested_{8192};
+  RecentSet<std::pair<Hash, TreePath>> directories_{256};  // By root catalog and path.
+};
+
+}  // namespace zenith

@@ -1,0 +1,194 @@
+#include "client/profile_replay.h"
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kInitialBlockLeadBytes = 16 * kMiB;
+constexpr uint64_t kMaxBlockLeadBytes = 128 * kMiB;
+// The lead of packs must exceed the WAN's bandwidth-delay product: 125 MB at 10 Gbit/s and 100 ms.
+constexpr SpeculationBudget::Limits kPackBudget{
+    .initial_bytes = 64 * kMiB, .waste_ratio = 2, .max_credit_bytes = kGiB};
+constexpr uint64_t kDecodeLeadBytes = 6 * kMiB;
+constexpr size_t kMaxDecodeLeadBlocks = 128;
+constexpr size_t kMinDecodeBatch = 12;
+constexpr uint64_t kMinBatchBytes = 2 * kMiB;
+constexpr size_t kMaxBlockCount = 131072;
+// The catalogs of this many ranges are fetched at once. They must fit the catalog cache.
+constexpr size_t kResolutionWindow = 16384;
+
+size_t HashPath(std::string_view path) { return std::hash<std::string>()(MaskVersions(path)); }
+
+// Groups `blocks` by pack, in order of first appearance, and sorts each group by offset.
+void SortForMerging(std::vector<BlockRef>& blocks) {
+  absl::flat_hash_map<Hash, size_t> pack_ranks;
+  for (const BlockRef& block : blocks) pack_ranks.try_emplace(block.pack.hash, pack_ranks.size());
+  std::ranges::sort(blocks, {}, [&](const BlockRef& block) {
+    return std::pair(pack_ranks.at(block.pack.hash), block.pack_offset);
+  });
+}
+
+}  // namespace
+
+ProfileReplay::ProfileReplay(const SpeculationContext& context, const ObjectRef& root,
+                             TreePath release)
+    : context_(context),
+      root_(root),
+      release_(std::move(release)),
+      block_sequence_({.initial_bytes = kInitialBlockLeadBytes,
+                       .waste_ratio = 1,
+                       .max_credit_bytes = std::min(kMaxBlockLeadBytes, context.max_lead_bytes)}),
+      pack_sequence_(kPackBudget) {}
+
+void ProfileReplay::SetProfile(const Profile& profile) {
+  absl::flat_hash_set<size_t> hashes;
+  size_t first_hash = 0;
+  for (const ProfileRange& range : profile) {
+    const size_t hash = HashPath(JoinProfilePath(release_, range.path).value_or(""));
+    if (hashes.empty()) first_hash = hash;
+    hashes.insert(hash);
+  }
+  const std::lock_guard lock(mutex_);
+  first_path_hash_ = first_hash;
+  path_hashes_ = std::move(hashes);
+}
+
+bool ProfileReplay::Matches(std::span<const std::string> recent_paths) const {
+  const std::lock_guard lock(mutex_);
+  int match_count = 0;
+  for (const std::string& path : recent_paths) {
+    const size_t hash = HashPath(path);
+    if (path_hashes_.contains(hash)) match_count += hash == first_path_hash_ ? 2 : 1;
+  }
+  return match_count >= 2;
+}
+
+size_t ProfileReplay::CountItems() const {
+  const std::lock_guard lock(mutex_);
+  return path_hashes_.size() / 8 + blocks_.size();
+}
+
+Status ProfileReplay::ResolveRange(ProfileResolver& resolver, const TreeReader& reader,
+                                   const ProfileRange& range, std::vector<BlockRef>& blocks) const {
+  ZENITH_ASSIGN_OR_RETURN(const auto resolved, resolver.Resolve(reader, range));
+  if (!resolved) return OkStatus();
+  const uint64_t length = std::min(resolved->length, 16 * kGiB);
+  ZENITH_ASSIGN_OR_RETURN(const auto extents,
+                          reader.GetExtents(*resolved->file, resolved->offset, length));
+  std::ranges::copy(ListBlocks(extents), std::back_inserter(blocks));
+  return OkStatus();
+}
+
+void ProfileReplay::Run(const Profile& profile) {
+  const auto set_resolving = [this](bool is_resolving) {
+    const std::lock_guard lock(mutex_);
+    is_resolving_ = is_resolving;
+  };
+  set_resolving(true);
+  ProfileResolver resolver(root_, release_);
+  // Ranges that were found to need a catalog that had not arrived.
+  std::vector<size_t> blocked_indexes;
+  size_t scanned_count = 0;
+  std::vector<BlockRef> blocks;
+  std::vector<BlockRef> unused_blocks;
+  for (size_t index = 0; index < profile.size(); ++index) {
+    Status status = ResolveRange(resolver, context_.non_blocking_reader, profile[index], blocks);
+    if (blocks.size() >= kResolutionWindow || !status.ok()) {
+      if (!AppendBlocks(std::exchange(blocks, {}))) break;
+    }
+    while (IsWouldBlock(status)) {
+      // An attempt starts the fetch of the next catalog on its path, so each level of the tree takes
+      // one round trip for all the paths together.
+      scanned_count = std::max(scanned_count, index + 1);
+      while (scanned_count < std::min(profile.size(), index + kResolutionWindow)) {
+        blocked_indexes.push_back(scanned_count++);
+      }
+      std::erase_if(blocked_indexes, [&](size_t later) {
+        unused_blocks.clear();
+        return later <= index || !IsWouldBlock(ResolveRange(resolver, context_.non_blocking_reader,
+                                                            profile[later], unused_blocks));
+      });
+      status = ResolveRange(resolver, context_.blocking_reader, profile[index], blocks);
+    }
+    if (!status.ok()) break;
+  }
+  AppendBlocks(blocks);
+  set_resolving(false);
+}
+
+bool ProfileReplay::AppendBlocks(std::span<const BlockRef> blocks) {
+  const std::lock_guard lock(mutex_);
+  for (const BlockRef& block : blocks) {
+    if (blocks_.size() == kMaxBlockCount) break;
+    const bool is_absent = context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent;
+    if (!block_sequence_.Append(block.hash, is_absent ? block.stored_size : 0)) continue;
+    blocks_.push_back(block);
+    is_decoded_.push_back(false);
+    if (is_absent && pack_sequence_.Append(block.pack.hash, block.pack.size)) {
+      packs_.push_back(block.pack);
+    }
+  }
+  RequestDueItems();
+  return blocks_.size() < kMaxBlockCount;
+}
+
+void ProfileReplay::RequestDueItems() {
+  std::vector<ObjectRef> packs;
+  for (const size_t index : pack_sequence_.TakeDueItems(0)) packs.push_back(packs_[index]);
+  context_.prefetcher.HintPacks(packs);
+  std::vector<BlockRef> blocks;
+  const uint64_t min_batch_bytes = std::min(kMinBatchBytes, context_.max_lead_bytes / 2);
+  for (const size_t index : block_sequence_.TakeDueItems(min_batch_bytes)) {
+    blocks.push_back(blocks_[index]);
+    if (blocks.size() < kMaxDecodeLeadBlocks) continue;
+    SortForMerging(blocks);
+    context_.prefetcher.PrefetchBlocks(std::exchange(blocks, {}), false);
+  }
+  SortForMerging(blocks);
+  context_.prefetcher.PrefetchBlocks(blocks, false);
+}
+
+void ProfileReplay::DecodeAfter(size_t block_index) {
+  std::vector<size_t> indexes;
+  const size_t end_index = std::min(blocks_.size(), block_index + kMaxDecodeLeadBlocks);
+  uint64_t lead_bytes = 0;
+  for (size_t index = block_index + 1; index < end_index && lead_bytes < kDecodeLeadBytes; ++index) {
+    const BlockRef& block = blocks_[index];
+    lead_bytes += block.content_size;
+    if (is_decoded_[index] || context_.blocks.Locate(block) != BlockFetcher::Location::kLocal) {
+      continue;
+    }
+    indexes.push_back(index);
+  }
+  // Waking a decoder for each block would cost nearly as much as it saves.
+  if (indexes.size() < kMinDecodeBatch && (indexes.empty() || indexes[0] > block_index + kMinDecodeBatch)) {
+    return;
+  }
+  std::vector<BlockRef> blocks;
+  for (const size_t index : indexes) {
+    is_decoded_[index] = true;
+    blocks.push_back(blocks_[index]);
+  }
+  context_.block_cache.StartDecoding(blocks);
+}
+
+bool ProfileReplay::HandleRead(const ReadEvent& event) {
+  const std::lock_guard lock(mutex_);
+  std::optional<size_t> last_index;
+  for (const BlockRef& block : event.new_blocks) {
+    const std::optional<size_t> index = block_sequence_.RecordUse(block.hash);
+    if (!index) continue;
+    pack_sequence_.RecordUse(block.pack.hash);
+    is_decoded_[*index] = true;
+    last_index = index;
+  }
+  if (!last_index) {
+    return is_resolving_ && path_hashes_.contains(HashPath(FormatTreePath(event.path).substr(1)));
+  }
+  DecodeAfter(*last_index);
+  RequestDueItems();
+  return true;
+}
+
+}  // namespace zenith

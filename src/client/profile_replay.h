@@ -1,0 +1,61 @@
+// The replay of one access profile.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <mutex>
+
+#include "client/profile_resolver.h"
+#include "client/replay_sequence.h"
+#include "client/speculation_context.h"
+
+namespace zenith {
+
+// Three stages run ahead of the job, each with a longer lead than the next: packs move to the site,
+// blocks to the disk cache, and their content into memory. Thread-safe.
+class ProfileReplay {
+ public:
+  ProfileReplay(const SpeculationContext& context, const ObjectRef& root, TreePath release);
+
+  // Remembers the paths of `profile`. Call it first.
+  void SetProfile(const Profile& profile);
+
+  // True if the profile fits a job that has read `recent_paths`, which start at the root: one of
+  // them is the profile's first file, or two are in it.
+  bool Matches(std::span<const std::string> recent_paths) const;
+
+  // Resolves the paths of `profile` and starts to prefetch them. Blocks.
+  void Run(const Profile& profile);
+
+  // Advances the replay, and returns true if the profile predicts this read. Never blocks.
+  bool HandleRead(const ReadEvent& event);
+
+  // A measure of its memory, in units of about 170 bytes.
+  size_t CountItems() const;
+
+ private:
+  Status ResolveRange(ProfileResolver& resolver, const TreeReader& reader,
+                      const ProfileRange& range, std::vector<BlockRef>& blocks) const;
+  // Returns false once the replay holds as many blocks as it may.
+  bool AppendBlocks(std::span<const BlockRef> blocks);
+  void RequestDueItems();
+  void DecodeAfter(size_t block_index);
+
+  const SpeculationContext& context_;
+  const ObjectRef root_;
+  const TreePath release_;
+
+  mutable std::mutex mutex_;  // Guards every member below.
+  // Hashes of masked paths.
+  size_t first_path_hash_ = 0;
+  absl::flat_hash_set<size_t> path_hashes_;
+  bool is_resolving_ = false;
+  std::vector<BlockRef> blocks_;
+  std::vector<bool> is_decoded_;
+  ReplaySequence block_sequence_;
+  std::vector<ObjectRef> packs_;
+  ReplaySequence pack_sequence_;
+};
+
+}  // namespace zenith

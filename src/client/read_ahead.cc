@@ -1,0 +1,92 @@
+#include "client/read_ahead.h"
+
+#include <algorithm>
+
+#include "client/tree_walk.h"
+
+namespace zenith {
+namespace {
+
+// In bytes of content.
+constexpr uint64_t kFirstWindowBytes = 256 * kKiB;
+constexpr uint64_t kFileStartWindowBytes = kMiB;
+constexpr uint64_t kMaxWindowBytes = 8 * kMiB;
+
+constexpr size_t kMaxVisitedEntries = 16384;
+constexpr uint64_t kInitialBudgetBytes = 2 * kMiB;
+constexpr double kWasteRatio = 0.08;
+constexpr uint64_t kMaxCreditBytes = 32 * kMiB;
+
+}  // namespace
+
+ReadAhead::ReadAhead(const SpeculationContext& context)
+    : context_(context),
+      budget_({kInitialBudgetBytes, kWasteRatio, std::min(kMaxCreditBytes, context.max_lead_bytes)}) {
+}
+
+void ReadAhead::Reset() {
+  budget_.Reset();
+  read_block_ends_.Clear();
+  unread_blocks_.Clear();
+}
+
+void ReadAhead::HandleRead(const ReadEvent& event) {
+  const uint64_t window_bytes = RecordBlocks(event);
+  if (event.offset == 0 && event.end_offset < event.file->size &&
+      window_bytes < kFileStartWindowBytes) {
+    OpenWindow(event, kFileStartWindowBytes, false);
+  } else if (window_bytes > 0) {
+    OpenWindow(event, window_bytes, event.is_in_job);
+  }
+}
+
+uint64_t ReadAhead::RecordBlocks(const ReadEvent& event) {
+  const BlockRef& first = event.new_blocks.front();
+  const bool follows_read = read_block_ends_.Contains({first.pack.hash, first.pack_offset});
+  uint64_t window_bytes =
+      follows_read && !unread_blocks_.Contains(first.hash) ? kFirstWindowBytes : 0;
+  for (const BlockRef& block : event.new_blocks) {
+    read_block_ends_.Insert({block.pack.hash, block.pack_offset + block.stored_size});
+    const std::shared_ptr<Window>* window = unread_blocks_.Find(block.hash);
+    budget_.RecordUse(block.stored_size, window != nullptr);
+    if (window == nullptr) continue;
+    if (!std::exchange((*window)->has_successor, true)) {
+      window_bytes = std::min(2 * (*window)->content_bytes, kMaxWindowBytes);
+    }
+    unread_blocks_.Erase(block.hash);
+  }
+  return window_bytes;
+}
+
+void ReadAhead::OpenWindow(const ReadEvent& event, uint64_t content_bytes, bool may_leave_file) {
+  const auto window = std::make_shared<Window>();
+  std::vector<BlockRef> blocks;
+  // The previous window, half as large, lies between the read and this one.
+  uint64_t remaining_scan_bytes = 2 * content_bytes;
+  const auto add_blocks = [&](const Entry& file, uint64_t offset) {
+    const auto extents = context_.non_blocking_reader.GetExtents(file, offset, remaining_scan_bytes);
+    if (!extents.ok()) return false;
+    remaining_scan_bytes -= std::min(remaining_scan_bytes, file.size - offset);
+    for (const BlockRef& block : ListBlocks(*extents)) {
+      if (unread_blocks_.Contains(block.hash) ||
+          read_block_ends_.Contains({block.pack.hash, block.pack_offset + block.stored_size})) {
+        continue;
+      }
+      if (window->content_bytes >= content_bytes || !budget_.TrySpend(block.stored_size)) {
+        return false;
+      }
+      unread_blocks_.Insert(block.hash, window);
+      window->content_bytes += block.content_size;
+      blocks.push_back(block);
+    }
+    return remaining_scan_bytes > 0;
+  };
+  if (add_blocks(*event.file, event.end_offset) && may_leave_file) {
+    VisitNeighbours(context_.non_blocking_reader, event.root, event.path, event.job_depth,
+                    WalkDirection::kForward, kMaxVisitedEntries,
+                    [&](const Entry& file) { return add_blocks(file, 0); });
+  }
+  context_.prefetcher.PrefetchBlocks(blocks, true);
+}
+
+}  // namespace zenith

@@ -1,0 +1,38 @@
+// Fetches and decompresses the blocks that follow a sequential read.
+#pragma once
+
+#include <memory>
+
+#include "client/speculation_budget.h"
+#include "client/speculation_context.h"
+
+namespace zenith {
+
+// A stream starts at the beginning of a file, or where a read follows its neighbour in a pack. The
+// first read inside a window opens the next, twice as large, which continues into the following
+// files once a job is running. Not thread-safe; never blocks.
+class ReadAhead {
+ public:
+  explicit ReadAhead(const SpeculationContext& context);
+
+  void HandleRead(const ReadEvent& event);
+  void Reset();
+
+ private:
+  struct Window {
+    uint64_t content_bytes = 0;
+    bool has_successor = false;
+  };
+  using PackPosition = std::pair<Hash, uint32_t>;
+
+  // Returns the size of the window that `event` opens, or 0.
+  uint64_t RecordBlocks(const ReadEvent& event);
+  void OpenWindow(const ReadEvent& event, uint64_t content_bytes, bool may_leave_file);
+
+  const SpeculationContext& context_;
+  SpeculationBudget budget_;
+  RecentSet<PackPosition> read_block_ends_{8192};
+  RecentMap<Hash, std::shared_ptr<Window>> unread_blocks_{8192};
+};
+
+}  // namespace zenith

@@ -1,0 +1,46 @@
+// What the predictors observe and what they work with.
+#pragma once
+
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "catalog/tree_reader.h"
+#include "client/file_reader.h"
+#include "client/prefetcher.h"
+
+namespace zenith {
+
+// A read that touched blocks which no recent read had touched.
+struct ReadEvent {
+  ObjectRef root;
+  TreePath path;
+  EntryPtr file;
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;  // Of the last extent that the read overlaps.
+  std::vector<BlockRef> new_blocks;
+  std::vector<ObjectRef> new_packs;
+  bool is_unforeseen = false;  // One of `new_packs` was not prefetched.
+  bool is_first_read = false;  // Of this file.
+  // A job is running: another file was read shortly before. Until then, nothing but the file itself
+  // may be fetched.
+  bool is_in_job = false;
+  // The number of names in the deepest directory that holds both this file and the files read just
+  // before it. Speculation stays inside that directory.
+  size_t job_depth = 0;
+};
+
+struct SpeculationContext {
+  const TreeReader& blocking_reader;
+  const TreeReader& non_blocking_reader;
+  FileReader& files;
+  BlockFetcher& blocks;
+  BlockCache& block_cache;
+  Prefetcher& prefetcher;
+  ErrorLog& errors;
+  // For work that waits for the network. Use TrySubmit.
+  ThreadPool& pool;
+  // The most that may be fetched ahead without being evicted from the disk cache before its use.
+  uint64_t max_lead_bytes = 0;
+};
+
+}  // namespace zenith

@@ -1,0 +1,115 @@
+#include "client/widening.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "client/library_prefetch.h"
+
+namespace zenith {
+namespace {
+
+constexpr SpeculationBudget::Limits kFileBudget{
+    .initial_bytes = 64 * kMiB, .waste_ratio = 0.3, .max_credit_bytes = 512 * kMiB};
+constexpr SpeculationBudget::Limits kNeighbourBudget{
+    .initial_bytes = 20 * kMiB, .waste_ratio = 0.7, .max_credit_bytes = 256 * kMiB};
+
+// In bytes of content. A file is read from its start far more often than backwards.
+constexpr uint64_t kForwardFileWindowBytes = 256 * kMiB;
+constexpr uint64_t kBackwardFileWindowBytes = 32 * kMiB;
+
+// In packs on each side. The window grows by one for each pack in reach that the job has read.
+constexpr size_t kMinNeighbourWindow = 2;
+constexpr size_t kMaxNeighbourDistance = 12;
+constexpr size_t kMaxVisitedEntries = 20'000;
+
+std::string_view GetFileKind(const std::string& name) {
+  if (IsSharedLibraryName(name)) return ".so";
+  return std::string_view(name).substr(std::min(name.rfind('.'), name.size()));
+}
+
+}  // namespace
+
+Widening::Widening(const SpeculationContext& context)
+    : context_(context),
+      file_budget_(context, kFileBudget),
+      neighbour_budget_(context, kNeighbourBudget) {}
+
+void Widening::Reset() {
+  file_budget_.Reset();
+  neighbour_budget_.Reset();
+}
+
+void Widening::HandleRead(const ReadEvent& event) {
+  file_budget_.RecordUse(event.new_packs);
+  neighbour_budget_.RecordUse(event.new_packs);
+  const bool has_unread_part = event.offset > 0 || event.end_offset < event.file->size;
+  // LibraryPrefetch knows better which parts of a program matter, unless it has let this read miss.
+  const bool widens_in_file =
+      has_unread_part && (MayBeElfFile(*event.file) ? event.is_unforeseen && !event.is_first_read
+                                                    : event.is_first_read || !event.new_packs.empty());
+  const bool widens_to_neighbours = event.is_in_job && event.is_first_read && !event.new_packs.empty();
+  if ((!widens_in_file && !widens_to_neighbours) || !context_.prefetcher.IsSiteCold()) return;
+  context_.pool.TrySubmit([=, this] {
+    if (widens_in_file) WidenInFile(event);
+    if (widens_to_neighbours) WidenToNeighbours(event);
+  });
+}
+
+void Widening::WidenInFile(const ReadEvent& event) {
+  const auto prefetch = [&](uint64_t offset, uint64_t size) {
+    const auto extents = context_.blocking_reader.GetExtents(*event.file, offset, size);
+    if (extents.ok()) file_budget_.Prefetch(ListBlocks(*extents));
+  };
+  prefetch(event.end_offset, kForwardFileWindowBytes);
+  const uint64_t backward_size = std::min(event.offset, kBackwardFileWindowBytes);
+  prefetch(event.offset - backward_size, backward_size);
+}
+
+std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
+                                               WalkDirection direction) const {
+  const std::string_view kind = GetFileKind(event.file->name);
+  std::vector<BlockRef> blocks;
+  absl::flat_hash_set<Hash> passed_packs;
+  uint64_t passed_paged_bytes = 0;
+  const auto visit = [&](const Entry& file) {
+    const bool is_same_kind = GetFileKind(file.name) == kind;
+    std::vector<FileExtent> extents;
+    if (file.extent_pages.empty() || is_same_kind) {
+      extents = context_.blocking_reader.GetExtents(file, 0, kBackwardFileWindowBytes)
+                    .value_or(std::vector<FileExtent>());
+    } else {
+      passed_paged_bytes += file.size;
+    }
+    for (const BlockRef& block : ListBlocks(extents)) {
+      passed_packs.insert(block.pack.hash);
+      if (is_same_kind && block.pack != event.new_packs.front() &&
+          std::ranges::count(blocks, block.pack, &BlockRef::pack) == 0) {
+        blocks.push_back(block);
+      }
+    }
+    return passed_packs.size() + passed_paged_bytes / (6 * kMiB) < kMaxNeighbourDistance;
+  };
+  VisitNeighbours(context_.blocking_reader, event.root, event.path, event.job_depth, direction,
+                  kMaxVisitedEntries, visit);
+  return blocks;
+}
+
+void Widening::WidenToNeighbours(const ReadEvent& event) {
+  const std::array sides = {ListNeighbours(event, WalkDirection::kForward),
+                            ListNeighbours(event, WalkDirection::kBackward)};
+  size_t window = kMinNeighbourWindow;
+  for (const std::vector<BlockRef>& side : sides) {
+    window += std::ranges::count_if(
+        side, [&](const BlockRef& block) { return context_.prefetcher.WasPackRead(block.pack.hash); });
+  }
+  std::vector<BlockRef> blocks;
+  for (size_t distance = 0; distance < window; ++distance) {
+    for (const std::vector<BlockRef>& side : sides) {
+      if (distance < side.size()) blocks.push_back(side[distance]);
+    }
+  }
+  neighbour_budget_.Prefetch(blocks);
+}
+
+}  // namespace zenith
