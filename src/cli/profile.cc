@@ -28,8 +28,9 @@ void PrintSummary(const Profile& profile, const std::string& output, const TreeP
   fmt::print(stderr,
              "Recorded {} in {} files to {}, with paths relative to {}. To publish it:\n"
              "  zenith publish ORIGIN_URL {} --path {} --overlay --key publisher.key\n",
-             FormatByteSize(byte_count), paths.size(), Quote(output), Quote(FormatTreePath(release)),
-             Quote(GetParentPath(output)), Quote(FormatTreePath(destination)));
+             FormatByteSize(byte_count), paths.size(), Quote(output),
+             Quote(FormatTreePath(release)), Quote(GetParentPath(output)),
+             Quote(FormatTreePath(destination)));
 }
 
 StatusOr<int> RecordProfile(const RecordOptions& options) {

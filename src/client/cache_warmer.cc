@@ -19,8 +19,8 @@ constexpr ptrdiff_t kMaxPacksInFlight = 64;
 constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 
 // Called on several threads at once.
-using RangeVisitor =
-    std::function<Status(const std::string& path, const Entry& file, uint64_t offset, uint64_t size)>;
+using RangeVisitor = std::function<Status(const std::string& path, const Entry& file,
+                                          uint64_t offset, uint64_t size)>;
 
 // Keeps the first error of several threads.
 class FirstError {
@@ -68,7 +68,8 @@ class ParallelWalk {
       if (!pool_.TrySubmit(task)) task();
     }
     for (const Entry& entry : listing.entries()) {
-      ZENITH_RETURN_IF_ERROR(VisitEntry(path.empty() ? entry.name : path + "/" + entry.name, entry));
+      ZENITH_RETURN_IF_ERROR(
+          VisitEntry(path.empty() ? entry.name : path + "/" + entry.name, entry));
     }
     return OkStatus();
   }

@@ -8,8 +8,8 @@
 
 namespace zenith {
 
-// A job meets a release's catalogs one after another, a WAN round trip each. Fetched level by level,
-// all of them take three or four. Thread-safe; never blocks.
+// A job meets a release's catalogs one after another, a WAN round trip each. Fetched level by
+// level, all of them take three or four. Thread-safe; never blocks.
 class CatalogPrefetch {
  public:
   explicit CatalogPrefetch(const SpeculationContext& context);

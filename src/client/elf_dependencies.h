@@ -30,8 +30,8 @@ struct ElfDependencies {
 // Returns up to `size` bytes at `offset`: fewer at the end of the file, and none after an error.
 using RangeReader = absl::FunctionRef<std::string(uint64_t offset, uint64_t size)>;
 
-// Returns std::nullopt unless the file is a 64-bit little-endian ELF file. Both functions accept any
-// bytes, and read a bounded number.
+// Returns std::nullopt unless the file is a 64-bit little-endian ELF file. Both functions accept
+// any bytes, and read a bounded number.
 std::optional<ElfLayout> ReadElfLayout(RangeReader read);
 ElfDependencies ReadElfDependencies(const ElfLayout& layout, RangeReader read);
 

@@ -53,7 +53,8 @@ void LibraryPrefetch::Visit(const Library& library) {
     return context_.files.ReadRange(context_.blocking_reader, file, offset, size).value_or("");
   };
   const uint64_t size = std::min(file.size, kEndBytes);
-  PrefetchSegments(file, {{{.offset = 0, .size = size}, {.offset = file.size - size, .size = size}}});
+  PrefetchSegments(file,
+                   {{{.offset = 0, .size = size}, {.offset = file.size - size, .size = size}}});
   const std::optional<ElfLayout> layout = ReadElfLayout(read);
   if (!layout) return;
   PrefetchSegments(file, layout->loaded_segments);
@@ -74,7 +75,8 @@ void LibraryPrefetch::PrefetchSegments(const Entry& file, std::span<const ElfSeg
   budget_.Prefetch(blocks);
 }
 
-void LibraryPrefetch::SubmitDependencies(const Library& library, const ElfDependencies& dependencies) {
+void LibraryPrefetch::SubmitDependencies(const Library& library,
+                                         const ElfDependencies& dependencies) {
   const TreeReader& reader = context_.blocking_reader;
   const TreePath directory(library.file.path.begin(), library.file.path.end() - 1);
   std::vector<TreePath> directories;

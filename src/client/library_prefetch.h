@@ -14,9 +14,9 @@ bool IsSharedLibraryName(std::string_view name);
 bool MayBeElfFile(const Entry& file);
 
 // The dynamic linker opens libraries one at a time, and then faults their pages in one at a time,
-// and a library's neighbours in its directory say nothing about the next one. This reads the headers
-// of all needed libraries at once, which the linker would read anyway, and moves their packs to the
-// site. Thread-safe; never blocks.
+// and a library's neighbours in its directory say nothing about the next one. This reads the
+// headers of all needed libraries at once, which the linker would read anyway, and moves their
+// packs to the site. Thread-safe; never blocks.
 class LibraryPrefetch {
  public:
   explicit LibraryPrefetch(const SpeculationContext& context);

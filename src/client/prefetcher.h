@@ -25,8 +25,9 @@ class Prefetcher {
   // Brings a catalog or an extent page into the disk cache. `on_cached` must not block.
   void PrefetchMetadata(const ObjectRef& object, std::function<void()> on_cached);
 
-  // Moves `packs` across the WAN, in order. A Zenith proxy gets hints, so the packs stop there. From
-  // any other source they are fetched into the disk cache. A pack is requested once until Reset.
+  // Moves `packs` across the WAN, in order. A Zenith proxy gets hints, so the packs stop there.
+  // From any other source they are fetched into the disk cache. A pack is requested once until
+  // Reset.
   void PrefetchPacks(std::span<const ObjectRef> packs);
   // Like PrefetchPacks, but does nothing without a Zenith proxy.
   void HintPacks(std::span<const ObjectRef> packs);
@@ -37,8 +38,9 @@ class Prefetcher {
   // True if it was read or prefetched.
   bool IsPackKnown(const Hash& pack) const;
 
-  // True if a request has recently waited for the WAN, or would have but for PrefetchPacks. Otherwise the site's caches hold what the job
-  // reads, and speculation that only hides WAN latency would be wasted.
+  // True if a request has recently waited for the WAN, or would have but for PrefetchPacks.
+  // Otherwise the site's caches hold what the job reads, and speculation that only hides WAN
+  // latency would be wasted.
   bool IsSiteCold() const;
 
   // Forgets which packs were requested, since caches may evict them.
@@ -51,8 +53,9 @@ class Prefetcher {
   ObjectCache& objects_;
   BlockFetcher& blocks_;
   BlockCache& cache_;
-  InstanceCounter prefetched_bytes_{"zenith_client_prefetched_bytes_total",
-                                    "Bytes that this worker requested before any read needed them."};
+  InstanceCounter prefetched_bytes_{
+      "zenith_client_prefetched_bytes_total",
+      "Bytes that this worker requested before any read needed them."};
   SpeculationQueue block_queue_{12};
   SpeculationQueue metadata_queue_{48};
   SpeculationQueue pack_queue_{12};

@@ -61,9 +61,10 @@ void ProfileFinder::SearchAncestors(const ReadEvent& event) {
                            !reader.IsCached(shards.front().catalog);
     if ((event.is_in_job || !may_fetch) && searched_directories_.Insert(key) &&
         (may_fetch || reader.LookUp(*directory, kProfileDirectoryName).value_or(directory))) {
-      context_.pool.TrySubmit([this, root = event.root, release = TreePath(event.path.begin(), name)] {
-        LoadProfiles(root, release);
-      });
+      context_.pool.TrySubmit(
+          [this, root = event.root, release = TreePath(event.path.begin(), name)] {
+            LoadProfiles(root, release);
+          });
     }
     directory = reader.LookUp(*directory, *name).value_or(nullptr);
     key = absl::HashOf(key, *name);
@@ -77,8 +78,8 @@ void ProfileFinder::LoadProfiles(const ObjectRef& root, const TreePath& release)
   if (!files.ok()) return;
   for (const Entry& file : *files) {
     const std::string path = fmt::format("{}/{}", kProfileDirectoryName, file.name);
-    const CandidatePtr candidate(new Candidate{
-        file, Quote(*JoinProfilePath(release, path)), {context_, root, release}});
+    const CandidatePtr candidate(
+        new Candidate{file, Quote(*JoinProfilePath(release, path)), {context_, root, release}});
     const std::lock_guard lock(mutex_);
     candidates_.push_front(candidate);
     if (candidates_.size() > kMaxCandidates) candidates_.pop_back();
@@ -87,9 +88,9 @@ void ProfileFinder::LoadProfiles(const ObjectRef& root, const TreePath& release)
 }
 
 StatusOr<Profile> ProfileFinder::ReadProfile(const Candidate& candidate) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string text,
-                          context_.files.ReadRange(context_.blocking_reader, candidate.file, 0,
-                                                   candidate.file.size));
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::string text,
+      context_.files.ReadRange(context_.blocking_reader, candidate.file, 0, candidate.file.size));
   return DecodeProfile(text);
 }
 

@@ -98,8 +98,8 @@ void ProfileReplay::Run(const Profile& profile) {
       if (!AppendBlocks(std::exchange(blocks, {}))) break;
     }
     while (IsWouldBlock(status)) {
-      // An attempt starts the fetch of the next catalog on its path, so each level of the tree takes
-      // one round trip for all the paths together.
+      // An attempt starts the fetch of the next catalog on its path, so each level of the tree
+      // takes one round trip for all the paths together.
       scanned_count = std::max(scanned_count, index + 1);
       while (scanned_count < std::min(profile.size(), index + kResolutionWindow)) {
         blocked_indexes.push_back(scanned_count++);
@@ -153,7 +153,8 @@ void ProfileReplay::DecodeAfter(size_t block_index) {
   std::vector<size_t> indexes;
   const size_t end_index = std::min(blocks_.size(), block_index + kMaxDecodeLeadBlocks);
   uint64_t lead_bytes = 0;
-  for (size_t index = block_index + 1; index < end_index && lead_bytes < kDecodeLeadBytes; ++index) {
+  for (size_t index = block_index + 1; index < end_index && lead_bytes < kDecodeLeadBytes;
+       ++index) {
     const BlockRef& block = blocks_[index];
     lead_bytes += block.content_size;
     if (is_decoded_[index] || context_.blocks.Locate(block) != BlockFetcher::Location::kLocal) {

@@ -11,7 +11,8 @@
 
 namespace zenith {
 
-// Replaces each version number by '#', so "lib/python3.12/a.so.1" and "lib/python3.13/a.so.2.1" match.
+// Replaces each version number by '#', so "lib/python3.12/a.so.1" and "lib/python3.13/a.so.2.1"
+// match.
 std::string MaskVersions(std::string_view path);
 
 // Returns the path from the root, with no leading slash, of a profile's `relative_path`; or

@@ -21,8 +21,8 @@ constexpr uint64_t kMaxCreditBytes = 32 * kMiB;
 
 ReadAhead::ReadAhead(const SpeculationContext& context)
     : context_(context),
-      budget_({kInitialBudgetBytes, kWasteRatio, std::min(kMaxCreditBytes, context.max_lead_bytes)}) {
-}
+      budget_(
+          {kInitialBudgetBytes, kWasteRatio, std::min(kMaxCreditBytes, context.max_lead_bytes)}) {}
 
 void ReadAhead::Reset() {
   budget_.Reset();
@@ -64,7 +64,8 @@ void ReadAhead::OpenWindow(const ReadEvent& event, uint64_t content_bytes, bool 
   // The previous window, half as large, lies between the read and this one.
   uint64_t remaining_scan_bytes = 2 * content_bytes;
   const auto add_blocks = [&](const Entry& file, uint64_t offset) {
-    const auto extents = context_.non_blocking_reader.GetExtents(file, offset, remaining_scan_bytes);
+    const auto extents =
+        context_.non_blocking_reader.GetExtents(file, offset, remaining_scan_bytes);
     if (!extents.ok()) return false;
     remaining_scan_bytes -= std::min(remaining_scan_bytes, file.size - offset);
     for (const BlockRef& block : ListBlocks(*extents)) {

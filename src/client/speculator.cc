@@ -39,7 +39,7 @@ Speculator::Speculator(const Dependencies& dependencies)
                .prefetcher = dependencies.prefetcher,
                .errors = dependencies.errors,
                .pool = pool_,
-               .max_lead_bytes = dependencies.cache_bytes / 4}{}
+               .max_lead_bytes = dependencies.cache_bytes / 4} {}
 
 void Speculator::ResetIfIdle() {
   const MonotonicTime now = GetMonotonicTime();

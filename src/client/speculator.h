@@ -28,8 +28,8 @@ class RecentPaths {
   std::deque<TreePath> paths_;
 };
 
-// Filters reads down to those that touch new blocks, and shows these to the predictors. That happens
-// on the reader's thread, because it takes less time than waking another. Thread-safe.
+// Filters reads down to those that touch new blocks, and shows these to the predictors. That
+// happens on the reader's thread, because it takes less time than waking another. Thread-safe.
 class Speculator {
  public:
   struct Dependencies {

@@ -24,8 +24,8 @@ struct ResolvedEntry {
   EntryPtr entry;
 };
 
-// Resolves `path` from `directory` as the kernel would, following ".." and symlinks. The mount point
-// is unknown, so an absolute path loses leading names until one exists in the root. Returns
+// Resolves `path` from `directory` as the kernel would, following ".." and symlinks. The mount
+// point is unknown, so an absolute path loses leading names until one exists in the root. Returns
 // std::nullopt if there is no such entry or a catalog cannot be loaded.
 std::optional<ResolvedEntry> ResolvePath(const TreeReader& reader, const ObjectRef& root,
                                          TreePath directory, std::string_view path);

@@ -46,9 +46,11 @@ void Widening::HandleRead(const ReadEvent& event) {
   const bool has_unread_part = event.offset > 0 || event.end_offset < event.file->size;
   // LibraryPrefetch knows better which parts of a program matter, unless it has let this read miss.
   const bool widens_in_file =
-      has_unread_part && (MayBeElfFile(*event.file) ? event.is_unforeseen && !event.is_first_read
-                                                    : event.is_first_read || !event.new_packs.empty());
-  const bool widens_to_neighbours = event.is_in_job && event.is_first_read && !event.new_packs.empty();
+      has_unread_part &&
+      (MayBeElfFile(*event.file) ? event.is_unforeseen && !event.is_first_read
+                                 : event.is_first_read || !event.new_packs.empty());
+  const bool widens_to_neighbours =
+      event.is_in_job && event.is_first_read && !event.new_packs.empty();
   if ((!widens_in_file && !widens_to_neighbours) || !context_.prefetcher.IsSiteCold()) return;
   context_.pool.TrySubmit([=, this] {
     if (widens_in_file) WidenInFile(event);
@@ -100,8 +102,9 @@ void Widening::WidenToNeighbours(const ReadEvent& event) {
                             ListNeighbours(event, WalkDirection::kBackward)};
   size_t window = kMinNeighbourWindow;
   for (const std::vector<BlockRef>& side : sides) {
-    window += std::ranges::count_if(
-        side, [&](const BlockRef& block) { return context_.prefetcher.WasPackRead(block.pack.hash); });
+    window += std::ranges::count_if(side, [&](const BlockRef& block) {
+      return context_.prefetcher.WasPackRead(block.pack.hash);
+    });
   }
   std::vector<BlockRef> blocks;
   for (size_t distance = 0; distance < window; ++distance) {

@@ -109,8 +109,8 @@ class Fetcher {
   virtual void Stop() = 0;
 
   virtual SourceSelector& sources() = 0;
-  // When an object request last waited for the WAN: it missed in a Zenith proxy, or another source was
-  // slow to answer. MonotonicTime() if none has.
+  // When an object request last waited for the WAN: it missed in a Zenith proxy, or another source
+  // was slow to answer. MonotonicTime() if none has.
   virtual MonotonicTime GetLastMissTime() const = 0;
   virtual void RecordMiss() = 0;
   virtual FetchStatistics GetStatistics() const = 0;

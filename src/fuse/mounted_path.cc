@@ -24,8 +24,9 @@ StatusOr<MountedPath> LocateInMount(const std::string& path) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath mounted_root, ParseTreePath(innermost->root));
   const bool is_pinned = mounted_root.size() == 3 && mounted_root.front() == ".zenith";
   if (!mounted_root.empty() && !is_pinned) {
-    return InvalidArgumentError("{} shows only a subdirectory of the repository; use the whole mount",
-                                Quote(innermost->mount_point));
+    return InvalidArgumentError(
+        "{} shows only a subdirectory of the repository; use the whole mount",
+        Quote(innermost->mount_point));
   }
 
   MountedPath result{.mount_point = innermost->mount_point};

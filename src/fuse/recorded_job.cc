@@ -18,8 +18,8 @@ namespace {
 
 constexpr int kSignalExitBase = 128;
 
-// The job enters its working directory anew, because the new mount may have covered it. An interrupt
-// from the terminal ends only the job, so that this process can clean up.
+// The job enters its working directory anew, because the new mount may have covered it. An
+// interrupt from the terminal ends only the job, so that this process can clean up.
 StatusOr<int> RunJob(std::vector<std::string>& command_line, const std::string& directory) {
   std::vector<char*> arguments;
   for (std::string& argument : command_line) arguments.push_back(argument.data());
