@@ -101,13 +101,19 @@ TEST_F(PublisherTest, UnchangedTreeUploadsNothing) {
 }
 
 TEST_F(PublisherTest, UnchangedLargeFileKeepsItsExtentsDespiteManyNewerCopies) {
-  const std::string common = MakeRandomBytes(100 * kKiB);
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
-    WriteFile(name, common + std::string(8 * kMiB, '\0') + MakeRandomBytes(kMiB));
-    ASSERT_OK(Publish("a"));
-  }
+  const std::string head = MakeRandomBytes(20 * kKiB) + std::string(8 * kMiB, '\0');
+  const std::string original = head + MakeRandomBytes(kMiB);
+  WriteFile("large", original);
   ASSERT_OK(Publish("a"));
-  EXPECT_EQ(stats_->uploaded_object_count, 0);
+  const std::vector<Extent> original_extents = origin_.FindEntry("a/large")->extents;
+  for (size_t index = 0; index < kMaxCopyCount; ++index) {
+    WriteFile("large", head + MakeRandomBytes(kMiB));
+    ASSERT_OK(Publish(std::to_string(index)));
+    ASSERT_GT(stats_->rewritten_bytes, 0);
+  }
+  WriteFile("large", original);
+  ASSERT_OK(Publish("a"));
+  EXPECT_EQ(origin_.FindEntry("a/large")->extents.at(0), original_extents.at(0));
 }
 
 TEST_F(PublisherTest, StoresDuplicatesWithinAPublishOnce) {
