@@ -44,6 +44,7 @@ class GeneratedRepository(Repository):
         self.trust_option = ["--trust", str(self.directory / "keys/root.pub")]
         self.key_option = ["--key", str(self.directory / "keys/publisher.key")]
         self.random = random.Random(arguments.seed)
+        self._listings: dict[str, list[dict[str, str]]] = {}
         measurement = self.publish_source(
             [paths.tool, "generate", "-", f"--files={file_count}", f"--seed={arguments.seed}",
              f"--mean-file-size={arguments.mean_file_size}"], "/site0/tree")
@@ -61,11 +62,16 @@ class GeneratedRepository(Repository):
             return sum(float(sample[1]) for sample in samples
                        if sample[:1] == ["zenith_served_bytes_total"])
 
+    def list_directory(self, path: str) -> list[dict[str, str]]:
+        if not path or path not in self._listings:  # Only the root gains names.
+            output = self.run_command("ls", path or "/", "--json", *self.trust_option)
+            self._listings[path] = json.loads(output)
+        return self._listings[path]
+
     def choose_file(self) -> str:
         """Walks down at random, into a directory whenever there is one, so paths are long."""
         path = ""
-        while entries := json.loads(
-                self.run_command("ls", path or "/", "--json", *self.trust_option)):
+        while entries := self.list_directory(path):
             directories = [entry for entry in entries if entry["type"] == "directory"]
             files = [entry for entry in entries if entry["type"] == "file"]
             if not directories and not files:

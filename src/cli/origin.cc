@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <memory>
 
 #include "cli/command.h"
@@ -15,6 +17,9 @@ struct OriginCommandOptions {
 
 Status RunOrigin(OriginCommandOptions options) {
   if (options.trusted_root != PublicKey()) options.server.trusted_root = options.trusted_root;
+  // glibc's default of eight arenas per core, each keeping its own freed upload buffers, doubled
+  // the peak memory on 32 cores and saved no CPU time. See journal/origin-verification.md.
+  mallopt(M_ARENA_MAX, 8);
   BlockTerminationSignals();
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<OriginServer> server,
                           OriginServer::Start(GetRealFileSystem(), options.server));
