@@ -47,6 +47,8 @@ def open_corpus(workspace: Workspace) -> Tree:
     releases = [name for name in ENVIRONMENTS if (directory / name).is_dir()]
     if not releases:
         raise BenchmarkError(f"{directory} has no corpus; run: bench/run corpus {directory}")
+    # Programs write caches into their prefix if they can. The mount is private to this run.
+    run_checked(["mount", "--bind", "--read-only", directory, directory])
     return Tree("corpus", directory, releases)
 
 
