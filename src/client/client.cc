@@ -16,6 +16,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kCatalogCacheBytes = 64 * kMiB;
+constexpr std::chrono::milliseconds kSlowReadTime{20};
 constexpr int kMaxCacheUsers = 16;
 // Long enough for the daemon of a mount that was just unmounted to exit.
 constexpr std::chrono::milliseconds kCacheLockTimeout{1000};
@@ -148,8 +149,12 @@ StatusOr<size_t> ClientImpl::Read(const Entry& file, uint64_t offset, std::span<
   ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
                           GetTreeReader(mode).GetExtents(file, offset, output.size()));
   if (options_.enable_speculation) speculator_.ObserveRead(context, file, offset, extents);
+  const MonotonicTime start_time = GetMonotonicTime();
   ZENITH_RETURN_IF_ERROR(files_.StartLoading(extents, mode));
   ZENITH_RETURN_IF_ERROR(files_.CopyExtents(extents, offset, output, mode));
+  if (const Duration wait = GetMonotonicTime() - start_time; wait >= kSlowReadTime) {
+    LogDebug("waited {:.3f} s for {} at {}", ToSeconds(wait), Quote(context.path), offset);
+  }
   if (options_.recorder != nullptr) {
     options_.recorder->RecordRead(context.path, file.size, offset, output.size());
   }

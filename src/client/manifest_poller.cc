@@ -41,7 +41,7 @@ void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypas
     Poll({.replica = replica, .bypass_cache = bypass_cache}, [=, this](const Outcome& outcome) {
       const Duration lifetime = GetLifetime();
       const Duration next_delay = outcome.is_trusted
-                                      ? std::min(lifetime / 2, lifetime - outcome.age)
+                                      ? std::min(lifetime / 2, lifetime * 3 / 4 - outcome.age)
                                       : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
       // A cache that serves a manifest past its lifetime, or a damaged one, is made to refetch.
       ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
@@ -77,6 +77,7 @@ void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
 void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done) {
   // A request that a partition swallowed must not hold up polling for longer than a lifetime.
   request.timeout = std::clamp<Duration>(GetLifetime() / 2, kMinTimeout, kMaxTimeout);
+  request.max_age = std::chrono::ceil<seconds>(GetLifetime() / 2);
   fetcher_.FetchManifest(request, [=, this](StatusOr<FetchedManifest> fetched) {
     if (!fetched.ok()) return on_done({});
     pool_.Submit([=, this, manifest = *std::move(fetched)] {

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "base/logging.h"
+
 namespace zenith {
 namespace {
 
@@ -23,6 +25,7 @@ StatusOr<std::string> ObjectCache::Load(const ObjectRef& object, FetchMode mode)
     StartFetch(object, FetchPriority::kDemand);
     return MakeWouldBlockError();
   }
+  LogDebug("waiting for catalog {}", object.hash);
   const auto promise = std::make_shared<std::promise<StatusOr<FetchedBytes>>>();
   auto future = promise->get_future();
   fetcher_.FetchObject(object, FetchPriority::kDemand,

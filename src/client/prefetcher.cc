@@ -2,14 +2,26 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+
 namespace zenith {
 namespace {
 
 constexpr std::chrono::seconds kColdPeriod{10};
 
+// Groups `blocks` by pack, in order of first appearance, and sorts each group by offset.
+void SortForMerging(std::vector<BlockRef>& blocks) {
+  absl::flat_hash_map<Hash, size_t> pack_ranks;
+  for (const BlockRef& block : blocks) pack_ranks.try_emplace(block.pack.hash, pack_ranks.size());
+  std::ranges::sort(blocks, {}, [&](const BlockRef& block) {
+    return std::pair(pack_ranks.at(block.pack.hash), block.pack_offset);
+  });
+}
+
 }  // namespace
 
-void Prefetcher::PrefetchBlocks(std::span<const BlockRef> blocks, bool should_decode) {
+void Prefetcher::PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode) {
+  SortForMerging(blocks);
   for (const auto span : SplitIntoRuns(blocks)) {
     const auto run = std::make_shared<const std::vector<BlockRef>>(span.begin(), span.end());
     block_queue_.Enqueue([this, run, should_decode](SpeculationQueue::Done done) {
@@ -53,6 +65,7 @@ void Prefetcher::HintPacks(std::span<const ObjectRef> packs) {
     const std::lock_guard lock(mutex_);
     if (prefetched_packs_.Insert(pack.hash)) hints.push_back(pack);
   }
+  if (!hints.empty()) LogDebug("hinting {} packs", hints.size());
   fetcher_.SendHints(hints);
 }
 

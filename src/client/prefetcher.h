@@ -20,7 +20,7 @@ class Prefetcher {
       : fetcher_(fetcher), objects_(objects), blocks_(blocks), cache_(cache) {}
 
   // Brings `blocks` into the disk cache, and with `should_decode` also into memory.
-  void PrefetchBlocks(std::span<const BlockRef> blocks, bool should_decode);
+  void PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode);
 
   // Brings a catalog or an extent page into the disk cache. `on_cached` must not block.
   void PrefetchMetadata(const ObjectRef& object, std::function<void()> on_cached);

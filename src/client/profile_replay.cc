@@ -20,15 +20,6 @@ constexpr size_t kResolutionWindow = 16384;
 
 size_t HashPath(std::string_view path) { return std::hash<std::string>()(MaskVersions(path)); }
 
-// Groups `blocks` by pack, in order of first appearance, and sorts each group by offset.
-void SortForMerging(std::vector<BlockRef>& blocks) {
-  absl::flat_hash_map<Hash, size_t> pack_ranks;
-  for (const BlockRef& block : blocks) pack_ranks.try_emplace(block.pack.hash, pack_ranks.size());
-  std::ranges::sort(blocks, {}, [&](const BlockRef& block) {
-    return std::pair(pack_ranks.at(block.pack.hash), block.pack_offset);
-  });
-}
-
 }  // namespace
 
 ProfileReplay::ProfileReplay(const SpeculationContext& context, const ObjectRef& root,
@@ -142,11 +133,9 @@ void ProfileReplay::RequestDueItems() {
   for (const size_t index : block_sequence_.TakeDueItems(min_batch_bytes)) {
     blocks.push_back(blocks_[index]);
     if (blocks.size() < kMaxDecodeLeadBlocks) continue;
-    SortForMerging(blocks);
     context_.prefetcher.PrefetchBlocks(std::exchange(blocks, {}), false);
   }
-  SortForMerging(blocks);
-  context_.prefetcher.PrefetchBlocks(blocks, false);
+  context_.prefetcher.PrefetchBlocks(std::move(blocks), false);
 }
 
 void ProfileReplay::DecodeAfter(size_t block_index) {
@@ -163,7 +152,8 @@ void ProfileReplay::DecodeAfter(size_t block_index) {
     indexes.push_back(index);
   }
   // Waking a decoder for each block would cost nearly as much as it saves.
-  if (indexes.size() < kMinDecodeBatch && (indexes.empty() || indexes[0] > block_index + kMinDecodeBatch)) {
+  if (indexes.size() < kMinDecodeBatch &&
+      (indexes.empty() || indexes[0] > block_index + kMinDecodeBatch)) {
     return;
   }
   std::vector<BlockRef> blocks;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/library_prefetch.h"
 #include "client/tree_walk.h"
 
 namespace zenith {
@@ -13,16 +14,13 @@ constexpr uint64_t kFileStartWindowBytes = kMiB;
 constexpr uint64_t kMaxWindowBytes = 8 * kMiB;
 
 constexpr size_t kMaxVisitedEntries = 16384;
-constexpr uint64_t kInitialBudgetBytes = 2 * kMiB;
-constexpr double kWasteRatio = 0.08;
-constexpr uint64_t kMaxCreditBytes = 32 * kMiB;
+constexpr SpeculationBudget::Limits kBudget{
+    .initial_bytes = 2 * kMiB, .waste_ratio = 0.04, .max_credit_bytes = 32 * kMiB};
 
 }  // namespace
 
 ReadAhead::ReadAhead(const SpeculationContext& context)
-    : context_(context),
-      budget_(
-          {kInitialBudgetBytes, kWasteRatio, std::min(kMaxCreditBytes, context.max_lead_bytes)}) {}
+    : context_(context), budget_(kBudget.CapCredit(context.max_lead_bytes)) {}
 
 void ReadAhead::Reset() {
   budget_.Reset();
@@ -33,7 +31,7 @@ void ReadAhead::Reset() {
 void ReadAhead::HandleRead(const ReadEvent& event) {
   const uint64_t window_bytes = RecordBlocks(event);
   if (event.offset == 0 && event.end_offset < event.file->size &&
-      window_bytes < kFileStartWindowBytes) {
+      window_bytes < kFileStartWindowBytes && !MayBeElfFile(*event.file)) {
     OpenWindow(event, kFileStartWindowBytes, false);
   } else if (window_bytes > 0) {
     OpenWindow(event, window_bytes, event.is_in_job);
@@ -87,7 +85,7 @@ void ReadAhead::OpenWindow(const ReadEvent& event, uint64_t content_bytes, bool 
                     WalkDirection::kForward, kMaxVisitedEntries,
                     [&](const Entry& file) { return add_blocks(file, 0); });
   }
-  context_.prefetcher.PrefetchBlocks(blocks, true);
+  context_.prefetcher.PrefetchBlocks(std::move(blocks), true);
 }
 
 }  // namespace zenith

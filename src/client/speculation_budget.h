@@ -8,13 +8,18 @@ namespace zenith {
 // Bounds the bytes that a predictor fetches in vain. Fetching ahead spends credit, and a reader's
 // use of those bytes refunds it. Every byte that is read also earns `waste_ratio`. So a predictor
 // that is right runs ever further ahead, and one that is wrong wastes at most `initial_bytes` plus
-// that fraction of what the job reads. Not thread-safe.
+// those fractions of what the job reads. Not thread-safe.
 class SpeculationBudget {
  public:
   struct Limits {
     uint64_t initial_bytes = 0;
     double waste_ratio = 0;
+    double hit_bonus_ratio = 0;  // Earned in addition by the bytes that were fetched ahead.
     uint64_t max_credit_bytes = 0;
+
+    Limits CapCredit(uint64_t byte_count) const {
+      return {initial_bytes, waste_ratio, hit_bonus_ratio, std::min(max_credit_bytes, byte_count)};
+    }
   };
 
   explicit SpeculationBudget(Limits limits) : limits_(limits) { Reset(); }
@@ -29,7 +34,7 @@ class SpeculationBudget {
 
   // Call once for each unit that a job reads.
   void RecordUse(uint64_t byte_count, bool was_paid_for) {
-    const double ratio = limits_.waste_ratio + (was_paid_for ? 1 : 0);
+    const double ratio = limits_.waste_ratio + (was_paid_for ? 1 + limits_.hit_bonus_ratio : 0);
     const auto earned_bytes = static_cast<uint64_t>(ratio * static_cast<double>(byte_count));
     credit_bytes_ = std::min(credit_bytes_ + earned_bytes, limits_.max_credit_bytes);
   }

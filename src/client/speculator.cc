@@ -51,6 +51,7 @@ void Speculator::ResetIfIdle() {
   lone_read_.reset();
   context_.prefetcher.Reset();
   read_ahead_.Reset();
+  directory_read_ahead_.Reset();
   catalog_prefetch_.Reset();
   widening_.Reset();
   library_prefetch_.Reset();
@@ -114,6 +115,7 @@ void Speculator::Dispatch(const ReadEvent& event) {
   const bool is_predicted = profile_finder_.HandleRead(event);
   catalog_prefetch_.HandleRead(event);
   if (is_predicted) return;
+  directory_read_ahead_.HandleRead(event);
   read_ahead_.HandleRead(event);
   library_prefetch_.HandleRead(event);
   widening_.HandleRead(event);

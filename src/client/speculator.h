@@ -6,6 +6,7 @@
 
 #include "client/catalog_prefetch.h"
 #include "client/client.h"
+#include "client/directory_read_ahead.h"
 #include "client/library_prefetch.h"
 #include "client/profile_finder.h"
 #include "client/read_ahead.h"
@@ -71,6 +72,7 @@ class Speculator {
   RecentPaths recent_directories_;
   std::optional<ReadEvent> lone_read_;  // The first read after an idle period, until a job shows.
   ReadAhead read_ahead_{context_};
+  DirectoryReadAhead directory_read_ahead_{context_};
   CatalogPrefetch catalog_prefetch_{context_};
   Widening widening_{context_};
   LibraryPrefetch library_prefetch_{context_};

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <map>
 
 #include "client/library_prefetch.h"
 
@@ -18,9 +19,10 @@ constexpr SpeculationBudget::Limits kNeighbourBudget{
 constexpr uint64_t kForwardFileWindowBytes = 256 * kMiB;
 constexpr uint64_t kBackwardFileWindowBytes = 32 * kMiB;
 
-// In packs on each side. The window grows by one for each pack in reach that the job has read.
-constexpr size_t kMinNeighbourWindow = 2;
-constexpr size_t kMaxNeighbourDistance = 12;
+// In bytes of packs on each side. The window grows by each pack in reach that the job has read.
+constexpr uint64_t kMinNeighbourWindowBytes = 4 * kMiB;
+constexpr uint64_t kNeighbourReachBytes = 24 * kMiB;
+constexpr uint64_t kTypicalCompressionRatio = 3;
 constexpr size_t kMaxVisitedEntries = 20'000;
 
 std::string_view GetFileKind(const std::string& name) {
@@ -73,7 +75,7 @@ std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
   const std::string_view kind = GetFileKind(event.file->name);
   std::vector<BlockRef> blocks;
   absl::flat_hash_set<Hash> passed_packs;
-  uint64_t passed_paged_bytes = 0;
+  uint64_t passed_bytes = 0;
   const auto visit = [&](const Entry& file) {
     const bool is_same_kind = GetFileKind(file.name) == kind;
     std::vector<FileExtent> extents;
@@ -81,16 +83,16 @@ std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
       extents = context_.blocking_reader.GetExtents(file, 0, kBackwardFileWindowBytes)
                     .value_or(std::vector<FileExtent>());
     } else {
-      passed_paged_bytes += file.size;
+      passed_bytes += file.size / kTypicalCompressionRatio;
     }
     for (const BlockRef& block : ListBlocks(extents)) {
-      passed_packs.insert(block.pack.hash);
+      if (passed_packs.insert(block.pack.hash).second) passed_bytes += block.pack.size;
       if (is_same_kind && block.pack != event.new_packs.front() &&
           std::ranges::count(blocks, block.pack, &BlockRef::pack) == 0) {
         blocks.push_back(block);
       }
     }
-    return passed_packs.size() + passed_paged_bytes / (6 * kMiB) < kMaxNeighbourDistance;
+    return passed_bytes < kNeighbourReachBytes;
   };
   VisitNeighbours(context_.blocking_reader, event.root, event.path, event.job_depth, direction,
                   kMaxVisitedEntries, visit);
@@ -100,17 +102,19 @@ std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
 void Widening::WidenToNeighbours(const ReadEvent& event) {
   const std::array sides = {ListNeighbours(event, WalkDirection::kForward),
                             ListNeighbours(event, WalkDirection::kBackward)};
-  size_t window = kMinNeighbourWindow;
+  uint64_t window_bytes = kMinNeighbourWindowBytes;
+  std::multimap<uint64_t, BlockRef> blocks_by_distance;
   for (const std::vector<BlockRef>& side : sides) {
-    window += std::ranges::count_if(side, [&](const BlockRef& block) {
-      return context_.prefetcher.WasPackRead(block.pack.hash);
-    });
+    uint64_t distance_bytes = 0;
+    for (const BlockRef& block : side) {
+      if (context_.prefetcher.WasPackRead(block.pack.hash)) window_bytes += block.pack.size;
+      blocks_by_distance.emplace(distance_bytes, block);
+      distance_bytes += block.pack.size;
+    }
   }
   std::vector<BlockRef> blocks;
-  for (size_t distance = 0; distance < window; ++distance) {
-    for (const std::vector<BlockRef>& side : sides) {
-      if (distance < side.size()) blocks.push_back(side[distance]);
-    }
+  for (const auto& [distance_bytes, block] : blocks_by_distance) {
+    if (distance_bytes < window_bytes) blocks.push_back(block);
   }
   neighbour_budget_.Prefetch(blocks);
 }

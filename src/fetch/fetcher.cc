@@ -151,12 +151,13 @@ std::optional<FetchedBytes> FetcherImpl::TryGetBlocksInline(const ObjectRef& pac
   }
   if (const std::lock_guard lock(mutex_); is_stopped_) return std::nullopt;
   const ByteRange range = GetCoveredRange(blocks);
-  StatusOr<HttpClientResponse> response = inline_http_.Send(
-      {.url = selector_.replica_url(selector_.RankReplicas().front()) + MakeObjectUrlPath(pack.hash),
-       .proxy_url = selector_.proxy_url(proxy),
-       .range = range,
-       .max_response_bytes = range.size,
-       .total_timeout = kInlineTimeout});
+  StatusOr<HttpClientResponse> response =
+      inline_http_.Send({.url = selector_.replica_url(selector_.RankReplicas().front()) +
+                                MakeObjectUrlPath(pack.hash),
+                         .proxy_url = selector_.proxy_url(proxy),
+                         .range = range,
+                         .max_response_bytes = range.size,
+                         .total_timeout = kInlineTimeout});
   if (!absl::IsResourceExhausted(response.status())) counters_.requests.Add();
   // FetchBlocks meets a lasting fault again, and then reports it and blames its source.
   if (!response.ok() || response->status != 206) return std::nullopt;
@@ -281,6 +282,7 @@ void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback
       .bypass_cache = request.bypass_cache,
       .only_replica = request.replica,
       .allow_stale = request.allow_stale,
+      .max_age = request.max_age,
       .proxy_rotation = manifest_request_count_++,
       .server_wait = request.long_poll ? request.long_poll->wait : Duration(0)};
   lock.unlock();

@@ -39,7 +39,8 @@ struct ManifestRequest {
   std::optional<LongPoll> long_poll;
   bool bypass_cache = false;
   std::optional<Duration> timeout;  // Instead of FetcherOptions::timeout; excludes the long poll.
-  bool allow_stale = false;         // A cache may answer with an expired copy.
+  std::optional<std::chrono::seconds> max_age;  // Of a copy in a cache that does not long-poll.
+  bool allow_stale = false;                     // A cache may answer with an expired copy.
 };
 
 // Not yet verified.
@@ -87,8 +88,8 @@ class Fetcher {
   virtual void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                            FetchPriority priority, BytesCallback callback) = 0;
 
-  // A shortcut for a reader that waits anyway: makes one short attempt at FetchBlocks on the calling
-  // thread, if a healthy Zenith proxy owns `pack`. After std::nullopt, call FetchBlocks.
+  // A shortcut for a reader that waits anyway: makes one short attempt at FetchBlocks on the
+  // calling thread, if a healthy Zenith proxy owns `pack`. After std::nullopt, call FetchBlocks.
   virtual std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& /*pack*/,
                                                          std::span<const BlockRange> /*blocks*/) {
     return std::nullopt;

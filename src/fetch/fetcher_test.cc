@@ -122,6 +122,15 @@ TEST_F(FetcherTest, FailsOverFromEveryKindOfFaultyReplica) {
   }
 }
 
+TEST_F(FetcherTest, DemotesAStalledReplicaThatStillServesManifests) {
+  replica_.SetManifest("manifest");
+  replica_.SetFault(FakeServer::MakeStallingFault());
+  CreateFetcher({&replica_, &other_replica_});
+  ASSERT_OK(fetcher_->GetObject(object_));
+  ASSERT_OK(fetcher_->GetManifest({.replica = 0}));
+  EXPECT_EQ(fetcher_->sources().RankReplicas().front(), 1);
+}
+
 TEST_F(FetcherTest, ReportsDataLossIfEverySourceCorrupts) {
   CreateFetcher({&replica_, &other_replica_});
   replica_.SetFault(FakeServer::MakeCorruptingFault());

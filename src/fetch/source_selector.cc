@@ -8,8 +8,11 @@
 namespace zenith {
 namespace {
 
-constexpr std::chrono::milliseconds kFirstBackoff{500};
-constexpr int kMaxBackoffDoublings = 6;
+// A probe shows that a proxy works again. A manifest shows less about a replica, which may still
+// stall on objects, and any other replica is a good substitute.
+constexpr std::chrono::milliseconds kFirstProxyBackoff{500};
+constexpr std::chrono::milliseconds kFirstReplicaBackoff{10'000};
+constexpr int kMaxBackoffDoublings = 5;
 constexpr size_t kMaxHotObjects = 4096;
 
 // Latencies up to 1.5 times the lowest plus this margin count as equal.
@@ -17,12 +20,13 @@ constexpr std::chrono::milliseconds kLatencyMargin{15};
 
 }  // namespace
 
-void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime now) {
+void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime now,
+                                           Duration first_backoff) {
   status.last_error = GetMessage(error);
   // Concurrent requests that fail together are one failure.
   if (!status.is_healthy && now < backoff_end) return;
   status.is_healthy = false;
-  backoff_end = now + kFirstBackoff * (1 << failure_count);
+  backoff_end = now + first_backoff * (1 << failure_count);
   failure_count = std::min(failure_count + 1, kMaxBackoffDoublings);
 }
 
@@ -126,7 +130,7 @@ void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
 
 void SourceSelector::ReportProxyFailure(int proxy, const Status& error, MonotonicTime now) {
   const std::lock_guard lock(mutex_);
-  proxies_[proxy].RecordFailure(error, now);
+  proxies_[proxy].RecordFailure(error, now, kFirstProxyBackoff);
 }
 
 void SourceSelector::ReportProxyAlive(int proxy, MonotonicTime now) {
@@ -141,7 +145,13 @@ void SourceSelector::ReportProxyDelivery(int proxy) {
 
 void SourceSelector::ReportReplicaFailure(int replica, const Status& error, MonotonicTime now) {
   const std::lock_guard lock(mutex_);
-  replicas_[replica].RecordFailure(error, now);
+  replicas_[replica].RecordFailure(error, now, kFirstReplicaBackoff);
+}
+
+void SourceSelector::ReportManifestFailure(int replica, const Status& error) {
+  const std::lock_guard lock(mutex_);
+  replicas_[replica].status.is_healthy = false;
+  replicas_[replica].status.last_error = GetMessage(error);
 }
 
 void SourceSelector::ReportReplicaAlive(int replica, MonotonicTime now) {

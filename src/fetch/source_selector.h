@@ -64,6 +64,8 @@ class SourceSelector {
   void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now);
   void ReportProxyAlive(int proxy, MonotonicTime now);
   void ReportReplicaFailure(int replica, const Status& error, MonotonicTime now);
+  // Demotes the replica only until its next manifest.
+  void ReportManifestFailure(int replica, const Status& error);
   void ReportReplicaAlive(int replica, MonotonicTime now);
   void ReportReplicaLatency(int replica, Duration latency);
   // `revision` comes from a verified manifest.
@@ -80,7 +82,7 @@ class SourceSelector {
     int failure_count = 0;  // Since the last verified object.
     MonotonicTime backoff_end;
 
-    void RecordFailure(const Status& error, MonotonicTime now);
+    void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff);
     void RecordAlive(MonotonicTime now);
     void RecordDelivery();
   };
@@ -93,9 +95,9 @@ class SourceSelector {
   std::vector<uint64_t> proxy_seeds_;
 
   mutable std::mutex mutex_;
-  std::vector<Source> replicas_;  // Guarded by mutex_.
+  std::vector<Source> replicas_;           // Guarded by mutex_.
   absl::flat_hash_set<Hash> hot_objects_;  // Guarded by mutex_.
-  std::vector<Source> proxies_;   // Guarded by mutex_.
+  std::vector<Source> proxies_;            // Guarded by mutex_.
 };
 
 }  // namespace zenith

@@ -88,8 +88,13 @@ void Transfer::StartAttempt(Route route) {
     attempt->description += " via " + request.proxy_url;
   }
   if (attempt->is_range) request.range = request_.range;
-  if (request_.bypass_cache) request.headers.Add("Cache-Control", "no-cache");
-  if (request_.allow_stale) request.headers.Add("Cache-Control", "max-stale");
+  if (request_.bypass_cache) {
+    request.headers.Add("Cache-Control", "no-cache");
+  } else if (request_.allow_stale) {
+    request.headers.Add("Cache-Control", "max-stale");
+  } else if (request_.max_age && !is_zenith_proxy) {
+    request.headers.Add("Cache-Control", fmt::format("max-age={}", request_.max_age->count()));
+  }
   if (is_zenith_proxy && context_.selector.IsHotObject(request_.key)) {
     const int owner = selector.RankProxies(request_.key).front();
     if (owner != route.proxy && owner != kDirect) {
@@ -182,11 +187,14 @@ void Transfer::HandleVerification(AttemptIterator attempt, const Status& verific
   } else {
     const bool was_miss = response.headers.Get(kCacheHeader) == kCacheMiss;
     if (route.proxy != kDirect) selector.ReportProxyDelivery(route.proxy);
-    if (route.proxy == kDirect || was_miss) selector.ReportReplicaDelivery(route.replica);
+    if (route.proxy == kDirect || (was_miss && !attempt->is_replica_silent)) {
+      selector.ReportReplicaDelivery(route.replica);
+    }
   }
+  // The winner is no exception if it went through a proxy, which answers every request for an
+  // object as soon as any replica has delivered it.
   for (const Attempt& other : attempts_) {
-    if (other.is_hedged && other.route.replica != route.replica &&
-        selector.IsProxyHealthy(other.route.proxy)) {
+    if (other.is_replica_silent && (&other != &*attempt || route.proxy != kDirect)) {
       BlameReplica(other, DeadlineExceededError("{}: no response", other.description));
     }
   }
@@ -221,7 +229,9 @@ void Transfer::BlameProxy(const Attempt& attempt, const Status& error) {
 
 void Transfer::BlameReplica(const Attempt& attempt, const Status& error) {
   planner_.SuspectReplica(attempt.route.replica);
-  context_.selector.ReportReplicaFailure(attempt.route.replica, error, GetMonotonicTime());
+  SourceSelector& selector = context_.selector;
+  if (request_.only_replica) return selector.ReportManifestFailure(attempt.route.replica, error);
+  selector.ReportReplicaFailure(attempt.route.replica, error, GetMonotonicTime());
 }
 
 void Transfer::EndAttempt(AttemptIterator attempt, const Status& error) {
@@ -292,6 +302,7 @@ void Transfer::HedgeIfSilent(Attempt& attempt, MonotonicTime now) {
   if (is_proxy_down) {
     planner_.SuspectProxy(proxy);
   } else if (has_other_replica && silence >= kSilenceBeforeReplicaHedge) {
+    attempt.is_replica_silent = true;
     planner_.SuspectReplica(attempt.route.replica);
   } else {
     return;

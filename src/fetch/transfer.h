@@ -45,6 +45,7 @@ struct TransferRequest {
   // For manifests: the only replica to ask, once per proxy, with no verification.
   std::optional<int> only_replica;
   bool allow_stale = false;
+  std::optional<std::chrono::seconds> max_age;
   size_t proxy_rotation = 0;  // Starts with this healthy proxy, modulo their number.
   Duration server_wait{0};    // How long the server may hold the request.
 };
@@ -71,7 +72,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     std::string description;  // The URL and the proxy, for error messages.
     bool is_range = false;
     bool bypasses_cache = false;
-    bool is_hedged = false;  // A later attempt was started because this one was silent.
+    bool is_hedged = false;          // A later attempt was started because this one was silent.
+    bool is_replica_silent = false;  // It was hedged although its proxy, if any, is alive.
     bool is_verifying = false;
     std::shared_ptr<HttpCall> call;
     uint64_t received_bytes = 0;

@@ -1,0 +1,111 @@
+#include "client/directory_read_ahead.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "client/tree_walk.h"
+
+namespace zenith {
+namespace {
+
+// The credit grows while more than three quarters of what is fetched gets read.
+constexpr SpeculationBudget::Limits kBudget{.initial_bytes = kMiB,
+                                            .waste_ratio = 0.01,
+                                            .hit_bonus_ratio = 0.35,
+                                            .max_credit_bytes = 64 * kMiB};
+constexpr uint64_t kMaxEntryCount = 4096;
+// In bytes of content. ReadAhead takes over inside a larger file.
+constexpr uint64_t kMaxBytesPerFile = kMiB;
+constexpr uint64_t kMaxDecodedBytes = 40 * kMiB;
+
+}  // namespace
+
+DirectoryReadAhead::DirectoryReadAhead(const SpeculationContext& context)
+    : context_(context), budget_(kBudget.CapCredit(context.max_lead_bytes)) {}
+
+void DirectoryReadAhead::Reset() {
+  budget_.Reset();
+  directories_.Clear();
+  blocks_.Clear();
+}
+
+void DirectoryReadAhead::HandleRead(const ReadEvent& event) {
+  for (const BlockRef& block : event.new_blocks) {
+    budget_.RecordUse(block.stored_size, !blocks_.Insert(block.hash));
+  }
+  if (!event.is_first_read) return;
+  std::vector<size_t> keys = {event.root.hash.GetPrefix()};
+  for (size_t depth = 1; depth < event.path.size(); ++depth) {
+    keys.push_back(absl::HashOf(keys.back(), event.path[depth - 1]));
+  }
+  // The job has been in another child of the deepest directory that it knows already.
+  std::optional<size_t> known_depth;
+  for (size_t depth = 0; depth < keys.size(); ++depth) {
+    if (directories_.Insert(keys[depth])) continue;
+    if (directories_.Find(keys[depth])->is_subtree_requested) return;
+    known_depth = depth;
+  }
+  if (!event.is_in_job) return;
+  const auto try_prefetch = [&](size_t depth, bool is_recursive) {
+    const EntryPtr directory =
+        FindEntry(context_.non_blocking_reader, event.root, std::span(event.path).first(depth));
+    return directory != nullptr && TryPrefetch(*directory->listing, is_recursive);
+  };
+  const size_t own_depth = keys.size() - 1;
+  if (DirectoryState* own = directories_.Find(keys[own_depth]);
+      own != nullptr && !std::exchange(own->are_files_requested, true)) {
+    try_prefetch(own_depth, false);
+    if (DirectoryState* known = known_depth ? directories_.Find(keys[*known_depth]) : nullptr) {
+      known->is_subtree_requested = try_prefetch(*known_depth, true);
+    }
+  }
+}
+
+bool DirectoryReadAhead::CollectBlocks(const Listing& listing, bool is_recursive,
+                                       std::vector<BlockRef>& blocks) const {
+  const TreeReader& reader = context_.non_blocking_reader;
+  bool is_complete = true;
+  for (const Shard& shard : listing.shards()) {
+    const StatusOr<ListingPtr> child = reader.LoadShard(shard);
+    is_complete &= child.ok() && CollectBlocks(**child, is_recursive, blocks);
+  }
+  for (const Entry& entry : listing.entries()) {
+    if (entry.is_directory() && is_recursive) {
+      is_complete &= CollectBlocks(*entry.listing, true, blocks);
+    }
+    uint64_t offset = 0;
+    for (auto extent = entry.extents.begin();
+         extent != entry.extents.end() && offset < kMaxBytesPerFile; offset += extent++->length) {
+      if (extent->block && (blocks.empty() || blocks.back().hash != extent->block->hash) &&
+          !blocks_.Contains(extent->block->hash)) {
+        blocks.push_back(*extent->block);
+      }
+    }
+  }
+  return is_complete;
+}
+
+bool DirectoryReadAhead::TryPrefetch(const Listing& listing, bool is_recursive) {
+  const uint64_t entry_count = is_recursive ? listing.counts().entry_count : listing.name_count();
+  // Walking, and fetching catalogs, is pointless if even the smallest files would exceed the
+  // credit.
+  if (entry_count > std::min(kMaxEntryCount, budget_.credit_bytes() / kKiB)) return false;
+  std::vector<BlockRef> blocks;
+  if (!CollectBlocks(listing, is_recursive, blocks)) return false;
+  absl::flat_hash_set<Hash> hashes;
+  std::erase_if(blocks, [&](const BlockRef& block) { return !hashes.insert(block.hash).second; });
+  uint64_t stored_bytes = 0;
+  uint64_t content_bytes = 0;
+  for (const BlockRef& block : blocks) {
+    stored_bytes += block.stored_size;
+    content_bytes += block.content_size;
+  }
+  if (!budget_.TrySpend(stored_bytes)) return false;
+  for (const BlockRef& block : blocks) blocks_.Insert(block.hash);
+  context_.prefetcher.PrefetchBlocks(std::move(blocks), content_bytes <= kMaxDecodedBytes);
+  return true;
+}
+
+}  // namespace zenith
