@@ -20,6 +20,7 @@ StatusOr<std::optional<Entry>> BaseTreeWalker::MatchItem(SourceItem& item) {
     ZENITH_ASSIGN_OR_RETURN(base, AdvancePast(&item.entry.name));
   } else if (base_ != nullptr) {
     base = *base_;
+    if (!is_overlay_ && base->is_directory()) prefetcher_.emplace(reader_, *base->listing);
   }
   if (item.entry.is_directory()) {
     ZENITH_RETURN_IF_ERROR(EnterDirectory(item, base));
@@ -50,6 +51,7 @@ StatusOr<std::optional<Entry>> BaseTreeWalker::AdvancePast(const std::string* na
   while (!cursor.IsAtEnd() && (name == nullptr || cursor.GetName() <= *name)) {
     const Shard* shard = cursor.GetShard();
     if (shard != nullptr && name != nullptr && *name <= shard->last_name) {
+      if (prefetcher_) ZENITH_RETURN_IF_ERROR(prefetcher_->PrepareShard(*shard));
       ZENITH_RETURN_IF_ERROR(cursor.EnterShard());
       continue;
     }

@@ -5,12 +5,13 @@
 
 #include "catalog/listing_cursor.h"
 #include "publish/publish_stats.h"
+#include "publish/shard_prefetcher.h"
 #include "publish/source.h"
 
 namespace zenith {
 
 // Walks the published subtree that a source will replace in step with that source, to pair their
-// entries and count the removed ones. It loads no catalog below a path that the source lacks.
+// entries and count the removed ones. It enters no catalog below a path that the source lacks.
 // Not thread-safe.
 class BaseTreeWalker {
  public:
@@ -38,6 +39,8 @@ class BaseTreeWalker {
   const bool is_overlay_;
   PublishStats& stats_;
   std::vector<ListingCursor> cursors_;
+  // Absent in an overlay, which usually visits little of the published subtree.
+  std::optional<ShardPrefetcher> prefetcher_;
 };
 
 }  // namespace zenith
