@@ -33,7 +33,14 @@ REAL_JOBS: dict[str, Command] = {
 CORPUS_PLANS = {"scatter": ["--pattern=scatter", "--files=300"],
                 "sparse-mmap": ["--pattern=sparse-mmap", "--files=12"]}
 
-JOB_NAMES = [*REAL_JOBS, *CORPUS_PLANS, "synthetic", "find", "open-rate"]
+# Maps a job to a pipeline whose output is compared with local disk's. CernVM-FS lists its markers.
+SHELL_JOBS = {
+    "find": "find . ! -name .cvmfscatalog | wc -l",
+    "tar": "tar -c --sort=name -C scipy lib | cksum",
+    "large-file": "cksum torch/lib/libtorch_cpu.so",
+}
+
+JOB_NAMES = [*REAL_JOBS, *CORPUS_PLANS, *SHELL_JOBS, "synthetic", "open-rate"]
 
 OPENED_PATH = re.compile(r'= \d+<(.*)>$|execve\("([^"]*)"', re.MULTILINE)
 
@@ -119,10 +126,10 @@ def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Name
 def create_job(workspace: Workspace, name: str, arguments: argparse.Namespace) -> Job:
     if name in REAL_JOBS:
         return create_real_job(workspace, name)
-    if name == "find":
+    if name in SHELL_JOBS:
         tree = trees.open_corpus(workspace)
-        # CernVM-FS lists its catalog markers.
-        command: Command = ["sh", "-c", 'find "$0" ! -name .cvmfscatalog | wc -l', tree.directory]
+        command: Command = ["env", "-C", tree.directory, "bash", "-o", "pipefail", "-c",
+                            SHELL_JOBS[name]]
         return Job(name, tree, [command], expected_output=run_checked(command))
     if name == "open-rate":
         tree = trees.open_corpus(workspace)

@@ -37,6 +37,7 @@ CASES = {
     "release-30-alone": (SYNTHETIC, f"{COLD_WORKER} --release 30"),
     "scatter": (["scatter"], COLD_WORKER),
     "sparse-mmap": (["sparse-mmap"], COLD_WORKER),
+    "bulk-read": (["tar", "large-file"], COLD_WORKER),
     "upgrade": (["scipy"], f"{COLD_PROXY} --previous-job scipy-previous"),
     "small-cache": (["root"], f"{COLD_WORKER} --cache-size-mb 100"),
     "many-jobs": (SYNTHETIC, f"{COLD_WORKER} --files 5000 --tree-files 100000 --variants 32 "
