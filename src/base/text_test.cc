@@ -9,8 +9,7 @@
 namespace zenith {
 namespace {
 
-using std::chrono_literals::operator""h;
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 
 RC_GTEST_PROP(TextTest, EncodingsRoundTrip, (const std::string& bytes)) {
   RC_ASSERT(*DecodeHex(EncodeHex(bytes)) == bytes);

@@ -48,11 +48,12 @@ Entry MakeDirectoryEntry(std::string name, Timestamp mtime) {
 }
 
 Entry MakeSymlinkEntry(std::string name, std::string target, Timestamp mtime) {
+  const uint64_t size = target.size();
   return {.name = std::move(name),
           .type = EntryType::kSymlink,
           .mode = 0777,
           .mtime = mtime,
-          .size = target.size(),
+          .size = size,
           .symlink_target = std::move(target)};
 }
 
