@@ -44,7 +44,7 @@ extents and got batches of 1,000.
   file system.
 - **Chosen: an append-only log with a table of hints.** Records carry a checksum and the full hash. Sorted runs
   map 8 bytes of the hash to a log offset, 16 bytes per key, so merges move a quarter of the data. The runs need
-  no checksum: a wrong hint points at a record that fails its own, or has another hash. The price is about 650
+  no checksum: a wrong hint points at a record that fails its own, or has another hash. The price is about 700
   lines of our own.
 
 ## Tuning

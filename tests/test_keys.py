@@ -60,6 +60,18 @@ def test_only_the_root_key_changes_keys(cluster):
     assert cluster.origin.get_revision() == 0
 
 
+def test_a_key_change_is_repeatable_with_its_publish_id(cluster):
+    cluster.start_origin()
+    new_root_key, _ = generate_key(cluster, "root2")
+    for change in (["revoke", "publisher"], ["rotate", cluster.trust_key, new_root_key]):
+        change += ["--json", "--publish-id"]
+        first = json.loads(change_keys(cluster, *change, change[0]).stdout)
+        second = json.loads(change_keys(cluster, *change, change[0]).stdout)
+        assert second["already_applied"] and second["revision"] == first["revision"]
+        change_keys(cluster, *change, "another-id", expected_exit_code=1)
+    assert cluster.origin.get_revision() == 2
+
+
 def test_signing_and_root_keys_rotate_under_a_mount(running_cluster):
     cluster = running_cluster
     mount = cluster.start_mount()

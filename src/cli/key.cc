@@ -82,12 +82,11 @@ Status EditForRotate(const KeyOptions& options, KeyChange& change) {
   return RevokeKey(change.list, old_key, change.last_valid_revision);
 }
 
-StatusOr<int> TryKeyChange(const KeyOptions& options, KeyEdit edit) {
-  ZENITH_ASSIGN_OR_RETURN(const PrivateKey root_key, PrivateKey::Load(options.commit.key_path));
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, OriginClient::Begin(options.commit.client, root_key));
-  const Manifest& manifest = origin->base_manifest();
-  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, origin->GetObject(manifest.key_list));
-  ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+// Returns the signed successor of `current_list`, the key list of `manifest`.
+StatusOr<std::string> SignNextKeyList(const KeyOptions& options, KeyEdit edit,
+                                      const PrivateKey& root_key, const Manifest& manifest,
+                                      std::string_view current_list) {
+  ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(current_list));
   // This also proves that the list is genuine, since its root key has signed it.
   if (list.root_key != root_key.public_key()) {
     return PermissionDeniedError("{} is not the current root key of repository {}",
@@ -96,11 +95,24 @@ StatusOr<int> TryKeyChange(const KeyOptions& options, KeyEdit edit) {
   KeyChange change{MakeNextKeyList(list, manifest.key_list),
                    options.last_valid_revision.value_or(manifest.revision), std::nullopt};
   ZENITH_RETURN_IF_ERROR(edit(options, change));
-  std::string signed_list = change.new_root_key
-                                ? EncodeKeyList(change.list, *change.new_root_key, &root_key)
-                                : EncodeKeyList(change.list, root_key);
-  return CommitAndPrint(*origin, {Operation::MakeSetKeyList(std::move(signed_list))},
-                        options.commit.json);
+  return change.new_root_key ? EncodeKeyList(change.list, *change.new_root_key, &root_key)
+                             : EncodeKeyList(change.list, root_key);
+}
+
+StatusOr<int> TryKeyChange(const KeyOptions& options, KeyEdit edit) {
+  ZENITH_ASSIGN_OR_RETURN(const PrivateKey root_key, PrivateKey::Load(options.commit.key_path));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, OriginClient::Begin(options.commit.client, root_key));
+  const Manifest& manifest = origin->base_manifest();
+  ZENITH_ASSIGN_OR_RETURN(const std::string current_list, origin->GetObject(manifest.key_list));
+  const StatusOr<std::string> next_list =
+      SignNextKeyList(options, edit, root_key, manifest, current_list);
+  if (!next_list.ok() && options.commit.client.publish_id.empty()) return next_list.status();
+  // A repeated command cannot make its edit again. It sends the current list instead, which the
+  // origin refuses as a conflict unless it has applied that publish id.
+  StatusOr<int> exit_code = CommitAndPrint(
+      *origin, {Operation::MakeSetKeyList(next_list.value_or(current_list))}, options.commit.json);
+  if (!next_list.ok() && absl::IsAborted(exit_code.status())) return next_list.status();
+  return exit_code;
 }
 
 StatusOr<int> RunKeyChange(const KeyOptions& options, KeyEdit edit) {

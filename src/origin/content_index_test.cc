@@ -126,6 +126,20 @@ TEST_F(ContentIndexTest, RestoresLostRunsFromTheLog) {
   ExpectEqualToModel();
 }
 
+TEST_F(ContentIndexTest, OpensOnAFullDisk) {
+  OpenIndex();
+  AddPacks(50);
+  index_.reset();
+  std::filesystem::remove_all(directory_.GetPath("a/runs"));
+  file_system_.SetFaultHook([](std::string_view operation, const std::string& path) {
+    return operation == "write" ? ErrnoError(ENOSPC, path) : OkStatus();
+  });
+  ASSERT_NO_FATAL_FAILURE(OpenIndex());
+  ExpectSubsetOfModel();
+  file_system_.SetFaultHook(nullptr);
+  ExpectNewFactsAreFound();
+}
+
 TEST_F(ContentIndexTest, CompactionKeepsLiveEntriesAndThoseAddedMeanwhile) {
   OpenIndex();
   for (int round = 0; round < 3; ++round) {

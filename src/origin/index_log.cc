@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "format/wire_fields.h"
 
 namespace zenith {
@@ -86,7 +87,13 @@ StatusOr<std::unique_ptr<IndexLog>> IndexLog::Open(FileSystem& file_system,
     log->table_->Insert(pairs);
     return OkStatus();
   };
-  ZENITH_ASSIGN_OR_RETURN(log->size_, log->Scan(log->table_->GetFlushedLogSize(), replay_record));
+  log->size_ = log->table_->GetFlushedLogSize();
+  // An origin must start on a full disk, where a flush fails, so that it can collect garbage.
+  const StatusOr<uint64_t> end_offset = log->Scan(log->size_, replay_record);
+  if (!end_offset.ok()) {
+    LogWarning("the deduplication index loses its newest entries: {}", end_offset.status());
+  }
+  log->size_ = end_offset.value_or(log->size_);
   return log;
 }
 
