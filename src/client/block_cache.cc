@@ -7,7 +7,7 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kDecodedCacheBytes = 64 * kMiB;
+constexpr uint64_t kDecodedCacheBytes = 56 * kMiB;
 constexpr uint64_t kEntryOverheadBytes = 256;
 constexpr int kMaxDecoderThreads = 8;
 constexpr size_t kBlocksPerTask = 6;

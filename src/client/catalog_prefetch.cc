@@ -51,6 +51,7 @@ void CatalogPrefetch::PrefetchSubtree(const ObjectRef& root, const TreePath& pat
   EntryPtr directory = FindEntry(reader, root, prefix);
   while (directory != nullptr && directory->is_directory() &&
          directory->listing->counts().entry_count > kMaxSubtreeEntries) {
+    if (prefix.size() == min_depth) PrefetchOwnShards(*directory->listing);
     if (prefix.size() == path.size()) return;
     prefix.push_back(path[prefix.size()]);
     directory = reader.LookUp(*directory, prefix.back()).value_or(nullptr);
@@ -58,6 +59,17 @@ void CatalogPrefetch::PrefetchSubtree(const ObjectRef& root, const TreePath& pat
   if (directory == nullptr || !directory->is_directory()) return;
   if (const std::lock_guard lock(mutex_); !directories_.Insert({root.hash, prefix})) return;
   PrefetchListing(*directory->listing);
+}
+
+// The job is likely to visit more children of a directory that is too large to prefetch whole.
+void CatalogPrefetch::PrefetchOwnShards(const Listing& listing) {
+  for (const Shard& shard : listing.shards()) {
+    const std::lock_guard lock(mutex_);
+    // Under another key, so that a later walk of this shard is not skipped.
+    if (directories_.Insert({shard.catalog.hash, {}}) && budget_.TrySpend(shard.catalog.size)) {
+      context_.prefetcher.PrefetchMetadata(shard.catalog, {});
+    }
+  }
 }
 
 void CatalogPrefetch::PrefetchListing(const Listing& listing) {
@@ -78,7 +90,10 @@ void CatalogPrefetch::PrefetchListing(const Listing& listing) {
 void CatalogPrefetch::PrefetchObject(const ObjectRef& object, std::function<void()> on_cached) {
   {
     const std::lock_guard lock(mutex_);
-    if (requested_.Contains(object.hash) || !budget_.TrySpend(object.size)) return;
+    if (requested_.Contains(object.hash) ||
+        (!context_.objects.Contains(object.hash) && !budget_.TrySpend(object.size))) {
+      return;
+    }
     requested_.Insert(object.hash);
   }
   context_.prefetcher.PrefetchMetadata(object, std::move(on_cached));

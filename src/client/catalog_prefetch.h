@@ -22,6 +22,7 @@ class CatalogPrefetch {
 
  private:
   void PrefetchSubtree(const ObjectRef& root, const TreePath& path, size_t min_depth);
+  void PrefetchOwnShards(const Listing& listing);
   void PrefetchListing(const Listing& listing);
   void PrefetchObject(const ObjectRef& object, std::function<void()> on_cached);
 
@@ -29,7 +30,7 @@ class CatalogPrefetch {
   std::mutex mutex_;  // Guards every member below.
   SpeculationBudget budget_;
   RecentSet<Hash> requested_{8192};
-  RecentSet<std::pair<Hash, TreePath>> directories_{256};  // By root catalog and path.
+  RecentSet<std::pair<Hash, TreePath>> directories_{1024};  // By root catalog and path.
 };
 
 }  // namespace zenith

@@ -15,8 +15,10 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kCatalogCacheBytes = 64 * kMiB;
+constexpr uint64_t kCatalogCacheBytes = 48 * kMiB;
 constexpr std::chrono::milliseconds kSlowReadTime{20};
+constexpr int kMaxPrefetchThreads = 16;
+constexpr size_t kMaxQueuedPrefetchTasks = 4096;
 constexpr int kMaxCacheUsers = 16;
 // Long enough for the daemon of a mount that was just unmounted to exit.
 constexpr std::chrono::milliseconds kCacheLockTimeout{1000};
@@ -46,7 +48,7 @@ class ClientImpl final : public Client {
         disk_(std::move(disk)) {}
   ~ClientImpl() override {
     Stop();
-    speculator_.WaitUntilIdle();
+    prefetch_pool_.WaitUntilIdle();
     objects_.WaitForWrites();
   }
 
@@ -113,8 +115,17 @@ class ClientImpl final : public Client {
   const TreeReader blocking_reader_ = MakeTreeReader(FetchMode::kBlocking);
   const TreeReader non_blocking_reader_ = MakeTreeReader(FetchMode::kNonBlocking);
   Prefetcher prefetcher_{*fetcher_, objects_, block_fetcher_, block_cache_};
-  Speculator speculator_{{blocking_reader_, non_blocking_reader_, files_, block_fetcher_,
-                          block_cache_, prefetcher_, *errors_, options_.cache_bytes}};
+  ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};
+  Speculator speculator_{{.blocking_reader = blocking_reader_,
+                          .non_blocking_reader = non_blocking_reader_,
+                          .objects = objects_,
+                          .files = files_,
+                          .blocks = block_fetcher_,
+                          .block_cache = block_cache_,
+                          .prefetcher = prefetcher_,
+                          .errors = *errors_,
+                          .pool = prefetch_pool_,
+                          .max_lead_bytes = options_.cache_bytes / 4}};
   RevisionTracker tracker_{options_, *fetcher_, objects_, *errors_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };

@@ -10,15 +10,14 @@
 namespace zenith {
 namespace {
 
-// The credit grows while more than three quarters of what is fetched gets read.
-constexpr SpeculationBudget::Limits kBudget{.initial_bytes = kMiB,
-                                            .waste_ratio = 0.01,
-                                            .hit_bonus_ratio = 0.35,
+constexpr SpeculationBudget::Limits kBudget{.initial_bytes = 3 * kMiB / 2,
+                                            .waste_ratio = 0.02,
+                                            .trusted_hit_rate = 0.72,
                                             .max_credit_bytes = 64 * kMiB};
 constexpr uint64_t kMaxEntryCount = 4096;
 // In bytes of content. ReadAhead takes over inside a larger file.
 constexpr uint64_t kMaxBytesPerFile = kMiB;
-constexpr uint64_t kMaxDecodedBytes = 40 * kMiB;
+constexpr uint64_t kMaxDecodedBytes = 32 * kMiB;
 
 }  // namespace
 

@@ -25,8 +25,8 @@ class FileReader {
  public:
   FileReader(BlockFetcher& fetcher, BlockCache& cache) : fetcher_(fetcher), cache_(cache) {}
 
-  // Requests all that CopyExtents will need at once. Returns a would-block error instead if `mode` is
-  // kNonBlocking and a block is not local.
+  // Requests all that CopyExtents will need at once. Returns a would-block error instead if `mode`
+  // is kNonBlocking and a block is not local.
   Status StartLoading(std::span<const FileExtent> extents, FetchMode mode);
 
   // Fills `output` with the file's bytes from `offset`, which `extents` cover.

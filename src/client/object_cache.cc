@@ -8,7 +8,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kMaxUnwrittenBytes = 32 * kMiB;
-constexpr uint64_t kMaxQueuedWriteBytes = 48 * kMiB;
+constexpr uint64_t kMaxQueuedWriteBytes = 40 * kMiB;
 // Writes are batched, since waking the writer costs more than writing a block.
 constexpr uint64_t kWriteBatchBytes = 2 * kMiB;
 constexpr std::chrono::milliseconds kWriteBatchDelay{25};

@@ -9,7 +9,7 @@ constexpr uint64_t kInitialBlockLeadBytes = 16 * kMiB;
 constexpr uint64_t kMaxBlockLeadBytes = 128 * kMiB;
 // The lead of packs must exceed the WAN's bandwidth-delay product: 125 MB at 10 Gbit/s and 100 ms.
 constexpr SpeculationBudget::Limits kPackBudget{
-    .initial_bytes = 64 * kMiB, .waste_ratio = 2, .max_credit_bytes = kGiB};
+    .initial_bytes = 128 * kMiB, .waste_ratio = 2, .max_credit_bytes = kGiB};
 constexpr uint64_t kDecodeLeadBytes = 6 * kMiB;
 constexpr size_t kMaxDecodeLeadBlocks = 128;
 constexpr size_t kMinDecodeBatch = 12;
@@ -17,6 +17,8 @@ constexpr uint64_t kMinBatchBytes = 2 * kMiB;
 constexpr size_t kMaxBlockCount = 131072;
 // The catalogs of this many ranges are fetched at once. They must fit the catalog cache.
 constexpr size_t kResolutionWindow = 16384;
+constexpr int kMaxCatalogDepth = 64;
+constexpr size_t kMaxUnorderedPackCount = 32;
 
 size_t HashPath(std::string_view path) { return std::hash<std::string>()(MaskVersions(path)); }
 
@@ -71,6 +73,33 @@ Status ProfileReplay::ResolveRange(ProfileResolver& resolver, const TreeReader& 
   return OkStatus();
 }
 
+// An attempt to resolve a path starts the fetch of its next catalog, so each level of the tree
+// takes one round trip for all paths together. The packs that are known already keep the WAN busy
+// meanwhile.
+void ProfileReplay::LookAhead(ProfileResolver& resolver, const Profile& profile, size_t index,
+                              Lookahead& lookahead) {
+  lookahead.end_index = std::max(lookahead.end_index, index + 1);
+  while (lookahead.end_index < std::min(profile.size(), index + kResolutionWindow)) {
+    lookahead.blocked_indexes.push_back(lookahead.end_index++);
+  }
+  std::vector<BlockRef> blocks;
+  std::erase_if(lookahead.blocked_indexes, [&](size_t later) {
+    if (blocks.size() > kResolutionWindow) blocks.resize(kResolutionWindow);
+    return later <= index || !IsWouldBlock(ResolveRange(resolver, context_.non_blocking_reader,
+                                                        profile[later], blocks));
+  });
+  const std::lock_guard lock(mutex_);
+  for (const BlockRef& block : blocks) {
+    if (packs_.size() >= kMaxUnorderedPackCount) break;
+    if (context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent) AppendPack(block.pack);
+  }
+  RequestDueItems();
+}
+
+void ProfileReplay::AppendPack(const ObjectRef& pack) {
+  if (pack_sequence_.Append(pack.hash, pack.size)) packs_.push_back(pack);
+}
+
 void ProfileReplay::Run(const Profile& profile) {
   const auto set_resolving = [this](bool is_resolving) {
     const std::lock_guard lock(mutex_);
@@ -78,31 +107,25 @@ void ProfileReplay::Run(const Profile& profile) {
   };
   set_resolving(true);
   ProfileResolver resolver(root_, release_);
-  // Ranges that were found to need a catalog that had not arrived.
-  std::vector<size_t> blocked_indexes;
-  size_t scanned_count = 0;
+  Lookahead lookahead;
   std::vector<BlockRef> blocks;
-  std::vector<BlockRef> unused_blocks;
   for (size_t index = 0; index < profile.size(); ++index) {
     Status status = ResolveRange(resolver, context_.non_blocking_reader, profile[index], blocks);
     if (blocks.size() >= kResolutionWindow || !status.ok()) {
       if (!AppendBlocks(std::exchange(blocks, {}))) break;
     }
-    while (IsWouldBlock(status)) {
-      // An attempt starts the fetch of the next catalog on its path, so each level of the tree
-      // takes one round trip for all the paths together.
-      scanned_count = std::max(scanned_count, index + 1);
-      while (scanned_count < std::min(profile.size(), index + kResolutionWindow)) {
-        blocked_indexes.push_back(scanned_count++);
-      }
-      std::erase_if(blocked_indexes, [&](size_t later) {
-        unused_blocks.clear();
-        return later <= index || !IsWouldBlock(ResolveRange(resolver, context_.non_blocking_reader,
-                                                            profile[later], unused_blocks));
-      });
-      status = ResolveRange(resolver, context_.blocking_reader, profile[index], blocks);
+    for (int depth = 0; IsWouldBlock(status) && depth < kMaxCatalogDepth; ++depth) {
+      LookAhead(resolver, profile, index, lookahead);
+      // Waits for one catalog only, so that the later paths advance in step with this one.
+      FetchMode mode = FetchMode::kBlocking;
+      const TreeReader reader(
+          [&](const ObjectRef& object) {
+            return context_.objects.Load(object, std::exchange(mode, FetchMode::kNonBlocking));
+          },
+          context_.blocking_reader.cache());
+      status = ResolveRange(resolver, reader, profile[index], blocks);
     }
-    if (!status.ok()) break;
+    if (!status.ok() && !IsWouldBlock(status)) break;
   }
   AppendBlocks(blocks);
   set_resolving(false);
@@ -116,9 +139,7 @@ bool ProfileReplay::AppendBlocks(std::span<const BlockRef> blocks) {
     if (!block_sequence_.Append(block.hash, is_absent ? block.stored_size : 0)) continue;
     blocks_.push_back(block);
     is_decoded_.push_back(false);
-    if (is_absent && pack_sequence_.Append(block.pack.hash, block.pack.size)) {
-      packs_.push_back(block.pack);
-    }
+    if (is_absent) AppendPack(block.pack);
   }
   RequestDueItems();
   return blocks_.size() < kMaxBlockCount;

@@ -35,10 +35,19 @@ class ProfileReplay {
   size_t CountItems() const;
 
  private:
+  struct Lookahead {
+    size_t end_index = 0;                 // Of the ranges that were attempted.
+    std::vector<size_t> blocked_indexes;  // Those that lacked a catalog.
+  };
+
+  void LookAhead(ProfileResolver& resolver, const Profile& profile, size_t index,
+                 Lookahead& lookahead);
   Status ResolveRange(ProfileResolver& resolver, const TreeReader& reader,
                       const ProfileRange& range, std::vector<BlockRef>& blocks) const;
   // Returns false once the replay holds as many blocks as it may.
   bool AppendBlocks(std::span<const BlockRef> blocks);
+  // These require mutex_.
+  void AppendPack(const ObjectRef& pack);
   void RequestDueItems();
   void DecodeAfter(size_t block_index);
 

@@ -14,8 +14,10 @@ constexpr uint64_t kFileStartWindowBytes = kMiB;
 constexpr uint64_t kMaxWindowBytes = 8 * kMiB;
 
 constexpr size_t kMaxVisitedEntries = 16384;
-constexpr SpeculationBudget::Limits kBudget{
-    .initial_bytes = 2 * kMiB, .waste_ratio = 0.04, .max_credit_bytes = 32 * kMiB};
+constexpr SpeculationBudget::Limits kBudget{.initial_bytes = 3 * kMiB / 2,
+                                            .waste_ratio = 0.03,
+                                            .trusted_hit_rate = 0.88,
+                                            .max_credit_bytes = 32 * kMiB};
 
 }  // namespace
 

@@ -1,49 +1,40 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 namespace zenith {
 
 // Bounds the bytes that a predictor fetches in vain. Fetching ahead spends credit, and a reader's
 // use of those bytes refunds it. Every byte that is read also earns `waste_ratio`. So a predictor
-// that is right runs ever further ahead, and one that is wrong wastes at most `initial_bytes` plus
-// those fractions of what the job reads. Not thread-safe.
+// that is wrong wastes at most `initial_bytes` plus that fraction of what the job reads. While its
+// hit rate is at least `trusted_hit_rate`, refunds count double, so its lead grows quickly. Not
+// thread-safe.
 class SpeculationBudget {
  public:
   struct Limits {
     uint64_t initial_bytes = 0;
     double waste_ratio = 0;
-    double hit_bonus_ratio = 0;  // Earned in addition by the bytes that were fetched ahead.
+    double trusted_hit_rate = 2;  // Never, by default.
     uint64_t max_credit_bytes = 0;
 
-    Limits CapCredit(uint64_t byte_count) const {
-      return {initial_bytes, waste_ratio, hit_bonus_ratio, std::min(max_credit_bytes, byte_count)};
-    }
+    Limits CapCredit(uint64_t byte_count) const;
   };
 
   explicit SpeculationBudget(Limits limits) : limits_(limits) { Reset(); }
 
-  void Reset() { credit_bytes_ = std::min(limits_.initial_bytes, limits_.max_credit_bytes); }
-
-  bool TrySpend(uint64_t byte_count) {
-    if (byte_count > credit_bytes_) return false;
-    credit_bytes_ -= byte_count;
-    return true;
-  }
-
+  void Reset();
+  bool TrySpend(uint64_t byte_count);
   // Call once for each unit that a job reads.
-  void RecordUse(uint64_t byte_count, bool was_paid_for) {
-    const double ratio = limits_.waste_ratio + (was_paid_for ? 1 + limits_.hit_bonus_ratio : 0);
-    const auto earned_bytes = static_cast<uint64_t>(ratio * static_cast<double>(byte_count));
-    credit_bytes_ = std::min(credit_bytes_ + earned_bytes, limits_.max_credit_bytes);
-  }
+  void RecordUse(uint64_t byte_count, bool was_paid_for);
 
   uint64_t credit_bytes() const { return credit_bytes_; }
 
  private:
   Limits limits_;
   uint64_t credit_bytes_ = 0;
+  // Both are halved now and then, so that the hit rate is a recent one.
+  uint64_t spent_bytes_ = 0;
+  uint64_t hit_bytes_ = 0;
 };
 
 }  // namespace zenith

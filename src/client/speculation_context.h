@@ -32,6 +32,7 @@ struct ReadEvent {
 struct SpeculationContext {
   const TreeReader& blocking_reader;
   const TreeReader& non_blocking_reader;
+  ObjectCache& objects;
   FileReader& files;
   BlockFetcher& blocks;
   BlockCache& block_cache;

@@ -12,8 +12,8 @@ namespace {
 
 // After this long without a read, the next one belongs to a new job.
 constexpr std::chrono::seconds kIdlePeriod{15};
-constexpr int kMaxBlockingThreads = 16;
-constexpr size_t kMaxQueuedTasks = 4096;
+// Read-ahead by the kernel stays closer than this to a sequential reader.
+constexpr uint64_t kMinJumpBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -28,18 +28,6 @@ size_t RecentPaths::GetCommonDepth(const TreePath& path) const {
   for (const TreePath& other : paths_) depth = std::min(depth, zenith::GetCommonDepth(path, other));
   return depth;
 }
-
-Speculator::Speculator(const Dependencies& dependencies)
-    : pool_("prefetch", kMaxBlockingThreads, kMaxQueuedTasks),
-      context_{.blocking_reader = dependencies.blocking_reader,
-               .non_blocking_reader = dependencies.non_blocking_reader,
-               .files = dependencies.files,
-               .blocks = dependencies.blocks,
-               .block_cache = dependencies.block_cache,
-               .prefetcher = dependencies.prefetcher,
-               .errors = dependencies.errors,
-               .pool = pool_,
-               .max_lead_bytes = dependencies.cache_bytes / 4} {}
 
 void Speculator::ResetIfIdle() {
   const MonotonicTime now = GetMonotonicTime();
@@ -102,12 +90,20 @@ void Speculator::HandleRead(ReadEvent event) {
   }
   Dispatch(event);
   if (!event.is_in_job) {
-    if (event.is_first_read) lone_read_ = std::move(event);
-  } else if (auto first = std::exchange(lone_read_, std::nullopt)) {
-    // The job's first file is usually its program.
+    if (event.is_first_read) lone_read_ = event;
+    if (!lone_read_ || (event.file->mode & 0111) == 0) return;
+    // A program that is read out of order is being executed.
+    if (event.offset < std::exchange(lone_read_->end_offset, event.end_offset) + kMinJumpBytes)
+      return;
+  }
+  if (auto first = std::exchange(lone_read_, std::nullopt)) {
+    // The job's first file is usually its program, in a subdirectory of its release.
     first->is_in_job = true;
+    first->new_blocks.clear();
     first->new_packs.clear();
+    first->job_depth = std::max<size_t>(first->path.size(), 2) - 2;
     library_prefetch_.HandleRead(*first);
+    if (MayBeElfFile(*first->file)) catalog_prefetch_.HandleRead(*first);
   }
 }
 

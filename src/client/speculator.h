@@ -33,21 +33,8 @@ class RecentPaths {
 // happens on the reader's thread, because it takes less time than waking another. Thread-safe.
 class Speculator {
  public:
-  struct Dependencies {
-    const TreeReader& blocking_reader;
-    const TreeReader& non_blocking_reader;
-    FileReader& files;
-    BlockFetcher& blocks;
-    BlockCache& block_cache;
-    Prefetcher& prefetcher;
-    ErrorLog& errors;
-    uint64_t cache_bytes = 0;
-  };
-
-  explicit Speculator(const Dependencies& dependencies);
-
-  // Call before destruction, after stopping the fetcher.
-  void WaitUntilIdle() { pool_.WaitUntilIdle(); }
+  // Before destruction, stop the fetcher and wait until context.pool is idle.
+  explicit Speculator(const SpeculationContext& context) : context_(context) {}
 
   // `extents` cover the read. A repeated call for the same read does nothing. Neither method waits
   // for the network.
@@ -61,7 +48,6 @@ class Speculator {
   void HandleRead(ReadEvent event);
   void Dispatch(const ReadEvent& event);
 
-  ThreadPool pool_;
   const SpeculationContext context_;
 
   std::mutex mutex_;  // Guards every member below.

@@ -174,8 +174,9 @@ TEST_F(FetcherTest, GoesDirectOnlyWhileItsProxiesFail) {
   EXPECT_OK(fetcher_->GetObject(object_));
   EXPECT_EQ(replica_.CountRequests(object_.hash), 0);
   proxy_.Stop();
-  EXPECT_OK(fetcher_->GetObject(object_));
-  EXPECT_EQ(replica_.CountRequests(object_.hash), 1);
+  const ObjectRef other = repository_.AddObject("other");
+  EXPECT_OK(fetcher_->GetObject(other));
+  EXPECT_EQ(replica_.CountRequests(other.hash), 1);
 }
 
 TEST_F(FetcherTest, HedgesAgainstAPausedProxyAndFailsBack) {

@@ -1,0 +1,17 @@
+// Feeds the two parsers that speculation applies to file content: access profiles and ELF headers.
+#include <algorithm>
+
+#include "client/elf_dependencies.h"
+#include "format/profile.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  const std::string_view input(data, size);
+  if (const auto profile = zenith::DecodeProfile(input); profile.ok()) {
+    ZENITH_CHECK(zenith::DecodeProfile(zenith::EncodeProfile(*profile)).value() == *profile);
+  }
+  const auto read = [input](uint64_t offset, uint64_t count) {
+    return std::string(input.substr(std::min<uint64_t>(offset, input.size()), count));
+  };
+  if (const auto layout = zenith::ReadElfLayout(read)) zenith::ReadElfDependencies(*layout, read);
+  return 0;
+}
