@@ -137,6 +137,19 @@ def test_manifest_waits_for_last_object_and_sync_resumes(cluster, fault):
     assert check_directory(cluster, replica)["damaged"] == 0
 
 
+def test_lag_ends_when_another_upstream_delivers(cluster):
+    cluster.start_origin()
+    cluster.publish(generate_release(1), "one")
+    with FaultRelay(cluster.origin.port) as first, FaultRelay(cluster.origin.port) as second:
+        first.rewrite = lambda path, status, body: (404 if "objects" in path else status, body)
+        second.is_cut = True
+        replica = cluster.start_replica(upstreams=[first.url, second.url])
+        wait_until(lambda: get_status(replica)["lag_seconds"] > 0)
+        first.is_cut, second.is_cut = True, False
+        replica.wait_for_revision(1)
+        assert get_status(replica)["lag_seconds"] == 0
+
+
 def test_sync_survives_failure_of_every_other_request(cluster):
     cluster.start_origin()
     cluster.publish(generate_release(1, 10_000_000), "one")

@@ -49,7 +49,10 @@ FollowerProgress UpstreamFollower::GetProgress() const {
   progress.has_reached_replica = has_reached_replica_;
   const MonotonicTime now = GetMonotonicTime();
   for (const Upstream& upstream : upstreams_) {
-    progress.lag = std::max<Duration>(progress.lag, now - upstream.lag_start_time.value_or(now));
+    // Another upstream may have delivered what this one offered before it failed.
+    if (upstream.lag_start_time && upstream.status.revision > reached_revision_) {
+      progress.lag = std::max<Duration>(progress.lag, now - *upstream.lag_start_time);
+    }
     progress.upstreams.push_back(upstream.status);
   }
   return progress;
@@ -97,6 +100,7 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls_, index));
   lock.lock();
   upstream.lag_start_time.reset();
+  reached_revision_ = std::max(reached_revision_, std::optional(manifest.revision));
   const bool is_replica = response.headers.Get(kRoleHeader) == kReplicaRole;
   (is_replica ? has_reached_replica_ : has_reached_origin_) = true;
   sync_time.SetToCurrentTime();

@@ -62,8 +62,9 @@ class UpstreamFollower {
   const std::function<void()> on_attempt_finished_;
   const std::stop_token stop_token_;
 
-  mutable std::mutex mutex_;  // Guards the three members below.
+  mutable std::mutex mutex_;  // Guards the four members below.
   std::vector<Upstream> upstreams_;
+  std::optional<uint64_t> reached_revision_;
   bool has_reached_origin_ = false;
   bool has_reached_replica_ = false;
   std::vector<std::jthread> threads_;
