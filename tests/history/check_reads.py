@@ -11,7 +11,7 @@ from .events import Job, Observation, RevisionRead, Session, SwitchCommand
 from .probes import ANSWER_ERRORS, Probe, is_failure
 from .timeline import Counts, Timeline, Violation, group_by
 
-EMPTY_LISTING = model.describe_collection([])
+MOVED_PATH_RESULTS = ANSWER_ERRORS | {"ESTALE", model.describe_collection([])}
 LiveRead = Union[RevisionRead, Observation]
 
 
@@ -41,7 +41,7 @@ def _check_straddling_walk(
     if timeline.find_revision(
             probe, read.result, read.revision_before, read.revision_after) is not None:
         return
-    if read.result in ANSWER_ERRORS or read.result == EMPTY_LISTING:
+    if read.result in MOVED_PATH_RESULTS:
         counts["straddling_walks_in_no_revision"] += 1
         counts[f"straddling_walks_in_no_revision: {probe.operation} {probe.path}"] += 1
     else:

@@ -75,8 +75,12 @@ class LiveSession:
     def close(self) -> None:
         for fd in self._fds:
             os.close(fd)
+        self._flush_counts()
+
+    def _flush_counts(self) -> None:
         self._log.append(
             ProbeCount(self._options.name, self._probe_count, self._straddling_walk_count))
+        self._probe_count = self._straddling_walk_count = 0
 
     def run_probes(self, generator: random.Random) -> None:
         held_files: collections.deque[tuple[OpenFile, Observation]] = collections.deque()
@@ -114,6 +118,7 @@ class LiveSession:
             changed = revision != self._last_sample.revision
             is_switch = revision > max(self.recent_revisions, default=revision)
             if changed:
+                self._flush_counts()
                 self._recorded.clear()
                 self.recent_revisions.append(revision)
             if changed or end > self._last_sample.start + REVISION_SAMPLE_INTERVAL_S:
@@ -165,11 +170,14 @@ class LiveSession:
 
     def _record(self, observation: Observation, read_start: float, read_end: float) -> None:
         probe = self._probes[observation.probe_index]
-        if is_failure(observation.result):
+        straddles = observation.revision_before != observation.revision_after
+        # A directory that is replaced between `opendir` and `readdir` is documented to be stale.
+        is_replaced_directory = (straddles and probe.is_walk and probe.operation == "list"
+                                 and observation.result == "ESTALE")
+        if is_failure(observation.result) and not is_replaced_directory:
             self._log.append(ReadFailure(observation.mount, read_start, read_end, str(probe),
                                          observation.result, observation.revision_before))
             return
-        straddles = observation.revision_before != observation.revision_after
         key = (observation.revision_before, observation.probe_index, observation.result)
         with self._lock:
             self._probe_count += 1

@@ -62,11 +62,16 @@ def start_polling_replica(cluster, start_relay):
     return replica, upstream
 
 
+def generate_release(index):
+    """Returns a tree with a nested catalog, which a switch must fetch after the root catalog."""
+    return {f"nested/{name}": f"{index} {name}" for name in range(1000)}
+
+
 def assert_freshness_bound(cluster, mounts):
     """Fails only if a read that starts after the bound still shows the old revision."""
     for index, delay_s in enumerate(PUBLISH_DELAYS_S):
         time.sleep(delay_s)
-        revision = cluster.publish({"file": str(index)}, "release", wait=False)["revision"]
+        revision = cluster.publish(generate_release(index), "release", wait=False)["revision"]
         deadline = time.monotonic() + LIFETIME_S + SYNC_INTERVAL_S
 
         def is_adopted():
@@ -76,7 +81,8 @@ def assert_freshness_bound(cluster, mounts):
             return min(revisions) >= revision
 
         wait_until(is_adopted, f"revision {revision}")
-        assert (mounts[0].path / "release/file").read_text() == str(index)
+        for mount in mounts:
+            assert (mount.path / "release/nested/7").read_text() == f"{index} 7"
 
 
 def test_bound_holds_with_plain_polling(cluster, start_relay):
@@ -104,7 +110,7 @@ def test_bound_holds_behind_a_caching_proxy(cluster, start_relay):
     assert cache.hit_count > 0
 
 
-@pytest.mark.parametrize("freeze", ["cut off from the origin", "unresponsive"])
+@pytest.mark.parametrize("freeze", ["cut off from the origin", "unresponsive", "objects stall"])
 def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, freeze):
     cluster.start_origin()
     preferred, preferred_upstream = start_polling_replica(cluster, start_relay)
@@ -116,6 +122,10 @@ def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, fre
     mounts = [cluster.start_mount(sources=sources, proxies=proxies) for proxies in ([], [proxy])]
     if freeze == "unresponsive":
         preferred.send_signal(signal.SIGSTOP)
+    elif freeze == "objects stall":
+        # The replica announces each revision, and then stops answering: it froze in between.
+        sources[0].request_filters.append(
+            lambda exchange: exchange.is_object_request() and time.sleep(60))
     else:
         preferred_upstream.get_callee_port = lambda: None
     assert_freshness_bound(cluster, mounts)
