@@ -63,8 +63,9 @@ def start_polling_replica(cluster, start_relay):
 
 
 def generate_release(index):
-    """Returns a tree with a nested catalog, which a switch must fetch after the root catalog."""
-    return {f"nested/{name}": f"{index} {name}" for name in range(1000)}
+    """Returns a tree of nested catalogs, which a switch must fetch one after another."""
+    return {f"{directory}/{name}": f"{index} {name}" for name in range(1000)
+            for directory in ("a", "a/b", "a/b/c")}
 
 
 def assert_freshness_bound(cluster, mounts):
@@ -82,7 +83,7 @@ def assert_freshness_bound(cluster, mounts):
 
         wait_until(is_adopted, f"revision {revision}")
         for mount in mounts:
-            assert (mount.path / "release/nested/7").read_text() == f"{index} 7"
+            assert (mount.path / "release/a/b/c/7").read_text() == f"{index} 7"
 
 
 def test_bound_holds_with_plain_polling(cluster, start_relay):
