@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import json
 import shutil
 from pathlib import Path
 
@@ -162,3 +163,39 @@ def test_gc_without_grace_period_runs_beside_publishes_and_syncs(cluster):
     assert list_missing_objects(origin.directory) == []
     assert list_missing_objects(replica.directory) == []
     assert_files_match(cluster.start_mount().path / "release", contents[1])
+
+
+def test_origin_continues_after_losing_the_only_copy_of_an_unconfirmed_object(
+        running_cluster, tmp_path):
+    cluster, origin = running_cluster, running_cluster.origin
+    cluster.publish({"file": "confirmed"}, "first")
+    replicated_paths = set(list_object_paths(origin.directory))
+    cluster.replicas[0].stop()
+    cluster.run_publisher_command("publish", write_tree(tmp_path / "lost", FILES), "--path", "lost",
+                                  "--confirm-timeout", "1s", expected_exit_code=3)
+    max(set(list_object_paths(origin.directory)) - replicated_paths,
+        key=lambda path: path.stat().st_size).unlink()
+    cluster.replicas[0].start()
+    source = write_tree(tmp_path / "second", {"file": "later"})
+    wait_until(lambda: cluster.run_publisher_command(
+        "publish", source, "--path", "second", "--confirm-timeout", "2s", expected_exit_code=None,
+    ).returncode == 0, "a confirmed publish", timeout=60)
+    assert list_missing_objects(origin.directory) == []
+    mount = cluster.start_mount()
+    assert (mount.path / "first/file").read_text() == "confirmed"
+    assert (mount.path / "second/file").read_text() == "later"
+
+
+@pytest.mark.parametrize("role", ["root", "publisher", "signing"])
+def test_unconfirmed_key_rotation_is_confirmed_by_repeating_it(running_cluster, role):
+    cluster, keys = running_cluster, running_cluster.keys
+    run_zenith("key", "generate", keys / "new.key")
+    old_key = shutil.copy(keys / f"{role}.key", keys / "old.key")
+    if role == "signing":
+        shutil.copy(keys / "new.key", keys / "signing.key")
+    arguments = ["rotate", cluster.origin.url, old_key, keys / "new.key",
+                 "--key", keys / "root.key", "--publish-id", "rotation", "--json"]
+    cluster.replicas[0].stop()
+    run_zenith("key", *arguments, "--confirm-timeout", "1s", expected_exit_code=3)
+    cluster.replicas[0].start()
+    assert json.loads(run_zenith("key", *arguments).stdout)["already_applied"]
