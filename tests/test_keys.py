@@ -60,16 +60,21 @@ def test_only_the_root_key_changes_keys(cluster):
     assert cluster.origin.get_revision() == 0
 
 
-def test_a_key_change_is_repeatable_with_its_publish_id(cluster):
-    cluster.start_origin()
-    new_root_key, _ = generate_key(cluster, "root2")
-    for change in (["revoke", "publisher"], ["rotate", cluster.trust_key, new_root_key]):
-        change += ["--json", "--publish-id"]
-        first = json.loads(change_keys(cluster, *change, change[0]).stdout)
-        second = json.loads(change_keys(cluster, *change, change[0]).stdout)
-        assert second["already_applied"] and second["revision"] == first["revision"]
-        change_keys(cluster, *change, "another-id", expected_exit_code=1)
-    assert cluster.origin.get_revision() == 2
+@pytest.mark.parametrize("role", ["publisher", "signing", "root"])
+def test_an_unconfirmed_rotation_is_confirmed_by_repeating_it(cluster, role):
+    cluster.start_origin(replica_count=1)
+    cluster.publish({"file": "the origin has recovered"}, "/a")
+    new_key, _ = generate_key(cluster, "new")
+    if role == "signing":
+        shutil.copy(new_key, cluster.keys / "signing.key")
+    rotation = ["rotate", cluster.keys / f"{role}.pub", new_key, "--json", "--publish-id"]
+    cluster.replicas[0].stop()
+    first = change_keys(cluster, *rotation, "id", "--confirm-timeout=1s", expected_exit_code=3)
+    cluster.replicas[0].start()
+    second = json.loads(change_keys(cluster, *rotation, "id").stdout)
+    assert second["already_applied"] and second["revision"] == json.loads(first.stdout)["revision"]
+    change_keys(cluster, *rotation, "another-id", expected_exit_code=1)
+    assert cluster.origin.get_revision() == second["revision"]
 
 
 def test_signing_and_root_keys_rotate_under_a_mount(running_cluster):

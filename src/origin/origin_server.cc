@@ -128,7 +128,15 @@ HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
     response.headers.Add("Cache-Control", "no-store");
     response.body = HttpBody::FromString(*std::move(reply));
   } else {
-    LogWarning("refused a publish request from {}: {}", request.client_address, reply.status());
+    // Clients retry these, twice a second for as long as a recovery lasts.
+    const bool is_transient = code == StatusCode::kUnavailable || code == kUnknownSessionCode;
+    const std::string line = fmt::format("refused a publish request from {}: {}",
+                                         request.client_address, reply.status());
+    if (is_transient) {
+      LogDebug("{}", line);
+    } else {
+      LogWarning("{}", line);
+    }
     response = MakeErrorResponse({code, reply.status().message().substr(0, kMaxErrorMessageBytes)});
   }
   response.headers.Add(kResponseChecksumHeader,
