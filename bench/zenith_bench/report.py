@@ -7,6 +7,8 @@ import statistics
 from . import results
 from .results import Record
 
+MAX_CLIENT_MEMORY_MB = 256
+
 
 @dataclasses.dataclass
 class Target:
@@ -69,6 +71,13 @@ def format_targets(records: list[Record]) -> str:
                      values[0] if len(values) == 1 else
                      ", ".join(f"{job} {value}" for job, value in zip(ratios, values)),
                      "yes" if max(ratios.values()) <= target.max_ratio else "**no**"])
+    sizes = [(record["client_memory_bytes"] / 1e6, record["case"], record["job"])
+             for record in records if record["system"] == "zenith"]
+    if sizes:
+        megabytes, case, job = max(sizes)
+        rows.append(["Client memory", "", f"{MAX_CLIENT_MEMORY_MB} MB",
+                     f"{megabytes:.0f} MB ({case}, {job})",
+                     "yes" if megabytes <= MAX_CLIENT_MEMORY_MB else "**no**"])
     return results.format_markdown(rows)
 
 
