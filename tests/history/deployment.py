@@ -29,9 +29,17 @@ class Site:
     name: str
     proxy_count: int
     switch_modes: tuple[str, ...]  # One mount for each.
+    mount_options: tuple[str, ...] = ()
+    proxy_options: tuple[str, ...] = ()
 
 
-SITES = (Site("a", 2, ("auto", "manual")), Site("b", 1, ("auto",)), Site("c", 0, ("auto",)))
+# A cache of this size holds the current revision, but must evict older ones.
+SMALL_CACHE_OPTIONS = ("--cache-size", "8M")
+SITES = (
+    Site("a", 2, ("auto", "manual"), mount_options=("--peer-listen", f"{LOOPBACK_HOST}:0")),
+    Site("b", 1, ("auto",), mount_options=SMALL_CACHE_OPTIONS, proxy_options=SMALL_CACHE_OPTIONS),
+    Site("c", 0, ("auto",)),
+)
 
 
 class Deployment(contextlib.ExitStack):
@@ -116,11 +124,13 @@ class Deployment(contextlib.ExitStack):
         wan_links = self._add_links(
             [node.name for node in proxies or mounts], replicas, WAN_ROUND_TRIP_S)
         for proxy in proxies:
-            self._set_server_arguments(proxy, *repeat_option("--allow", wan_links))
+            self._set_server_arguments(
+                proxy, *repeat_option("--allow", wan_links), *site.proxy_options)
         for mount, switch_mode in zip(mounts, site.switch_modes):
             mount.arguments = list(map(str, [
                 "mount", ",".join(link.url for link in wan_links), mount.mountpoint, "--foreground",
                 "--trust", self.trust_key, "--cache", mount.data_directory, "--switch", switch_mode,
-                *repeat_option("--proxy", self._add_links([mount.name], proxies, 0.0))]))
+                *repeat_option("--proxy", self._add_links([mount.name], proxies, 0.0)),
+                *site.mount_options]))
             self.routes.append(Route(
                 mount.name, [proxy.name for proxy in proxies], LIFETIME_S + SYNC_INTERVAL_S))

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import os
 import random
 import subprocess
 import sys
@@ -25,6 +26,8 @@ from .reader import ReaderOptions, record_job
 from .schedule import generate_rounds
 
 PUBLISH_INTERVAL_S = 0.1
+# Readers use every spare cycle, and must not starve the nodes on a small machine.
+READER_NICENESS = 5
 ROUND_GAP_RANGE_S = (0.0, 0.6)
 
 
@@ -100,6 +103,8 @@ class Driver:
             *(["--manual-switch"] if "manual" in mount.arguments else [])),
             cwd=commands.TESTS_DIRECTORY) for mount in self._deployment.list_nodes("mount")}
         try:
+            for reader in readers.values():
+                os.setpriority(os.PRIO_PROCESS, reader.pid, READER_NICENESS)
             yield
         finally:
             for reader in readers.values():

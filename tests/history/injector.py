@@ -9,7 +9,7 @@ import time
 
 from harness import wait_until
 
-from .commands import HANG_TIMEOUT_S
+from .commands import HANG_TIMEOUT_S, require_success, try_zenith
 from .deployment import Deployment
 from .events import Fault, ProcessFailure, Restart, get_time
 from .network_faults import LINK_FAULTS, apply_link_fault
@@ -72,6 +72,8 @@ class FaultInjector:
             for _ in range(1 + int(plan.duration_s / WORKER_KILL_INTERVAL_S)):
                 wait_until(node.kill_children, f"a worker process of {node.name}")
                 time.sleep(WORKER_KILL_INTERVAL_S)
+        elif plan.kind == "reload":
+            require_success(try_zenith("reload", node.mountpoint))
         elif plan.kind == "damaged_disk" and node.name in self._deployment.auditors:
             paths = node.damage_files(generator, DAMAGED_OBJECT_COUNT, "objects")
             event.damaged_objects = [path.parent.name + path.name for path in paths]

@@ -26,7 +26,7 @@ class PlannedFault(NamedTuple):
 def list_fault_cases(roles: set[str]) -> list[tuple[str, str]]:
     """Returns every (role, kind) pair that a schedule contains."""
     cases = [(role, kind) for role in sorted(roles) for kind in (*NODE_FAULTS, *LINK_FAULTS)]
-    return cases + [("mount", "worker_kill")] * 2
+    return cases + [("mount", "worker_kill"), ("mount", "worker_kill"), ("mount", "reload")]
 
 
 def generate_rounds(seed: int, roles_by_node: dict[str, str],

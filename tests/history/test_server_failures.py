@@ -189,6 +189,7 @@ def test_origin_continues_after_losing_the_only_copy_of_an_unconfirmed_object(
 @pytest.mark.parametrize("role", ["root", "publisher", "signing"])
 def test_unconfirmed_key_rotation_is_confirmed_by_repeating_it(running_cluster, role):
     cluster, keys = running_cluster, running_cluster.keys
+    cluster.publish({"file": "the origin has finished its recovery"}, "first")
     run_zenith("key", "generate", keys / "new.key")
     old_key = shutil.copy(keys / f"{role}.key", keys / "old.key")
     if role == "signing":
