@@ -1,5 +1,6 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
+import concurrent.futures
 import contextlib
 import json
 import shutil
@@ -372,3 +373,56 @@ def test_replica_with_lost_key_change_follows_the_recovered_origin(cluster):
         revision = publish(cluster, "first")
     third.wait_for_revision(revision)
     assert_converges(cluster, ["first"])
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("loss", ["absent pack", "damaged pack", "everything", "torn backup"])
+def test_origin_abandons_unconfirmed_revision_whose_only_copy_is_lost(cluster, loss):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    replica.stop()
+    replicated_files = set(list_objects(cluster.origin.directory))
+    lost_revision = publish_unconfirmed(cluster, "second")
+    new_files = set(list_objects(cluster.origin.directory)) - replicated_files
+    pack = max(new_files, key=lambda file: file.stat().st_size)
+    if loss == "damaged pack":
+        pack.write_bytes(bytes(pack.stat().st_size))
+    else:
+        for file in new_files if loss == "everything" else [pack]:
+            file.unlink()
+    if loss == "torn backup":
+        cluster.origin.kill()
+        save_disk(cluster.origin)()
+        cluster.origin.start()
+    replica.start()
+    wait_until(lambda: "abandoned" in cluster.origin.read_log())
+    assert publish(cluster, "second") > lost_revision
+    assert_converges(cluster, ["first", "second"])
+    cluster.run_publisher_command("gc")
+
+
+def test_abandoned_revision_is_not_confirmed_to_waiting_publisher(cluster):
+    (replica,) = start_group(cluster, 1)
+    replica.stop()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        arguments = [cluster, "first", "--confirm-timeout", "10s"]
+        publishing = executor.submit(publish, *arguments, expected_exit_code=EXIT_UNCONFIRMED)
+        cluster.origin.wait_for_revision(1)
+        max(list_objects(cluster.origin.directory), key=lambda file: file.stat().st_size).unlink()
+        replica.start()
+        publishing.result()
+    replica.wait_for_revision(2)
+    assert list_root(cluster, replica) == []
+
+
+def test_path_whose_object_is_lost_everywhere_is_removed(cluster):
+    cluster.start_origin()
+    publish(cluster, "first")
+    cluster.origin.stop()
+    max(list_objects(cluster.origin.directory), key=lambda file: file.stat().st_size).unlink()
+    save_disk(cluster.origin)()
+    cluster.origin.arguments.append("--force-recovery")
+    cluster.origin.start()
+    cluster.run_publisher_command("rm", "first")
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    assert check_directory(cluster, cluster.origin)["damaged"] == 0

@@ -75,8 +75,28 @@ Status Recovery::SurveyReplicas() {
     return UnavailableError("neither {} nor a replica holds a manifest; run `zenith init` first",
                             Quote(dependencies_.repository.directory()));
   }
-  const Status completeness = dependencies_.synchronizer.CompleteHead(replica_urls_);
-  return is_forced_ ? OkStatus() : completeness;
+  return CompleteOrAbandonHead(survey);
+}
+
+Status Recovery::CompleteOrAbandonHead(const Survey& survey) {
+  Repository& repository = dependencies_.repository;
+  Synchronizer& synchronizer = dependencies_.synchronizer;
+  const Status completeness = synchronizer.CompleteHead(replica_urls_);
+  if (completeness.ok()) return OkStatus();
+  const auto head = repository.GetHead();
+  if (is_forced_) return repository.Commit(head->text, {.ignore_lost_objects = true});
+
+  // The answers overlap every confirmation, so what follows the newest of them is unconfirmed.
+  const NodeStatus& newest = survey.answers.front().status;
+  if (!synchronizer.GetMissingObject() || newest.revision < dependencies_.confirmed_revision ||
+      newest.revision >= head->manifest.revision) {
+    return completeness;
+  }
+  ZENITH_RETURN_IF_ERROR(synchronizer.ResetTo(newest.manifest, replica_urls_));
+  LogError("abandoned the unconfirmed revisions after {}, because {}", *newest.revision,
+           completeness);
+  // Garbage collection could not mark from the abandoned manifests.
+  return repository.retired_manifests().RemoveBefore(GetUnixNanoseconds());
 }
 
 // Keeps the proposal of an earlier attempt if it is still valid, since a new one skips its numbers.

@@ -18,7 +18,8 @@ struct RecoveryResult {
 };
 
 // Hears from enough replicas to overlap every confirmation, syncs to the newest manifest among
-// them, and has a majority store a new epoch. Not thread-safe.
+// them, and has a majority store a new epoch. Abandons unconfirmed revisions that are incomplete.
+// Not thread-safe.
 class Recovery {
  public:
   struct Dependencies {
@@ -28,6 +29,7 @@ class Recovery {
     HttpClient& http;
     ReplicaMonitor::OfferFactory make_offer;
     std::stop_token stop_token;
+    uint64_t confirmed_revision;  // Known to be confirmed, so never abandoned.
   };
 
   // With `is_forced`, whichever replicas answer count as enough.
@@ -42,6 +44,7 @@ class Recovery {
  private:
   void AdoptAnswers(Survey& survey);
   Status SurveyReplicas();
+  Status CompleteOrAbandonHead(const Survey& survey);
   Status PlanProposal();
   Status EstablishProposal();
 

@@ -27,10 +27,26 @@ ReplicaMonitor::ReplicaMonitor(HttpClient* http, const std::vector<std::string>&
 void ReplicaMonitor::Start(const Epoch& epoch, uint64_t head_revision,
                            uint64_t first_confirmable_revision) {
   const std::lock_guard lock(mutex_);
+  if (head_revision < head_revision_)
+    abandoned_ranges_.emplace_back(head_revision + 1, head_revision_);
   epoch_ = epoch;
   head_revision_ = head_revision;
   first_confirmable_revision_ = first_confirmable_revision;
-  for (Replica& replica : replicas_) threads_.emplace_back([this, &replica] { Watch(replica); });
+  for (Replica& replica : replicas_) {
+    replica = {.url = replica.url};
+    threads_.emplace_back(
+        [this, &replica](const std::stop_token& stop_token) { Watch(replica, stop_token); });
+  }
+}
+
+void ReplicaMonitor::Stop() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+}
+
+uint64_t ReplicaMonitor::GetConfirmedRevision() const {
+  const std::lock_guard lock(mutex_);
+  return confirmed_revision_.value_or(0);
 }
 
 std::vector<PeerStatus> ReplicaMonitor::GetPeers() const {
@@ -81,15 +97,20 @@ bool ReplicaMonitor::WaitForConfirmation(uint64_t revision, Duration timeout) {
     is_old_revision_awaited_ = true;
     changed_.notify_all();
   }
-  const uint64_t target = std::max(revision, first_confirmable_revision_);
-  return changed_.wait_for(lock, stop_token_, timeout,
-                           [&] { return confirmed_revision_ >= target; });
+  return changed_.wait_for(lock, stop_token_, timeout, [&] {
+    return confirmed_revision_ >= std::max(revision, first_confirmable_revision_) &&
+           std::ranges::none_of(abandoned_ranges_, [&](const auto& range) {
+             return range.first <= revision && revision <= range.second;
+           });
+  });
 }
 
 ReplicaMonitor::Needs ReplicaMonitor::ComputeNeeds() const {
   Needs needs;
   if (!takeover_error_.ok()) return needs;
   needs.empty_revision = is_old_revision_awaited_ && head_revision_ < first_confirmable_revision_;
+  needs.empty_revision |=
+      !abandoned_ranges_.empty() && head_revision_ < abandoned_ranges_.back().second;
   uint64_t rival_limit = 0;
   for (const Replica& replica : replicas_) {
     if (!replica.status) continue;
@@ -97,6 +118,10 @@ ReplicaMonitor::Needs ReplicaMonitor::ComputeNeeds() const {
     // An earlier origin committed that revision, and this one could not recover it.
     needs.empty_revision |=
         status.revision > head_revision_ && status.revision < epoch_.first_revision;
+    if (status.missing_object && status.revision < head_revision_ &&
+        status.revision >= confirmed_revision_.value_or(0)) {
+      needs.missing_objects.push_back(*status.missing_object);
+    }
     // A failed start of an origin left this record. Only a higher established limit replaces it.
     if (status.epoch && status.epoch->id != epoch_.id) {
       rival_limit = std::max(rival_limit, status.epoch->limit);
@@ -114,7 +139,7 @@ ReplicaMonitor::Needs ReplicaMonitor::ComputeNeeds() const {
 ReplicaMonitor::Needs ReplicaMonitor::WaitForNeeds() {
   std::unique_lock lock(mutex_);
   Needs needs;
-  changed_.wait(lock, stop_token_, [&] {
+  changed_.wait_for(lock, stop_token_, kIdlePollInterval, [&] {
     needs = ComputeNeeds();
     return needs.extension || needs.empty_revision;
   });
@@ -212,7 +237,8 @@ bool ReplicaMonitor::IsLagging(const Replica& replica) const {
          replica.status->revision < head_revision_;
 }
 
-StatusOr<NodeStatus> ReplicaMonitor::Exchange(const Replica& replica) {
+StatusOr<NodeStatus> ReplicaMonitor::Exchange(const Replica& replica,
+                                              const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   StatusRequest request;
   if (NeedsOffer(replica)) {
@@ -226,20 +252,20 @@ StatusOr<NodeStatus> ReplicaMonitor::Exchange(const Replica& replica) {
     }
     lock.unlock();
   }
-  return FetchNodeStatus(http_, replica.url, request, stop_token_);
+  return FetchNodeStatus(http_, replica.url, request, stop_token);
 }
 
-void ReplicaMonitor::Watch(Replica& replica) {
+void ReplicaMonitor::Watch(Replica& replica, const std::stop_token& stop_token) {
   const auto summarize = [](const std::optional<NodeStatus>& status) {
     return status ? std::optional(std::tuple(status->revision, status->epoch, status->is_voter,
                                              status->is_serving))
                   : std::nullopt;
   };
   Duration retry_delay = kFirstRetryDelay;
-  while (!stop_token_.stop_requested()) {
+  while (!stop_token.stop_requested()) {
     const MonotonicTime start_time = GetMonotonicTime();
-    StatusOr<NodeStatus> status = Exchange(replica);
-    if (stop_token_.stop_requested()) return;
+    StatusOr<NodeStatus> status = Exchange(replica, stop_token);
+    if (stop_token.stop_requested()) return;
     std::unique_lock lock(mutex_);
     const auto previous = summarize(replica.status);
     const bool had_error = !replica.error.empty();
@@ -249,11 +275,11 @@ void ReplicaMonitor::Watch(Replica& replica) {
         replica.status && !had_error && summarize(replica.status) != previous;
     if (has_progressed) retry_delay = kFirstRetryDelay;
     if (!has_work()) {
-      changed_.wait_for(lock, stop_token_, kIdlePollInterval, has_work);
+      changed_.wait_for(lock, stop_token, kIdlePollInterval, has_work);
       retry_delay = kFirstRetryDelay;
     } else if (!has_progressed) {
       lock.unlock();
-      SleepUnlessStopped(start_time + retry_delay - GetMonotonicTime(), stop_token_);
+      SleepUnlessStopped(start_time + retry_delay - GetMonotonicTime(), stop_token);
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
   }

@@ -18,8 +18,7 @@
 namespace zenith {
 
 // One thread per replica offers it the current epoch, admits it as a voter once it has caught up,
-// and long-polls its status while it lags. Thread-safe. Request a stop through `stop_token` before
-// destroying this.
+// and long-polls its status while it lags. Thread-safe. `stop_token` ends every wait.
 class ReplicaMonitor {
  public:
   // Returns the signed message that offers `epoch` to a replica.
@@ -30,13 +29,19 @@ class ReplicaMonitor {
   struct Needs {
     std::optional<Epoch> extension;  // To store on its own disk and pass to ProposeExtension.
     bool empty_revision = false;     // To commit, because it supersedes unconfirmed revisions.
+    std::vector<Hash>
+        missing_objects;  // To examine: they block replicas that lack nothing confirmed.
   };
 
   ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls, OfferFactory make_offer,
                  std::stop_token stop_token);
 
-  // `epoch` is established. Call this once, before the methods that follow GetPeers.
+  ~ReplicaMonitor() { Stop(); }
+
+  // `epoch` is established. After a Stop, the revisions above `head_revision` count as abandoned,
+  // and are never confirmed. One thread calls these two.
   void Start(const Epoch& epoch, uint64_t head_revision, uint64_t first_confirmable_revision);
+  void Stop();
 
   std::vector<PeerStatus> GetPeers() const;
   // An error if another origin has established a later epoch.
@@ -48,7 +53,9 @@ class ReplicaMonitor {
   StatusOr<uint64_t> GetNextRevision();
   bool WaitForConfirmation(uint64_t revision, Duration timeout);
 
-  // Returns no needs only after a stop.
+  uint64_t GetConfirmedRevision() const;
+
+  // Returns after a second at most.
   Needs WaitForNeeds();
   void ProposeExtension(const Epoch& extension);
 
@@ -73,8 +80,8 @@ class ReplicaMonitor {
   void RecordStatus(Replica& replica, StatusOr<NodeStatus> status);
   void UpdateQuorums();
 
-  void Watch(Replica& replica);
-  StatusOr<NodeStatus> Exchange(const Replica& replica);
+  void Watch(Replica& replica, const std::stop_token& stop_token);
+  StatusOr<NodeStatus> Exchange(const Replica& replica, const std::stop_token& stop_token);
 
   HttpClient& http_;
   const OfferFactory make_offer_;
@@ -87,6 +94,7 @@ class ReplicaMonitor {
   uint64_t head_revision_ = 0;
   uint64_t first_confirmable_revision_ = 0;
   bool is_old_revision_awaited_ = false;
+  std::vector<std::pair<uint64_t, uint64_t>> abandoned_ranges_;  // First and last revision.
   std::optional<uint64_t> confirmed_revision_;
   Status takeover_error_;
   std::vector<std::jthread> threads_;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "origin/loss_detector.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
 #include "replica/problem_filter.h"
@@ -26,9 +27,13 @@ class ReplicationImpl final : public Replication {
       : repository_(*repository), options_(std::move(options)), http_(std::move(http)) {
     if (HasReplicas()) {
       thread_ = std::jthread([this] {
-        if (Recover()) MaintainEpoch();
+        while (Recover() && MaintainEpoch()) EndEpochAfterLoss();
       });
     } else {
+      if (options_.force_recovery) {
+        repository_.Commit(repository_.GetHead()->text, {.ignore_lost_objects = true})
+            .IgnoreError();
+      }
       BecomeReady();
     }
   }
@@ -55,9 +60,12 @@ class ReplicationImpl final : public Replication {
     const std::lock_guard lock(commit_mutex_);
     ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, AllocateRevision());
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
-    ZENITH_CHECK(manifest.revision == revision);
+    if (manifest.revision != revision) {
+      return UnavailableError("revision {} was allocated in an earlier epoch", manifest.revision);
+    }
     ZENITH_RETURN_IF_ERROR(repository_.Commit(manifest_text));
     if (HasReplicas()) monitor_.SetHeadRevision(revision);
+    service_.StartServing();
     service_.NotifyHeadChanged();
     return OkStatus();
   }
@@ -71,6 +79,7 @@ class ReplicationImpl final : public Replication {
   void Stop() override {
     if (!stop_source_.request_stop()) return;
     if (thread_.joinable()) thread_.join();
+    monitor_.Stop();
     const std::lock_guard lock(commit_mutex_);
     const bool was_ready = CheckReady().ok();
     SetReadiness(UnavailableError("the origin is stopping"));
@@ -88,7 +97,8 @@ class ReplicationImpl final : public Replication {
   void BecomeReady() {
     repository_.MarkCaughtUp();
     SetReadiness(OkStatus());
-    service_.StartServing();
+    // After abandoning revisions, the origin serves again once an empty revision supersedes them.
+    if (repository_.GetHead()->manifest.revision >= revision_before_loss_) service_.StartServing();
   }
 
   std::vector<PublicKey> ListPublicKeys() const {
@@ -116,8 +126,9 @@ class ReplicationImpl final : public Replication {
 
   // Returns false after a stop.
   bool Recover() {
-    Recovery recovery({repository_, synchronizer_, epochs_, *http_, make_offer_, stop_token_},
-                      options_.replica_urls, options_.force_recovery);
+    Recovery recovery({repository_, synchronizer_, epochs_, *http_, make_offer_, stop_token_,
+                       loss_detector_.confirmed_revision()},
+                      options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0);
     ProblemFilter problem_filter;
     do {
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
@@ -135,15 +146,20 @@ class ReplicationImpl final : public Replication {
         LogWarning("not accepting publishes yet: {}", result.status());
       }
       // Nothing suggests that the disk is old, so readers and new replicas need not wait.
-      if (has_intact_directory_ && !recovery.is_behind()) service_.StartServing();
+      if (has_intact_directory_ && revision_before_loss_ == 0 && !recovery.is_behind()) {
+        service_.StartServing();
+      }
     } while (SleepUnlessStopped(kRetryDelay, stop_token_));
     return false;
   }
 
-  void MaintainEpoch() {
+  // Returns false after a stop, and true if an object of an unconfirmed revision is lost.
+  bool MaintainEpoch() {
     ProblemFilter problem_filter;
     while (!stop_token_.stop_requested()) {
       const ReplicaMonitor::Needs needs = monitor_.WaitForNeeds();
+      loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
+      if (loss_detector_.DetectLoss(needs.missing_objects)) return true;
       Status status;
       if (needs.extension) {
         status = epochs_.Store({*needs.extension, options_.replica_urls});
@@ -155,6 +171,18 @@ class ReplicationImpl final : public Replication {
       }
       if (!status.ok()) SleepUnlessStopped(kRetryDelay, stop_token_);
     }
+    return false;
+  }
+
+  // What follows is the same as a restart on an old disk.
+  void EndEpochAfterLoss() {
+    const std::lock_guard lock(commit_mutex_);
+    SetReadiness(UnavailableError("the origin is recovering from a lost object"));
+    service_.StopServing();
+    monitor_.Stop();
+    loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
+    repairer_.ForgetDamage();
+    revision_before_loss_ = repository_.GetHead()->manifest.revision;
   }
 
   // Lets the next start continue with the next number. A failure only causes a gap.
@@ -196,6 +224,8 @@ class ReplicationImpl final : public Replication {
                               .stop_token = stop_token_,
                               .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
   Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};
+  LossDetector loss_detector_{&repository_, &scrubber_};  // Only thread_ uses these two.
+  uint64_t revision_before_loss_ = 0;
   std::jthread thread_;
 };
 

@@ -36,6 +36,10 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
                        status.epoch->last_revision.value_or(0) > status.epoch->limit)) {
     return DataLossError("the status has an epoch with invalid limit {}", status.epoch->limit);
   }
+  if (value.contains("missing_object")) {
+    ZENITH_ASSIGN_OR_RETURN(status.missing_object,
+                            Hash::FromHex(value.at("missing_object").get<std::string>()));
+  }
   if (!status.manifest.empty()) {
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
     status.revision = manifest.revision;
@@ -110,6 +114,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
     value["repository"] = manifest->repository_name;
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;
   }
+  if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
   nlohmann::json& peers = value[status.role == kOriginRole ? "replicas" : "upstreams"];
   peers = nlohmann::json::array();
   for (const PeerStatus& peer : status.peers) {

@@ -37,9 +37,10 @@ struct NodeStatus {
   std::optional<Epoch> epoch;
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
 
-  bool is_serving = false;  // It answers requests for the manifest.
-  bool is_voter = false;    // An origin has found this replica process up to date.
-  std::string error;        // Why it does not serve, or does not accept publishes.
+  bool is_serving = false;             // It answers requests for the manifest.
+  bool is_voter = false;               // An origin has found this replica process up to date.
+  std::string error;                   // Why it does not serve, or does not accept publishes.
+  std::optional<Hash> missing_object;  // What made a replica's last sync fail.
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.

@@ -82,6 +82,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   void AddStatus(NodeStatus& status) const {
     status.is_voter = is_voter_;
+    status.missing_object = synchronizer_.GetMissingObject();
     status.epoch = epochs_.GetEpoch();
     status.replica_urls = epochs_.GetReplicaUrls();
     status.error = GetMessage(GetCatchUpStatus());

@@ -142,6 +142,10 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
     ZENITH_ASSIGN_OR_RETURN(bytes, options.fetch_object(object));
     ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, *bytes));
   }
+  if (options.ignore_lost_objects && IsAbsentOrDamaged(bytes.status())) {
+    LogError("continuing without a lost object: {}", bytes.status());
+    return std::vector<Reference>();
+  }
   ZENITH_RETURN_IF_ERROR(bytes.status());
   return ListReferences(reference.kind, *bytes);
 }

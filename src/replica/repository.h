@@ -30,6 +30,8 @@ struct RepositoryCommitOptions {
   ObjectLoader fetch_object;
   int thread_count = GetCoreCount();
   std::stop_token stop_token;
+  // Only for the current manifest, when an operator accepts that some of its objects are lost.
+  bool ignore_lost_objects = false;
 };
 
 // DIRECTORY/manifest and DIRECTORY/objects/ are static files that any web server can serve.

@@ -39,6 +39,7 @@ class RepositoryService {
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
 
   void StartServing();
+  void StopServing() { is_serving_ = false; }
   bool IsServing() const { return is_serving_; }
 
   // Answers the waiting long polls. Call it after every commit.

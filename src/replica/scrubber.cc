@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "replica/integrity_check.h"
 
 namespace zenith {
 namespace {
@@ -27,9 +26,9 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
 
 void Scrubber::WaitForStartupCheck() const { startup_check_.wait_until(startup_deadline_); }
 
-bool Scrubber::CheckRepository(bool verify_packs) {
+StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& suspect) {
   const auto head = repository_.GetHead();
-  if (head == nullptr) return false;
+  if (head == nullptr) return UnavailableError("no manifest is stored");
   ObjectStore& objects = repository_.objects();
   // A lease on the roots keeps a collection from deleting what is about to be checked.
   ObjectLease lease(&repository_.leases());
@@ -39,6 +38,7 @@ bool Scrubber::CheckRepository(bool verify_packs) {
   options.load_object = [&](const ObjectRef& object) { return objects.Get(object); };
   if (!verify_packs) {
     options.check_pack = [&](const ObjectRef& pack) -> Status {
+      if (pack.hash == suspect) return objects.Get(pack).status();
       ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
       return is_present ? OkStatus() : NotFoundError("the file is absent or has the wrong size");
     };
@@ -49,12 +49,16 @@ bool Scrubber::CheckRepository(bool verify_packs) {
   };
   options.thread_count = kCheckThreadCount;
   options.stop_token = stop_token_;
-  const StatusOr<CheckReport> report = CheckObjects(head->manifest, options);
-  if (!report.ok()) return false;
+  ZENITH_ASSIGN_OR_RETURN(const CheckReport report, CheckObjects(head->manifest, options));
   LogInfo("checked the {} of {} objects: {} repaired, {} still damaged",
-          verify_packs ? "content" : "presence", report->object_count, report->repaired_count,
-          report->damaged_count);
-  return true;
+          verify_packs ? "content" : "presence", report.object_count, report.repaired_count,
+          report.damaged_count);
+  return report;
+}
+
+bool Scrubber::HasIrreparableDamage(const Hash& suspect) {
+  const StatusOr<CheckReport> report = CheckRepository(/*verify_packs=*/false, suspect);
+  return report.ok() && report->damaged_count > 0;
 }
 
 bool Scrubber::RepairKnownDamage() {
@@ -62,14 +66,14 @@ bool Scrubber::RepairKnownDamage() {
   repairer_.RetryRepairs();
   if (repairer_.GetDamagedCount() >= damaged_count) return false;
   // A repaired catalog may reach further damage that no check could see so far.
-  CheckRepository(/*verify_packs=*/false);
+  CheckRepository(/*verify_packs=*/false).IgnoreError();
   return true;
 }
 
 void Scrubber::Run() {
   static Gauge& damaged_objects =
       GetGauge("zenith_damaged_objects", "Stored objects that are known to need repair.");
-  if (repository_.HasChangedSinceCommit()) CheckRepository(/*verify_packs=*/false);
+  if (repository_.HasChangedSinceCommit()) CheckRepository(/*verify_packs=*/false).IgnoreError();
   startup_check_done_.set_value();
 
   Duration retry_delay = kTickInterval;
@@ -77,7 +81,7 @@ void Scrubber::Run() {
   while (SleepUnlessStopped(kTickInterval, stop_token_)) {
     if (scrub_task_.IsDue()) {
       repairer_.ForgetDamage();
-      if (CheckRepository(/*verify_packs=*/true)) scrub_task_.RecordRun();
+      if (CheckRepository(/*verify_packs=*/true).ok()) scrub_task_.RecordRun();
     }
     const uint64_t damaged_count = repairer_.GetDamagedCount();
     damaged_objects.Set(static_cast<double>(damaged_count));

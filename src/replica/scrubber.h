@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "replica/integrity_check.h"
 #include "replica/object_repairer.h"
 #include "replica/periodic_task.h"
 #include "replica/repository.h"
@@ -28,10 +29,14 @@ class Scrubber {
   // Retries the repairs that have failed, and returns whether any succeeded. Thread-safe.
   bool RepairKnownDamage();
 
+  // Checks the presence of all objects, and the content of `suspect`. Returns whether damage
+  // remains after repairs. Thread-safe.
+  bool HasIrreparableDamage(const Hash& suspect);
+
  private:
   void Run();
-  // Returns false if it was stopped, or there is nothing to check yet.
-  bool CheckRepository(bool verify_packs);
+  // Fails if it was stopped, or there is nothing to check yet.
+  StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& suspect = Hash());
 
   Repository& repository_;
   ObjectRepairer& repairer_;

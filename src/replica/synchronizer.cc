@@ -57,10 +57,22 @@ Status Synchronizer::SelectSources(const std::vector<std::string>& source_urls) 
   return OkStatus();
 }
 
+StatusOr<std::string> Synchronizer::FetchObject(const ObjectRef& object) {
+  StatusOr<std::string> bytes = fetcher_->GetObject(object);
+  const std::lock_guard lock(missing_object_mutex_);
+  if (!bytes.ok()) missing_object_ = object.hash;
+  return bytes;
+}
+
+std::optional<Hash> Synchronizer::GetMissingObject() const {
+  const std::lock_guard lock(missing_object_mutex_);
+  return missing_object_;
+}
+
 StatusOr<std::string> Synchronizer::LoadKeyList(const ObjectRef& object) {
   if (object.size > kMaxKeyListBytes) return DataLossError("key list {} is too large", object.hash);
   StatusOr<std::string> bytes = repository_.objects().Get(object);
-  return bytes.ok() ? bytes : fetcher_->GetObject(object);
+  return bytes.ok() ? bytes : FetchObject(object);
 }
 
 StatusOr<PublicKey> Synchronizer::GetTrustedRoot(const Manifest& candidate) {
@@ -120,7 +132,7 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   ByteBudget budget(options_.parallel_request_count * kBytesInFlightPerRequest);
   const auto fetch_object = [&](const ObjectRef& object) {
     budget.Acquire(object.size);
-    StatusOr<std::string> bytes = fetcher_->GetObject(object);
+    StatusOr<std::string> bytes = FetchObject(object);
     budget.Release(object.size);
     if (!bytes.ok()) return bytes;
     ++object_count;
@@ -131,8 +143,13 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   };
   ZENITH_RETURN_IF_ERROR(repository_.Commit(
       manifest_text, {fetch_object, options_.parallel_request_count, options_.stop_token}));
+  const bool has_changed = previous_head == nullptr || previous_head->text != manifest_text;
+  if (has_changed) {
+    const std::lock_guard lock(missing_object_mutex_);
+    missing_object_.reset();
+  }
   if (options_.on_head_changed) options_.on_head_changed();
-  if (object_count > 0 || previous_head == nullptr || previous_head->text != manifest_text) {
+  if (has_changed || object_count > 0) {
     LogInfo("synced to revision {}: {} objects, {}, {:.2f} s",
             repository_.GetHead()->manifest.revision, object_count.load(),
             FormatByteSize(byte_count), ToSeconds(GetMonotonicTime() - start_time));
@@ -181,6 +198,20 @@ Status Synchronizer::CompleteHead(const std::vector<std::string>& source_urls) {
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
   return AddContext(FetchAndCommit(head->text),
                     fmt::format("revision {} is incomplete", head->manifest.revision));
+}
+
+Status Synchronizer::ResetTo(std::string_view manifest_text,
+                             const std::vector<std::string>& source_urls) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, repository_.objects().Get(manifest.key_list));
+  ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(bytes));
+  if (!key_list.HasSigningKey(manifest.signing_key)) {
+    return UnauthenticatedError("revision {} is signed by an unlisted key", manifest.revision);
+  }
+  const std::lock_guard lock(mutex_);
+  ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
+  const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
+  return FetchAndCommit(manifest_text);
 }
 
 }  // namespace zenith

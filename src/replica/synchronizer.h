@@ -45,15 +45,24 @@ class Synchronizer {
   Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
                 size_t source_index);
 
-  // Syncs to the manifests of `survey`, newest first. Moves each answer that the repository cannot
-  // catch up with to the survey's errors, so that it does not count towards a quorum.
+  // Syncs to the manifests of `survey`, and sorts its answers newest first. Moves each answer that
+  // the repository cannot catch up with to the survey's errors, so that it does not count towards a
+  // quorum.
   void SyncToAnswers(Survey& survey);
 
   // Fetches whatever the current manifest reaches and the repository lacks, outside the complete
   // catalogs. That is a full check for a restored copy, and nearly free otherwise.
   Status CompleteHead(const std::vector<std::string>& source_urls);
 
+  // Replaces the manifest by an earlier one of this repository, whose key list must be stored.
+  Status ResetTo(std::string_view manifest_text, const std::vector<std::string>& source_urls);
+
+  // Returns an object that no source delivered, unless the manifest has changed since. Never
+  // blocks.
+  std::optional<Hash> GetMissingObject() const;
+
  private:
+  StatusOr<std::string> FetchObject(const ObjectRef& object);
   Status SelectSources(const std::vector<std::string>& source_urls);
   StatusOr<std::string> LoadKeyList(const ObjectRef& object);
   StatusOr<PublicKey> GetTrustedRoot(const Manifest& candidate);
@@ -63,9 +72,12 @@ class Synchronizer {
   Repository& repository_;
   const SynchronizerOptions options_;
 
-  std::mutex mutex_;  // Guards the members below.
+  std::mutex mutex_;  // Guards the two members below.
   std::vector<std::string> source_urls_;
   std::unique_ptr<Fetcher> fetcher_;  // Kept between syncs, with its open connections.
+
+  mutable std::mutex missing_object_mutex_;
+  std::optional<Hash> missing_object_;  // Guarded by missing_object_mutex_.
 };
 
 }  // namespace zenith
