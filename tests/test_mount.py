@@ -85,11 +85,13 @@ def test_programs_run_and_sparse_files_map(running_cluster, tmp_path):
     tree = running_cluster.start_mount().path / "tree"
     assert subprocess.check_output([tree / "echo", "binary"]) == b"binary\n"
     assert subprocess.check_output([tree / "script"]) == b"script\n"
-    with open(tree / "sparse", "rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as data:
+    with open(tree / "sparse", "rb") as file:
+        data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
         assert len(data) == 2**32 + 2**20
         assert data[2**32 - 4:2**32 + 6] == b"\0\0middle\0\0"
         assert data[-3:] == bytes(3)
         assert not os.isatty(file.fileno())
+        data.close()
 
 
 def test_every_write_fails_and_options_are_safe(running_cluster):

@@ -13,7 +13,7 @@
 
 namespace zenith {
 
-inline constexpr size_t kMaxReaderCount = 16;
+inline constexpr size_t kMaxReaderCount = 32;
 inline constexpr size_t kMaxDeferredRequestCount = 16384;
 
 // The journal's part of the shared state. A buffer holds an unanswered request

@@ -13,6 +13,7 @@
 namespace zenith {
 namespace {
 
+constexpr size_t kMaxBlockedReaderCount = 16;
 constexpr int kMaxBlockedRequestsPerPool = 1024;
 constexpr int kMaxBlockedControlRequests = 32;
 // Decompressing this much takes longer than waking a second reader.
@@ -33,7 +34,8 @@ RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal, Durati
       journal_(journal),
       handler_(std::move(handler)),
       on_disconnect_(std::move(on_disconnect)),
-      max_reader_count_(std::clamp<size_t>(GetCoreCount(), 1, kMaxReaderCount)),
+      max_active_reader_count_(
+          std::min<size_t>(GetCoreCount(), kMaxReaderCount - kMaxBlockedReaderCount)),
       poll_policy_(max_poll_time, HasIdleCore),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
@@ -66,33 +68,32 @@ void RequestLoop::Start(bool fail_pending_requests) {
   }
   // On a new mount this is INIT, before whose reply the kernel refuses notifications.
   const std::span<char> buffer = journal_.PrepareReceiveBuffer(0);
-  if (const size_t size = TryReadRequest(buffer); size > 0)
-    DispatchRequest(Request(buffer.first(size)));
-  RequestJournal::ClearBuffer(buffer);
-  WakeReader();
+  if (const size_t size = TryReadRequest(buffer); size > 0) {
+    const Request request(buffer.first(size));
+    if (!handler_(request, /*may_block=*/false)) DeferRequest(request);
+    RequestJournal::ClearBuffer(buffer);
+  }
+  ActivateReader(std::unique_lock(mutex_));
 }
 
 void RequestLoop::RunReader(size_t reader_index) {
   pthread_setname_np(pthread_self(), "fuse-reader");
   const std::span<char> buffer = journal_.PrepareReceiveBuffer(reader_index);
-  {
-    const std::lock_guard lock(mutex_);
-    is_wakeup_pending_ = false;
-  }
   int backlog_count = 0;
-  bool may_poll = false;
+  bool has_replied = false;  // The job is running, so its next request may come soon.
   while (!is_stopping_) {
     size_t size = TryReadRequest(buffer);
     backlog_count = size == 0 ? 0 : backlog_count + 1;
-    if (size == 0) size = WaitForRequest(buffer, may_poll);
+    if (size == 0 && has_replied) size = PollForRequest(buffer);
+    if (size == 0) size = SleepUntilRequest(buffer);
+    has_replied = size > 0;
     if (size == 0) continue;
     const Request request(buffer.first(size));
     if (backlog_count >= kBacklogRequestCount || IsLargeRead(request)) {
       backlog_count = 0;
-      if (!has_listener_) WakeReader();
+      if (!has_poller_ && sleeper_count_ == 0) ActivateReader(std::unique_lock(mutex_));
     }
-    // A job that waits for a fetch sends no request soon.
-    may_poll = DispatchRequest(request);
+    if (!handler_(request, /*may_block=*/false)) HandleBlockingRequest(request);
     RequestJournal::ClearBuffer(buffer);
   }
 }
@@ -109,61 +110,78 @@ size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
   return 0;
 }
 
-size_t RequestLoop::WaitForRequest(std::span<char> buffer, bool may_poll) {
-  if (!has_listener_.exchange(true)) {
-    const size_t size = ListenForRequest(buffer, may_poll);
-    has_listener_ = false;
-    return size;
-  }
-  std::unique_lock lock(mutex_);
-  // The listener may have left since, having found no parked reader to wake.
-  if (!has_listener_) return 0;
-  ++parked_reader_count_;
-  reader_needed_.wait(lock, [this] { return is_wakeup_pending_ || is_stopping_; });
-  --parked_reader_count_;
-  is_wakeup_pending_ = false;
-  return 0;
-}
-
-size_t RequestLoop::ListenForRequest(std::span<char> buffer, bool may_poll) {
+size_t RequestLoop::PollForRequest(std::span<char> buffer) {
+  if (has_poller_.exchange(true)) return 0;
   const MonotonicTime start_time = GetMonotonicTime();
-  const Duration poll_time = may_poll ? poll_policy_.GetPollTime(start_time) : Duration::zero();
+  const Duration poll_time = poll_policy_.GetPollTime(start_time);
+  size_t size = 0;
   if (poll_time > Duration::zero()) {
-    size_t size = 0;
     while (size == 0 && !is_stopping_ && GetMonotonicTime() - start_time < poll_time)
       size = TryReadRequest(buffer);
     poll_policy_.RecordPoll(size > 0);
-    if (size > 0) return size;
   }
+  has_poller_ = false;
+  return size;
+}
+
+size_t RequestLoop::SleepUntilRequest(std::span<char> buffer) {
+  // The kernel wakes every sleeper for each request, so there should be one only when none polls.
+  if ((has_poller_ || sleeper_count_ > 0) && TryParkReader()) return 0;
   std::array<pollfd, 2> events = {
       {{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
-  while (!is_stopping_) {
-    poll(events.data(), events.size(), -1);
-    if (const size_t size = TryReadRequest(buffer); size > 0) return size;
-  }
-  return 0;
+  ++sleeper_count_;
+  poll(events.data(), events.size(), -1);
+  --sleeper_count_;
+  const size_t size = TryReadRequest(buffer);
+  if (size == 0) TryParkReader();
+  return size;
 }
 
-void RequestLoop::WakeReader() {
+bool RequestLoop::TryParkReader() {
   std::unique_lock lock(mutex_);
-  if (is_wakeup_pending_ || is_stopping_) return;
-  if (parked_reader_count_ > 0) {
-    is_wakeup_pending_ = true;
-    lock.unlock();
-    reader_needed_.notify_one();
-  } else if (readers_.size() < max_reader_count_) {
-    is_wakeup_pending_ = true;
-    readers_.emplace_back(&RequestLoop::RunReader, this, readers_.size());
-  }
+  if (active_reader_count_ == 1) return false;
+  --active_reader_count_;
+  reader_needed_.wait(lock, [this] { return pending_wakeup_count_ > 0 || is_stopping_; });
+  if (pending_wakeup_count_ > 0) --pending_wakeup_count_;
+  return true;
 }
 
-bool RequestLoop::DispatchRequest(const Request& request) {
-  if (handler_(request, /*may_block=*/false)) return true;
+void RequestLoop::ActivateReader(std::unique_lock<std::mutex> lock) {
+  if (is_stopping_ || active_reader_count_ >= max_active_reader_count_) return;
+  if (++active_reader_count_ + blocked_reader_count_ > readers_.size()) {
+    readers_.emplace_back(&RequestLoop::RunReader, this, readers_.size());
+    return;
+  }
+  ++pending_wakeup_count_;
+  lock.unlock();
+  reader_needed_.notify_one();
+}
+
+void RequestLoop::HandleBlockingRequest(const Request& request) {
+  std::unique_lock lock(mutex_);
+  if (blocked_reader_count_ == kMaxBlockedReaderCount) {
+    lock.unlock();
+    DeferRequest(request);
+    return;
+  }
+  ++blocked_reader_count_;
+  if (--active_reader_count_ == 0) {
+    ActivateReader(std::move(lock));
+  } else {
+    lock.unlock();
+  }
+  handler_(request, /*may_block=*/true);
+  const std::lock_guard count_lock(mutex_);
+  --blocked_reader_count_;
+  ++active_reader_count_;
+}
+
+void RequestLoop::DeferRequest(const Request& request) {
   if (const std::optional<size_t> slot_index = journal_.StoreRequest(request)) {
     SubmitSlot(*slot_index);
-    return false;
+  } else {
+    handler_(request, /*may_block=*/true);
   }
-  return handler_(request, /*may_block=*/true);
 }
 
 void RequestLoop::SubmitSlot(size_t slot_index) {

@@ -23,10 +23,11 @@ using RequestHandler = std::function<bool(const Request& request, bool may_block
 
 // Reads the requests of a mount and runs the handler on them.
 //
-// A request is first tried on the thread that read it, so one that needs no fetch costs no thread
-// handoff. The others go to pools, so a slow fetch delays no request that does not need it. One
-// reader listens at a time; more are started while requests queue up or large reads are in
-// progress.
+// A request is handled on the thread that read it, because waking another can cost more than the
+// request. A reader that is about to wait for a fetch leaves another in its place, and beyond 16
+// such readers the requests go to pools, so a slow fetch delays no request that does not need it.
+// One reader is active while that suffices; more join it while requests queue up or reads are
+// large.
 class RequestLoop {
  public:
   // `max_poll_time` bounds how long a reader polls for the next request before it sleeps.
@@ -42,31 +43,35 @@ class RequestLoop {
 
  private:
   void RunReader(size_t reader_index);
-  // These return the size of the request read into `buffer`. The first returns 0 if none is
-  // queued, and the second if the loop is stopping.
+  // These return the size of the request read into `buffer`, or 0 if there is none.
   size_t TryReadRequest(std::span<char> buffer);
-  size_t WaitForRequest(std::span<char> buffer, bool may_poll);
-  size_t ListenForRequest(std::span<char> buffer, bool may_poll);
-  void WakeReader();
-  // Returns false if the request went to a pool.
-  bool DispatchRequest(const Request& request);
+  size_t PollForRequest(std::span<char> buffer);
+  size_t SleepUntilRequest(std::span<char> buffer);
+  // Waits until the reader is needed. Returns false at once if it is the only active one.
+  bool TryParkReader();
+  void ActivateReader(std::unique_lock<std::mutex> lock);
+  void HandleBlockingRequest(const Request& request);
+  void DeferRequest(const Request& request);
   void SubmitSlot(size_t slot_index);
 
   const Channel& channel_;
   RequestJournal journal_;
   const RequestHandler handler_;
   const std::function<void()> on_disconnect_;
-  const size_t max_reader_count_;
-  PollPolicy poll_policy_;  // Used by the one reader that has set has_listener_.
+  const size_t max_active_reader_count_;
+  PollPolicy poll_policy_;  // Used by the one reader that has set has_poller_.
   FileDescriptor stop_event_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> has_listener_ = false;
+  std::atomic<bool> has_poller_ = false;
+  std::atomic<int> sleeper_count_ = 0;
 
-  std::mutex mutex_;  // Guards the four members below.
+  std::mutex mutex_;  // Guards the five members below.
   std::condition_variable reader_needed_;
+  // A reader is active, blocked or parked. At least one is active.
   std::vector<std::thread> readers_;
-  size_t parked_reader_count_ = 0;
-  bool is_wakeup_pending_ = false;
+  size_t active_reader_count_ = 0;
+  size_t blocked_reader_count_ = 0;
+  size_t pending_wakeup_count_ = 0;
 
   // Separate pools, so that stalled reads leave threads for lookups and for `zenith status`.
   ThreadPool data_pool_;

@@ -13,7 +13,7 @@ namespace zenith {
 
 // Versions the layout below, the node keys and the listing cookies. A running mount can be handed
 // only to a program with the same version.
-inline constexpr uint64_t kSharedStateVersion = 1;
+inline constexpr uint64_t kSharedStateVersion = 2;
 
 // The state of a mount that outlives its worker processes. It starts as all zeros.
 struct SharedState {
