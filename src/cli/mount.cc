@@ -10,6 +10,7 @@ namespace {
 const CommandRegistration kRegistration("mount", "Mount a repository", [](Command& command) {
   auto options = std::make_shared<MountOptions>();
   auto switch_mode = std::make_shared<std::string>("auto");
+  auto is_core_sharing_off = std::make_shared<bool>(false);
   LaunchOptions& launch = options->launch;
   AddClientOptions(command, options->client);
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
@@ -27,13 +28,16 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
       .SetValueName("HOST:PORT");
   command.AddByteSizeOption("--kernel-read-ahead", launch.kernel_read_ahead_bytes,
                             "The kernel's read-ahead window; only root can change it");
-  command.AddOption("--poll-time", options->server.max_poll_time,
+  command.AddOption("--poll-time", options->server.scheduling.max_poll_time,
                     "How long an idle core may poll for the kernel's next request; 0 never polls");
+  command.AddFlag("--no-core-sharing", *is_core_sharing_off,
+                  "Never move the request thread to the core of a lone job");
   command.EnableConfigFile();
   command.AddExample(
       "zenith mount http://replica1:8000,http://replica2:8000 /sw --trust root.pub --cache "
       "/var/cache/zenith --proxy http://proxy:3128");
-  command.SetAction([options, switch_mode] {
+  command.SetAction([options, switch_mode, is_core_sharing_off] {
+    options->server.scheduling.follow_job_core = !*is_core_sharing_off;
     options->server.switch_automatically = *switch_mode == "auto";
     return RunMountDaemon(*options);
   });

@@ -15,7 +15,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       reaper_(&context_, state->device_number, options_.min_tree_idle_time),
       control_(&context_, &switcher_, &reaper_, options_.hooks),
       dispatcher_(&context_, &gate_, &reaper_, &control_),
-      loop_(context_.channel, &state->journal, options_.max_poll_time,
+      loop_(context_.channel, &state->journal, options_.scheduling,
             std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1) {
   loop_.Start(options_.fail_pending_requests);

@@ -14,10 +14,10 @@ namespace zenith {
 struct MountServerOptions {
   std::string mount_point;  // Canonical.
   bool switch_automatically = true;
-  Duration max_poll_time = std::chrono::microseconds(100);  // See RequestLoop.
-  Duration drain_time = std::chrono::milliseconds(20);      // See LinkGate.
-  Duration min_tree_idle_time = std::chrono::seconds(10);   // See RevisionReaper.
-  bool fail_pending_requests = false;                       // See RequestLoop::Start.
+  SchedulingOptions scheduling;
+  Duration drain_time = std::chrono::milliseconds(20);     // See LinkGate.
+  Duration min_tree_idle_time = std::chrono::seconds(10);  // See RevisionReaper.
+  bool fail_pending_requests = false;                      // See RequestLoop::Start.
   ControlHooks hooks;
   std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
 };

@@ -43,7 +43,7 @@ void PollPolicy::RecordPoll(bool has_found_request) {
   if (miss_count_ > kToleratedMissCount) skip_count_ = 1 << (miss_count_ - kToleratedMissCount);
 }
 
-bool HasIdleCore() {
+bool HasIdleCore(uint64_t ignored_thread_count) {
   static const bool kHasSeveralCores = GetCoreCount() > 1;
   static const auto kMachineCoreCount = static_cast<uint64_t>(sysconf(_SC_NPROCESSORS_ONLN));
   static const FileDescriptor kLoadFile(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
@@ -54,7 +54,7 @@ bool HasIdleCore() {
   std::string_view runnable(text.data());
   runnable = runnable.substr(0, runnable.find('/'));
   return ParseUint64(runnable.substr(runnable.rfind(' ') + 1)).value_or(UINT64_MAX) <=
-         kMachineCoreCount;
+         kMachineCoreCount + ignored_thread_count;
 }
 
 }  // namespace zenith

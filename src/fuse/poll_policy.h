@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 
 #include "base/clock.h"
@@ -29,7 +30,8 @@ class PollPolicy {
   int skip_count_ = 0;  // Requests to wait for without polling.
 };
 
-// True if this process may use several cores, and no runnable thread of the machine lacks a core.
-bool HasIdleCore();
+// True if this process may use several cores, and the machine has a core for every runnable thread
+// but `ignored_thread_count`.
+bool HasIdleCore(uint64_t ignored_thread_count);
 
 }  // namespace zenith

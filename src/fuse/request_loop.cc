@@ -16,27 +16,23 @@ namespace {
 constexpr size_t kMaxBlockedReaderCount = 16;
 constexpr int kMaxBlockedRequestsPerPool = 1024;
 constexpr int kMaxBlockedControlRequests = 32;
-// Decompressing this much takes longer than waking a second reader.
-constexpr uint32_t kLargeReadBytes = 64 * 1024;
-// A reader that finds a request queued this many times in a row cannot keep up alone.
+// A reader that finds another thread's request queued this many times in a row cannot keep up
+// alone.
 constexpr int kBacklogRequestCount = 4;
-
-bool IsLargeRead(const Request& request) {
-  return request.header().opcode == FUSE_READ &&
-         request.GetArgument<fuse_read_in>().size >= kLargeReadBytes;
-}
 
 }  // namespace
 
-RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal, Duration max_poll_time,
-                         RequestHandler handler, std::function<void()> on_disconnect)
+RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal,
+                         const SchedulingOptions& options, RequestHandler handler,
+                         std::function<void()> on_disconnect)
     : channel_(channel),
       journal_(journal),
       handler_(std::move(handler)),
       on_disconnect_(std::move(on_disconnect)),
       max_active_reader_count_(
           std::min<size_t>(GetCoreCount(), kMaxReaderCount - kMaxBlockedReaderCount)),
-      poll_policy_(max_poll_time, HasIdleCore),
+      poll_policy_(options.max_poll_time, [] { return HasIdleCore(0); }),
+      follower_(channel.descriptor(), options.follow_job_core),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
       metadata_pool_("fuse-metadata", kMaxBlockedRequestsPerPool),
@@ -80,22 +76,27 @@ void RequestLoop::RunReader(size_t reader_index) {
   pthread_setname_np(pthread_self(), "fuse-reader");
   const std::span<char> buffer = journal_.PrepareReceiveBuffer(reader_index);
   int backlog_count = 0;
+  uint32_t last_thread_id = 0;
   bool has_replied = false;  // The job is running, so its next request may come soon.
   while (!is_stopping_) {
     size_t size = TryReadRequest(buffer);
-    backlog_count = size == 0 ? 0 : backlog_count + 1;
-    if (size == 0 && has_replied) size = PollForRequest(buffer);
+    if (size == 0) backlog_count = 0;
+    if (size == 0 && has_replied && !follower_.IsFollowing()) size = PollForRequest(buffer);
     if (size == 0) size = SleepUntilRequest(buffer);
+    follower_.StopFollowing();
     has_replied = size > 0;
     if (size == 0) continue;
-    const Request request(buffer.first(size));
-    if (backlog_count >= kBacklogRequestCount || IsLargeRead(request)) {
+    const Request request(buffer.first(size), &follower_);
+    if (std::exchange(last_thread_id, request.header().pid) != request.header().pid)
+      ++backlog_count;
+    if (backlog_count >= kBacklogRequestCount) {
       backlog_count = 0;
       if (!has_poller_ && sleeper_count_ == 0) ActivateReader(std::unique_lock(mutex_));
     }
     if (!handler_(request, /*may_block=*/false)) HandleBlockingRequest(request);
     RequestJournal::ClearBuffer(buffer);
   }
+  follower_.StopFollowing();
 }
 
 size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
@@ -126,14 +127,15 @@ size_t RequestLoop::PollForRequest(std::span<char> buffer) {
 
 size_t RequestLoop::SleepUntilRequest(std::span<char> buffer) {
   // The kernel wakes every sleeper for each request, so there should be one only when none polls.
-  if ((has_poller_ || sleeper_count_ > 0) && TryParkReader()) return 0;
+  const bool is_following = follower_.IsFollowing();
+  if (!is_following && (has_poller_ || sleeper_count_ > 0) && TryParkReader()) return 0;
   std::array<pollfd, 2> events = {
       {{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
   ++sleeper_count_;
-  poll(events.data(), events.size(), -1);
+  poll(events.data(), events.size(), is_following ? CoreFollower::kMaxSleepMs : -1);
   --sleeper_count_;
   const size_t size = TryReadRequest(buffer);
-  if (size == 0) TryParkReader();
+  if (size == 0 && !is_following) TryParkReader();
   return size;
 }
 

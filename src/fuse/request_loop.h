@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "fuse/channel.h"
+#include "fuse/core_follower.h"
 #include "fuse/poll_policy.h"
 #include "fuse/request_journal.h"
 
@@ -21,18 +22,23 @@ namespace zenith {
 // network or a switch, it returns false instead and is called again with `may_block` set.
 using RequestHandler = std::function<bool(const Request& request, bool may_block)>;
 
+// Ways to avoid the wakeups of idle cores, which dominate the cost of a request.
+struct SchedulingOptions {
+  bool follow_job_core = true;                              // See CoreFollower.
+  Duration max_poll_time = std::chrono::microseconds(100);  // See PollPolicy.
+};
+
 // Reads the requests of a mount and runs the handler on them.
 //
 // A request is handled on the thread that read it, because waking another can cost more than the
 // request. A reader that is about to wait for a fetch leaves another in its place, and beyond 16
 // such readers the requests go to pools, so a slow fetch delays no request that does not need it.
-// One reader is active while that suffices; more join it while requests queue up or reads are
-// large.
+// One reader is active while that suffices; more join it while the requests of several threads
+// queue up.
 class RequestLoop {
  public:
-  // `max_poll_time` bounds how long a reader polls for the next request before it sleeps.
   // `on_disconnect` is called, on a reader thread, when the file system has been unmounted.
-  RequestLoop(const Channel& channel, JournalStorage* journal, Duration max_poll_time,
+  RequestLoop(const Channel& channel, JournalStorage* journal, const SchedulingOptions& options,
               RequestHandler handler, std::function<void()> on_disconnect);
   // Waits for the handlers that are running or queued.
   ~RequestLoop();
@@ -60,6 +66,7 @@ class RequestLoop {
   const std::function<void()> on_disconnect_;
   const size_t max_active_reader_count_;
   PollPolicy poll_policy_;  // Used by the one reader that has set has_poller_.
+  CoreFollower follower_;
   FileDescriptor stop_event_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_poller_ = false;
