@@ -7,11 +7,11 @@
 
 #include <array>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/metrics.h"
 #include "base/text.h"
 #include "base/thread_pool.h"
-#include "fuse/poll_policy.h"
 
 namespace zenith {
 namespace {
@@ -71,8 +71,10 @@ bool HasQueuedRequest(int device_descriptor) {
 
 }  // namespace
 
-CoreFollower::CoreFollower(int device_descriptor, bool is_enabled)
+CoreFollower::CoreFollower(int device_descriptor, bool is_enabled,
+                           std::function<bool()> has_idle_core)
     : device_descriptor_(device_descriptor),
+      has_idle_core_(std::move(has_idle_core)),
       is_enabled_(is_enabled && GetCoreCount() > 1 && sched_getscheduler(0) == SCHED_OTHER) {}
 
 CoreFollower::~CoreFollower() {
@@ -156,8 +158,7 @@ void CoreFollower::MonitorJob() {
     const ThreadState job = ReadThreadState(stat_file);
     quiet_tick_count =
         std::exchange(reply_count, reply_count_) == reply_count_ ? quiet_tick_count + 1 : 0;
-    // This thread and the follower are runnable, but need no core of their own.
-    busy_tick_count = HasIdleCore(/*ignored_thread_count=*/2) ? 0 : busy_tick_count + 1;
+    busy_tick_count = has_idle_core_() ? 0 : busy_tick_count + 1;
     if (job.core == kNoCore || busy_tick_count == kMaxBusyTickCount ||
         quiet_tick_count == kMaxQuietTickCount)
       break;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -26,7 +27,8 @@ class CoreFollower {
   // A following reader must not sleep for longer before it calls StopFollowing.
   static constexpr int kMaxSleepMs = 10;
 
-  CoreFollower(int device_descriptor, bool is_enabled);
+  // `has_idle_core` is called on the monitor thread.
+  CoreFollower(int device_descriptor, bool is_enabled, std::function<bool()> has_idle_core);
   ~CoreFollower();
 
   // Called by a reader, with no lock held, just before it replies to the thread `job_thread_id`.
@@ -45,6 +47,7 @@ class CoreFollower {
   void MonitorJob();
 
   const int device_descriptor_;
+  const std::function<bool()> has_idle_core_;
   std::atomic<bool> is_enabled_;
   std::atomic<uint32_t> job_thread_id_ = 0;  // The recipient of the last reply.
   std::atomic<uint64_t> reply_count_ = 0;

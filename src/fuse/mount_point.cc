@@ -19,6 +19,10 @@
 #include <filesystem>
 #include <fstream>
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
 #include "base/file_system.h"
 #include "base/logging.h"
 #include "base/text.h"
@@ -126,6 +130,11 @@ StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::s
       fuse_session_new(&arguments, &no_operations, sizeof(no_operations), nullptr),
       fuse_session_destroy);
   fuse_opt_free_args(&arguments);
+#ifdef __SANITIZE_ADDRESS__
+  // libfuse frees its copy of `mount_point` only when it unmounts, and this mount outlives
+  // `session`.
+  const __lsan::ScopedDisabler ignore_leaks;
+#endif
   // libfuse has written the cause to standard error.
   if (session == nullptr || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
     return PermissionDeniedError(

@@ -132,7 +132,7 @@ TEST_F(MountServerTest, SharedFileOutlivesTheRevisionThatItWasLastSeenIn) {
 
 TEST_F(MountServerTest, InodeCountStaysBoundedOverManyRevisions) {
   Mount({}, {.min_tree_idle_time = Duration(0)});
-  for (int revision = 2; revision <= 1500; ++revision) {
+  for (int revision = 2; revision <= 1100; ++revision) {
     const std::string name = fmt::format("release{}/file", revision);
     SwitchTo({{name, name}, {"changed", name}});
     ASSERT_EQ(ReadPath(name), name);

@@ -16,9 +16,18 @@ namespace {
 constexpr size_t kMaxBlockedReaderCount = 16;
 constexpr int kMaxBlockedRequestsPerPool = 1024;
 constexpr int kMaxBlockedControlRequests = 32;
+constexpr uint32_t kLargeReadBytes = 128 * 1024;
 // A reader that finds another thread's request queued this many times in a row cannot keep up
 // alone.
 constexpr int kBacklogRequestCount = 4;
+
+// Returns true if `request` is a large READ at `end_offset`, which every READ moves to its own end.
+bool ContinuesLargeRead(const Request& request, uint64_t& end_offset) {
+  if (request.header().opcode != FUSE_READ) return false;
+  const auto read = request.GetArgument<fuse_read_in>();
+  return std::exchange(end_offset, read.offset + read.size) == read.offset &&
+         read.size >= kLargeReadBytes;
+}
 
 }  // namespace
 
@@ -32,7 +41,8 @@ RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal,
       max_active_reader_count_(
           std::min<size_t>(GetCoreCount(), kMaxReaderCount - kMaxBlockedReaderCount)),
       poll_policy_(options.max_poll_time, [] { return HasIdleCore(0); }),
-      follower_(channel.descriptor(), options.follow_job_core),
+      // The monitor and the follower are runnable, but need no core of their own.
+      follower_(channel.descriptor(), options.follow_job_core, [] { return HasIdleCore(2); }),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
       metadata_pool_("fuse-metadata", kMaxBlockedRequestsPerPool),
@@ -77,6 +87,7 @@ void RequestLoop::RunReader(size_t reader_index) {
   const std::span<char> buffer = journal_.PrepareReceiveBuffer(reader_index);
   int backlog_count = 0;
   uint32_t last_thread_id = 0;
+  uint64_t read_end_offset = 0;
   bool has_replied = false;  // The job is running, so its next request may come soon.
   while (!is_stopping_) {
     size_t size = TryReadRequest(buffer);
@@ -86,7 +97,9 @@ void RequestLoop::RunReader(size_t reader_index) {
     follower_.StopFollowing();
     has_replied = size > 0;
     if (size == 0) continue;
-    const Request request(buffer.first(size), &follower_);
+    // The job keeps running during the kernel's read-ahead, so that is better done on another core.
+    const bool is_read_ahead = ContinuesLargeRead(Request(buffer.first(size)), read_end_offset);
+    const Request request(buffer.first(size), is_read_ahead ? nullptr : &follower_);
     if (std::exchange(last_thread_id, request.header().pid) != request.header().pid)
       ++backlog_count;
     if (backlog_count >= kBacklogRequestCount) {
