@@ -38,6 +38,7 @@ struct HttpClientResponse {
   HttpHeaders headers;
   std::string body;
   std::chrono::microseconds time_to_first_byte{0};  // From sending the request, once connected.
+  std::chrono::microseconds connect_time{0};  // Of the TCP handshake; zero if none was needed.
   std::chrono::microseconds total_time{0};
 
   // OK for 2xx. Otherwise the code is that of ConvertHttpStatus, and the message has the HTTP

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "http/server_metrics.h"
+#include "http/wan_socket.h"
 
 namespace zenith {
 namespace {
@@ -216,6 +217,8 @@ void HttpConnection::Respond(HttpResponse response) {
   FormatResponseHeader(response, mode_, &response_header_);
   if (!mode_.omit_body) response_body_ = std::move(response.body);
   ServerMetrics::Get().CountResponse(response.status, response_body_.size());
+  if (loop_.server->uses_bbr)
+    RestartBandwidthProbing(socket_.native_handle(), response_body_.size());
   sent_size_ = 0;
   Write();
 }

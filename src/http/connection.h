@@ -20,6 +20,7 @@ class HttpConnection;
 struct ServerState {
   HttpServerOptions options;
   HttpHandler handler;
+  bool uses_bbr = false;
   std::atomic<size_t> connection_count{0};
   std::atomic<uint64_t> total_body_bytes{0};
 };

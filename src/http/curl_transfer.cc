@@ -175,6 +175,9 @@ absl::StatusOr<HttpClientResponse> CurlTransfer::TakeResult(CURLcode code) {
   }
   response_.time_to_first_byte = GetTime(handle_, CURLINFO_STARTTRANSFER_TIME_T) -
                                  GetTime(handle_, CURLINFO_PRETRANSFER_TIME_T);
+  response_.connect_time = std::max(
+      GetTime(handle_, CURLINFO_CONNECT_TIME_T) - GetTime(handle_, CURLINFO_NAMELOOKUP_TIME_T),
+      std::chrono::microseconds(0));
   response_.total_time = GetTime(handle_, CURLINFO_TOTAL_TIME_T);
   return std::move(response_);
 }

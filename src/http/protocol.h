@@ -18,6 +18,9 @@ namespace zenith {
 // Paths below a repository's base URL.
 inline constexpr std::string_view kManifestUrlPath = "/manifest";
 inline constexpr std::string_view kStatusUrlPath = "/status";
+// kPaddingBytes of zeros, with which a proxy takes a new connection through TCP slow start.
+inline constexpr std::string_view kPaddingUrlPath = "/padding";
+inline constexpr uint64_t kPaddingBytes = kMiB;
 // POST, through a Zenith proxy only, with a body from EncodePrefetchHints. The proxy answers 202 at
 // once and fetches the objects from that base URL, in order, after all demand.
 inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";

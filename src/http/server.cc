@@ -1,7 +1,5 @@
 #include "http/server.h"
 
-#include <netinet/tcp.h>
-
 #include <boost/asio/post.hpp>
 #include <csignal>
 #include <thread>
@@ -11,6 +9,8 @@
 #include "base/metrics.h"
 #include "base/thread_pool.h"
 #include "http/connection.h"
+#include "http/protocol.h"
+#include "http/wan_socket.h"
 
 namespace zenith {
 namespace {
@@ -40,12 +40,21 @@ HttpResponse MakeMetricsResponse() {
   return response;
 }
 
+HttpResponse MakePaddingResponse() {
+  static const HttpBody kPadding = HttpBody::FromString(std::string(kPaddingBytes, '\0'));
+  HttpResponse response{200, {}, kPadding};
+  response.headers.Add("Cache-Control", "no-store");
+  return response;
+}
+
 // Answers the endpoints that every server has, unless the request is one for a proxy to forward.
-HttpHandler AddMonitoringEndpoints(HttpHandler handler,
-                                   std::function<absl::Status()> check_health) {
-  return [handler = std::move(handler), check_health = std::move(check_health)](
+HttpHandler AddCommonEndpoints(HttpHandler handler, const HttpServerOptions& options) {
+  return [handler = std::move(handler), check_health = options.check_health,
+          has_padding = options.congestion_control == kWanCongestionControl](
              HttpRequest request, HttpResponder responder) {
     if (request.origin.empty() && request.method == "GET") {
+      if (request.path == kPaddingUrlPath && has_padding)
+        return responder.Send(MakePaddingResponse());
       if (request.path == "/metrics") return responder.Send(MakeMetricsResponse());
       if (request.path == "/health") {
         const absl::Status health = check_health ? check_health() : absl::OkStatus();
@@ -133,7 +142,7 @@ class LoopThread {
 class AsioServer final : public HttpServer {
  public:
   AsioServer(HttpServerOptions options, HttpHandler handler) {
-    state_.handler = AddMonitoringEndpoints(std::move(handler), options.check_health);
+    state_.handler = AddCommonEndpoints(std::move(handler), options);
     state_.options = std::move(options);
     state_.options.max_connections =
         std::min(state_.options.max_connections, GetConnectionCapacity());
@@ -159,8 +168,8 @@ class AsioServer final : public HttpServer {
     // Accepted sockets inherit these. An algorithm that is not available leaves the default.
     acceptor_.set_option(tcp::no_delay(true));
     const std::string& algorithm = state_.options.congestion_control;
-    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
-               static_cast<socklen_t>(algorithm.size()));
+    state_.uses_bbr =
+        SetCongestionControl(descriptor, algorithm) && algorithm == kWanCongestionControl;
     acceptor_.bind(endpoint_);
     acceptor_.listen(UINT16_MAX);  // The kernel lowers it to net.core.somaxconn.
     endpoint_ = acceptor_.local_endpoint();

@@ -54,6 +54,7 @@ HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count,
 
 // BBR does not restart slow start on an idle connection, which matters on a WAN. On a LAN its
 // pacing only costs CPU time. See journal/wan-connections.md.
+inline constexpr char kWanCongestionControl[] = "bbr";
 inline constexpr char kLanCongestionControl[] = "cubic";
 
 struct HttpServerOptions {
@@ -73,6 +74,7 @@ struct HttpServerOptions {
   std::chrono::milliseconds stop_timeout{5'000};  // For requests in progress in Stop().
 
   // A TCP congestion control algorithm to prefer if the kernel allows it; empty for the default.
+  // With kWanCongestionControl the server also answers kPaddingUrlPath.
   std::string congestion_control;
 
   HttpHeaders response_headers;  // Added to every response.

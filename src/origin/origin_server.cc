@@ -97,7 +97,7 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
   http_options.listen_address = options.listen_address;
   http_options.max_body_bytes = kMaxPublishRequestBytes;
   http_options.max_total_body_bytes = 512 * kMiB;
-  http_options.congestion_control = "bbr";
+  http_options.congestion_control = kWanCongestionControl;
   http_options.check_health = [this] { return replication_->CheckReady(); };
   HttpHandler handler =
       [this, handle_publish = MakeBlockingHandler(

@@ -1,5 +1,7 @@
 #include "proxy/connection_keeper.h"
 
+#include "http/protocol.h"
+
 namespace zenith {
 namespace {
 
@@ -8,19 +10,22 @@ constexpr std::chrono::milliseconds kMinWanRoundTrip{5};
 
 }  // namespace
 
-void KeepConnectionsOpen(HttpClient& client, const std::string& upstream_url,
-                         int connection_count) {
+void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target) {
   // Any status will do, including a static server's 404.
-  const HttpClientRequest request{
-      .method = "HEAD", .url = upstream_url + "/health", .total_timeout = std::chrono::seconds(10)};
-  client.Start(request, [=, &client](const StatusOr<HttpClientResponse>& response) {
+  const HttpClientRequest probe{.method = "HEAD",
+                                .url = target.upstream_url + std::string(kPaddingUrlPath),
+                                .max_response_bytes = kPaddingBytes,
+                                .total_timeout = std::chrono::seconds(10)};
+  client.Start(probe, [probe, target, &client](const StatusOr<HttpClientResponse>& response) {
     if (response.ok() && response->time_to_first_byte >= kMinWanRoundTrip) {
-      for (int index = 0; index < connection_count; ++index) {
+      HttpClientRequest request = probe;
+      // If the probe had to connect, the pool is empty: the proxy or the upstream has just started.
+      if (target.warms_up && response->connect_time >= kMinWanRoundTrip) request.method = "GET";
+      for (int index = 0; index < target.connection_count; ++index) {
         client.Start(request, [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
       }
     }
-    client.Schedule(kInterval,
-                    [=, &client] { KeepConnectionsOpen(client, upstream_url, connection_count); });
+    client.Schedule(kInterval, [target, &client] { KeepConnectionsOpen(client, target); });
   });
 }
 

@@ -1,4 +1,4 @@
-// Keeps a client's WAN connections open while they have nothing to carry.
+// Keeps a client's WAN connections open and out of TCP slow start.
 #pragma once
 
 #include <string>
@@ -8,10 +8,16 @@
 
 namespace zenith {
 
-// A pack takes about nine round trips on a new connection and little more than one on a connection
-// that has carried one before. So this opens `connection_count` connections to `upstream_url` now,
-// and sends a request without a body on as many every two minutes, until `client` stops. An
-// upstream that is near or unreachable gets only one such request.
-void KeepConnectionsOpen(HttpClient& client, const std::string& upstream_url, int connection_count);
+struct ConnectionPoolTarget {
+  std::string upstream_url;
+  int connection_count = 0;
+  bool warms_up = false;  // New connections first carry kPaddingBytes each.
+};
+
+// A pack takes about nine round trips on a new connection, and under two on one that has carried as
+// much before. So this opens the connections now, and sends a request without a body on as many
+// every two minutes, until `client` stops. An upstream that is near or unreachable gets only one
+// request.
+void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target);
 
 }  // namespace zenith

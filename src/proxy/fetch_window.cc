@@ -5,7 +5,9 @@
 namespace zenith {
 namespace {
 
-constexpr double kGain = 3;
+// The window's bounds, in bandwidth-delay products. A pack takes 1.6 round trips on an idle path.
+constexpr double kMaxGain = 3;
+constexpr double kMinGain = 1.5;
 // Even a tiny object takes a connection.
 constexpr uint64_t kMinReservedBytes = 512 * kKiB;
 constexpr std::chrono::minutes kRoundTripLifetime{10};
@@ -38,11 +40,12 @@ void FetchWindow::RecordDelivery(const Fetch& fetch, uint64_t size, Duration tim
   const double bytes_per_round_trip =
       static_cast<double>(delivered_bytes_ - fetch.delivered_bytes_at_start) *
       ToSeconds(round_trip_time_) / ToSeconds(std::max(now - fetch.start_time, Duration(1)));
-  // A low rate alone may mean few requests or new connections, so shrinking also takes a queue.
-  const bool has_queue = time_to_first_byte > round_trip_time_ * 3 / 2 + kMinQueueDelay;
-  if (kGain * bytes_per_round_trip > static_cast<double>(window_bytes_)) {
+  // A low rate alone may mean few requests or new connections, so the queue decides the direction.
+  const Duration queue_delay = time_to_first_byte - round_trip_time_ - kMinQueueDelay;
+  const double gain = static_cast<double>(window_bytes_) / std::max(bytes_per_round_trip, 1.0);
+  if (queue_delay < round_trip_time_ / 8 && gain < kMaxGain) {
     window_bytes_ = std::min(window_bytes_ + size, kMaxBytes);
-  } else if (has_queue) {
+  } else if (queue_delay > round_trip_time_ / 2 && gain > kMinGain) {
     window_bytes_ = std::max(window_bytes_ - std::min(size / 2, window_bytes_), kMinBytes);
   }
 }

@@ -10,10 +10,10 @@ namespace zenith {
 
 enum class MissPriority { kDemand, kHint };
 
-// Follows three times the path's bandwidth-delay product. Less leaves the link idle between
-// requests. More gains no throughput, but delays demand behind hints and spreads the traffic over
-// connections whose congestion windows then stay small. Demand may use twice the window. Not
-// thread-safe.
+// Grows until a queue forms on the path, and stays between 1.5 and 3 bandwidth-delay products. Less
+// leaves the link idle between requests. More gains no throughput, but delays demand behind hints
+// and spreads the traffic over connections whose congestion windows then stay small. Demand may use
+// twice the window. Not thread-safe.
 class FetchWindow {
  public:
   static constexpr uint64_t kTypicalObjectBytes = 2 * kMiB;

@@ -39,9 +39,9 @@ double SimulateLink(double bytes_per_second) {
   return static_cast<double>(window.window_bytes()) / (bytes_per_second / 10);
 }
 
-TEST(FetchWindowTest, SettlesNearThreeBandwidthDelayProducts) {
+TEST(FetchWindowTest, FillsTheLinkWithAShortQueue) {
   for (const double bytes_per_second : {30e6, 125e6, 1250e6}) {
-    EXPECT_NEAR(SimulateLink(bytes_per_second), 3, 0.6) << bytes_per_second;
+    EXPECT_NEAR(SimulateLink(bytes_per_second), 2.1, 0.9) << bytes_per_second;
   }
 }
 

@@ -17,7 +17,7 @@
 namespace zenith {
 namespace {
 
-constexpr int kWarmConnectionCount = 20;
+constexpr int kWarmConnectionCount = 16;
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
@@ -32,8 +32,9 @@ class SiteProxy final : public Proxy {
         object_client_(std::move(object_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     for (const Url& upstream : options.allowed_upstreams) {
-      KeepConnectionsOpen(*client_, upstream.ToString(), 0);
-      KeepConnectionsOpen(*object_client_, upstream.ToString(), kWarmConnectionCount);
+      KeepConnectionsOpen(*client_, {upstream.ToString()});
+      KeepConnectionsOpen(*object_client_, {upstream.ToString(), kWarmConnectionCount,
+                                            options.warms_up_connections});
     }
     ReportCacheMetrics({});
   }

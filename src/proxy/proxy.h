@@ -21,6 +21,7 @@ struct ProxyOptions {
   uint64_t hot_bytes_per_second = 256 * kMiB;
   int thread_count = 0;  // 0: one per core.
   uint64_t max_connections = 65536;
+  bool warms_up_connections = true;
   std::string ca_file;  // For HTTPS upstreams. Empty: the system's certificates.
 };
 

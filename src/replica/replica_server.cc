@@ -42,7 +42,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     options.listen_address = options_.listen_address;
     options.max_body_bytes = 8 * kMaxKeyListBytes;
     options.max_total_body_bytes = 8 * options.max_body_bytes;
-    options.congestion_control = "bbr";
+    options.congestion_control = kWanCongestionControl;
     options.check_health = [this] { return GetCatchUpStatus(); };
     ZENITH_ASSIGN_OR_RETURN(
         server_, HttpServer::Start(options, [this](HttpRequest request, HttpResponder responder) {

@@ -1,0 +1,35 @@
+#include "http/wan_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "http/server.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMinResponseBytes = 256 << 10;
+constexpr uint32_t kMinRoundTripMicroseconds = 5'000;
+
+}  // namespace
+
+bool SetCongestionControl(int socket_descriptor, std::string_view algorithm) {
+  return setsockopt(socket_descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
+                    static_cast<socklen_t>(algorithm.size())) == 0;
+}
+
+void RestartBandwidthProbing(int socket_descriptor, uint64_t response_size) {
+  tcp_info info{};
+  socklen_t info_size = sizeof info;
+  if (response_size < kMinResponseBytes ||
+      getsockopt(socket_descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
+      info.tcpi_rtt < kMinRoundTripMicroseconds ||
+      uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss >= response_size) {
+    return;
+  }
+  // Selecting an algorithm initializes it, unless it is the current one. Reno is always allowed.
+  SetCongestionControl(socket_descriptor, "reno");
+  SetCongestionControl(socket_descriptor, kWanCongestionControl);
+}
+
+}  // namespace zenith
