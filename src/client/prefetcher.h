@@ -46,8 +46,6 @@ class Prefetcher {
   // Forgets which packs were requested, since caches may evict them.
   void Reset();
 
-  uint64_t prefetched_bytes() const { return prefetched_bytes_.value(); }
-
  private:
   Fetcher& fetcher_;
   ObjectCache& objects_;

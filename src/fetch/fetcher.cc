@@ -52,12 +52,17 @@ Status VerifyBlocks(std::span<const BlockRange> blocks, std::string_view body) {
   return OkStatus();
 }
 
-bool HasWaitedForWan(const HttpClientResponse& response) {
+// An overloaded cache is slow too. Taking its hits for misses would add speculation to its load.
+bool HasWaitedForWan(const HttpClientResponse& response, const SourceSelector& selector) {
   constexpr std::chrono::milliseconds kMinWanLatency{8};
-  if (response.headers.Contains(kProxyHeader)) {
-    return response.headers.Get(kCacheHeader) == kCacheMiss;
+  const HttpHeaders& headers = response.headers;
+  if (headers.Contains(kProxyHeader)) return headers.Get(kCacheHeader) == kCacheMiss;
+  if (response.time_to_first_byte < kMinWanLatency || headers.Contains("Age") ||
+      headers.Get("X-Cache").value_or("").starts_with("HIT")) {
+    return false;
   }
-  return response.time_to_first_byte >= kMinWanLatency;
+  const SourceStatus replica = selector.GetReplicaStatuses()[selector.RankReplicas().front()];
+  return replica.latency.value_or(kMinWanLatency) >= kMinWanLatency;
 }
 
 Status MakeStoppedError() { return CancelledError("the fetcher has stopped"); }
@@ -174,7 +179,7 @@ std::optional<FetchedBytes> FetcherImpl::TryGetBlocksInline(const ObjectRef& pac
 void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& response) {
   counters_.fetched_bytes.Add(response.body.size());
   if (response.headers.Get(kCacheHeader) == kCacheMiss) counters_.proxy_misses.Add();
-  if (HasWaitedForWan(response)) RecordMiss();
+  if (HasWaitedForWan(response, selector_)) RecordMiss();
   if (response.headers.Contains(kHotHeader)) selector_.ReportHotObject(object);
 }
 

@@ -234,6 +234,33 @@ TEST_F(FetcherTest, SendsEachHintToTheOwningProxy) {
   EXPECT_EQ(owner->GetHints(), (std::vector<PrefetchHint>{{object_.hash, object_.size}}));
 }
 
+TEST_F(FetcherTest, ASlowHitInAnotherCacheIsNoMiss) {
+  CreateFetcher({&replica_}, {&other_replica_});
+  fetcher_->sources().ReportReplicaLatency(0, 100ms);
+  for (const bool is_hit : {true, false}) {
+    other_replica_.SetFault([is_hit](const HttpRequest&, HttpResponse& response) {
+      std::this_thread::sleep_for(50ms);
+      if (is_hit) response.headers.Set("Age", "3");
+      return true;
+    });
+    ASSERT_OK(fetcher_->GetObject(repository_.AddObject(is_hit ? "hit" : "miss")));
+    EXPECT_EQ(fetcher_->GetLastMissTime() == MonotonicTime(), is_hit);
+  }
+}
+
+TEST_F(FetcherTest, InlineFetchReturnsOnlyVerifiedBlocks) {
+  CreateFetcher({&replica_}, {&proxy_});
+  const std::vector<BlockRange> blocks = {MakeRange(100, 50)};
+  std::optional<FetchedBytes> fetched;
+  ASSERT_TRUE(WaitUntil(
+      [&] { return (fetched = fetcher_->TryGetBlocksInline(object_, blocks)).has_value(); }));
+  EXPECT_EQ(*fetched->bytes, content_.substr(100, 50));
+  for (const auto& fault : {FakeServer::MakeCorruptingFault(), FakeServer::MakeStallingFault()}) {
+    proxy_.SetFault(fault);
+    EXPECT_FALSE(fetcher_->TryGetBlocksInline(object_, blocks).has_value());
+  }
+}
+
 TEST_F(FetcherTest, StopCancelsPendingAndLaterFetches) {
   CreateFetcher({&replica_});
   replica_.SetFault(FakeServer::MakeStallingFault());
