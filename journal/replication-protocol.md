@@ -53,5 +53,9 @@ flaw in the final rules. The flaws above were found on paper, and all eleven wea
 - One replica listed under two URLs would be its own quorum, so quorums count instance ids.
 - A replica that holds a lost, unconfirmed key change would refuse every later manifest as having an older key list. It
   accepts a higher revision whose signer is valid in both lists.
+- The history checker deleted one object of a revision that was not yet replicated, and the origin was stuck for good:
+  it kept committing on top of a revision that no replica could fetch. Losing one object was worse than losing the disk.
+  Continuing from the replicas' manifest within the same epoch would have been less code, but the rules assume that an
+  epoch has one line of history. So the origin ends its epoch and recovers, which the model covers as an old disk.
 - If a recovering origin served no manifest at all, replicas started one at a time, each awaited, would never become
   ready. It serves its manifest when nothing suggests that its directory is a copy. Votes never depend on that guess.

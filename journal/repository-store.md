@@ -43,6 +43,9 @@ revision expires. Replaced manifests are kept as further roots instead. The mtim
 I first meant to tolerate absent catalogs below replaced manifests. That is unsafe: a later commit may fetch such a
 catalog, the walker would skip it as visited, and its children would be deleted. Every read error now stops the run.
 
+A replayed month (`bench/run month`: 1,500 publishes, 709 revisions retained) stores 747 MB for 583 MB of distinct
+content, 1.28 times as much. Dead space inside live packs is only 18 MB of that, so rewriting packs was not built.
+
 ## Serving
 
 Each object is hashed before it is sent, at most once a minute. A request for an absent object is passed upstream,
