@@ -10,7 +10,7 @@ of the same release published alone, and at most 1.5 times the storage of the di
 
 ## Method
 
-`zenith-bench generate` wrote releases 1 to 30 (25,000 files, 375 MB each), and `zenith publish` put each
+`zenith-bench generate` wrote releases 1 to 30 (25,000 files, about 290 MB each), and `zenith publish` put each
 at its own path on a real origin. In every release a fifth of the packages is rebuilt, which replaces a
 random half of their files. That is harsher than real software, where the same files tend to change
 each time. The figures come from the catalogs of release 30: the stored size of the blocks (LAN) and of
@@ -35,7 +35,14 @@ The **budget** is the content that a publish may store again per byte of new con
 | **Chosen:** budget 0.48, thresholds 0.5 and 0.6, gaps of 256 KiB, packs of at least 512 KiB | 109 | 136 | 142 | 53 (57) | 650 |
 
 The chosen policy gives 1.10 times the LAN bytes, 1.37 times the WAN bytes (1.27 for the job), and 1.34
-times the storage.
+times the storage. Catalogs are 37 MB of that; against the distinct content alone, without catalogs, it is
+about 1.46 times.
+
+On the running system (100 ms, 1 Gbit/s, a job that reads four fifths of the files, three runs) release 30 took
+8.4 to 9.6 s after its history and 7.9 to 12.2 s alone; both slow runs overlapped other work. It moved 104 against
+94 MB on the LAN, and 134 against 98 MB on the WAN. **The WAN bytes miss the target of 1.3.** With this rate of change,
+both byte targets and the storage target hold together only without the block threshold, and barely. That
+would cost every worker 8% more to save each site 5%, so it was rejected.
 
 ## What was learned
 
@@ -54,8 +61,7 @@ times the storage.
   without, 138 to 142 with; those runs also differ in their block threshold).
 - **Stricter thresholds made it worse.** With 0.9 for blocks, the budget went to nearly full blocks in early
   windows and none was left for empty packs: 157 MB of WAN.
-- A budget of 0.55 comes closest to both targets on this workload, because the files that are stored again
-  compress better than the new ones. It was not chosen, since it no longer bounds storage at 1.5 in general.
+- A budget of 0.55 comes closer to the WAN target. It was not chosen: it stores 1.51 times the distinct content.
 
 ## On the real corpus
 

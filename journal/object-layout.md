@@ -69,3 +69,42 @@ Ending a block at a directory boundary once it is a quarter full lowered the LAN
 One core, on 1 MiB pieces of the files of the `scipy` job: zstd levels 3, 6 and 9 compress at 121, 49
 and 34 MB/s, to ratios of 3.09, 3.27 and 3.30. SHA-256 runs at 1.0 GB/s. A worker verifies and
 decompresses 570 MB/s per core.
+
+Publishing the scipy environment (830 MB) with each level:
+
+| zstd level | Publisher CPU s | Stored MB | Blocks that the job needs, MB | Packs that it needs, MB |
+|---|---|---|---|---|
+| 1 | 7.8 | 285 | 78.7 | 194 |
+| **3** | 9.6 | 270 | 74.1 | 186 |
+| 6 | 17.2 | 256 | 70.5 | 171 |
+| 9 | 25.1 | 251 | 69.1 | 168 |
+| 15 | 186 | 236 | 65.1 | 158 |
+
+## Sizes on the running system
+
+Each variant published the four environments, and one worker started each job over a WAN of 100 ms and 1 Gbit/s
+with real packet delay, with speculation and without a profile. Times are medians of three runs on an otherwise idle
+32-core VM; the variants ran at the same time, and runs of one variant differ by up to 4 s.
+
+| Variant | Cold proxy, s | Warm proxy, s | WAN MB | LAN MB |
+|---|---|---|---|---|
+| **128 KiB blocks, 2 MiB packs, level 3** | 12.7, 12.5, 23.7, 11.3 | 6.0, 4.1, 9.1, 8.0 | 250, 379, 581, 73 | 90, 70, 307, 26 |
+| 64 KiB blocks | 13.0, 11.7, 25.2, 11.5 | 6.6, 4.2, 9.4, 7.5 | 262, 388, 609, 73 | 84, 65, 304, 25 |
+| 256 KiB blocks | 12.4, 11.7, 25.6, 11.2 | 6.0, 4.1, 9.2, 8.2 | 247, 381, 567, 73 | **99**, 78, 306, 29 |
+| 1 MiB packs | 13.7, 11.9, 24.8, 11.2 | 6.2, 4.1, 9.1, 7.4 | 246, 353, 553, 67 | 90, 71, 308, 26 |
+| 4 MiB packs | 12.1, 13.5, 19.7, 11.6 | 6.0, 4.1, 8.7, 7.7 | 262, **433**, 622, **95** | 91, 70, 311, 26 |
+| Level 6 | 12.6, 12.3, 24.4, 11.5 | 6.1, 4.1, 8.9, 8.0 | 238, 369, 563, 72 | 86, 68, 303, 25 |
+| Limit (CernVM-FS: three times on the WAN) | | | 282, 417, 978, 87 | 96, 140, 328, 30 |
+
+Each cell lists scipy, torch, root and gcc. Bold figures exceed the limit.
+
+The starting values stay. The optimum is flat: no variant changes a start time beyond the noise, except that 4 MiB packs
+save `root` about 4 s, and those break the WAN limit on two other jobs. The guess that 256 KiB blocks would be faster, with
+a third fewer LAN requests, was wrong; they only break the LAN limit. Level 6 saves up to 5% of the bytes and no time, for
+nearly twice the publisher's CPU time. All three are options of `zenith publish`: a release that many sites start at once
+may be worth level 9 or more.
+
+Not tried: packing the ranges of an access profile together. It would bring the WAN bytes of a profiled job down to its LAN
+bytes, but a profile is recorded after the release is published, so that content would be stored twice.
+
+[deduplication.md](deduplication.md) covers where packs end, and why large files have their own.

@@ -41,8 +41,23 @@ encoding would lower it; they were not tried.
 - In a UTF-8 locale it normalizes pax names. In the C locale it warns and keeps the bytes, so that one
   warning is accepted.
 
-## A bug
+## Replacing a large subtree
+
+A publish walks the subtree that it replaces, to keep unchanged extents and to count changes. The scanning thread first
+loaded those catalogs one at a time, and an unchanged tree of a million files took longer than its first publish. Loading
+16 ahead changed 25.3, 19.0 and 17.6 s to 17.7, 13.4 and 13.0 s (alternating, loaded machine, origin on loopback).
+
+## Memory
+
+The corpus first peaked at 1.2 GB with 32 threads. Limiting read-ahead to 128 MiB instead of 8 MiB per thread gave 1.0 GB,
+and 8 threads need 0.5 GB.
+
+## Bugs
 
 The first version reused the extents of unchanged files without asking the origin. After the origin lost a
 pack, publishing the same directory again, which is the obvious repair, failed every time. Each batch now
 checks those packs first.
+
+The origin names only the four newest copies of a piece. A chunk of a large file counted as unchanged only if its old extent was
+among them, so publishing the unchanged corpus again uploaded 700 KB of catalogs. Small tests never had five copies. A chunk now
+also counts if any named copy lies in a block with the same hash.

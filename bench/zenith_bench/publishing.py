@@ -173,7 +173,8 @@ def measure_stream(paths: Workspace, arguments: argparse.Namespace) -> None:
 
 def measure_history(paths: Workspace, arguments: argparse.Namespace) -> None:
     """generated releases 1 to --release, each at its own path"""
-    totals = dict.fromkeys(("seconds", "content_bytes", "new_bytes", "rewritten_bytes"), 0)
+    totals = dict.fromkeys(("seconds", "content_bytes", "new_bytes", "rewritten_bytes",
+                            "uploaded_metadata_bytes"), 0)
     with create_repository(paths, arguments) as repository:
         for release in range(1, arguments.release + 1):
             measurement = repository.publish_source(
