@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import workspace
-from .processes import BenchmarkError, ProcessGroup, run_checked, wait_until
+from .processes import ProcessGroup, run_checked, wait_until
 from .publishing import Repository, get_directory_bytes, print_measurement
 from .workspace import Workspace
 
@@ -165,12 +165,9 @@ def measure_maintenance(repository: GeneratedRepository) -> None:
     for name, options in (("gc", ["--keep=0s", "--grace=0s", *repository.key_option]),
                           ("check", repository.trust_option)):
         start = time.monotonic()
-        process = group.start_process(name, [repository.binary, name, repository.url, *options])
-        _, wait_status, usage = os.wait4(process.pid, 0)
-        if wait_status != 0:
-            raise BenchmarkError(f"{name} failed: {group.read_log(name)[-2000:]}")
+        repository.run_command(name, *options)  # The work is done inside the origin.
         print_measurement("zenith", name, {
-            "seconds": time.monotonic() - start, "command_memory_mb": usage.ru_maxrss / 1024,
+            "seconds": time.monotonic() - start,
             "origin_memory_mb": group.get_peak_memory_bytes()["origin"] / 2**20})
 
     start, replica = time.monotonic(), repository.paths.make_directory("replica")
