@@ -157,6 +157,13 @@ TEST(HttpServerTest, StopLetsABlockingHandlerFinish) {
   EXPECT_THAT(connection.Receive(), EndsWith("finished\n"));
 }
 
+TEST(HttpServerTest, OnlyAWanServerSendsPadding) {
+  const auto server = StartTestServer(EchoRequest, {.congestion_control = kWanCongestionControl});
+  EXPECT_TRUE(SendRequest(*server, "GET /padding").ends_with(std::string(1 << 20, '\0')));
+  EXPECT_THAT(SendRequest(*StartTestServer(EchoRequest), "GET /padding"),
+              EndsWith("/padding||>\n"));
+}
+
 TEST(HttpServerTest, ReportsHealthMetricsAndAbandonedRequests) {
   const auto server = StartTestServer([](const HttpRequest&, const HttpResponder&) {},
                                       {.check_health = [] { return UnavailableError("behind"); }});

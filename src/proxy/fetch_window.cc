@@ -10,6 +10,7 @@ constexpr double kMaxGain = 3;
 constexpr double kMinGain = 1.5;
 // Even a tiny object takes a connection.
 constexpr uint64_t kMinReservedBytes = 512 * kKiB;
+constexpr uint64_t kMinDemandBytes = 32 * FetchWindow::kTypicalObjectBytes;
 constexpr std::chrono::minutes kRoundTripLifetime{10};
 // Shorter delays are noise of the two hosts rather than a queue on the path.
 constexpr std::chrono::milliseconds kMinQueueDelay{5};
@@ -20,7 +21,8 @@ bool FetchWindow::HasRoom(MissPriority priority) const {
   if (priority == MissPriority::kHint) {
     return reserved_bytes_ < window_bytes_ && fetch_count_ < kMaxFetches * 3 / 4;
   }
-  return reserved_bytes_ < 2 * std::max(window_bytes_, kInitialBytes) && fetch_count_ < kMaxFetches;
+  return reserved_bytes_ < std::max(2 * window_bytes_, kMinDemandBytes) &&
+         fetch_count_ < kMaxFetches;
 }
 
 FetchWindow::Fetch FetchWindow::RecordStart(uint64_t expected_size, MonotonicTime now) {

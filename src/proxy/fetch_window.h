@@ -18,7 +18,7 @@ class FetchWindow {
  public:
   static constexpr uint64_t kTypicalObjectBytes = 2 * kMiB;
   static constexpr uint64_t kMinBytes = 4 * kTypicalObjectBytes;
-  static constexpr uint64_t kInitialBytes = 16 * kTypicalObjectBytes;
+  static constexpr uint64_t kInitialBytes = 8 * kTypicalObjectBytes;
   static constexpr uint64_t kMaxBytes = 192 * kTypicalObjectBytes;
   static constexpr int kMaxFetches = 256;
 

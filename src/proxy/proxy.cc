@@ -17,7 +17,7 @@
 namespace zenith {
 namespace {
 
-constexpr int kWarmConnectionCount = 16;
+constexpr int kWarmConnectionCount = 12;
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
