@@ -24,7 +24,7 @@ zenith_add_library(base
          nlohmann_json::nlohmann_json
   PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog)
 zenith_add_library(format LAYERS base)
-zenith_add_library(store LAYERS format PUBLIC PkgConfig::lmdb)
+zenith_add_library(store LAYERS format)
 zenith_add_library(http LAYERS format PRIVATE Boost::headers CURL::libcurl)
 zenith_add_library(catalog LAYERS store http)
 zenith_add_library(fetch LAYERS store http)
