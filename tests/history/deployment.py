@@ -96,7 +96,7 @@ class Deployment(contextlib.ExitStack):
             self.auditors[node.name] = auditor = Auditor(
                 node.name, node.role == "replica", node.data_directory, self.trust_key, AREA_COUNT,
                 self.log)
-            threading.Thread(target=auditor.run, args=(get_address, stop), daemon=True).start()
+            self.log.start_recorder(node.name, auditor.run, get_address, stop)
 
     def _add_node(self, name: str, role: str) -> Node:
         self.nodes[name] = node = Node(name, role, self.directory, self._clock_library)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Iterator
 
-from harness import wait_until
+from harness import ZENITH_BINARY, wait_until
 
 from . import commands
 from .administrator import Administrator
@@ -101,7 +101,8 @@ class Driver:
             "history", "read", mount.mountpoint, "--name", mount.name, "--areas", AREA_COUNT,
             "--seed", self._options.seed, "--events", self._directory / f"{mount.name}.jsonl",
             *(["--manual-switch"] if "manual" in mount.arguments else [])),
-            cwd=commands.TESTS_DIRECTORY) for mount in self._deployment.list_nodes("mount")}
+            cwd=commands.TESTS_DIRECTORY, env={**os.environ, "ZENITH_BINARY": ZENITH_BINARY})
+            for mount in self._deployment.list_nodes("mount")}
         try:
             for reader in readers.values():
                 os.setpriority(os.PRIO_PROCESS, reader.pid, READER_NICENESS)

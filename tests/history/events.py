@@ -7,9 +7,10 @@ epoch. An operation takes effect at some instant between its `start` and its `en
 import json
 import threading
 import time
+import traceback
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Iterable, Optional, TypeVar
+from typing import Any, Callable, Iterable, Optional, TypeVar
 
 _WALL_CLOCK_OFFSET_S = time.time() - time.monotonic()
 
@@ -208,6 +209,19 @@ class EventLog:
         line = json.dumps({"type": type(event).__name__, **vars(event)}, separators=(",", ":"))
         with self._lock:
             self._file.write(line + "\n")
+
+    def start_recorder(self, name: str, record: Callable[..., None],
+                       *arguments: Any) -> threading.Thread:
+        """Runs `record` on a new thread. An exception in it fails the check of the history."""
+        def run() -> None:
+            try:
+                record(*arguments)
+            except Exception:
+                self.append(ProcessFailure(name, get_time(), traceback.format_exc()))
+
+        thread = threading.Thread(target=run, daemon=True)
+        thread.start()
+        return thread
 
 
 class History:

@@ -227,14 +227,11 @@ class MountReader:
         if any(thread.is_alive() for thread in threads):
             self._log.append(ReadFailure(self._options.name, start, get_time(), "", "HUNG"))
 
-    @staticmethod
-    def _start_threads(loops: list[Callable[[random.Random], None]],
+    def _start_threads(self, loops: list[Callable[[random.Random], None]],
                        generator: random.Random) -> list[threading.Thread]:
-        threads = [threading.Thread(target=loop, args=(random.Random(generator.random()),),
-                                    daemon=True) for loop in loops]
-        for thread in threads:
-            thread.start()
-        return threads
+        return [
+            self._log.start_recorder(self._options.name, loop, random.Random(generator.random()))
+            for loop in loops]
 
     def _run_sessions(self, generator: random.Random) -> None:
         while not self._stop.wait(0.05):
