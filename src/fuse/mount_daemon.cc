@@ -1,5 +1,6 @@
 #include "fuse/mount_daemon.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -53,6 +54,9 @@ ControlHooks MakeControlHooks(const WorkerProcess& process, bool switch_automati
 }
 
 Status RunWorker(MountOptions options, const WorkerProcess& process) {
+  // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
+  // held. See journal/speculation.md.
+  mallopt(M_ARENA_MAX, 6);
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
