@@ -49,7 +49,8 @@ flaw in the final rules. The flaws above were found on paper, and all eleven wea
 ## What the model does not see
 
 - A status that is replayed or has a flipped digit could confirm a publish or shrink a limit. Each status now has a
-  checksum over the request's nonce, and a manifest response echoes the nonce before it counts as catching up.
+  checksum over the request's nonce, and so has a manifest response that counts as catching up. At first that response only
+  echoed the nonce in a header, and the history checker got an old body past it.
 - One replica listed under two URLs would be its own quorum, so quorums count instance ids.
 - A replica that holds a lost, unconfirmed key change would refuse every later manifest as having an older key list. It
   accepts a higher revision whose signer is valid in both lists.

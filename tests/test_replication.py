@@ -415,6 +415,17 @@ def test_abandoned_revision_is_not_confirmed_to_waiting_publisher(cluster):
     assert list_root(cluster, replica) == []
 
 
+def test_publish_replaces_object_that_is_known_to_be_damaged(cluster):
+    cluster.start_origin()
+    publish(cluster, "first")
+    pack = max(list_objects(cluster.origin.directory), key=lambda file: file.stat().st_size)
+    pack.write_bytes(bytes(pack.stat().st_size))
+    with pytest.raises(OSError):
+        cluster.origin.fetch(pack.relative_to(cluster.origin.directory))
+    cluster.publish(generate_release("first"), "copy")
+    assert check_directory(cluster, cluster.origin)["damaged"] == 0
+
+
 def test_path_whose_object_is_lost_everywhere_is_removed(cluster):
     cluster.start_origin()
     publish(cluster, "first")

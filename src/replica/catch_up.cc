@@ -44,7 +44,7 @@ Status CatchUp::CatchUpWithoutOrigin(const FollowerProgress& progress, const Nod
   const bool is_listed = has_own_answer || (self.epoch && self.replica_urls == replica_urls);
   if (!is_listed) {
     const bool is_intact = self.revision && !repository_.IsRestoredCopy();
-    return progress.has_reached_replica || is_intact
+    return progress.has_reached_copy || is_intact
                ? OkStatus()
                : UnavailableError("waiting for an upstream that serves a manifest");
   }

@@ -75,6 +75,7 @@ void ObjectRepairer::ReportDamage(const Hash& hash, const Status& problem) {
                                             "Stored objects found absent, damaged or unreadable.");
   const std::lock_guard lock(mutex_);
   if (damaged_objects_.size() >= kMaxDamagedObjectCount) return;
+  if (absl::IsDataLoss(problem)) objects_.SetDamaged(hash, true);
   if (!damaged_objects_.insert(hash).second) return;
   damage_count.Increment();
   LogError("stored object {} needs repair: {}", hash, problem);
@@ -89,6 +90,7 @@ void ObjectRepairer::RetryRepairs() {
     // `zenith check` or a publish may have replaced it.
     const auto file = objects_.OpenObject(hash);
     if (file.ok() && VerifyObjectFile(**file, hash).ok()) {
+      objects_.SetDamaged(hash, false);
       const std::lock_guard erase_lock(mutex_);
       damaged_objects_.erase(hash);
     } else {

@@ -114,9 +114,10 @@ class ReplicaServerImpl final : public ReplicaServer {
   Status TryToCatchUp(const FollowerProgress& progress) {
     ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
     if (repairer_.GetDamagedCount() > 0) scrubber_.RepairKnownDamage();
-    // What the origin lacks too is lost, and waiting for it would only take the rest offline.
+    // What an upstream lacks too is lost, and waiting for it would only take the rest offline.
     const uint64_t damaged_count = repairer_.GetDamagedCount();
-    if (damaged_count == 0 || progress.has_reached_origin) return OkStatus();
+    if (damaged_count == 0 || progress.has_reached_origin || progress.has_reached_copy)
+      return OkStatus();
     return UnavailableError("waiting for a source of {} absent or damaged objects", damaged_count);
   }
 

@@ -38,6 +38,11 @@ HttpResponse MakeObjectErrorResponse(const Hash& hash, const Status& problem) {
 
 }  // namespace
 
+std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
+                                  std::string_view manifest_text) {
+  return ComputeHash(fmt::format("{}\n{}\n{}", nonce, role, manifest_text)).ToHex();
+}
+
 RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* repairer,
                                      std::string_view role,
                                      std::function<void(NodeStatus&)> add_status)
@@ -118,7 +123,9 @@ HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) co
   HttpResponse response = MakeManifestResponse(
       HttpBody::FromString(head->text), std::chrono::seconds(head->manifest.lifetime_seconds));
   response.headers.Add(kRoleHeader, role_);
-  if (!nonce.empty()) response.headers.Add(kNonceHeader, nonce);
+  if (!nonce.empty()) {
+    response.headers.Add(kDigestHeader, ComputeManifestDigest(nonce, role_, head->text));
+  }
   return response;
 }
 

@@ -22,8 +22,13 @@ namespace zenith {
 
 // On manifest responses: kOriginRole or kReplicaRole. A static web server sends none.
 inline constexpr std::string_view kRoleHeader = "Zenith-Role";
-// On manifest responses: the request's kNonceParameter.
-inline constexpr std::string_view kNonceHeader = "Zenith-Nonce";
+// On the response to a manifest request with a kNonceParameter: the result of
+// ComputeManifestDigest.
+inline constexpr std::string_view kDigestHeader = "Zenith-Digest";
+
+// Ties a manifest and its server's role to one request, so that a replay is noticed.
+std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
+                                  std::string_view manifest_text);
 
 // Objects and the status are served from the start, the manifest only after StartServing. An object
 // is verified before it is sent; one that is absent or damaged is fetched from another node first.

@@ -46,7 +46,7 @@ FollowerProgress UpstreamFollower::GetProgress() const {
   progress.has_tried_every_upstream = std::ranges::all_of(upstreams_, &Upstream::has_been_tried);
   progress.is_disk_full = std::ranges::any_of(upstreams_, &Upstream::is_disk_full);
   progress.has_reached_origin = has_reached_origin_;
-  progress.has_reached_replica = has_reached_replica_;
+  progress.has_reached_copy = has_reached_copy_;
   const MonotonicTime now = GetMonotonicTime();
   for (const Upstream& upstream : upstreams_) {
     // Another upstream may have delivered what this one offered before it failed.
@@ -77,12 +77,10 @@ StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
   StatusOr<HttpClientResponse> response = http_.Send(std::move(request), stop_token_);
   ZENITH_RETURN_IF_ERROR(response.status());
   ZENITH_RETURN_IF_ERROR(response->ToStatus());
-  const HttpHeaders& headers = response->headers;
-  if (headers.Contains(kRoleHeader) || headers.Contains(kNonceHeader)) {
-    const std::optional<std::string_view> role = headers.Get(kRoleHeader);
-    if (headers.Get(kNonceHeader) != nonce || (role != kOriginRole && role != kReplicaRole)) {
-      return DataLossError("the manifest response is damaged, or answers an earlier request");
-    }
+  const std::optional<std::string_view> role = response->headers.Get(kRoleHeader);
+  if (role &&
+      response->headers.Get(kDigestHeader) != ComputeManifestDigest(nonce, *role, response->body)) {
+    return DataLossError("the manifest response is damaged, or answers an earlier request");
   }
   return response;
 }
@@ -101,8 +99,8 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   lock.lock();
   upstream.lag_start_time.reset();
   reached_revision_ = std::max(reached_revision_, std::optional(manifest.revision));
-  const bool is_replica = response.headers.Get(kRoleHeader) == kReplicaRole;
-  (is_replica ? has_reached_replica_ : has_reached_origin_) = true;
+  const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
+  (is_origin ? has_reached_origin_ : has_reached_copy_) = true;
   sync_time.SetToCurrentTime();
   return manifest.revision;
 }

@@ -18,10 +18,10 @@ namespace zenith {
 
 struct FollowerProgress {
   bool has_tried_every_upstream = false;
-  // Since the start, the repository has reached the manifest of such an upstream. A static web
-  // server cannot say what it is a copy of, so it counts as the origin.
+  // Since the start, the repository has reached the manifest of such an upstream. A copy is a
+  // replica, or any server that does not prove its response fresh, such as a static one.
   bool has_reached_origin = false;
-  bool has_reached_replica = false;
+  bool has_reached_copy = false;
   bool is_disk_full = false;  // The last sync from some upstream failed for that reason.
   Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
   std::vector<PeerStatus> upstreams;
@@ -66,7 +66,7 @@ class UpstreamFollower {
   std::vector<Upstream> upstreams_;
   std::optional<uint64_t> reached_revision_;
   bool has_reached_origin_ = false;
-  bool has_reached_replica_ = false;
+  bool has_reached_copy_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -72,7 +72,10 @@ auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
 
 Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
   if (const auto existing = OpenObject(hash); existing.ok()) {
-    if (VerifyObjectFile(**existing, hash).ok()) return OkStatus();
+    if (VerifyObjectFile(**existing, hash).ok()) {
+      SetDamaged(hash, false);
+      return OkStatus();
+    }
   }
   const uint64_t sequence_number = next_sequence_number_++;
   const std::string path = GetStagingPath(sequence_number);
@@ -84,6 +87,7 @@ Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
     const std::lock_guard lock(mutex_);
     is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
     if (is_staged) staged_sequence_numbers_.insert(sequence_number);
+    damaged_objects_.erase(hash);
   }
   if (is_staged) {
     flush_pool_.Submit(
@@ -175,7 +179,17 @@ StatusOr<FileInfo> ObjectStore::GetObjectInfo(const Hash& hash) {
                       [&](const std::string& path) { return file_system_.GetFileInfo(path); });
 }
 
+void ObjectStore::SetDamaged(const Hash& hash, bool is_damaged) {
+  const std::lock_guard lock(mutex_);
+  if (is_damaged) {
+    damaged_objects_.insert(hash);
+  } else {
+    damaged_objects_.erase(hash);
+  }
+}
+
 StatusOr<bool> ObjectStore::Contains(const ObjectRef& object) {
+  if (const std::lock_guard lock(mutex_); damaged_objects_.contains(object.hash)) return false;
   const StatusOr<FileInfo> info = GetObjectInfo(object.hash);
   if (info.ok()) return !info->is_directory && info->size == object.size;
   if (absl::IsNotFound(info.status())) return false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <bitset>
@@ -47,8 +48,12 @@ class ObjectStore {
   Status Sync(uint64_t lost_object_count);
   uint64_t GetLostObjectCount() const;
 
-  // Whether a file of the right size is present. Does not read it.
+  // Whether a file of the right size is present, and not marked as damaged. Does not read it.
   StatusOr<bool> Contains(const ObjectRef& object);
+
+  // Keeps deduplication and sync from relying on a file that failed verification. The mark is in
+  // memory, and Put clears it. The file stays, since the failure may have been that of one read.
+  void SetDamaged(const Hash& hash, bool is_damaged);
 
   // Returns the verified bytes, or kDataLoss if they are damaged.
   StatusOr<std::string> Get(const ObjectRef& object);
@@ -93,6 +98,7 @@ class ObjectStore {
   mutable std::mutex mutex_;  // Guards the members below, except flush_pool_.
   std::condition_variable flush_finished_;
   absl::flat_hash_map<Hash, uint64_t> staged_objects_;  // Values are sequence numbers.
+  absl::flat_hash_set<Hash> damaged_objects_;
   std::set<uint64_t> staged_sequence_numbers_;
   std::bitset<kBucketCount> existing_buckets_;
   std::bitset<kBucketCount> dirty_buckets_;
