@@ -63,6 +63,32 @@ def test_replica_withholds_manifest_while_any_one_object_fails(cluster, start_re
         assert list_misnamed_objects(replica.directory) == []
 
 
+def test_restored_replica_does_not_take_a_replayed_manifest_for_the_current_one(
+        cluster, start_relay, tmp_path):
+    relay = start_relay(cluster.start_origin())
+    replica = cluster.start_replica("--sync-interval", "1s", upstreams=[relay])
+    cluster.publish({"file": "old"}, "release")
+    old_manifest = cluster.origin.fetch("manifest")
+    replica.stop()
+    shutil.copytree(replica.directory, tmp_path / "backup")
+    shutil.rmtree(replica.directory)
+    (tmp_path / "backup").rename(replica.directory)
+    revision = cluster.publish({"file": "new"}, "release")["revision"]
+    replays = []
+
+    def replay_manifest(exchange):
+        if exchange.is_manifest_request():
+            exchange.reply_body = old_manifest
+            replays.append(exchange)
+
+    relay.reply_filters.append(replay_manifest)
+    replica.start()
+    wait_until(lambda: len(replays) >= 3, "three polls")
+    assert replica.get_revision() is None
+    relay.reply_filters.clear()
+    replica.wait_for_revision(revision)
+
+
 def test_full_origin_disk_refuses_publish_without_damage(mount_small_disk, tmp_path):
     directory = tmp_path / "cluster" / "origin"
     mount_small_disk(directory, 64 * MIB)
