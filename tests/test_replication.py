@@ -99,6 +99,17 @@ def test_replicas_may_start_one_by_one_after_the_origin(cluster):
     assert publish(cluster, "first") == 1
 
 
+def test_replica_catches_up_through_gateway_that_drops_headers(cluster):
+    first, second, _ = start_group(cluster)
+    for replica in (first, second):
+        replica.stop()
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.drops_zenith_headers = True
+        first.arguments[-1] = relay.url
+        first.start()
+        assert publish(cluster, "first") == first.get_revision()
+
+
 def test_replica_listed_under_two_urls_counts_once(cluster):
     port = find_free_port()
     with FaultRelay(port) as relay:

@@ -15,17 +15,16 @@ std::vector<std::string> CatchUp::ListSourceUrls() const {
 }
 
 // Returns the replicas that confirm publishes, as the origin or else the highest epoch has them.
-std::vector<std::string> CatchUp::DiscoverReplicaUrls(const std::stop_token& stop_token) {
+std::vector<std::string> CatchUp::DiscoverReplicaUrls(
+    std::span<const NodeAnswer> upstream_answers) const {
   std::vector<std::string> urls = epochs_.GetReplicaUrls();
   uint64_t highest_limit = epochs_.GetEpoch().value_or(Epoch()).limit;
-  const auto is_sufficient = [&](std::span<const NodeAnswer>) { return !urls.empty(); };
-  for (NodeAnswer& answer :
-       SurveyNodes(http_, upstream_urls_, {}, is_sufficient, stop_token).answers) {
-    NodeStatus& status = answer.status;
-    if (status.role == kOriginRole) return std::move(status.replica_urls);
+  for (const NodeAnswer& answer : upstream_answers) {
+    const NodeStatus& status = answer.status;
+    if (status.role == kOriginRole) return status.replica_urls;
     if (status.epoch && status.epoch->limit > highest_limit) {
       highest_limit = status.epoch->limit;
-      urls = std::move(status.replica_urls);
+      urls = status.replica_urls;
     }
   }
   return urls;
@@ -33,7 +32,15 @@ std::vector<std::string> CatchUp::DiscoverReplicaUrls(const std::stop_token& sto
 
 Status CatchUp::CatchUpWithoutOrigin(const FollowerProgress& progress, const NodeStatus& self,
                                      const std::stop_token& stop_token) {
-  const std::vector<std::string> replica_urls = DiscoverReplicaUrls(stop_token);
+  const auto is_sufficient = [&](std::span<const NodeAnswer>) { return self.epoch.has_value(); };
+  const Survey upstreams = SurveyNodes(http_, upstream_urls_, {}, is_sufficient, stop_token);
+  for (const auto& [url, status] : upstreams.answers) {
+    // A status proves its freshness in its body, so it also passes a gateway that drops headers.
+    const bool is_serving_origin = status.role == kOriginRole && status.is_serving;
+    if (is_serving_origin && !self.manifest.empty() && status.manifest == self.manifest)
+      return OkStatus();
+  }
+  const std::vector<std::string> replica_urls = DiscoverReplicaUrls(upstreams.answers);
   const auto has_overlap = [&](std::span<const NodeAnswer> answers) {
     return HasOverlap(replica_urls.size(), answers);
   };

@@ -34,7 +34,7 @@ class CatchUp {
   std::vector<std::string> ListSourceUrls() const;
 
  private:
-  std::vector<std::string> DiscoverReplicaUrls(const std::stop_token& stop_token);
+  std::vector<std::string> DiscoverReplicaUrls(std::span<const NodeAnswer> upstream_answers) const;
   Status CatchUpWithoutOrigin(const FollowerProgress& progress, const NodeStatus& self,
                               const std::stop_token& stop_token);
 

@@ -21,6 +21,8 @@ class RelayHandler(BaseHTTPRequestHandler):
                 return
             self.send_response(status)
             for name, value in response.getheaders():
+                if name.startswith("Zenith-") and relay.drops_zenith_headers:
+                    continue
                 is_length = name.lower() == "content-length"
                 self.send_header(name, max(int(value), len(body)) if is_length else value)
             self.end_headers()
@@ -52,6 +54,7 @@ class FaultRelay(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.paths = []
         self.is_cut = False
+        self.drops_zenith_headers = False
         self.rewrite = lambda path, status, body: (status, body)
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
