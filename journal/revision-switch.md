@@ -28,7 +28,10 @@ plan looks up only those in the new tree. The old tree serves only to skip equal
 from the local cache. The kernel never reports that it has dropped an absent name, so those records
 are bounded at 262,144, and a switch clears them all once half of that is reached.
 
-The plan runs twice: once to fetch the catalogs, and once with caching suspended.
+The plan runs twice: once to fetch the catalogs, and once with caching suspended. Its cost follows the
+names that the kernel knows in the changed directories. With a million of them in one directory,
+adding a name took 4.8 s and removing the directory 8.9 s. Skipping the shards that both revisions
+share would shorten the first.
 
 ## The rules, and the test that fails without each
 
@@ -97,5 +100,5 @@ A directory that a switch has replaced with a link needs no drain. Operations in
 The kernel keeps a pinned tree after its last job ends, so memory would grow with every revision.
 Invalidating a tree that is in use detaches what is mounted inside it and breaks `getcwd` at its root.
 The daemon therefore keeps the 16 most recently used trees, and drops the others once
-`/proc/*/mountinfo` and `/proc/*/cwd` show no user. After 1,500 revisions, each read live and pinned,
+`/proc/*/mountinfo` and `/proc/*/cwd` show no user. After 1,100 revisions, each read live and pinned,
 fewer than 160 nodes remain.

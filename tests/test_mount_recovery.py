@@ -182,8 +182,8 @@ def test_upgrade_runs_the_new_program_and_refuses_a_broken_one(cluster, tmp_path
     (tmp_path / "mount.toml").write_text('switch = "auto"\n')
     options = ["--trust", "root.pub", "--cache", "cache", "--config", "mount.toml"]
     command = [program, "mount", cluster.origin.url, "mount", *options]
-    subprocess.run(command, cwd=tmp_path, check=True)
     try:
+        subprocess.run(command, cwd=tmp_path, check=True)
         with open(mount_point / "tree/file") as file:
             program.unlink()
             shutil.copy("/bin/false", program)

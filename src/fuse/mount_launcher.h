@@ -13,6 +13,8 @@ struct LaunchOptions {
   bool stay_in_foreground = false;
   bool allow_other_users = false;
   std::string log_path;  // Replaces standard error in the background.
+  // A larger window gained nothing measurable, and makes each page fault fetch more
+  // (journal/fuse-requests.md). Raise it for jobs that stream large files through mmap.
   uint64_t kernel_read_ahead_bytes = 128 * kKiB;
 };
 
