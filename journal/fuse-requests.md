@@ -84,6 +84,9 @@ core from `/proc`, because that read waits for an `execve` that may be waiting f
 | A second reader for every read of 64 KiB or more | `large` 0.46 s against 0.43 without, since blocks are decompressed ahead anyway. Removed. |
 | A reader waits for its own fetch, instead of passing it to a pool | Within noise on 1, 2 and 4 cores. Kept, because the reply can then come from the job's core. |
 
+With 32 jobs on one mount, limiting malloc to four arenas lowered the peak memory from 206 MB to 170
+(two arenas: 168), for 9% more CPU time in two runs on the overloaded machine. The limit is six.
+
 An idle mount has two processes, five threads and 3 MB of written memory. Mounting takes 50 ms on
 loopback, half of it the start of the program with its 79 shared libraries.
 

@@ -1,6 +1,6 @@
 // The prototype that journal/fuse-requests.md measures under "Filling the page cache ahead of the
-// job". It is not built. To repeat the measurement, copy it to src/fuse and call WarmDirectoryOf from
-// ReadFileContent for reads at offset 0.
+// job". It is not built. To repeat the measurement, copy it to src/fuse and call WarmDirectoryOf
+// from ReadFileContent for reads at offset 0.
 #include <dirent.h>
 #include <fcntl.h>
 
@@ -15,7 +15,8 @@
 
 namespace zenith {
 
-// Starts the kernel's read-ahead of the first MiB of each file beside the absolute path `file_path`.
+// Starts the kernel's read-ahead of the first MiB of each file beside the absolute path
+// `file_path`.
 void WarmDirectoryOf(const std::string& file_path) {
   static ThreadPool& pool = *new ThreadPool("warmer", 1);
   static std::mutex mutex;
