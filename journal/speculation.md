@@ -36,6 +36,8 @@ TCP. Cells are seconds of stall (WAN MB).
 - Boldness stops paying early: on a 1 Gbit/s link, wrong packs delay the right ones.
 - A sweep of 432 parameter sets was flat: the sum of the four stalls was 13.3 to 13.8 s for the twelve best within the
   byte limits, and 12.4 s for the best without them. The constants are round values from that plateau.
+- Later, on the running system, a window four times as wide around large data files was meant to use root's spare WAN
+  bytes. Root fetched the same 581 MB in the same time, and Java 9 MB more, so it was dropped.
 - Skipping libraries over 100 MB cost torch and root 2.5 and 2.9 s, to save at most 23 MB.
 
 ## What each predictor gains alone
@@ -95,6 +97,13 @@ predictors run on the reader's thread, and cache writes and decoding tasks are b
 
 What remains is the kernel's upcalls: one lookup and one read per small file, and one read per 128 KiB fault. On one
 core, 10,000 small files took 1.27 s, of which the client's own code was 9% of the daemon's samples.
+
+## Memory
+
+With 32 jobs on one mount the daemon peaked at 259 MB, although its caches hold 104 MiB. Limiting glibc to 6, 4 or 2
+malloc arenas gave 178, 171 and 172 MB at the same CPU time; the mount uses 6. A job of 190,000 files peaks at 230 MB.
+Shrinking the two caches by 24 MiB brought that to 217 MB, and was not kept: the catalogs of one prefetched subtree
+would no longer fit.
 
 ## Not done
 
