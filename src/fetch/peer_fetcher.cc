@@ -84,7 +84,7 @@ StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fall
     return InvalidArgumentError("peer exchange needs a --proxy, which introduces the peers");
   }
   ZENITH_ASSIGN_OR_RETURN(auto server, PeerServer::Start(options, cache));
-  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 128}));
+  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 32}));
   return std::make_unique<PeerFetcher>(std::move(fallback), std::move(http), std::move(server));
 }
 

@@ -13,7 +13,7 @@ namespace zenith {
 // when a firewall drops their port, peer exchange pauses for a period that doubles. Thread-safe.
 class PeerHealth {
  public:
-  static constexpr int kFailuresBeforePause = 4;  // Distinct peers, with no success between.
+  static constexpr int kFailuresBeforePause = 8;  // Distinct peers, with no success between.
   static constexpr std::chrono::seconds kFirstPause{10};
   static constexpr std::chrono::seconds kMaxPause{3600};
   static constexpr std::chrono::seconds kAvoidTime{120};

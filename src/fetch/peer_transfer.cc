@@ -71,6 +71,9 @@ void PeerTransfer::HandleAnnouncement(const StatusOr<HttpClientResponse>& respon
     context_.fallback.RecordMiss();
     return Announce();
   }
+  // Asking an overloaded proxy for the bytes instead would add to its load, and to that of its
+  // peers.
+  if (absl::IsDeadlineExceeded(response.status())) return Announce();
   if (!response.ok() || response->status != 200) return FetchRemainder();
   if (response->headers.Get(kCacheHeader) == kCacheMiss) context_.fallback.RecordMiss();
   sequence_number_ = response->headers.GetNumber(kSequenceHeader).value_or(0);
@@ -90,7 +93,13 @@ void PeerTransfer::AskNextPeer() {
   std::erase_if(peer_addresses_, [&](const std::string& address) {
     return context_.health.IsAvoided(address, now);
   });
-  if (peer_addresses_.empty() || now >= deadline_) return FetchRemainder();
+  if (peer_addresses_.empty()) return FetchRemainder();
+  if (deadline_ - now < kSilenceTimeout) {
+    // These have kept it waiting, but perhaps honestly, so they do not pause the exchange.
+    for (const std::string& address : peer_addresses_)
+      context_.health.RecordFailure(address, false, now);
+    return FetchRemainder();
+  }
   std::vector<ObjectRef> blocks;
   for (const BlockRange& block : missing_blocks_) blocks.push_back({block.hash, block.size});
   HttpClientRequest request{
@@ -111,7 +120,10 @@ void PeerTransfer::HandlePeerResponse(StatusOr<HttpClientResponse> response, Dur
   if (absl::IsCancelled(response.status())) return Finish(response.status());
   const int http_status = response.ok() ? response->status : 0;
   // An honest peer holds a request for kMaxPeerHoldTime first.
-  if (http_status == kStillWaitingStatus && elapsed > kMaxPeerHoldTime / 2) return AskNextPeer();
+  if (http_status == kStillWaitingStatus && elapsed > kMaxPeerHoldTime / 2) {
+    std::ranges::rotate(peer_addresses_, peer_addresses_.begin() + 1);
+    return AskNextPeer();
+  }
   Status status = response.status();
   if (response.ok() && http_status != 503) status = AcceptBlocks(*std::move(response));
   if (!status.ok()) {

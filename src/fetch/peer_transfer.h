@@ -25,7 +25,7 @@ struct PeerContext {
 // it at most kMaxPeerTime. Keeps itself alive until its callback has run; its steps never overlap.
 class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
  public:
-  static constexpr std::chrono::milliseconds kMaxPeerTime{3'000};
+  static constexpr std::chrono::milliseconds kMaxPeerTime{5'000};
 
   PeerTransfer(PeerContext context, const ObjectRef& object, std::vector<BlockRange> blocks,
                FetchPriority priority, Fetcher::BytesCallback callback);

@@ -20,7 +20,6 @@ constexpr milliseconds kFirstRetryDelay{100};
 constexpr size_t kMaxRetryDoublings = 4;
 constexpr size_t kMaxRoundSize = 12;
 constexpr size_t kMaxConcurrentAttempts = 6;
-constexpr size_t kHotProxyCount = 4;
 // Hashing this much takes about as long as handing it to another thread and back.
 constexpr size_t kMaxInlineVerificationBytes = 192 << 10;
 
@@ -46,8 +45,7 @@ std::vector<int> Transfer::RankProxies() const {
     return proxy != kDirect && context_.selector.IsProxyHealthy(proxy);
   });
   if (healthy_count < 2) return proxies;
-  const size_t first = is_hot ? context_.spread_index % std::min(healthy_count, kHotProxyCount)
-                              : request_.proxy_rotation % healthy_count;
+  const size_t first = (is_hot ? context_.spread_index : request_.proxy_rotation) % healthy_count;
   std::swap(proxies[0], proxies[first]);
   return proxies;
 }
@@ -101,6 +99,9 @@ void Transfer::StartAttempt(Route route) {
       request.headers.Add(kOwnerHeader, selector.proxy_url(owner));
     }
   }
+  attempt->may_spread = is_zenith_proxy && selector.proxy_count() > 1 && !request_.only_replica &&
+                        !selector.IsHotObject(request_.key);
+  if (attempt->may_spread) request.headers.Add(kMaySpreadHeader, "1");
   request.max_response_bytes = request_.max_bytes;
   request.connect_timeout = kConnectTimeout;
   request.stall_timeout = ceil<milliseconds>(request_.timeout + request_.server_wait);
@@ -136,6 +137,12 @@ void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientRespon
     return Continue();
   }
   if (proxy != kDirect) context_.proxy_monitor.RecordResponse(proxy, response->headers);
+  if (response->status == kSpreadStatus && attempt->may_spread) {
+    context_.selector.ReportHotObject(request_.key);
+    const int replica = attempt->route.replica;
+    attempts_.erase(attempt);
+    return StartAttempt({RankProxies().front(), replica});
+  }
   if (response->status != 200 && response->status != 206) {
     return HandleErrorResponse(attempt, *response);
   }

@@ -26,7 +26,7 @@ struct TransferContext {
   FetchCounters& counters;
   ProxyMonitor proxy_monitor{http, selector};
   std::minstd_rand random{std::random_device()()};
-  // Which of the first few proxies this worker uses for a hot object.
+  // Which of the proxies this worker uses for a hot object.
   const size_t spread_index = random();
   // A transfer has timed out and nothing has succeeded since, so further ones give up sooner.
   bool is_in_outage = false;
@@ -71,6 +71,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     Route route;
     std::string description;  // The URL and the proxy, for error messages.
     bool is_range = false;
+    bool may_spread = false;
     bool bypasses_cache = false;
     bool is_hedged = false;          // A later attempt was started because this one was silent.
     bool is_replica_silent = false;  // It was hedged although its proxy, if any, is alive.

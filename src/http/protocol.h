@@ -42,6 +42,12 @@ inline constexpr std::string_view kOwnerHeader = "Zenith-Owner";
 // "1" on an object response: the object is hot, so spread further requests over more proxies.
 inline constexpr std::string_view kHotHeader = "Zenith-Hot";
 
+// "1" on an object request: if the object is hot, the proxy may answer with kSpreadStatus instead.
+// The worker then repeats the request, without this header, at the proxy that it uses for hot
+// objects.
+inline constexpr std::string_view kMaySpreadHeader = "Zenith-May-Spread";
+inline constexpr int kSpreadStatus = 421;
+
 // On a proxy's manifest responses: its shortest recent response time from that upstream.
 inline constexpr std::string_view kUpstreamLatencyHeader = "Zenith-Upstream-Latency-Ms";
 

@@ -23,7 +23,7 @@ using std::chrono::steady_clock;
 
 constexpr milliseconds kSweepInterval{500};
 constexpr milliseconds kAcceptRetryInterval{20};
-// The idle timeout while the connection limit is reached.
+// The idle timeout beyond three quarters of the connection limit, so that accepting rarely pauses.
 constexpr milliseconds kCrowdedIdleTimeout{1'000};
 
 // Raises the descriptor limit, and returns how many connections fit beside the process's files.
@@ -118,7 +118,7 @@ class LoopThread {
     const ServerState& server = *loop_.server;
     const steady_clock::time_point now = steady_clock::now();
     const milliseconds idle_timeout =
-        server.connection_count >= server.options.max_connections
+        server.connection_count * 4 >= server.options.max_connections * 3
             ? std::min(kCrowdedIdleTimeout, server.options.idle_timeout)
             : server.options.idle_timeout;
     for (const auto& connection : CopyConnections()) {

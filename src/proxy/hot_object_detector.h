@@ -16,18 +16,21 @@ class HotObjectDetector {
  public:
   explicit HotObjectDetector(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
 
-  // Records a response, and returns whether its object has passed the limit in this second.
-  bool RecordResponse(const Hash& hash, uint64_t size, MonotonicTime now) {
+  // Records a request, and returns whether its object passed the limit in this second or the last.
+  bool RecordRequest(const Hash& hash, uint64_t size, MonotonicTime now) {
     Slot& slot = slots_[hash.GetPrefix() % slots_.size()];
     const int64_t second = std::chrono::floor<std::chrono::seconds>(now.time_since_epoch()).count();
-    if (slot.second.exchange(second) != second) slot.bytes = 0;
-    return (slot.bytes += size) > bytes_per_second_;
+    if (const int64_t last_second = slot.second.exchange(second); last_second != second) {
+      slot.was_hot = slot.bytes.exchange(0) > bytes_per_second_ && last_second + 1 == second;
+    }
+    return (slot.bytes += size) > bytes_per_second_ || slot.was_hot;
   }
 
  private:
   struct Slot {
     std::atomic<int64_t> second{0};
     std::atomic<uint64_t> bytes{0};
+    std::atomic<bool> was_hot{false};
   };
 
   const uint64_t bytes_per_second_;

@@ -18,6 +18,7 @@ struct ProxyMetrics {
 
   Counter& hits = GetRequestCounter("hit");
   Counter& misses = GetRequestCounter("miss");
+  Counter& spread_requests = GetRequestCounter("spread");
   Counter& errors = GetRequestCounter("error");
   Counter& refused_requests =
       GetCounter("zenith_proxy_refused_requests_total", "Requests for URLs that are not allowed.");

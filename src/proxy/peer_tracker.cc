@@ -8,7 +8,10 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxHolders = 128;
+constexpr size_t kMaxHolders = 512;
+// A holder that announced this long ago has probably finished its download. Preferring such holders
+// keeps one slow download from delaying every worker that arrives after it.
+constexpr std::chrono::seconds kSettleTime{2};
 constexpr std::chrono::minutes kHolderLifetime{10};
 // Each worker prefers the same few peers for all objects, which lets it reuse its connections.
 constexpr uint64_t kPreferredPeerCount = 8;
@@ -31,18 +34,21 @@ PartSet GetParts(uint64_t object_size, ByteRange range) {
 }
 
 // Picks the holders that cover `parts` best, and then others to fall back on. Ties are decided by
-// rendezvous hashing, which spreads the requesters evenly.
+// rendezvous hashing, which spreads the requesters evenly. Every other choice prefers a settled
+// holder; the rest do not, since the few that are settled early in a storm may be busy.
 std::vector<std::string> ChoosePeers(std::vector<const Holder*> holders, const PartSet& parts,
-                                     uint64_t seed) {
+                                     uint64_t seed, MonotonicTime now) {
   std::vector<std::string> addresses;
   PartSet uncovered = parts;
   while (addresses.size() < kMaxPeersPerAnswer && !holders.empty()) {
     auto best = holders.begin();
-    std::pair<size_t, uint64_t> best_score;
+    const bool prefers_settled = addresses.size() % 2 == 0;
+    std::tuple<size_t, bool, uint64_t> best_score;
     for (auto holder = holders.begin(); holder != holders.end(); ++holder) {
       const PartSet covered = (*holder)->parts & uncovered;
-      const std::pair score(covered == uncovered ? kPartCount : covered.count(),
-                            MixBits((*holder)->address_hash ^ seed));
+      const std::tuple score(covered == uncovered ? kPartCount : covered.count(),
+                             prefers_settled && now - (*holder)->announce_time > kSettleTime,
+                             MixBits((*holder)->address_hash ^ seed));
       if (score > best_score) std::tie(best, best_score) = std::pair(holder, score);
     }
     addresses.push_back((*best)->address);
@@ -84,7 +90,7 @@ PeerTracker::Answer PeerTracker::Announce(const ObjectRef& object, ByteRange ran
     }
   }
   const uint64_t seed = MixBits(address_hash + object.hash.GetPrefix() % kPreferredPeerCount);
-  Answer answer{++sequence_number_, ChoosePeers(std::move(candidates), parts, seed)};
+  Answer answer{++sequence_number_, ChoosePeers(std::move(candidates), parts, seed, now)};
 
   auto own = std::ranges::find(holders, address_hash, &Holder::address_hash);
   if (own == holders.end()) {

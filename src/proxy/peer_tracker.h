@@ -17,7 +17,7 @@ namespace zenith {
 // Each proxy tracks only the objects that it owns, so tracking scales out with the proxies. Its
 // knowledge is approximate and disposable: a wrong answer costs a worker one request.
 //
-// Thread-safe. Uses about 128 MiB at most.
+// Thread-safe. Uses about 256 MiB at most.
 class PeerTracker {
  public:
   struct Answer {
@@ -34,7 +34,7 @@ class PeerTracker {
   struct Swarm;
 
   std::mutex creation_mutex_;
-  LruCache<Hash, std::shared_ptr<Swarm>> swarms_{128 * kMiB};
+  LruCache<Hash, std::shared_ptr<Swarm>> swarms_{256 * kMiB};
   std::atomic<uint64_t> sequence_number_{0};
 };
 

@@ -38,8 +38,11 @@ TEST_F(PeerTrackerTest, SpreadsAStormOverItsWorkers) {
     now_ += std::chrono::milliseconds(12);
     const std::vector<std::string> peers = Announce(std::to_string(worker), {0, 256'000});
     ASSERT_EQ(peers.empty(), worker == 0);
-    if (worker == 0) continue;
-    EXPECT_LE(++upload_counts[peers.front()], 12);
+    if (worker < 2) continue;
+    EXPECT_LE(++upload_counts[peers[1]], 16);
+    if (worker > 200) {
+      EXPECT_LT(std::stoi(peers.front()), worker - 160) << "the first choice has not settled";
+    }
   }
 }
 

@@ -18,6 +18,7 @@ namespace zenith {
 namespace {
 
 constexpr int kWarmConnectionCount = 12;
+constexpr uint64_t kMinSpreadBytes = 64 * kKiB;  // Less is not worth a second request.
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
@@ -147,13 +148,17 @@ class SiteProxy final : public Proxy {
 
   HttpResponse MakeResponse(const Hash& hash, const HttpHeaders& request_headers,
                             const HttpBody& object, bool is_hit) {
-    (is_hit ? metrics_.hits : metrics_.misses).Increment();
     HttpResponse response = MakeObjectResponse(request_headers, object);
-    response.headers.Add(kCacheHeader, is_hit ? kCacheHit : kCacheMiss);
-    if (!sibling_urls_.empty() &&
-        hot_objects_.RecordResponse(hash, response.body.size(), GetMonotonicTime())) {
-      response.headers.Add(kHotHeader, "1");
+    const uint64_t size = response.body.size();
+    const bool is_hot =
+        !sibling_urls_.empty() && hot_objects_.RecordRequest(hash, size, GetMonotonicTime());
+    if (is_hot && size >= kMinSpreadBytes && request_headers.Contains(kMaySpreadHeader)) {
+      metrics_.spread_requests.Increment();
+      return MakeTextResponse(kSpreadStatus, "the object is hot; ask any proxy of the site");
     }
+    (is_hit ? metrics_.hits : metrics_.misses).Increment();
+    response.headers.Add(kCacheHeader, is_hit ? kCacheHit : kCacheMiss);
+    if (is_hot) response.headers.Add(kHotHeader, "1");
     return response;
   }
 

@@ -18,7 +18,7 @@ struct ProxyOptions {
   std::vector<Url> allowed_upstreams;
   // The site's other proxies; this one may be listed too. Without any, hot objects are not spread.
   std::vector<Url> siblings;
-  uint64_t hot_bytes_per_second = 256 * kMiB;
+  uint64_t hot_bytes_per_second = 16 * kMiB;
   int thread_count = 0;  // 0: one per core.
   uint64_t max_connections = 65536;
   bool warms_up_connections = true;

@@ -179,6 +179,20 @@ TEST_F(ProxyTest, FillsAHotObjectFromAListedOwnerAndFallsBackToTheUpstream) {
   EXPECT_EQ(second_.CountRequests(path), 0);
 }
 
+TEST_F(ProxyTest, SendsAWorkerThatMaySpreadElsewhereOnlyForAHotObject) {
+  const HttpHeaders may_spread = MakeHeaders(kMaySpreadHeader, "1");
+  options_.hot_bytes_per_second = 1;
+  RestartProxy();
+  EXPECT_EQ(Get(first_.url() + path_, may_spread).status, 200);
+  options_.siblings = {*ParseUrl(second_.url())};
+  RestartProxy();
+  EXPECT_EQ(Get(first_.url() + path_, may_spread).status, kSpreadStatus);
+  EXPECT_EQ(Get(first_.url() + path_).status, 200);
+  options_.hot_bytes_per_second = kGiB;
+  RestartProxy();
+  EXPECT_EQ(Get(first_.url() + path_, may_spread).status, 200);
+}
+
 TEST_F(ProxyTest, ASiblingsRequestDoesNotWaitForAFillFromThatSibling) {
   options_.siblings = {*ParseUrl(second_.url())};
   RestartProxy();
