@@ -72,7 +72,7 @@ class Auditor:
         self._full_audit_time = 0.0
 
     def record_stored_manifest(self) -> None:
-        """Records the revisions on the disk of a stopped server, before that disk is lost."""
+        """Records the revisions on the server's disk, before they are erased or expired."""
         path = self._repository.directory / "manifest"
         if path.exists():
             with self._lock:
