@@ -1,5 +1,6 @@
 #include "origin/gc_client.h"
 
+#include <algorithm>
 #include <set>
 
 #include "http/url.h"
@@ -58,9 +59,8 @@ StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& k
 
   GcResult result;
   result.revision = manifest.revision;
-  const auto retention = std::chrono::ceil<std::chrono::seconds>(options.retention_period);
   result.expired_revisions =
-      SelectExpiredRevisions(records, tags, origin_unix_seconds - retention.count());
+      SelectExpiredRevisions(records, tags, origin_unix_seconds, options.retention_period);
   CollectOptions collect_options = MakeCollectOptions(options);
   if (options.client.dry_run) {
     collect_options.expiring_revisions = result.expired_revisions;
@@ -81,13 +81,20 @@ StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& k
 
 std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
                                              const std::map<std::string, uint64_t>& tags,
-                                             int64_t cutoff_unix_seconds) {
+                                             int64_t now_unix_seconds, Duration retention_period) {
+  const int64_t cutoff =
+      now_unix_seconds - std::chrono::ceil<std::chrono::seconds>(retention_period).count();
   std::set<uint64_t> tagged_revisions;
   for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
   std::vector<uint64_t> expired_revisions;
+  // A clock that was set back must not make a revision look older than its predecessors. A time in
+  // the future is ignored for that, or it would retain all later revisions.
+  int64_t latest_time = 0;
   for (size_t next = 1; next < records.size(); ++next) {
     const uint64_t revision = records[next - 1].revision;
-    if (records[next].publish_unix_seconds <= cutoff_unix_seconds &&
+    const int64_t time = records[next - 1].publish_unix_seconds;
+    if (time <= now_unix_seconds) latest_time = std::max(latest_time, time);
+    if (std::max(latest_time, records[next].publish_unix_seconds) <= cutoff &&
         !tagged_revisions.contains(revision)) {
       expired_revisions.push_back(revision);
     }

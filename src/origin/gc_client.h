@@ -28,11 +28,11 @@ struct GcResult {
   CollectReport report;
 };
 
-// Returns the revisions of `records`, which ascend, that are not tagged and were replaced at or
-// before `cutoff_unix_seconds`.
+// Returns the revisions of `records`, which ascend, that are not tagged and were replaced at least
+// `retention_period` before `now_unix_seconds`.
 std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
                                              const std::map<std::string, uint64_t>& tags,
-                                             int64_t cutoff_unix_seconds);
+                                             int64_t now_unix_seconds, Duration retention_period);
 
 // `key` is a publisher key for the whole tree. Blocks until the node has finished.
 StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key);
