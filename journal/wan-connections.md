@@ -30,18 +30,44 @@ Raw sockets over the delay line, one run per column, milliseconds for 2 MiB. The
 
 ## What the proxy does
 
-1. **A window of three bandwidth-delay products** for hints, and twice that for demand, from the measured delivery rate
-   and shortest time to a first byte. It shrinks only when that time also shows a queue: by rate alone, the first wave
-   of cold connections would have cut it from 16 packs to 6.
+1. **A window for hints that follows the path.** It starts at 8 packs, grows while the time to a first byte shows no
+   queue, shrinks while it shows one, and stays within 1.5 to 3 bandwidth-delay products. Demand may exceed it.
 2. **A pool of its own for objects.** libcurl reuses the first idle connection, which is the warmest, and the manifest
    long poll would have held exactly that one.
-3. **Twenty connections opened at start** and touched every two minutes, if the upstream is at least 5 ms away.
+3. **Twelve connections opened at start,** each warmed with 1 MiB of padding and then touched every two minutes, if the
+   upstream is at least 5 ms away.
+4. **On the server, BBR returns to its startup phase** before a response that exceeds the congestion window.
 
-@@WAN@@
+## Measurements on the proxy
+
+`bench/run wan-miss` at 100 ms on an idle machine, three runs. "First window" had steps 2 and 3 without padding, and a
+window that started at 16 packs and always aimed for three bandwidth-delay products.
+
+| | `baseline`: 16 fetches | First window |
+|---|---|---|
+| First miss, ms | 942 to 944 | 807 to 812 |
+| Later misses, also after 12 s idle, ms | 161 to 181 | 161 to 189 |
+| Hints at 5 Gbit/s, Mbit/s | 1,566 to 1,575 | 2,347 to 2,701 |
+| Hints at 1 Gbit/s, Mbit/s | 758 to 772 | 716 to 760 |
+| A miss during those hints, median ms | 205 to 276 | 316 to 417 |
+| The same at 100 Mbit/s | 286 to 294 | 1,010 to 2,055 |
+
+So the first window won on a fast path and lost on the others. Three products overflow a queue that holds one, and the
+losses left single connections slow: real jobs showed packs that took 1 to 3 s on an idle link. Hence the queue rule, the
+smaller start, and step 4. I had also rejected padding as a gain for benchmarks only, until the jobs' traces showed that
+the 0.8 s is paid again whenever concurrency passes its previous maximum, and so after every restart of a replica.
+
+| Cold job, s (two runs each, load average 50) | First window | Queue rule and step 4 | And padding |
+|---|---|---|---|
+| torch | 14.7, 17.1 | 15.3, 16.2 | 13.4, 15.8 |
+| torch with a profile | 8.9, 9.0 | 8.1, 9.9 | 7.7, 9.8 |
+| root with a profile | 17.9, 18.1 | 18.2, 19.8 | 17.0, 17.5 |
+
+Padding gains about a second. The other two changes are within this noise, and so was starting at 8 packs instead of 16.
 
 ## Not done
 
-- **Padding traffic at start** would save the first miss 0.6 s. A proxy runs for months, so only benchmarks would gain.
+- **Fetching the rest of a slow pack on another connection.** It would need partial bodies from the client.
 - **Splitting a pack into ranges over several connections** would take about four round trips instead of eight, again
   only on new connections, and would multiply the requests that a static server or CDN sees.
 - **HTTP/2** has one congestion window to warm, but one connection carries only about 28 MB/s at 100 ms with the default

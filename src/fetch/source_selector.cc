@@ -125,7 +125,14 @@ bool SourceSelector::IsHotObject(const Hash& object) const {
 
 void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
   const std::lock_guard lock(mutex_);
+  proxies_[proxy].is_kind_known = true;
   proxies_[proxy].status.is_zenith_proxy = is_zenith_proxy;
+  // A site's proxies are usually alike. Otherwise a new mount would fetch whole packs, without
+  // hints, spreading or peers, from each one until it had answered. A wrong guess lasts for one
+  // response.
+  for (Source& other : proxies_) {
+    if (!other.is_kind_known) other.status.is_zenith_proxy = is_zenith_proxy;
+  }
 }
 
 void SourceSelector::ReportProxyFailure(int proxy, const Status& error, MonotonicTime now) {

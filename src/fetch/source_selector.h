@@ -79,7 +79,8 @@ class SourceSelector {
  private:
   struct Source {
     SourceStatus status;
-    int failure_count = 0;  // Since the last verified object.
+    bool is_kind_known = false;  // Proxies only.
+    int failure_count = 0;       // Since the last verified object.
     MonotonicTime backoff_end;
 
     void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff);

@@ -80,6 +80,16 @@ TEST(SourceSelectorTest, RanksReplicasByHealthThenRevisionThenLatency) {
   EXPECT_THAT(selector.RankReplicas(), ElementsAre(2, 1, 0));
 }
 
+TEST(SourceSelectorTest, AProxyThatHasNotAnsweredIsTakenToBeLikeTheOthers) {
+  SourceSelector selector(kReplicas, {"http://a", "http://b"}, false);
+  EXPECT_FALSE(selector.IsZenithProxy(1));
+  selector.ReportProxyKind(0, true);
+  EXPECT_TRUE(selector.IsZenithProxy(1));
+  selector.ReportProxyKind(1, false);
+  selector.ReportProxyKind(0, true);
+  EXPECT_FALSE(selector.IsZenithProxy(1));
+}
+
 TEST(SourceSelectorTest, SimilarLatenciesKeepTheConfiguredOrder) {
   SourceSelector selector(kReplicas, {}, false);
   selector.ReportReplicaLatency(0, 110ms);
