@@ -4,6 +4,7 @@ import argparse
 import dataclasses
 import json
 import math
+import shlex
 import socket
 import time
 from pathlib import Path
@@ -44,6 +45,9 @@ def add_workers_arguments(parser: argparse.ArgumentParser) -> None:
                         help="seeds the arrival times and job variants; unique per machine")
     parser.add_argument("--linger", type=float, default=0, metavar="SECONDS",
                         help="stay mounted after the last job, to keep serving peers")
+    parser.add_argument("--observer", type=shlex.split, metavar="'COMMAND'",
+                        help="runs with all mount points as arguments, from before the first mount "
+                             "until it gets SIGTERM after --linger")
     parser.add_argument("--output", type=Path, required=True, help="the input of `merge`")
     add_shared_arguments(parser)
     workers.add_arguments(parser)
@@ -63,10 +67,13 @@ def run_workers(arguments: argparse.Namespace) -> None:
     system = ZenithClient(paths, arguments.zenith, arguments.pinned)
     system.url, system.root_key = arguments.url, arguments.trust.resolve()
     first_index = arguments.machine_index * arguments.workers
-    with ProcessGroup(paths.log_directory) as group:
+    with ProcessGroup(paths.log_directory) as group, \
+            ProcessGroup(paths.log_directory) as observer_group:
         storm_workers = [Worker(first_index + offset, system, group, arguments.proxy,
                                 paths.run_directory, arguments)
                          for offset in range(arguments.workers)]
+        observer = arguments.observer and observer_group.start_process(
+            "observer", [*arguments.observer, *(worker.mount_point for worker in storm_workers)])
         delay_s = arguments.start_time - time.time() if arguments.start_time else 0
         if delay_s < 0:
             raise BenchmarkError(f"--start-time passed {-delay_s:.1f} s before the job was ready")
@@ -81,6 +88,10 @@ def run_workers(arguments: argparse.Namespace) -> None:
                          for outcome in outcomes]}))
         print(workers.summarize_outcomes(outcomes), flush=True)
         time.sleep(arguments.linger)
+        if observer:
+            observer.terminate()
+            if observer.wait() != 0:
+                raise BenchmarkError(f"--observer failed: {observer_group.read_log('observer')}")
         for worker in storm_workers:
             worker.unmount()
     if any(outcome.error for outcome in outcomes):

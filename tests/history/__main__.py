@@ -12,7 +12,7 @@ from pathlib import Path
 from .checker import Report, check_history, measure_visibility
 from .events import EventLog, History, load_history, parse_event
 from .publisher import AreaPublisher
-from .reader import MountReader, ReaderOptions
+from .reader import PROBES_PER_BATCH, MountReader, ReaderOptions
 
 
 def _make_stop_event(duration_s: float) -> threading.Event:
@@ -38,8 +38,9 @@ def record_reads(arguments: argparse.Namespace) -> int:
     log, stop = EventLog(arguments.events), _make_stop_event(arguments.duration)
     readers = [MountReader(ReaderOptions(
         arguments.name if len(arguments.mountpoints) == 1 else f"{arguments.name}-{index}",
-        mountpoint.absolute(), arguments.areas, arguments.seed, arguments.threads,
-        arguments.batch_interval, arguments.job_interval, arguments.manual_switch), log, stop)
+        mountpoint.absolute(), arguments.areas, arguments.seed + index, arguments.threads,
+        arguments.batch_interval, arguments.job_interval, arguments.manual_switch,
+        arguments.probes_per_batch), log, stop)
         for index, mountpoint in enumerate(arguments.mountpoints)]
     with concurrent.futures.ThreadPoolExecutor(len(readers)) as executor:
         list(executor.map(MountReader.run, readers))
@@ -133,7 +134,8 @@ def _build_parser() -> argparse.ArgumentParser:
     read.add_argument("mountpoints", type=Path, nargs="+")
     read.add_argument("--seed", type=int, default=0)
     read.add_argument("--threads", type=int, default=2, help="per mount")
-    read.add_argument("--batch-interval", type=float, default=0.01, help="seconds per 40 probes")
+    read.add_argument("--batch-interval", type=float, default=0.01, help="seconds between batches")
+    read.add_argument("--probes-per-batch", type=int, default=PROBES_PER_BATCH)
     read.add_argument("--job-interval", type=float, default=1, help="seconds; 0: no pinned jobs")
     read.add_argument("--manual-switch", action="store_true", help="also run `zenith switch`")
     audit.add_argument("url")

@@ -1,6 +1,7 @@
 """Checks that mounts keep answering and keep up: freshness, availability and bounded failure."""
 
 import bisect
+import collections
 from typing import Iterator, Union
 
 from .commands import HANG_TIMEOUT_S
@@ -18,24 +19,27 @@ DISCONNECTION_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED"})
 HARMLESS_FAULTS = frozenset({"clock_jump"})
 
 
-def _list_revision_samples(timeline: Timeline, mount: str) -> list[tuple[float, float, int]]:
-    """Returns (start, end, revision) of every read that shows what `mount` has adopted."""
+def _list_revision_samples(timeline: Timeline) -> dict[str, list[tuple[float, float, int]]]:
+    """Returns, by mount, (start, end, revision) of every read that shows what it has adopted."""
     history = timeline.history
-    samples = [(job.start, job.end, job.revisions[0]) for job in history.get_events(Job)
-               if job.mount == mount and job.requested_revision is None]
-    if not any(session.mount == mount and session.manual_switch
-               for session in history.get_events(Session)):
-        samples += [(read.start, read.end, read.revision)
-                    for read in history.get_events(RevisionRead) if read.mount == mount]
-    return sorted(samples)
+    manual = {session.mount for session in history.get_events(Session) if session.manual_switch}
+    samples = collections.defaultdict(list)
+    for job in history.get_events(Job):
+        if job.requested_revision is None:
+            samples[job.mount].append((job.start, job.end, job.revisions[0]))
+    for read in history.get_events(RevisionRead):
+        if read.mount not in manual:
+            samples[read.mount].append((read.start, read.end, read.revision))
+    return samples
 
 
 def check_freshness(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks the bound wherever a replica, a mount and its proxies were all free of faults."""
     manifests = [served for served in timeline.history.get_events(ServedManifest)
                  if served.is_replica and not served.verification_error]
+    samples_by_mount = _list_revision_samples(timeline)
     for route in timeline.history.get_events(Route):
-        samples = _list_revision_samples(timeline, route.mount)
+        samples = sorted(samples_by_mount[route.mount])
         reported_index = -1
         for served in manifests:
             deadline = served.end + route.freshness_bound_s + timeline.clock_skew_s

@@ -40,6 +40,7 @@ class ReaderOptions:
     batch_interval_s: float = 0.01
     job_interval_s: float = 1.0
     manual_switch: bool = False
+    probes_per_batch: int = PROBES_PER_BATCH
 
 
 class LiveSession:
@@ -89,7 +90,7 @@ class LiveSession:
             # A few probes repeated in a tight loop hit a switch more often than many probes do.
             batch = generator.sample(indexes, generator.choice((2, 8, PROBES_PER_BATCH)))
             revision = self._sample_revision()
-            for position in range(PROBES_PER_BATCH):
+            for position in range(self._options.probes_per_batch):
                 if revision is None:
                     break
                 revision = self._observe(batch[position % len(batch)], revision, generator,
