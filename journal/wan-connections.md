@@ -63,6 +63,9 @@ the 0.8 s is paid again whenever concurrency passes its previous maximum, and so
 | torch with a profile | 8.9, 9.0 | 8.1, 9.9 | 7.7, 9.8 |
 | root with a profile | 17.9, 18.1 | 18.2, 19.8 | 17.0, 17.5 |
 
+The final version at 1 Gbit/s, in one run of `wan-miss` on a busy machine: first miss 267 ms, later ones 166 to 184 ms,
+196 ms during hints, and hints at 682 Mbit/s. So demand is faster and bulk a tenth slower than with `baseline`.
+
 Padding gains about a second. The other two changes are within this noise, and so was starting at 8 packs instead of 16.
 
 ## Not done

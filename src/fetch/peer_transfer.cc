@@ -121,7 +121,7 @@ void PeerTransfer::HandlePeerResponse(StatusOr<HttpClientResponse> response, Dur
   const int http_status = response.ok() ? response->status : 0;
   // An honest peer holds a request for kMaxPeerHoldTime first.
   if (http_status == kStillWaitingStatus && elapsed > kMaxPeerHoldTime / 2) {
-    std::ranges::rotate(peer_addresses_, peer_addresses_.begin() + 1);
+    std::rotate(peer_addresses_.begin(), peer_addresses_.begin() + 1, peer_addresses_.end());
     return AskNextPeer();
   }
   Status status = response.status();
