@@ -1,7 +1,10 @@
 #include "replica/repository.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/logging.h"
@@ -10,11 +13,31 @@
 namespace zenith {
 namespace {
 
-// Changes whenever `path` is copied or restored, because no tool can set an inode's ctime.
-StatusOr<std::string> GetFileFingerprint(const std::string& path) {
+StatusOr<struct stat> GetAttributes(const std::string& path) {
   struct stat info {};
   if (stat(path.c_str(), &info) != 0) return ErrnoError(errno, "cannot stat " + Quote(path));
+  return info;
+}
+
+int64_t ToNanoseconds(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+// Changes whenever `path` is copied or restored, because no tool can set an inode's ctime.
+StatusOr<std::string> GetFileFingerprint(const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(const struct stat info, GetAttributes(path));
   return fmt::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
+}
+
+// Static web servers and rsync compare mtimes in whole seconds, and would take two manifests of one
+// second for the same. So each gets a later second than its predecessor, even if that is ahead.
+Status ReplaceManifest(FileSystem& file_system, const std::string& path, std::string_view text) {
+  const StatusOr<struct stat> previous = GetAttributes(path);
+  ZENITH_RETURN_IF_ERROR(WriteFileDurably(file_system, path, text));
+  const StatusOr<struct stat> current = GetAttributes(path);
+  if (previous.ok() && current.ok() && current->st_mtime <= previous->st_mtime) {
+    const std::array<timespec, 2> times = {{{0, UTIME_OMIT}, {previous->st_mtime + 1, 0}}};
+    utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -101,6 +124,9 @@ Status Repository::DetectRestoredCopy() {
   is_restored_copy_ = (!has_same_identity && head_ != nullptr) ||
                       !absl::IsNotFound(file_system_.GetFileInfo(marker_path).status());
   if (has_same_identity) return OkStatus();
+  // A commit takes a present object for durable, but cp, tar and rsync do not flush what they copy.
+  ZENITH_ASSIGN_OR_RETURN(const auto buckets, file_system_.ListDirectory(directory_ + "/objects"));
+  if (!buckets.empty()) ZENITH_RETURN_IF_ERROR(file_system_.SyncFileSystem(directory_));
   // On a full disk these writes fail, and the next start reaches the same conclusion.
   if (!is_restored_copy_ || WriteFileDurably(file_system_, marker_path, "").ok()) {
     WriteFileDurably(file_system_, identity_path, fingerprint).IgnoreError();
@@ -116,9 +142,11 @@ void Repository::MarkCaughtUp() {
 
 Status Repository::DetectChangesSinceCommit() {
   if (head_ == nullptr) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(const FileInfo manifest_info, file_system_.GetFileInfo(manifest_path_));
+  ZENITH_ASSIGN_OR_RETURN(const struct stat info, GetAttributes(manifest_path_));
+  // ReplaceManifest may have advanced the mtime, and a later chmod the ctime.
+  const int64_t commit_time_ns = std::min(ToNanoseconds(info.st_mtim), ToNanoseconds(info.st_ctim));
   ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects_->GetLastChangeTimeNs());
-  has_changed_since_commit_ = is_restored_copy_ || change_time_ns > manifest_info.mtime_ns;
+  has_changed_since_commit_ = is_restored_copy_ || change_time_ns > commit_time_ns;
   return OkStatus();
 }
 
@@ -178,7 +206,7 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
   const std::shared_ptr<const RepositoryHead> previous = GetHead();
   if (previous == nullptr || previous->text != manifest_text) {
     if (previous != nullptr) ZENITH_RETURN_IF_ERROR(retired_manifests_.Add(previous->text));
-    ZENITH_RETURN_IF_ERROR(WriteFileDurably(file_system_, manifest_path_, manifest_text));
+    ZENITH_RETURN_IF_ERROR(ReplaceManifest(file_system_, manifest_path_, manifest_text));
   }
   complete_set_->Add(completed);
   const std::lock_guard head_lock(head_mutex_);

@@ -68,6 +68,33 @@ TEST_F(RepositoryTest, CommitCostFollowsTheChangeAcrossRestart) {
   EXPECT_OK(VerifyHead(*repository_));
 }
 
+TEST_F(RepositoryTest, CommitOnUnflushedCopySurvivesPowerLoss) {
+  const std::string manifest = publisher_.Publish({{"a", 1}});
+  for (const auto& [hash, bytes] : publisher_.objects().GetObjects()) {
+    const std::string path = directory_.GetPath("repository/" + GetObjectPath(hash));
+    ASSERT_OK(file_system_.CreateDirectories(GetParentPath(path)));
+    ASSERT_OK(file_system_.OpenFile(path, OpenMode::kCreateNew).value()->WriteAt(0, bytes));
+  }
+  Reopen();
+  ASSERT_OK(Sync(manifest));
+  repository_.reset();
+  file_system_.SimulatePowerLoss();
+  Reopen();
+  ASSERT_NE(repository_->GetHead(), nullptr);
+  EXPECT_OK(VerifyHead(*repository_));
+}
+
+TEST_F(RepositoryTest, EveryManifestHasLaterMtimeInSeconds) {
+  Reopen();
+  int64_t previous_seconds = 0;
+  for (int seed = 0; seed < 5; ++seed) {
+    ASSERT_OK(Sync(publisher_.Publish({{"a", seed}})));
+    const FileInfo info = file_system_.GetFileInfo(repository_->directory() + "/manifest").value();
+    const int64_t seconds = info.mtime_ns / 1'000'000'000;
+    EXPECT_GT(seconds, std::exchange(previous_seconds, seconds));
+  }
+}
+
 TEST_F(RepositoryTest, PowerLossAtAnyStepLeavesCompleteRevisionAndSyncResumes) {
   const std::string first = publisher_.Publish({{"a", 1}});
   const std::string second = publisher_.Publish({{"a", 1}, {"b", 2}});
