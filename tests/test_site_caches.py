@@ -1,16 +1,29 @@
 """Stock Squid and nginx between Zenith's parts, configured by the shipped examples."""
 
 import concurrent.futures
+import contextlib
 import http.client
+import os
 import random
+import shutil
 import subprocess
+import sys
+import time
 import types
 
 import pytest
 
-from harness import describe_tree, find_free_port, run_zenith, wait_until, write_tree
+from harness import (
+    ZENITH_BINARY,
+    Cluster,
+    describe_tree,
+    find_free_port,
+    run_zenith,
+    wait_until,
+    write_tree,
+)
 from harness.counting_server import CountingServer
-from harness.third_party import load_example, run_nginx, run_nginx_cache, run_squid
+from harness.third_party import load_example, run_nginx, run_nginx_cache, run_server, run_squid
 
 CONTENTS = {f"lib/{index}": random.Random(index).randbytes(300_000) for index in range(30)}
 
@@ -111,3 +124,47 @@ def test_https_needs_a_trusted_certificate(cluster, https_replica, monkeypatch):
     assert run_zenith(*command).stdout == "first"
     follower = cluster.start_replica(upstreams=[https_replica])
     wait_until(lambda: follower.get_revision() == 1, "the replica that follows over HTTPS")
+
+
+def test_ca_file_replaces_the_certificates_of_the_system(cluster, https_replica, tmp_path):
+    system_directory, other_certificate = tmp_path / "certs", tmp_path / "other.pem"
+    system_directory.mkdir()
+    shutil.copy(https_replica.certificate, system_directory / "ca-certificates.crt")
+    subprocess.run(["openssl", "rehash", system_directory], check=True)
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=other -keyout /dev/null -out"
+    subprocess.run([*command.split(), other_certificate], check=True, capture_output=True)
+
+    def read_file(*environment):
+        script = 'mount --bind "$0" /etc/ssl/certs && exec env -u SSL_CERT_FILE "$@"'
+        command = ["unshare", "-rm", "sh", "-c", script, system_directory, *environment]
+        command += [ZENITH_BINARY, "cat", https_replica.url, "/release/file", "--timeout", "2s"]
+        return subprocess.run([*command, "--trust", cluster.trust_key], capture_output=True)
+
+    assert read_file().stdout == b"first"
+    assert b"certificate" in read_file(f"SSL_CERT_FILE={other_certificate}").stderr
+
+
+def test_squid_in_front_of_a_server_that_sends_no_lifetime(tmp_path):
+    """Squid then derives a lifetime from Last-Modified, and revalidates by it."""
+    replica_port, squid_port = find_free_port(), find_free_port()
+    route = {
+        "sources": [f"http://127.0.0.1:{replica_port}"],
+        "proxies": [f"http://127.0.0.1:{squid_port}"],
+    }
+    with contextlib.ExitStack() as stack:
+        cluster = Cluster(tmp_path / "cluster", "--lifetime", "2s")
+        stack.callback(cluster.close)
+        directory = cluster.start_origin().directory
+        os.utime(directory / "manifest", (time.time() - 86400,) * 2)
+        command = [sys.executable, "-m", "http.server", "-b", "127.0.0.1", "-d", directory]
+        stack.enter_context(run_server([*command, str(replica_port)], replica_port))
+        stack.enter_context(run_squid([replica_port], tmp_path / "cache", squid_port))
+        cluster.start_mount(**route).stop()
+        revision = cluster.publish({"file": "new"}, "/release")["revision"]
+        time.sleep(3)  # Squid's copy of the manifest is now older than its lifetime.
+        assert cluster.start_mount("--switch", "manual", **route).get_revision() == revision
+        mount = cluster.start_mount(**route)
+        for index in range(6):  # Several of these fall in one second.
+            cluster.publish({"file": str(index)}, "/release")
+            run_zenith("switch", mount.path)
+        mount.wait_for_revision(cluster.publish({"file": "last"}, "/release")["revision"])

@@ -115,6 +115,12 @@ void ManifestSearch::HandleReply(Reply reply) {
   const MonotonicTime arrival_time = GetMonotonicTime();
   const Status status =
       reply.manifest.ok() ? VerifyReply(replica, reply.manifest->text) : reply.manifest.status();
+  if (status.ok() && !reply.request.bypass_cache && !reply.request.allow_stale &&
+      reply.manifest->age >= std::chrono::seconds(newest_->manifest.lifetime_seconds)) {
+    // A cache may keep a manifest for days if a static server sent no max-age (RFC 9111, 4.2.2).
+    deadline_ = std::min(deadline_, arrival_time + kWaitForMajority);
+    return SendRequest({.replica = replica, .bypass_cache = true}, reply.retry_count);
+  }
   if (status.ok()) {
     verified_replicas_.insert(replica);
     failed_replicas_.erase(replica);

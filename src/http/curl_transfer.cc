@@ -24,6 +24,16 @@ std::chrono::microseconds GetTime(CURL* handle, CURLINFO kind) {
   return std::chrono::microseconds(microseconds);
 }
 
+// With its default certificate directory, libcurl would trust the system's authorities besides
+// `ca_file`, and would parse the whole certificate file again for every connection.
+void ConfigureTrust(CURL* handle, const std::string& ca_file) {
+  const char* path = ca_file.c_str();
+  if (ca_file.empty()) curl_easy_getinfo(handle, CURLINFO_CAINFO, &path);
+  if (path == nullptr) return;
+  curl_easy_setopt(handle, CURLOPT_CAINFO, path);
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+}
+
 }  // namespace
 
 CurlTransfer::CurlTransfer(HttpClientRequest request, HttpClient::Callback callback,
@@ -62,7 +72,7 @@ absl::Status CurlTransfer::Configure(CURL* handle, const HttpClientOptions& opti
   curl_easy_setopt(handle, CURLOPT_HEADERDATA, this);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &ReceiveBodyBytes);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, this);
-  if (!options.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, options.ca_file.c_str());
+  ConfigureTrust(handle, options.ca_file);
   return absl::OkStatus();
 }
 
