@@ -114,6 +114,14 @@ bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, co
   return id != 0;
 }
 
+bool InodeTable::RetainNode(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  NodeRecord& record = graph_.GetRecord(id);
+  if (record.kind == NodeKind::kFree || record.lookup_count == 0) return false;
+  ++record.lookup_count;
+  return true;
+}
+
 void InodeTable::ForgetLookups(NodeId id, uint64_t lookup_count) {
   const std::lock_guard lock(mutex_);
   NodeRecord& record = graph_.GetRecord(id);

@@ -73,6 +73,8 @@ class InodeTable {
   NodeId AddRevisionLookup(const Revision& revision);
   // Returns true if the kernel may cache the absence of the child `name`.
   bool AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key);
+  // Counts one more lookup of `id`, which may be free. Returns false if the kernel holds none.
+  bool RetainNode(NodeId id);
   void ForgetLookups(NodeId id, uint64_t lookup_count);
 
   // Returns true if the kernel may cache the attributes of `node` that are sent to `thread_id`.

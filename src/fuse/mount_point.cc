@@ -163,6 +163,19 @@ Status SetKernelReadAhead(dev_t device_number, uint64_t read_ahead_bytes) {
   return file->WriteAt(0, std::to_string(read_ahead_bytes / kKiB));
 }
 
+Status DropUnusedInodes(const std::string& mount_point, dev_t device_number) {
+  ZENITH_ASSIGN_OR_RETURN(const dev_t current_device, GetDeviceNumber(mount_point));
+  if (current_device != device_number) return NotFoundError("{} is unmounted", Quote(mount_point));
+  // Every reconfiguration prunes the unused dentries, even one that changes no option. Unlike an
+  // invalidation, it leaves working directories and nested mounts alone.
+  const FileDescriptor context(fspick(AT_FDCWD, mount_point.c_str(), FSPICK_CLOEXEC));
+  if (!context.is_valid() ||
+      fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) != 0) {
+    return ErrnoError(errno, fmt::format("reconfigure {}", Quote(mount_point)));
+  }
+  return OkStatus();
+}
+
 Status UnmountFileSystem(const std::string& mount_point, dev_t device_number) {
   const StatusOr<dev_t> current_device = GetDeviceNumber(mount_point);
   if (!current_device.ok() || *current_device != device_number) return OkStatus();

@@ -40,6 +40,10 @@ StatusOr<dev_t> GetDeviceNumber(const std::string& path);
 // Sets the kernel's read-ahead window for the mount. Only root may; call before the INIT reply.
 Status SetKernelReadAhead(dev_t device_number, uint64_t read_ahead_bytes);
 
+// Makes the kernel drop the inodes of the mount that no process uses, with their cached pages.
+// Needs CAP_SYS_ADMIN. Takes time in proportion to their number.
+Status DropUnusedInodes(const std::string& mount_point, dev_t device_number);
+
 // Detaches the mount at `mount_point` even if it is in use, provided it is device `device_number`.
 Status UnmountFileSystem(const std::string& mount_point, dev_t device_number);
 

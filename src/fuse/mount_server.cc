@@ -2,13 +2,22 @@
 
 #include <functional>
 
+#include "base/logging.h"
 #include "base/metrics.h"
+#include "fuse/mount_point.h"
 
 namespace zenith {
+namespace {
+
+// The inodes may be in use, or their FORGET requests still queued.
+constexpr Duration kMinInodeDropInterval = std::chrono::seconds(30);
+
+}  // namespace
 
 MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor,
                          SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
+      device_number_(state->device_number),
       context_{*client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}},
       gate_(options_.mount_point, options_.drain_time),
       switcher_(&context_, &gate_),
@@ -18,7 +27,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       loop_(context_.channel, &state->journal, options_.scheduling,
             std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1) {
-  loop_.Start(options_.fail_pending_requests);
+  loop_.Start(context_.table, options_.fail_pending_requests);
   client->SetAdoptionCallback([this](const Revision&) {
     if (options_.switch_automatically) ScheduleBackgroundWork();
   });
@@ -40,7 +49,19 @@ void MountServer::RunMaintenance() {
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
   const bool is_behind =
       options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
-  if (is_behind || reaper_.HasExcessTrees()) ScheduleBackgroundWork();
+  if (is_behind || reaper_.HasExcessTrees() || HasExcessInodes()) ScheduleBackgroundWork();
+}
+
+bool MountServer::HasExcessInodes() const {
+  return context_.table.GetNodeCount() > options_.max_inode_count &&
+         GetMonotonicTime() >= next_inode_drop_time_.load();
+}
+
+void MountServer::DropExcessInodes() {
+  const size_t inode_count = context_.table.GetNodeCount();
+  const Status status = DropUnusedInodes(options_.mount_point, device_number_);
+  if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
+  next_inode_drop_time_ = GetMonotonicTime() + kMinInodeDropInterval;
 }
 
 void MountServer::ScheduleBackgroundWork() {
@@ -50,6 +71,7 @@ void MountServer::ScheduleBackgroundWork() {
     if (options_.switch_automatically)
       switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
     if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
+    if (HasExcessInodes()) DropExcessInodes();
   });
 }
 

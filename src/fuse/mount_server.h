@@ -18,6 +18,9 @@ struct MountServerOptions {
   Duration drain_time = std::chrono::milliseconds(20);     // See LinkGate.
   Duration min_tree_idle_time = std::chrono::seconds(10);  // See RevisionReaper.
   bool fail_pending_requests = false;                      // See RequestLoop::Start.
+  // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when memory is
+  // short, which on a large machine is after the inode table is full (13 million longest names).
+  size_t max_inode_count = 8'000'000;
   ControlHooks hooks;
   std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
 };
@@ -33,8 +36,8 @@ class MountServer {
   // Stops `client`, so that the requests in progress end.
   ~MountServer();
 
-  // Call about once a second. Retries a failed switch, drops unused pinned trees and updates the
-  // metrics. Never blocks.
+  // Call about once a second. Retries a failed switch, drops unused pinned trees and inodes, and
+  // updates the metrics. Never blocks.
   void RunMaintenance();
 
   RevisionSwitcher& switcher() { return switcher_; }
@@ -42,8 +45,12 @@ class MountServer {
 
  private:
   void ScheduleBackgroundWork();
+  bool HasExcessInodes() const;
+  void DropExcessInodes();
 
   const MountServerOptions options_;
+  const dev_t device_number_;
+  std::atomic<MonotonicTime> next_inode_drop_time_ = MonotonicTime();
   MountContext context_;
   LinkGate gate_;
   RevisionSwitcher switcher_;

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <filesystem>
 #include <future>
 
 #include "fuse/control_client.h"
@@ -145,6 +146,24 @@ TEST_F(MountServerTest, InodeCountStaysBoundedOverManyRevisions) {
     return mount_->server().table().GetNodeCount() < 10 * RevisionReaper::kRetainedTreeCount;
   });
   EXPECT_EQ(ReadPath(".zenith/revisions/2/changed"), "release2/file");
+}
+
+TEST_F(MountServerTest, UnusedInodesAreDroppedBeyondTheLimit) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  FakeTree tree = MakeFiles("many/", 2000);
+  tree.insert({"directory/file", "content"});
+  Mount(tree, {.max_inode_count = 1000});
+  const FileDescriptor directory = OpenPath("directory");
+  for (const std::string& name : ListPath("many")) ASSERT_TRUE(OpenPath("many/" + name).is_valid());
+  ASSERT_GT(mount_->server().table().GetNodeCount(), 2000);
+  mount_->server().RunMaintenance();
+  WaitUntil([&] { return mount_->server().table().GetNodeCount() < 100; });
+  EXPECT_EQ(ReadRelativePath(directory, "file"), "content");
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())),
+            GetPath("directory"));
+  EXPECT_EQ(ListPath("many").size(), 2000);
+  EXPECT_NE(mkdir(GetPath("new").c_str(), 0755), 0);
+  EXPECT_EQ(errno, EROFS);
 }
 
 TEST_F(MountServerTest, ControlChannelCarriesLongRepliesAndRefusesBadRequests) {

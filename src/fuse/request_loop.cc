@@ -58,11 +58,11 @@ RequestLoop::~RequestLoop() {
   for (std::thread& reader : readers_) reader.join();
 }
 
-void RequestLoop::Start(bool fail_pending_requests) {
+void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
   fcntl(channel_.descriptor(), F_SETFL, O_NONBLOCK);
   for (const size_t slot_index : journal_.RecoverRequests()) {
     if (!fail_pending_requests) {
-      SubmitSlot(slot_index);
+      ReplaySlot(slot_index, table);
       continue;
     }
     const Request request = journal_.GetRequest(slot_index);
@@ -199,14 +199,29 @@ void RequestLoop::DeferRequest(const Request& request) {
   }
 }
 
-void RequestLoop::SubmitSlot(size_t slot_index) {
+// The kernel holds a request's node only until the reply, which the previous worker may have sent.
+void RequestLoop::ReplaySlot(size_t slot_index, InodeTable& table) {
+  const Request request = journal_.GetRequest(slot_index);
+  const auto node_id = static_cast<NodeId>(request.header().nodeid);
+  if (node_id == 0) {
+    SubmitSlot(slot_index);
+  } else if (table.RetainNode(node_id)) {
+    SubmitSlot(slot_index, [&table, node_id] { table.ForgetLookups(node_id, 1); });
+  } else {
+    channel_.SendError(request, ESTALE);
+    journal_.ReleaseSlot(slot_index);
+  }
+}
+
+void RequestLoop::SubmitSlot(size_t slot_index, std::function<void()> on_handled) {
   const uint32_t opcode = journal_.GetRequest(slot_index).header().opcode;
   ThreadPool& pool = opcode == FUSE_READ    ? data_pool_
                      : opcode == FUSE_IOCTL ? control_pool_
                                             : metadata_pool_;
-  pool.Submit([this, slot_index] {
+  pool.Submit([this, slot_index, on_handled = std::move(on_handled)] {
     handler_(journal_.GetRequest(slot_index), /*may_block=*/true);
     journal_.ReleaseSlot(slot_index);
+    if (on_handled) on_handled();
   });
 }
 

@@ -13,6 +13,7 @@
 #include "base/thread_pool.h"
 #include "fuse/channel.h"
 #include "fuse/core_follower.h"
+#include "fuse/inode_table.h"
 #include "fuse/poll_policy.h"
 #include "fuse/request_journal.h"
 
@@ -44,8 +45,8 @@ class RequestLoop {
   ~RequestLoop();
 
   // Answers the requests that the previous worker left unanswered, with EIO if
-  // `fail_pending_requests` is set, and starts to read new ones.
-  void Start(bool fail_pending_requests);
+  // `fail_pending_requests` is set, and starts to read new ones. `table` must outlive the loop.
+  void Start(InodeTable& table, bool fail_pending_requests);
 
  private:
   void RunReader(size_t reader_index);
@@ -58,7 +59,8 @@ class RequestLoop {
   void ActivateReader(std::unique_lock<std::mutex> lock);
   void HandleBlockingRequest(const Request& request);
   void DeferRequest(const Request& request);
-  void SubmitSlot(size_t slot_index);
+  void ReplaySlot(size_t slot_index, InodeTable& table);
+  void SubmitSlot(size_t slot_index, std::function<void()> on_handled = nullptr);
 
   const Channel& channel_;
   RequestJournal journal_;
