@@ -5,6 +5,7 @@ import json
 import mmap
 import os
 import random
+import resource
 import shutil
 import signal
 import stat
@@ -189,7 +190,18 @@ def test_failed_mount_names_the_cause_and_leaves_nothing(cluster, mount_point, t
         assert not is_mounted(mount_point)
     assert "No such file" in run_mount_command(cluster, tmp_path / "absent", **failure).stderr
     assert "Not a directory" in run_mount_command(cluster, cluster.trust_key, **failure).stderr
-    assert "under the mount point" in run_mount_command(cluster, tmp_path, **failure).stderr
+    (tmp_path / "link").symlink_to(tmp_path)
+    for path in (tmp_path, tmp_path / "link"):
+        assert "under the mount point" in run_mount_command(cluster, path, **failure).stderr
+
+
+def test_file_size_limit_is_an_error_and_no_signal(cluster, mount_point):
+    def limit_file_size():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+
+    cluster.start_origin()
+    options = {"preexec_fn": limit_file_size, "expected_exit_code": 1}
+    assert "File too large" in run_mount_command(cluster, mount_point, **options).stderr
 
 
 def test_status_of_mount_and_servers(running_cluster, tmp_path):

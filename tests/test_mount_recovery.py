@@ -1,6 +1,7 @@
 """A mount survives the death and the upgrade of its processes."""
 
 import contextlib
+import ctypes
 import mmap
 import multiprocessing
 import os
@@ -20,6 +21,8 @@ from harness import ZENITH_BINARY, run_zenith, wait_until
 
 KILL_COUNT = int(os.environ.get("ZENITH_KILL_COUNT", 150))
 FILE_COUNT = 20
+PR_GET_IO_FLUSHER = 58
+PF_MEMALLOC_NOIO = 0x80000
 
 
 def make_content(version, index):
@@ -152,6 +155,32 @@ def test_readers_notice_no_kill_of_the_supervisor_and_no_reload(cluster, mount):
         wait_until(lambda: f" {mount.path} " not in Path("/proc/self/mountinfo").read_text())
     finally:
         mount.kill()
+
+
+def test_takeover_neither_searches_the_mount_nor_inherits_sockets(cluster, monkeypatch):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "/tree")
+    link = cluster.directory / "link"
+    link.symlink_to("mount0/tree")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_LIBRARY_PATH", f"{cluster.directory}/mount0/tree/lib:{link}/lib", ":")
+        mount = cluster.start_mount()
+    try:
+        status = mount.get_status()
+        os.kill(status["supervisor_pid"], signal.SIGKILL)
+        wait_until(lambda: mount.read_log().count("serving revision") == 2, "the next worker")
+        assert (mount.path / "tree/file").read_text() == "content"
+        descriptors = Path(f"/proc/{status['worker_pid']}/fd").iterdir()
+        assert not [path for path in descriptors if os.readlink(path).startswith("socket:")]
+    finally:
+        os.killpg(mount.process.pid, signal.SIGKILL)
+
+
+def test_worker_does_not_reclaim_inodes(mount):
+    if ctypes.CDLL(None).prctl(PR_GET_IO_FLUSHER, *[ctypes.c_ulong(0)] * 4) < 0:
+        pytest.skip("PR_SET_IO_FLUSHER needs CAP_SYS_RESOURCE")
+    statistics = Path(f"/proc/{mount.get_status()['worker_pid']}/stat").read_text()
+    assert int(statistics.rpartition(")")[2].split()[6]) & PF_MEMALLOC_NOIO
 
 
 def test_stalled_request_and_switch_survive_a_kill(cluster):

@@ -111,6 +111,7 @@ int main(int argc, char** argv) {
   // A closed socket becomes EPIPE. A handler, unlike SIG_IGN, is not inherited by executed
   // programs.
   std::signal(SIGPIPE, [](int) {});
+  std::signal(SIGXFSZ, [](int) {});  // Exceeding `ulimit -f` becomes EFBIG.
   try {
     const zenith::Command root = zenith::BuildRootCommand();
     return zenith::CommandLineParser(root).Run(argc, argv);

@@ -56,6 +56,8 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover)
 
   // A start directory that is gone matters only to relative paths, which then fail by themselves.
   std::ignore = chdir(handover.start_directory.c_str());
+  // libcurl opens its sockets without SOCK_CLOEXEC.
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   fcntl(handover.device_descriptor, F_SETFD, 0);
   fcntl(handover.state_descriptor, F_SETFD, 0);
   execve(program.c_str(), arguments.data(), environment.data());

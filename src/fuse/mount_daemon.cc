@@ -13,19 +13,6 @@
 namespace zenith {
 namespace {
 
-// The worker would wait for itself if it used a file under its own mount.
-Status CheckOutsideMount(const std::string& path, const std::string& mount_point) {
-  std::error_code error;
-  const std::filesystem::path directory =
-      std::filesystem::absolute(mount_point, error).lexically_normal() / "";
-  if (!(std::filesystem::path(path).lexically_normal() / "")
-           .string()
-           .starts_with(directory.string()))
-    return OkStatus();
-  return InvalidArgumentError("{} must not be under the mount point {}", Quote(path),
-                              Quote(mount_point));
-}
-
 StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address) {
   if (address.empty()) return nullptr;
   HttpServerOptions options;
@@ -95,9 +82,7 @@ Status RunMountDaemon(MountOptions options) {
   log_path = log_path.empty() ? options.client.cache_directory + "/mount.log"
                               : std::filesystem::absolute(log_path, error).string();
   if (options.launch.mount_point.empty()) return InvalidArgumentError("the mount point is empty");
-  ZENITH_RETURN_IF_ERROR(
-      CheckOutsideMount(options.client.cache_directory, options.launch.mount_point));
-  ZENITH_RETURN_IF_ERROR(CheckOutsideMount(log_path, options.launch.mount_point));
+  options.launch.cache_directory = options.client.cache_directory;
   options.launch.source = options.client.fetch.replica_urls.empty()
                               ? "zenith"
                               : options.client.fetch.replica_urls.front();

@@ -10,6 +10,7 @@
 #include "base/file_system.h"
 #include "base/logging.h"
 #include "fuse/mount_point.h"
+#include "fuse/self_access.h"
 
 namespace zenith {
 namespace {
@@ -24,7 +25,15 @@ Status SuperviseMount(const Handover& handover, SharedState& state, const Worker
   return Supervisor(handover, &state, worker_main, std::move(on_ready)).Run();
 }
 
-Status ResumeMount(const Handover& handover, const WorkerMain& worker_main) {
+Status PreventSelfAccess(const LaunchOptions& options, const std::string& mount_point) {
+  RemoveMountFromEnvironment(mount_point);
+  ZENITH_RETURN_IF_ERROR(CheckOutsideMount(options.cache_directory, mount_point));
+  return CheckOutsideMount(options.log_path, mount_point);
+}
+
+Status ResumeMount(const LaunchOptions& options, const Handover& handover,
+                   const WorkerMain& worker_main) {
+  ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (handover.is_trial) return OkStatus();
@@ -91,13 +100,14 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state,
 
 Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) {
   if (const std::optional<Handover> inherited = TakeHandover())
-    return ResumeMount(*inherited, worker_main);
+    return ResumeMount(options, *inherited, worker_main);
 
   Handover handover;
   std::error_code error;
   handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
   handover.start_directory = std::filesystem::current_path(error);
   ZENITH_ASSIGN_OR_RETURN(handover.mount_point, PrepareMountPoint(options.mount_point));
+  ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   FileDescriptor log_file;
   if (!options.stay_in_foreground) {
     // The caller may be waiting for the end of a pipe that it passed on.

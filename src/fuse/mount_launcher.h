@@ -10,6 +10,7 @@ namespace zenith {
 struct LaunchOptions {
   std::string source;  // What `df` and `mount` show.
   std::string mount_point;
+  std::string cache_directory;  // Like `log_path`, it is refused if it is under the mount point.
   bool stay_in_foreground = false;
   bool allow_other_users = false;
   std::string log_path;  // Replaces standard error in the background.

@@ -31,6 +31,9 @@ WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t superv
       is_crash_looping_(is_crash_looping) {
   handover_.worker_pid = 0;
   prctl(PR_SET_NAME, "zenith");
+  // Memory reclaim in a worker's thread must not evict inodes: from Linux 6.9 until a later fix, it
+  // can wait for a page that this worker has yet to read. Fails without CAP_SYS_RESOURCE.
+  prctl(PR_SET_IO_FLUSHER, 1L, 0L, 0L, 0L);
   prctl(PR_SET_PDEATHSIG, kSupervisorDeathSignal);
   const sigset_t signals = MakeSignalSet({SIGTERM});
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
