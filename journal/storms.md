@@ -15,8 +15,8 @@ below the threshold although their sum was not. And the mark on a response only 
 while a worker asks for a pack once or twice. Now the owner answers 421 instead of sending the bytes. A copy costs 2 MiB
 on the LAN, so the threshold can be low and needs no knowledge of the proxies' capacity.
 
-**A new mount did not know its proxies.** With eight partly overlapping jobs, p50 was 5.1 s, 250 workers did not finish
-in time, and one proxy again sent 32 GB against 13. A mount took a proxy for a plain cache until it had answered once, so
+**A new mount did not know its proxies.** With eight partly overlapping jobs, p50 was 5.1 s, 250 results were missing
+at the deadline, and one proxy again sent 32 GB against 13. A mount took a proxy for a plain cache until it had answered once, so
 it asked for whole packs, without hints, spreading or peers; and the slower a proxy was, the more requests went out before
 its first answer. A mount now assumes that its proxies are alike.
 
@@ -24,3 +24,5 @@ its first answer. A mount now assumes that its proxies are alike.
 the proxies reached 15,900 connections, the limit that these machines' 20,000 descriptors allow, nearly all of them idle.
 Servers now close idle connections from three quarters of the limit, before accepting has to pause. Killing a proxy at
 30 s showed nothing in the next 10 s (longest start 2.6 s, against 2.9 s), but made that late tail worse: p99 10.5 s.
+
+Neither of these last two fixes was measured by itself, and the connection limit is a correlation, not a proven cause.
