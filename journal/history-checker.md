@@ -1,0 +1,85 @@
+# Checking the promises from recorded histories
+
+## Problem
+
+The promises concern what happens between processes, under faults, in windows of microseconds. A test written by the
+author of a mechanism shares that author's assumptions. So `tests/history/` was written without reading `src/`: from the
+requirements, the docs, `--help` and observed behaviour. It has its own reader of the stored format, written from
+docs/format.md, which decoded real repositories on its first run. The page had seven inexact spots (equal revisions,
+the end of the key chain, the path of a revision's tree, two extent selectors and others), which went to its author.
+
+## Method, and the options not taken
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| What should a read return? | Content is a pure function of (area, version). Auditors decode each revision from the servers' directories, and the decoded tree must itself equal the function's. | Trusting the revision that `publish` prints: a command with an unknown outcome prints none, and the origin commits empty revisions by itself. |
+| How is a live mount checked? | Each probe lies between two reads of `.zenith/revision`. In start order, each gets the lowest revision that explains it and is not below that of any finished read. If this greedy assignment fails, all do. | Only requiring a match inside the bracket misses "new, then old" during one switch. A general linearizability search is exponential, and needless for a register that only ascends. |
+| How large is a history? | A repeat of a result within one revision is counted and not logged. | Logging all 31 million probes of a long run. |
+| Does a replica hold everything? | Walk its directory after each manifest. | Asking over HTTP: a replica fetches a missing object on demand, which hides the violation. |
+| Network faults | One HTTP relay per directed link, with filters. A partition holds messages, then delivers them late or resets the connection. | Packet filters cannot corrupt a body past the TCP checksum, or replay a manifest. Real packet loss is left to the run on separate machines. |
+| Clock steps | A preloaded library of 50 lines, with the offset in a mapped file. | Setting the machine's clock hits every node at once. libfaketime was not tried. |
+| Full disks | A tmpfs per node, shrunk by a remount. | A filler file costs its size in memory. |
+| I/O errors in a mapping | Copy the mapping with `write`, which returns `EFAULT`. | Touching it from Python, which dies of `SIGBUS`. |
+| Schedule | Rounds of two to four faults, dealt from shuffles of all (role, kind) pairs. | Independent draws leave pairs untested in a one-minute run, and choosing "a node that is free now" makes the sequence depend on timing. |
+
+The seed fixes the faults but not the thread interleaving, so most findings got a deterministic test of their own.
+
+## Violations found
+
+| Finding | Found by | Cause | Test |
+|---|---|---|---|
+| Two mounts adopted a revision more than 6 s after a replica served it (lifetime 5 s, sync interval 1 s). | Long run, seed 102 | A replica announced a revision and went silent. The proxy answers every waiter when any replica delivers, so the client credited the silent one and paid 3 s for each catalog in turn. It is now demoted. | `test_bound_holds_with_the_preferred_replica_frozen[objects stall]` |
+| Behind a plain cache, a mount polled exactly once per lifetime, with no time left for the fetch and the switch. | Log of the freshness test, which passed | It now polls within 0.75 of the lifetime, and limits the age of the cached copy. | `test_bound_holds_behind_a_caching_proxy` |
+| No publish was ever confirmed again. | Short run under ASan, seed 1 | A disk fault hit the only copy of an object of an unconfirmed revision. Replicas could not sync, and the origin kept building on that revision. Losing the whole disk was survivable, but losing one file was not. | `test_origin_continues_after_losing_the_only_copy_of_an_unconfirmed_object` |
+| Repeating an unconfirmed `key rotate` with its publish id, as its message advised, reported that nothing had changed. | The same run | The command checked its arguments against the key list that it had already changed. | `test_unconfirmed_key_rotation_is_confirmed_by_repeating_it` |
+| A replica that restarted on an old disk served revision 3039 after 5060 had been confirmed. | Long run, seed 103 | It took a replayed manifest for the origin's current one: the nonce check did not cover the body. | `test_restored_replica_does_not_take_a_replayed_manifest_for_the_current_one` |
+| After abandoning broken revisions, the origin committed the publisher's retry on an object that it knew to be corrupt. | Long run, seed 104 | The file still existed, so it counted as present. It now counts as absent. | Only the fault run |
+| `gc` expired a revision 3 s after it was current, with `--keep 10s`. | Long run, seed 106 | The origin's clock had been set back when its successor was committed. Retention now uses the running maximum of the publish times. | Only the fault run, which permits the resulting `EIO` |
+| Both processes of a mount leaked 50 bytes and exited with 1 under ASan. | Short run under ASan | The mount point string that libfuse keeps in `fuse_session_mount`; now exempt from the leak check. | `test_faults.py` with ASan |
+| TSan reported races on `absl::Status`. | Short run under TSan | Not a race: Debian's Abseil is not instrumented, so its reference count is invisible. Now suppressed. | `test_faults.py` with TSan |
+
+No run has shown a wrong byte, a mixed or backward revision, a lost confirmed publish or a premature manifest.
+
+## Where the checker was wrong
+
+- It reported five lost publishes in 528 faults. In each, a newer version appeared in a revision below the one that its
+  command reported: the first commit was unconfirmed and lost with the origin's disk, and the retry was confirmed. The
+  check now accepts a write in revisions before its confirmed one. An older version after a confirmation is still a violation.
+  The author of the origin reviewed this change.
+- It required a mount with a damaged cache to start while all of its sources sent corrupt replies. The driver now
+  retries that start. A mount with an intact cache must still start at the first attempt.
+- It treated one `ESTALE` as an unexpected error. A file had replaced a directory between `opendir` and `readdir`, which
+  docs/workers.md describes. That result now counts as a straddling walk, only for the listing of a path that changes its
+  type and only if the revision changed during the probe.
+- The first freshness tests removed the whole query to disable long polling, and with it the nonce that protects a
+  replica from replayed replies. They now set `wait=0`.
+- With a load average above 100, the auditors stalled for 6.5 s and never saw a revision that `gc` then expired (the clock
+  finding above). That gave 16 reports of a revision "which no server stored". The driver now records the origin's
+  revisions before each `gc`; the checks are unchanged.
+- A relative `ZENITH_BINARY` broke in the readers' working directory, and their threads died silently. An exception in a
+  recorder now fails the history.
+- In the first run on separate machines, the start script took a dying process for a live one and left half of the mounts
+  down after a power loss. The checker reported that they ran no job.
+
+## Runs
+
+| Commit | Run | Faults | Switches | Live reads | Jobs | Straddling walks (in neither revision) | Findings in the product |
+|---|---|---|---|---|---|---|---|
+| c2f5947 | Seeds 101 to 110, one machine of 6 cores each | 1,562 | 11,494 | 31 million | 3,683 | 4,488 (0), and the `ESTALE` above | Freshness |
+| c2f5947 | 14 machines; 6 of 12 mounts after the first minute | 35 | 1,970 | not counted | 449 | not counted | None |
+| 2902da7 | Seeds 101 to 108, 32 shared cores at a load of up to 120 | 2,501 | 10,718 | 27 million | 5,297 | 3,258 (3) | Catch-up, the corrupt object, retention |
+| f7d028c | Seeds 101 to 112, one machine of 6 cores each | 1,843 | 13,551 | 36 million | 4,237 | 5,817 (1) | None |
+| f7d028c | 14 machines, 12 mounts | 27 | 1,765 | 2.8 million | 490 | 338 (1) | None |
+
+On separate machines, a power loss counts once for each mount on the machine. Time from the confirmation to the last mount,
+without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
+
+## Not covered
+
+- The runs never kill the supervisor of a mount alone, revoke a stolen key, or put Squid in front of the mounts; other
+  tests do.
+- The relays do not sit between peers, so peers suffer process and disk faults only.
+- An old disk is a restored copy, which a server can detect. A rollback of the block device is not simulated.
+- Power loss needs separate machines; the local run's SIGKILL keeps unsynced writes.
+- If a fault corrupts an uploaded object that nobody reads before its commit, and the fault is over by then, the origin's
+  audit would report it. No run has done so.
