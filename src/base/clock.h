@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <mutex>
 #include <stop_token>
+#include <thread>
 
 namespace zenith {
 
@@ -31,6 +32,18 @@ inline bool SleepUnlessStopped(Duration duration, const std::stop_token& stop_to
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
   return !stop_token.stop_requested();
+}
+
+// Calls `condition` every `interval` until it is true. Returns false if `timeout` passes first.
+template <typename Condition>
+bool PollUntil(const Condition& condition, Duration timeout,
+               Duration interval = std::chrono::milliseconds(10)) {
+  const MonotonicTime start_time = GetMonotonicTime();
+  while (!condition()) {
+    if (GetMonotonicTime() - start_time >= timeout) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
 }
 
 inline double ToSeconds(Duration duration) {

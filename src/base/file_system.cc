@@ -179,6 +179,16 @@ StatusOr<FileDescriptor> LockFile(const std::string& path) {
   return FailedPreconditionError("{} is locked by another process", Quote(path));
 }
 
+StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout) {
+  StatusOr<FileDescriptor> lock;
+  const auto try_lock = [&] {
+    lock = LockFile(path);
+    return !absl::IsFailedPrecondition(lock.status());
+  };
+  PollUntil(try_lock, timeout);
+  return lock;
+}
+
 std::string GetParentPath(const std::string& path) {
   const std::filesystem::path parent = std::filesystem::path(path).parent_path();
   return parent.empty() ? "." : parent.string();

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
@@ -88,6 +89,8 @@ Status WriteFileDurably(FileSystem& file_system, const std::string& path, std::s
 // Takes an exclusive flock on `path`, creating it. The lock lasts as long as the descriptor.
 // Returns kFailedPrecondition if another process holds it.
 StatusOr<FileDescriptor> LockFile(const std::string& path);
+// As LockFile, but waits up to `timeout` for another process to release the lock.
+StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout);
 
 // Returns the directory that holds `path`; "." for a bare name.
 std::string GetParentPath(const std::string& path);

@@ -1,5 +1,6 @@
 #include "cli/browse_options.h"
 #include "cli/client_options.h"
+#include "cli/record_output.h"
 
 namespace zenith {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/json.h"
 #include "cli/command.h"
-#include "cli/server_options.h"
+#include "cli/repository_options.h"
 #include "replica/check_target.h"
 
 namespace zenith {

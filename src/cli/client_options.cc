@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "cli/repository_options.h"
+
 namespace zenith {
 
 void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root) {
@@ -12,13 +14,7 @@ void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trus
                          return OkStatus();
                        })
       .SetRequired();
-  command
-      .AddCustomOption("--trust", "FILE", "The repository's public root key (root.pub)",
-                       [&trusted_root](const std::string& path) -> Status {
-                         ZENITH_ASSIGN_OR_RETURN(trusted_root, PublicKey::Load(path));
-                         return OkStatus();
-                       })
-      .SetRequired();
+  AddTrustOption(command, trusted_root).SetRequired();
   command.AddOption("--proxy", options.proxy_urls, "A site proxy; repeat to shard over several")
       .SetValueName("URL");
   command.AddFlag("--allow-direct", options.allow_direct,
@@ -38,23 +34,12 @@ void AddClientOptions(Command& command, ClientOptions& options) {
                        })
       .SetRequired();
   command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");
-  command.AddCustomOption("--peer-listen", "HOST:PORT",
-                          "Exchange blocks with the site's other workers; 0.0.0.0:0 picks a port",
-                          [&options](const std::string& address) -> Status {
-                            ZENITH_ASSIGN_OR_RETURN(options.peers.listen_address,
-                                                    ParseHostPort(address));
-                            return OkStatus();
-                          });
+  command.AddParsedOption("--peer-listen", "HOST:PORT", options.peers.listen_address, ParseHostPort,
+                          "Exchange blocks with the site's other workers; 0.0.0.0:0 picks a port");
   command.AddByteSizeOption("--peer-upload-rate", options.peers.upload_bytes_per_second,
                             "Limit of the bytes per second sent to other workers");
-  command
-      .AddCustomOption("--no-prefetch", "",
-                       "Fetch only what is read: no read-ahead, hints or access profiles",
-                       [&options](const std::string& value) {
-                         options.enable_speculation = value != "true";
-                         return OkStatus();
-                       })
-      .is_flag = true;
+  command.AddNegatedFlag("--no-prefetch", options.enable_speculation,
+                         "Fetch only what is read: no read-ahead, hints or access profiles");
 }
 
 }  // namespace zenith

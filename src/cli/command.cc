@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <csignal>
 #include <limits>
 #include <map>
 
@@ -42,12 +41,9 @@ Option& SetDefaultText(Option& option, bool has_default, std::string text) {
   return option;
 }
 
-sigset_t GetTerminationSignals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  return signals;
+StatusOr<bool> ParseFlagValue(const std::string& text) {
+  if (text == "true" || text == "false") return text == "true";
+  return InvalidArgumentError("expected true or false, found {}", Quote(text));
 }
 
 }  // namespace
@@ -107,22 +103,21 @@ Option& Command::AddOption(std::string names, int& target, std::string descripti
 }
 
 Option& Command::AddOption(std::string names, Duration& target, std::string description) {
-  const auto store = [&target](const std::string& text) -> Status {
-    ZENITH_ASSIGN_OR_RETURN(target, ParseDuration(text));
-    return OkStatus();
-  };
   return SetDefaultText(
-      AddCustomOption(std::move(names), "DURATION", std::move(description), store),
+      AddParsedOption(std::move(names), "DURATION", target, ParseDuration, std::move(description)),
       target != Duration::zero(), absl::FormatDuration(absl::FromChrono(target)));
 }
 
+Option& Command::AddOption(std::string names, std::optional<Duration>& target,
+                           std::string description) {
+  return AddParsedOption(std::move(names), "DURATION", target, ParseDuration,
+                         std::move(description));
+}
+
 Option& Command::AddByteSizeOption(std::string names, uint64_t& target, std::string description) {
-  const auto store = [&target](const std::string& text) -> Status {
-    ZENITH_ASSIGN_OR_RETURN(target, ParseByteSize(text));
-    return OkStatus();
-  };
-  return SetDefaultText(AddCustomOption(std::move(names), "SIZE", std::move(description), store),
-                        target != 0, FormatByteSize(target));
+  return SetDefaultText(
+      AddParsedOption(std::move(names), "SIZE", target, ParseByteSize, std::move(description)),
+      target != 0, FormatByteSize(target));
 }
 
 Option& Command::AddChoiceOption(std::string names, std::string& target,
@@ -140,15 +135,19 @@ Option& Command::AddChoiceOption(std::string names, std::string& target,
 }
 
 Option& Command::AddFlag(std::string names, bool& target, std::string description) {
-  Option& option = AddCustomOption(
-      std::move(names), "", std::move(description), [&target](const std::string& text) {
-        if (text != "true" && text != "false") {
-          return InvalidArgumentError("expected true or false, found {}", Quote(text));
-        }
-        target = text == "true";
-        return OkStatus();
-      });
+  Option& option =
+      AddParsedOption(std::move(names), "", target, ParseFlagValue, std::move(description));
   option.is_flag = true;
+  return option;
+}
+
+Option& Command::AddNegatedFlag(std::string names, bool& target, std::string description) {
+  Option& option = AddFlag(std::move(names), target, std::move(description));
+  option.store = [&target](const std::string& text) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_set, ParseFlagValue(text));
+    target = !is_set;
+    return OkStatus();
+  };
   return option;
 }
 
@@ -170,17 +169,6 @@ Command BuildRootCommand() {
     registered.define(root.AddSubcommand(name, registered.summary));
   }
   return root;
-}
-
-void BlockTerminationSignals() {
-  const sigset_t signals = GetTerminationSignals();
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
-
-void WaitForTerminationSignal() {
-  const sigset_t signals = GetTerminationSignals();
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
 }
 
 }  // namespace zenith

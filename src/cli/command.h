@@ -69,10 +69,23 @@ class Command {
   Option& AddOption(std::string names, std::optional<uint64_t>& target, std::string description);
   Option& AddOption(std::string names, int& target, std::string description);  // Non-negative.
   Option& AddOption(std::string names, Duration& target, std::string description);
+  Option& AddOption(std::string names, std::optional<Duration>& target, std::string description);
   Option& AddByteSizeOption(std::string names, uint64_t& target, std::string description);
   Option& AddChoiceOption(std::string names, std::string& target, std::vector<std::string> choices,
                           std::string description);
   Option& AddFlag(std::string names, bool& target, std::string description);
+  // A flag such as --no-prefetch, which sets `target` to false.
+  Option& AddNegatedFlag(std::string names, bool& target, std::string description);
+  // Assigns the value of `parse(text)`, a StatusOr, to `target`.
+  template <typename Target, typename Parser>
+  Option& AddParsedOption(std::string names, std::string value_name, Target& target, Parser parse,
+                          std::string description) {
+    return AddCustomOption(std::move(names), std::move(value_name), std::move(description),
+                           [&target, parse](const std::string& text) -> Status {
+                             ZENITH_ASSIGN_OR_RETURN(target, parse(text));
+                             return OkStatus();
+                           });
+  }
   // For any other type. An error from `store` is a usage error that names the option.
   Option& AddCustomOption(std::string names, std::string value_name, std::string description,
                           std::function<Status(const std::string&)> store);
@@ -115,10 +128,5 @@ class CommandRegistration {
 
 // Returns the "zenith" command with every registered subcommand, sorted by name.
 Command BuildRootCommand();
-
-// Blocks SIGINT and SIGTERM in this thread and in the threads that it starts later. A server calls
-// it before it starts any thread, and then calls WaitForTerminationSignal.
-void BlockTerminationSignals();
-void WaitForTerminationSignal();
 
 }  // namespace zenith

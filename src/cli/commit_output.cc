@@ -21,13 +21,9 @@ Option& AddCommitOptions(Command& command, CommitOptions& options,
   command.AddFlag("-n,--dry-run", client.dry_run, "Check the change without applying it");
   command.AddOption("--retry-timeout", client.retry_timeout,
                     "How long to retry while the origin is unreachable or recovering");
-  command.AddCustomOption(
-      "--confirm-timeout", "DURATION",
-      "How long to wait for the replicas (default: 30s plus the duration of the upload)",
-      [&client](const std::string& text) -> Status {
-        ZENITH_ASSIGN_OR_RETURN(client.confirm_timeout, ParseDuration(text));
-        return OkStatus();
-      });
+  command.AddOption(
+      "--confirm-timeout", client.confirm_timeout,
+      "How long to wait for the replicas (default: 30s plus the duration of the upload)");
   command.AddFlag("--json", options.json, "Print the result as JSON");
   return key_option.SetValueName("FILE").SetRequired();
 }

@@ -1,6 +1,7 @@
 #include "catalog/tree_diff.h"
 #include "cli/browse_options.h"
 #include "cli/client_options.h"
+#include "cli/record_output.h"
 
 namespace zenith {
 namespace {

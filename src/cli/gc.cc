@@ -3,7 +3,7 @@
 
 #include "base/json.h"
 #include "cli/command.h"
-#include "cli/server_options.h"
+#include "cli/repository_options.h"
 #include "origin/gc_client.h"
 
 namespace zenith {
@@ -68,11 +68,8 @@ void DefineGcCommand(Command& command) {
   command.AddFlag("--dry-run", client.dry_run, "Report what would happen, and change nothing");
   command.AddOption("--retry-timeout", client.retry_timeout,
                     "How long to retry an unreachable node");
-  command.AddCustomOption("--confirm-timeout", "DURATION", "How long to wait for the replicas",
-                          [&client](const std::string& text) -> Status {
-                            ZENITH_ASSIGN_OR_RETURN(client.confirm_timeout, ParseDuration(text));
-                            return OkStatus();
-                          });
+  command.AddOption("--confirm-timeout", client.confirm_timeout,
+                    "How long to wait for the replicas");
   command.AddFlag("--json", options->json, "Print the result as JSON");
   command.AddExample("zenith gc http://origin:8000 --key publisher.key --dry-run");
   command.AddExample("zenith gc http://replica1:8000 --key publisher.key --grace 0");

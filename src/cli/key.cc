@@ -6,6 +6,7 @@
 #include "cli/browse_options.h"
 #include "cli/client_options.h"
 #include "cli/commit_output.h"
+#include "cli/record_output.h"
 #include "fetch/latest_manifest.h"
 #include "origin/initialize.h"
 #include "origin/key_list_edits.h"

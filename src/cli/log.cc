@@ -4,6 +4,7 @@
 
 #include "cli/browse_options.h"
 #include "cli/client_options.h"
+#include "cli/record_output.h"
 
 namespace zenith {
 namespace {

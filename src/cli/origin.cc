@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/lifetime_option.h"
+#include "cli/repository_options.h"
 #include "cli/server_options.h"
 #include "origin/origin_server.h"
 

@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "catalog/revision_index.h"
 #include "cli/command.h"
+#include "cli/repository_options.h"
 #include "client/cache_warmer.h"
 #include "fetch/latest_manifest.h"
 #include "fuse/mounted_path.h"
@@ -22,7 +23,7 @@ struct PrefetchOptions {
 
 // The mount point is empty if the target is a URL.
 StatusOr<MountedPath> LocateTarget(const PrefetchOptions& options) {
-  if (options.target.find("://") == std::string::npos) {
+  if (!IsUrl(options.target)) {
     if (!options.path.empty() || !options.trust_path.empty() || !options.proxy_urls.empty()) {
       return InvalidArgumentError("--path, --trust and --proxy go with a URL, not a mounted path");
     }

@@ -151,11 +151,8 @@ void DefinePublishCommand(Command& command) {
                  "A directory, a tar archive, or - for a tar archive on standard input")
       .SetRequired();
   command
-      .AddCustomOption("--path", "PATH", "The subtree that SOURCE replaces; / is the whole tree",
-                       [options](const std::string& text) -> Status {
-                         ZENITH_ASSIGN_OR_RETURN(options->path, ParsePathOption(text));
-                         return OkStatus();
-                       })
+      .AddParsedOption("--path", "PATH", options->path, ParsePathOption,
+                       "The subtree that SOURCE replaces; / is the whole tree")
       .SetRequired();
   command.AddFlag("--overlay", options->overlay, "Keep the entries under --path that SOURCE lacks");
   AddChangeOption(command, *options, PathChange::Type::kPut, "--add", "PATH=SOURCE",

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/repository_options.h"
 #include "cli/server_options.h"
 #include "replica/replica_server.h"
 

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "base/process.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "fuse/pinned_mount.h"
@@ -21,7 +22,7 @@ struct RunOptions {
   std::vector<std::string> command_line;
 };
 
-StatusOr<int> RunPinned(RunOptions& options) {
+StatusOr<int> RunPinned(const RunOptions& options) {
   if (options.selector.number && !options.selector.tag.empty()) {
     fmt::print(stderr, "zenith run: --revision and --tag exclude each other\n");
     return kExitUsage;
@@ -29,9 +30,7 @@ StatusOr<int> RunPinned(RunOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
                           EnterPinnedMount(options.mount_point, options.selector));
   setenv("ZENITH_REVISION", std::to_string(revision).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
-  std::vector<char*> arguments;
-  for (std::string& argument : options.command_line) arguments.push_back(argument.data());
-  arguments.push_back(nullptr);
+  const std::vector<char*> arguments = MakeArgumentVector(options.command_line);
   execvp(arguments[0], arguments.data());
   const int error_number = errno;
   fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(arguments[0])));

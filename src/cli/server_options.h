@@ -1,10 +1,8 @@
-// Options and output that the subcommands which run or maintain a server share.
+// The --listen option and the main thread of the subcommands that run a server.
 #pragma once
 
 #include <string>
-#include <vector>
 
-#include "base/signing.h"
 #include "cli/command.h"
 #include "http/url.h"
 
@@ -13,16 +11,11 @@ namespace zenith {
 // Adds the required option --listen.
 void AddListenOption(Command& command, HostPort& address);
 
-// Adds --trust, which loads the key while the options are parsed.
-Option& AddTrustOption(Command& command, PublicKey& trusted_root);
-
-// Adds a repeatable option whose values may also be separated by commas. Stores normalized URLs.
-Option& AddUrlListOption(Command& command, std::string name, std::vector<std::string>& urls,
-                         std::string description);
+// Blocks SIGINT and SIGTERM in this thread and in the threads that it starts later. A server calls
+// it before it starts any thread, and then calls AnnounceUrlAndWait.
+void BlockTerminationSignals();
 
 // Prints "listening on URL" and returns on SIGINT or SIGTERM.
 void AnnounceUrlAndWait(const std::string& url);
-
-inline bool IsUrl(std::string_view target) { return target.find("://") != std::string_view::npos; }
 
 }  // namespace zenith

@@ -1,7 +1,8 @@
 #include <memory>
 
-#include "cli/browse_options.h"
 #include "cli/commit_output.h"
+#include "cli/record_output.h"
+#include "publish/repository_browser.h"
 
 namespace zenith {
 namespace {

@@ -1,7 +1,5 @@
 #include "client/trust_store.h"
 
-#include <thread>
-
 #include "base/byte_stream.h"
 
 namespace zenith {
@@ -10,22 +8,13 @@ namespace {
 constexpr uint64_t kMaxRecordBytes = 64 * kMiB;
 // Files are padded to a multiple of this, so that a longer record rarely needs more disk space.
 constexpr size_t kPaddingBytes = 16 * kKiB;
-constexpr int kMaxLockAttempts = 1000;
-constexpr std::chrono::milliseconds kLockRetryDelay{10};
+constexpr std::chrono::seconds kLockTimeout{10};
 
 bool IsNewer(const std::optional<VerifiedManifest>& left,
              const std::optional<VerifiedManifest>& right) {
   if (!left || !right) return left.has_value();
   return std::pair(left->key_list.number, left->manifest.revision) >
          std::pair(right->key_list.number, right->manifest.revision);
-}
-
-StatusOr<FileDescriptor> WaitForLock(const std::string& path) {
-  for (int attempt = 1;; ++attempt) {
-    StatusOr<FileDescriptor> lock = LockFile(path);
-    if (!absl::IsFailedPrecondition(lock.status()) || attempt == kMaxLockAttempts) return lock;
-    std::this_thread::sleep_for(kLockRetryDelay);
-  }
 }
 
 }  // namespace
@@ -73,7 +62,8 @@ Status TrustStore::WriteCopy(int copy_index, std::string_view content, bool shou
 
 Status TrustStore::Save(const VerifiedManifest& manifest) {
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
-  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor lock, WaitForLock(directory_ + "/lock"));
+  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor lock,
+                          WaitForFileLock(directory_ + "/lock", kLockTimeout));
   ZENITH_ASSIGN_OR_RETURN(const auto first, LoadFile(GetCopyPath(0)));
   ZENITH_ASSIGN_OR_RETURN(const auto second, LoadFile(GetCopyPath(1)));
   if (IsNewer(first, manifest) || IsNewer(second, manifest)) return OkStatus();

@@ -11,6 +11,7 @@
 #include "base/json.h"
 #include "base/text.h"
 #include "http/client.h"
+#include "http/protocol.h"
 
 namespace zenith {
 
@@ -142,7 +143,7 @@ class ClusterLauncher {
     if (node.role == "mount") return log.find("mounted on ") != std::string::npos;
     if (log.find("listening on ") == std::string::npos) return false;
     if (node.role == "proxy") return true;
-    const auto response = http_.Send({.url = node.address + "/manifest"});
+    const auto response = http_.Send({.url = node.address + std::string(kManifestUrlPath)});
     return response.ok() && response->ToStatus().ok();
   }
 

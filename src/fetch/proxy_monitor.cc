@@ -26,7 +26,7 @@ void ProxyMonitor::ProbeIfSilent(int proxy) {
   }
   state.is_probe_in_flight = true;
   HttpClientRequest request;
-  request.url = selector_.proxy_url(proxy) + "/health";
+  request.url = selector_.proxy_url(proxy) + std::string(kHealthUrlPath);
   request.max_response_bytes = 64 << 10;
   request.total_timeout = kProbeTimeout;
   // Any response shows that the proxy runs: Squid answers this path with status 400.

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/logging.h"
+#include "base/process.h"
 #include "fuse/core_follower.h"
 
 namespace zenith {
@@ -100,10 +101,7 @@ Status Channel::ApplyInvalidations(const InvalidationBatch& batch) const {
   const pid_t child_pid = fork();
   if (child_pid < 0) return ErrnoError(errno, "fork the invalidation process");
   if (child_pid == 0) WriteNotificationsAndExit(descriptor_, batch, parent_pid);
-  int wait_status = 0;
-  if (TEMP_FAILURE_RETRY(waitpid(child_pid, &wait_status, 0)) < 0) {
-    return ErrnoError(errno, "wait for the invalidation process");
-  }
+  ZENITH_ASSIGN_OR_RETURN(const int wait_status, WaitForProcess(child_pid));
   if (WIFSIGNALED(wait_status)) {
     return AbortedError("the invalidation process received signal {}", WTERMSIG(wait_status));
   }

@@ -9,6 +9,7 @@
 
 #include "base/file_system.h"
 #include "base/logging.h"
+#include "base/process.h"
 #include "fuse/mount_point.h"
 #include "fuse/self_access.h"
 

@@ -6,12 +6,10 @@
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <linux/magic.h>
-#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -25,6 +23,7 @@
 
 #include "base/file_system.h"
 #include "base/logging.h"
+#include "base/process.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -51,14 +50,9 @@ std::optional<MountInfo> ParseMountLine(std::string_view line) {
 }
 
 Status RunFusermountUnmount(const std::string& mount_point) {
-  const std::array<const char*, 6> arguments = {"fusermount3",       "-u",   "-z", "--",
-                                                mount_point.c_str(), nullptr};
-  pid_t pid = 0;
-  const int error_number = posix_spawnp(&pid, arguments[0], nullptr, nullptr,
-                                        const_cast<char* const*>(arguments.data()), environ);
-  if (error_number != 0) return ErrnoError(error_number, "run fusermount3");
-  int wait_status = 0;
-  if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0 || wait_status != 0) {
+  ZENITH_ASSIGN_OR_RETURN(const pid_t pid,
+                          SpawnProcess({"fusermount3", "-u", "-z", "--", mount_point}));
+  if (!WaitForSuccessfulExit(pid)) {
     return PermissionDeniedError("fusermount3 could not unmount {}", Quote(mount_point));
   }
   return OkStatus();

@@ -1,7 +1,6 @@
 #include "fuse/recorded_job.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -9,6 +8,7 @@
 #include <filesystem>
 #include <set>
 
+#include "base/process.h"
 #include "fuse/in_process_mount.h"
 #include "fuse/mount_point.h"
 #include "fuse/pinned_mount.h"
@@ -20,23 +20,11 @@ constexpr int kSignalExitBase = 128;
 
 // The job enters its working directory anew, because the new mount may have covered it. An
 // interrupt from the terminal ends only the job, so that this process can clean up.
-StatusOr<int> RunJob(std::vector<std::string>& command_line, const std::string& directory) {
-  std::vector<char*> arguments;
-  for (std::string& argument : command_line) arguments.push_back(argument.data());
-  arguments.push_back(nullptr);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  if (!directory.empty()) posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
-  pid_t process_id = 0;
-  const int error_number =
-      posix_spawnp(&process_id, arguments[0], &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) return ErrnoError(error_number, Quote(arguments[0]));
+StatusOr<int> RunJob(const std::vector<std::string>& command_line, const std::string& directory) {
+  ZENITH_ASSIGN_OR_RETURN(const pid_t pid,
+                          SpawnProcess(command_line, {.working_directory = directory}));
   std::signal(SIGINT, SIG_IGN);
-  int status = 0;
-  while (waitpid(process_id, &status, 0) < 0) {
-    if (errno != EINTR) return ErrnoError(errno, "wait for the job");
-  }
+  ZENITH_ASSIGN_OR_RETURN(const int status, WaitForProcess(pid));
   return WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitBase + WTERMSIG(status);
 }
 
@@ -63,7 +51,7 @@ StatusOr<MountedPath> GuessMount(const std::string& program) {
                               mount_points.size());
 }
 
-StatusOr<int> RunRecordedJob(const MountedPath& mount, std::vector<std::string> command_line,
+StatusOr<int> RunRecordedJob(const MountedPath& mount, const std::vector<std::string>& command_line,
                              ProfileRecorder& recorder) {
   std::error_code error;
   const std::string working_directory = std::filesystem::current_path(error);

@@ -16,7 +16,7 @@ StatusOr<MountedPath> GuessMount(const std::string& program);
 // Runs `command_line` and returns its exit code as a shell would. Reads from the page cache never
 // reach a mount, so the job gets a new one, with empty caches, over mount.mount_point in a private
 // mount namespace. The calling process must have one thread, and stays in that namespace.
-StatusOr<int> RunRecordedJob(const MountedPath& mount, std::vector<std::string> command_line,
+StatusOr<int> RunRecordedJob(const MountedPath& mount, const std::vector<std::string>& command_line,
                              ProfileRecorder& recorder);
 
 }  // namespace zenith

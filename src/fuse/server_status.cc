@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "format/manifest.h"
 #include "http/client.h"
+#include "http/protocol.h"
 #include "http/url.h"
 
 namespace zenith {
@@ -11,9 +12,10 @@ namespace {
 constexpr int kMaxConcurrentRequests = 32;
 constexpr int kMaxJsonDepth = 32;
 
-StatusOr<std::string> FetchBody(HttpClient& client, std::string url, Duration timeout) {
+StatusOr<std::string> FetchBody(HttpClient& client, const Url& base_url, std::string_view path,
+                                Duration timeout) {
   HttpClientRequest request;
-  request.url = std::move(url);
+  request.url = base_url.ToString().append(path);
   request.max_response_bytes = kMiB;
   request.total_timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout);
   ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, client.Send(std::move(request)));
@@ -24,7 +26,7 @@ StatusOr<std::string> FetchBody(HttpClient& client, std::string url, Duration ti
 StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text,
                                      Duration timeout) {
   ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(text));
-  const StatusOr<std::string> body = FetchBody(client, url.ToString() + "/status", timeout);
+  const StatusOr<std::string> body = FetchBody(client, url, kStatusUrlPath, timeout);
   if (body.ok()) {
     // Printing a value recurses, so deep nesting is dropped.
     const auto is_shallow = [](int depth, auto /*event*/, auto& /*value*/) {
@@ -37,7 +39,7 @@ StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text
   if (!absl::IsNotFound(body.status())) return body.status();
   // A static web server has only the manifest.
   ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
-                          FetchBody(client, url.ToString() + "/manifest", timeout));
+                          FetchBody(client, url, kManifestUrlPath, timeout));
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(bytes));
   return nlohmann::json{{"repository", manifest.repository_name},
                         {"revision", manifest.revision},

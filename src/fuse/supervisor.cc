@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "base/process.h"
 #include "base/text.h"
 #include "fuse/mount_point.h"
 
@@ -81,7 +82,7 @@ Status Supervisor::StartWorker() {
 void Supervisor::KillWorker() {
   if (handover_.worker_pid == 0) return;
   kill(handover_.worker_pid, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(handover_.worker_pid, nullptr, 0));
+  WaitForProcess(handover_.worker_pid).IgnoreError();
   handover_.worker_pid = 0;
 }
 
@@ -126,8 +127,7 @@ Status Supervisor::Reload() {
     LogError("{}", ExecuteWithHandover(handover_.program_path, handover_));
     _exit(EXIT_FAILURE);
   }
-  int wait_status = 0;
-  if (TEMP_FAILURE_RETRY(waitpid(trial_pid, &wait_status, 0)) < 0 || wait_status != 0) {
+  if (!WaitForSuccessfulExit(trial_pid)) {
     return FailedPreconditionError("{} cannot take over the mount", Quote(handover_.program_path));
   }
   return ExecuteWithHandover(handover_.program_path, handover_);

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/logging.h"
+#include "base/process.h"
 
 namespace zenith {
 namespace {
@@ -15,13 +16,6 @@ constexpr int kSupervisorDeathSignal = SIGUSR1;
 constexpr int kUnmountSignal = SIGUSR2;
 
 }  // namespace
-
-sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
-  return signals;
-}
 
 WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid,
                              bool is_crash_looping)

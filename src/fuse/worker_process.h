@@ -4,15 +4,12 @@
 
 #include <csignal>
 #include <functional>
-#include <initializer_list>
 #include <string>
 
 #include "fuse/handover.h"
 #include "fuse/shared_state.h"
 
 namespace zenith {
-
-sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers);
 
 // A worker's view of the mount and of its supervisor, which is its parent process.
 class WorkerProcess {

@@ -14,6 +14,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "base/process.h"
 #include "base/status.h"
 #include "http/curl_transfer.h"
 #include "http/message.h"
@@ -112,10 +113,7 @@ class CurlClient final : public HttpClient {
 
   void Run() {
     pthread_setname_np(pthread_self(), "http-client");
-    sigset_t signals;  // OpenSSL writes to sockets without MSG_NOSIGNAL.
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGPIPE);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    BlockSignals({SIGPIPE});  // OpenSSL writes to sockets without MSG_NOSIGNAL.
     while (AddNewTransfers()) {
       int running_count = 0;
       curl_multi_perform(multi_, &running_count);

@@ -18,6 +18,7 @@ namespace zenith {
 // Paths below a repository's base URL.
 inline constexpr std::string_view kManifestUrlPath = "/manifest";
 inline constexpr std::string_view kStatusUrlPath = "/status";
+inline constexpr std::string_view kHealthUrlPath = "/health";
 // kPaddingBytes of zeros, with which a proxy takes a new connection through TCP slow start.
 inline constexpr std::string_view kPaddingUrlPath = "/padding";
 inline constexpr uint64_t kPaddingBytes = kMiB;

@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/metrics.h"
+#include "base/process.h"
 #include "base/thread_pool.h"
 #include "http/connection.h"
 #include "http/protocol.h"
@@ -56,7 +57,7 @@ HttpHandler AddCommonEndpoints(HttpHandler handler, const HttpServerOptions& opt
       if (request.path == kPaddingUrlPath && has_padding)
         return responder.Send(MakePaddingResponse());
       if (request.path == "/metrics") return responder.Send(MakeMetricsResponse());
-      if (request.path == "/health") {
+      if (request.path == kHealthUrlPath) {
         const absl::Status health = check_health ? check_health() : absl::OkStatus();
         return responder.Send(health.ok() ? MakeTextResponse(200, "ok")
                                           : MakeTextResponse(503, std::string(health.message())));
@@ -101,10 +102,7 @@ class LoopThread {
  private:
   void Run() {
     pthread_setname_np(pthread_self(), "http-server");
-    sigset_t signals;  // Unlike send, sendfile has no flag that suppresses SIGPIPE.
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGPIPE);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    BlockSignals({SIGPIPE});  // Unlike send, sendfile has no flag that suppresses SIGPIPE.
     loop_.context.run();
     const std::lock_guard lock(loop_.mailbox->mutex);
     loop_.mailbox->context = nullptr;

@@ -89,7 +89,7 @@ class SiteProxy final : public Proxy {
     if (object) return ServeObject(*std::move(upstream_url), object->hash, request, responder);
     if (resource == kManifestUrlPath)
       return manifests_.HandleRequest(*upstream_url, request, responder);
-    if (resource == kStatusUrlPath || resource == "/health") {
+    if (resource == kStatusUrlPath || resource == kHealthUrlPath) {
       return ForwardStatusRequest(upstream_url->append(resource), responder);
     }
     responder.Send(MakeTextResponse(404, Quote(path) + " is not a part of a repository"));

@@ -4,7 +4,6 @@
 #include <cstring>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/status.h"
@@ -124,16 +123,12 @@ class SegmentedCache final : public DiskCache {
 
   Status LockDirectory() {
     ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
-    const steady_clock::time_point deadline = steady_clock::now() + options_.lock_timeout;
-    StatusOr<FileDescriptor> lock;
-    while (absl::IsFailedPrecondition(
-        (lock = LockFile(options_.directory + "/cache.lock")).status())) {
-      if (steady_clock::now() >= deadline) {
-        return FailedPreconditionError(
-            "cache directory {} is in use by another process; give each process its own",
-            options_.directory);
-      }
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    StatusOr<FileDescriptor> lock =
+        WaitForFileLock(options_.directory + "/cache.lock", options_.lock_timeout);
+    if (absl::IsFailedPrecondition(lock.status())) {
+      return FailedPreconditionError(
+          "cache directory {} is in use by another process; give each process its own",
+          options_.directory);
     }
     ZENITH_ASSIGN_OR_RETURN(directory_lock_, std::move(lock));
     return OkStatus();

@@ -78,11 +78,8 @@ uint64_t GetRequestCount(const std::string& operation) {
 }
 
 void WaitUntil(const std::function<bool()>& condition) {
-  const MonotonicTime deadline = GetMonotonicTime() + std::chrono::minutes(1);
-  while (!condition()) {
-    ASSERT_LT(GetMonotonicTime(), deadline) << "the condition did not become true";
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
+  ASSERT_TRUE(PollUntil(condition, std::chrono::minutes(1), std::chrono::milliseconds(1)))
+      << "the condition did not become true";
 }
 
 FakeTree MakeFiles(const std::string& prefix, int count) {

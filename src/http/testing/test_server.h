@@ -8,8 +8,8 @@
 #include <chrono>
 #include <functional>
 #include <string>
-#include <thread>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "http/server.h"
@@ -24,12 +24,7 @@ inline std::unique_ptr<HttpServer> StartTestServer(HttpHandler handler,
 
 // Returns false if `condition` has not become true within a minute.
 inline bool WaitUntil(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
-  return true;
+  return PollUntil(condition, std::chrono::minutes(1), std::chrono::milliseconds(2));
 }
 
 // A TCP connection that sends exactly the given bytes.

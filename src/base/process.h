@@ -1,0 +1,41 @@
+// Child processes and signal sets. Thread-safe.
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <initializer_list>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace zenith {
+
+struct SpawnOptions {
+  // Empty keeps the caller's working directory.
+  std::string working_directory;
+  // If not negative, the child is detached: it starts a new session, writes standard output and
+  // standard error to this descriptor, reads /dev/null and inherits no other descriptor.
+  int detached_output_descriptor = -1;
+};
+
+// Returns the null-terminated array that exec expects. It points into `arguments`.
+std::vector<char*> MakeArgumentVector(const std::vector<std::string>& arguments);
+
+// Starts `command_line`, whose first element is looked up in PATH.
+StatusOr<pid_t> SpawnProcess(const std::vector<std::string>& command_line,
+                             const SpawnOptions& options = {});
+
+// Blocks until the child `pid` ends, and returns its wait status; see waitpid(2).
+StatusOr<int> WaitForProcess(pid_t pid);
+
+// Blocks until the child `pid` ends, and returns true if it exited with code 0.
+bool WaitForSuccessfulExit(pid_t pid);
+
+sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers);
+
+// Blocks the signals in this thread and in the threads that it starts later.
+void BlockSignals(std::initializer_list<int> signal_numbers);
+
+}  // namespace zenith
