@@ -63,10 +63,11 @@ def test_configuration_error_names_file_line_and_key(tmp_path, line, message):
     assert f"{path}{message}" in run_zenith("proxy", "--config", path, expected_exit_code=2).stderr
 
 
-def test_command_line_overrides_file_saved_on_windows(tmp_path):
+def test_command_line_overrides_file_saved_on_windows(cluster, tmp_path):
+    origin = cluster.start_origin()
     path = tmp_path / "proxy.toml"
     path.write_text(
-        f'cache_dir = "{tmp_path}/cache/"\nlisten = "127.0.0.1:1"\nallow = "http://127.0.0.1:2/"\n',
+        f'cache_dir = "{tmp_path}/cache/"\nlisten = "127.0.0.1:0"\nallow = "{origin.url}/"\n',
         encoding="utf-8-sig",
         newline="\r\n",
     )
