@@ -11,7 +11,7 @@ from .events import Job, Observation, RevisionRead, Session, SwitchCommand
 from .probes import ANSWER_ERRORS, Probe, is_failure
 from .timeline import Counts, Timeline, Violation, group_by
 
-MOVED_PATH_RESULTS = ANSWER_ERRORS | {"ESTALE", model.describe_collection([])}
+MOVED_PATH_RESULTS = ANSWER_ERRORS | {model.describe_collection([])}
 LiveRead = Union[RevisionRead, Observation]
 
 
@@ -33,6 +33,16 @@ def _describe_observation(timeline: Timeline, read: Observation) -> str:
     return f"{read.mount} from {read.start} to {read.end}, expected by revision {expected}"
 
 
+def _is_directory_replaced(timeline: Timeline, read: Observation) -> bool:
+    """Returns whether `read` listed a directory that a file or symlink replaced meanwhile."""
+    probe = timeline.probes[read.probe_index]
+    results = [probe.get_expected_result(timeline.versions[revision])
+               for revision in timeline.list_revisions(read.revision_before, read.revision_after)]
+    return probe.operation == "list" and any(
+        result not in ANSWER_ERRORS and "ENOTDIR" in results[index:]
+        for index, result in enumerate(results))
+
+
 def _check_straddling_walk(
     timeline: Timeline, read: Observation, counts: Counts,
 ) -> Iterator[Violation]:
@@ -41,7 +51,8 @@ def _check_straddling_walk(
     if timeline.find_revision(
             probe, read.result, read.revision_before, read.revision_after) is not None:
         return
-    if read.result in MOVED_PATH_RESULTS:
+    if read.result in MOVED_PATH_RESULTS or (
+            read.result == "ESTALE" and _is_directory_replaced(timeline, read)):
         counts["straddling_walks_in_no_revision"] += 1
         counts[f"straddling_walks_in_no_revision: {probe.operation} {probe.path}"] += 1
     else:

@@ -31,10 +31,12 @@ class FaultInjector:
 
     def __init__(self, deployment: Deployment) -> None:
         self._deployment, self._log = deployment, deployment.log
+        self._faulty_nodes: set[str] = set()  # The nodes of the current round.
 
     def run_round(self, plans: list[PlannedFault]) -> None:
         """Returns once every fault is removed and every server has recovered its lost data."""
         events = [Fault(plan.node, plan.kind, 0.0, 0.0) for plan in plans]
+        self._faulty_nodes = {plan.node for plan in plans}
         try:
             with concurrent.futures.ThreadPoolExecutor(len(plans)) as executor:
                 list(executor.map(self._inject_fault, plans, events))
@@ -42,6 +44,7 @@ class FaultInjector:
                 if event.kind in DATA_LOSS_FAULTS and event.node in self._deployment.auditors:
                     self._wait_for_recovery(self._deployment.nodes[event.node], event)
         finally:
+            self._faulty_nodes = set()
             for event in events:
                 event.end = event.end or get_time()
                 self._log.append(event)
@@ -51,18 +54,30 @@ class FaultInjector:
             self._log.append(ProcessFailure(node.name, get_time(), failure))
 
     def start_node(self, node: Node, disk: str = "kept") -> None:
-        """A mount that has lost its cache may refuse to start while its sources are faulty."""
+        """A mount that has lost its cache may refuse to start while all its sources are faulty.
+
+        Every other start must succeed at the first attempt.
+        """
+        may_refuse = node.role == "mount" and disk != "kept" and self._has_only_faulty_sources(node)
+
         def try_start() -> bool:
             try:
                 node.start()
             except AssertionError:
-                if node.role != "mount" or disk == "kept" or node.process.returncode != 1:
+                if not may_refuse or node.process.returncode != 1:
                     raise
                 node.shut_down()
             return node.is_running()
 
         self._log.append(Restart(node.name, get_time(), disk))
         wait_until(try_start, f"{node.name} to start")
+
+    def _has_only_faulty_sources(self, mount: Node) -> bool:
+        """Returns whether this round has a fault on every proxy of `mount`, or on every replica."""
+        deployment = self._deployment
+        proxies = next(route.proxies for route in deployment.routes if route.mount == mount.name)
+        replicas = [replica.name for replica in deployment.list_nodes("replica")]
+        return any(tier and self._faulty_nodes.issuperset(tier) for tier in (proxies, replicas))
 
     def _inject_fault(self, plan: PlannedFault, event: Fault) -> None:
         time.sleep(plan.delay_s)

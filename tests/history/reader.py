@@ -173,6 +173,7 @@ class LiveSession:
         probe = self._probes[observation.probe_index]
         straddles = observation.revision_before != observation.revision_after
         # A directory that is replaced between `opendir` and `readdir` is documented to be stale.
+        # The checker verifies that a file or symlink did replace it.
         is_replaced_directory = (straddles and probe.is_walk and probe.operation == "list"
                                  and observation.result == "ESTALE")
         if is_failure(observation.result) and not is_replaced_directory:

@@ -17,6 +17,7 @@ PROBES = list_probes(1)
 READ_VERSION = PROBES.index(Probe(0, "read", "version"))
 LIST_NAMES = PROBES.index(Probe(0, "list", "names"))
 WALK_LATEST = PROBES.index(Probe(0, "read", "latest/data", is_walk=True))
+LIST_CYCLE = PROBES.index(Probe(0, "list", "cycle", is_walk=True))
 LAST_REVISION = 3
 
 
@@ -79,6 +80,8 @@ PLANTED_VIOLATIONS = {
         replace_result(make_observation(25, 2, 2, READ_VERSION, 2), "f 644 0 40 bad")]),
     "wrong bytes in a straddling walk": ("integrity", [
         replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "f 644 0 40 bad")]),
+    "ESTALE in a straddling walk that lists no replaced directory": ("integrity", [
+        replace_result(make_observation(31, 2, 3, LIST_CYCLE, 2), "ESTALE")]),
     "forged revision": ("integrity", [RevisionRead("mount", 50, 50.1, 1000)]),
     "manifest with a bad signature": ("integrity", [
         make_served(25, 2, verification_error="bad signature")]),
@@ -126,6 +129,8 @@ PERMITTED_BEHAVIOURS = {
     "nothing else": [],
     "old and then new during a switch": [
         make_observation(21, 1, 2, LIST_NAMES, 1), make_observation(21.1, 1, 2, READ_VERSION, 2)],
+    "ESTALE from a directory that a symlink replaced": [
+        replace_result(make_observation(21, 1, 2, LIST_CYCLE, 1), "ESTALE")],
     "I/O error outside a phase": [ReadFailure("mount", 15, 16, "version", "EIO")],
     "disconnection after a kill of the mount": [
         Fault("mount", "kill", 14, 17), Restart("mount", 16.5, "kept"),
