@@ -30,6 +30,15 @@ def build_clock_library(output_directory: Path) -> Path:
     return library
 
 
+def make_clock_environment(clock_library: Path, offset_path: Path) -> dict[str, str]:
+    """Returns the variables that shift a process's clock by the int64 seconds in `offset_path`."""
+    return {
+        "LD_PRELOAD": str(clock_library),
+        "HISTORY_CLOCK_OFFSET_FILE": str(offset_path),
+        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+    }
+
+
 def damage_file(path: Path, generator: random.Random) -> None:
     """Deletes, truncates or corrupts a file in place."""
     content = path.read_bytes()
@@ -59,11 +68,7 @@ class Node(Process):
         for path in (self.log_path.parent, self.mountpoint, self._disk, self._clock_path.parent):
             path.mkdir(parents=True, exist_ok=True)
         self._clock_path.write_bytes(bytes(8))
-        self.environment = {
-            "LD_PRELOAD": str(clock_library),
-            "HISTORY_CLOCK_OFFSET_FILE": str(self._clock_path),
-            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
-        }
+        self.environment = make_clock_environment(clock_library, self._clock_path)
         _run_checked("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE_BYTES}", "tmpfs", self._disk)
 
     def start(self) -> "Node":

@@ -212,6 +212,49 @@ def test_origin_continues_after_losing_the_only_copy_of_an_unconfirmed_object(
     assert (mount.path / "second/file").read_text() == "later"
 
 
+def test_repeated_publish_does_not_reuse_the_corrupt_object_of_an_abandoned_revision(
+        running_cluster, tmp_path):
+    cluster, origin = running_cluster, running_cluster.origin
+    cluster.publish({"file": "confirmed"}, "first")
+    replicated_paths = set(list_object_paths(origin.directory))
+    cluster.replicas[0].stop()
+    arguments = ["publish", write_tree(tmp_path / "source", FILES), "--path", "release",
+                 "--publish-id", "release", "--confirm-timeout", "2s"]
+    cluster.run_publisher_command(*arguments, expected_exit_code=3)
+    path = max(set(list_object_paths(origin.directory)) - replicated_paths,
+               key=lambda path: path.stat().st_size)
+    path.write_bytes(invert_bytes(path.read_bytes()))
+    cluster.replicas[0].start()
+    wait_until(lambda: "abandoned" in origin.read_log(), "the origin to abandon the revision")
+    wait_until(lambda: cluster.run_publisher_command(
+        *arguments, expected_exit_code=None).returncode == 0, "a confirmed publish")
+    assert origin.read_log().count("abandoned the unconfirmed") == 1
+    for server in (origin, cluster.replicas[0]):
+        assert list_missing_objects(server.directory) == []
+    assert_files_match(cluster.start_mount().path / "release", FILES)
+
+
+@pytest.mark.parametrize("path, conflicts", [
+    ("sw/a", True), ("sw", True), ("sw/a/lib", True), ("sw/ab", False)])
+def test_concurrent_publish_is_refused_only_if_the_paths_overlap(
+        cluster, start_relay, tmp_path, path, conflicts):
+    relay = start_relay(cluster.start_origin())
+    results = []
+
+    def publish_after_begin(exchange):
+        if exchange.method == "POST" and not results:
+            results.append(cluster.publish({"file": "committed first"}, path))
+
+    relay.reply_filters.append(publish_after_begin)
+    source = write_tree(tmp_path / "source", {"other": "committed second"})
+    result = run_zenith("publish", relay.url, source, "--path", "sw/a",
+                        "--key", cluster.publisher_key, expected_exit_code=int(conflicts))
+    assert ("conflict" in result.stderr) == conflicts
+    root = cluster.start_mount().path
+    assert (root / path / "file").read_text() == "committed first"
+    assert (root / "sw/a/other").exists() != conflicts
+
+
 @pytest.mark.parametrize("role", ["root", "publisher", "signing"])
 def test_unconfirmed_key_rotation_is_confirmed_by_repeating_it(running_cluster, role):
     cluster, keys = running_cluster, running_cluster.keys

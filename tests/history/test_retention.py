@@ -1,0 +1,71 @@
+"""`gc` keeps what jobs may still need, also when the origin's clock steps."""
+
+import json
+import struct
+
+import pytest
+
+from harness import run_zenith
+
+from .nodes import build_clock_library, make_clock_environment
+from .scenario import assert_files_match, generate_files
+
+DAY_S = 86_400
+
+
+@pytest.fixture
+def set_origin_clock(cluster, tmp_path):
+    """Starts the origin. Returns a function that sets the offset of its clock, in days."""
+    clock_path = tmp_path / "clock"
+    clock_path.write_bytes(bytes(8))
+    origin = cluster.start_origin()
+    origin.environment = make_clock_environment(build_clock_library(tmp_path), clock_path)
+    origin.restart()
+
+    def set_offset(offset_days):
+        with clock_path.open("r+b", buffering=0) as file:
+            file.write(struct.pack("q", offset_days * DAY_S))
+
+    return set_offset
+
+
+def generate_release(seed):
+    return generate_files(seed, file_count=2, file_size=200_000)
+
+
+def collect_garbage(cluster, *options):
+    """Returns the expired revisions. `--keep` has its default of 14 days."""
+    result = cluster.run_publisher_command("gc", "--json", *options)
+    return json.loads(result.stdout)["expired_revisions"]
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_gc_keeps_revisions_that_were_replaced_while_the_clock_was_set_back(
+        cluster, set_origin_clock, restart):
+    revisions = []
+    for seed, offset_days in enumerate((0, -400, -400, 0)):
+        set_origin_clock(offset_days)
+        if restart:
+            cluster.origin.restart()
+        revisions.append(cluster.publish(generate_release(seed), "release")["revision"])
+    assert collect_garbage(cluster, "--grace", "0") == []
+    mount = cluster.start_mount()
+    for seed, revision in enumerate(revisions):
+        assert_files_match(
+            mount.path / f".zenith/revisions/{revision}/release", generate_release(seed))
+
+
+def test_retention_counts_from_the_replacement_of_a_revision(cluster, set_origin_clock):
+    """A job may start on a revision that was published long before `--keep`."""
+    first, second = (cluster.publish(generate_release(seed), "release")["revision"]
+                     for seed in range(2))
+    set_origin_clock(100)
+    cluster.publish(generate_release(2), "release")
+    set_origin_clock(113)
+    assert collect_garbage(cluster, "--grace", "0") == [0, first]
+    mount = cluster.start_mount()
+    job = run_zenith("run", mount.path, "--revision", second, "--",
+                     "cat", mount.path / "release/file-0", text=False)
+    assert job.stdout == generate_release(1)["file-0"]
+    set_origin_clock(115)
+    assert collect_garbage(cluster, "--grace", "0") == [second]

@@ -1,0 +1,172 @@
+"""What the signatures promise: revocation of a stolen key, and rejection of replays and forks."""
+
+import contextlib
+import http.client
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from harness import run_zenith, wait_until
+from harness.repositories import wait_until_ready
+
+from .relay import LOOPBACK_HOST
+from .signed_format import parse_manifest
+
+FORGED_REVISION = 1_000_000
+
+
+def sign_as_revision(data, revision, key_path):
+    """Returns the manifest `data` with the number `revision`, signed by the key in `key_path`."""
+    manifest = parse_manifest(data)
+    body = manifest.signed_bytes.replace(
+        b"\nrevision %d\n" % manifest.get_number("revision"), b"\nrevision %d\n" % revision)
+    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text().split()[1]))
+    signer = manifest.get_values("signature")[0]
+    return body + f"signature {signer} {key.sign(body).hex()}\n".encode()
+
+
+def substitute_manifest(relay, data):
+    """Makes `relay` answer manifest requests with `data`. Returns the list of those requests."""
+    exchanges = []
+
+    def answer_request(exchange):
+        if exchange.is_manifest_request():
+            exchange.status, exchange.reply_body = 200, data
+            exchanges.append(exchange)
+
+    def replace_reply(exchange):
+        if exchange.is_manifest_request():
+            exchange.status, exchange.reply_body = 200, data
+
+    relay.request_filters[:], relay.reply_filters[:] = [answer_request], [replace_reply]
+    return exchanges
+
+
+def restore_manifest(relay):
+    relay.request_filters.clear()
+    relay.reply_filters.clear()
+
+
+def rotate_signing_key(cluster):
+    keys = cluster.keys
+    run_zenith("key", "generate", keys / "next.key")
+    (keys / "next.key").replace(keys / "signing.key")
+    run_zenith("key", "rotate", cluster.origin.url, keys / "signing.pub", keys / "next.pub",
+               "--key", keys / "root.key")
+
+
+def publish_two_releases(cluster):
+    """Returns the manifest of the first release. The second is current."""
+    cluster.publish({"file": "withdrawn"}, "release")
+    manifest = cluster.origin.fetch("manifest")
+    cluster.publish({"file": "current"}, "release")
+    return manifest
+
+
+def forge_higher_revision(cluster):
+    """Returns a manifest that restores a withdrawn tree, signed by the current signing key."""
+    return sign_as_revision(
+        publish_two_releases(cluster), FORGED_REVISION, cluster.keys / "signing.key")
+
+
+def test_revocation_voids_the_forged_revision_of_a_mount(cluster, start_relay):
+    relay = start_relay(cluster.start_origin())
+    forged_manifest = forge_higher_revision(cluster)
+    substitute_manifest(relay, forged_manifest)
+    mount = cluster.start_mount(sources=[relay])
+    assert mount.get_revision() == FORGED_REVISION
+
+    rotate_signing_key(cluster)
+    revision = cluster.publish({"file": "after the revocation"}, "release")["revision"]
+    restore_manifest(relay)
+    wait_until(lambda: mount.get_status()["voided"], "the report of the voided revision")
+    assert "void" in run_zenith("probe", mount.path, expected_exit_code=1).stderr
+    assert mount.get_revision() == FORGED_REVISION  # A revision number never decreases.
+    assert "void" in run_zenith("run", mount.path, "--", "true", expected_exit_code=1).stderr
+
+    substitute_manifest(relay, forged_manifest)
+    mount.restart()
+    restore_manifest(relay)
+    assert mount.get_revision() <= revision
+    mount.wait_for_revision(revision)
+    assert (mount.path / "release/file").read_text() == "after the revocation"
+
+
+def test_mount_that_knows_the_revocation_rejects_the_stolen_key(cluster, start_relay):
+    relay = start_relay(cluster.start_origin())
+    forged_manifest = forge_higher_revision(cluster)
+    rotate_signing_key(cluster)
+    mount = cluster.start_mount(sources=[relay])
+    revision = mount.get_revision()
+    mount.kill()
+    requests = substitute_manifest(relay, forged_manifest)
+    mount.start()
+    wait_until(lambda: len(requests) >= 2, "two polls")
+    assert mount.get_revision() == revision
+    assert (mount.path / "release/file").read_text() == "current"
+
+
+def test_replica_and_proxy_drop_a_forged_revision_after_the_revocation(cluster, start_relay):
+    relay = start_relay(cluster.start_origin())
+    forged_manifest = forge_higher_revision(cluster)
+    substitute_manifest(relay, forged_manifest)
+    replica = cluster.start_replica("--sync-interval", "1s", upstreams=[relay])
+    replica.wait_for_revision(FORGED_REVISION)
+    cluster.start_proxy()
+    mount = cluster.start_mount()
+    assert mount.get_revision() == FORGED_REVISION
+
+    rotate_signing_key(cluster)
+    revision = cluster.origin.get_revision()
+    restore_manifest(relay)
+    wait_until(lambda: replica.get_revision() == revision, f"revision {revision} at the replica")
+    wait_until(lambda: mount.get_status()["voided"], "the report of the voided revision")
+    requests = substitute_manifest(relay, forged_manifest)
+    replica.restart()
+    wait_until(lambda: len(requests) >= 3, "three polls")
+    assert replica.get_revision() in (None, revision)
+    restore_manifest(relay)
+    replica.wait_for_revision(revision)
+    assert (cluster.start_mount().path / "release/file").read_text() == "current"
+
+
+def test_second_tree_under_an_adopted_revision_number_is_rejected(cluster, start_relay):
+    relay = start_relay(cluster.start_origin())
+    old_manifest = publish_two_releases(cluster)
+    revision, manifest = cluster.origin.get_revision(), cluster.origin.fetch("manifest")
+    replica = cluster.start_replica("--sync-interval", "1s", upstreams=[relay])
+    replica.wait_for_revision(revision)
+    mount = cluster.start_mount(sources=[relay])
+    for node in (replica, mount):
+        node.stop()
+    for node in (replica, mount):
+        requests = substitute_manifest(
+            relay, sign_as_revision(old_manifest, revision, cluster.keys / "signing.key"))
+        node.start()
+        wait_until(lambda: len(requests) >= 2, "two polls")
+        if node is replica:
+            replica.stop()
+    assert (replica.directory / "manifest").read_bytes() == manifest
+    assert (mount.path / "release/file").read_text() == "current"
+
+
+def test_replayed_publish_requests_change_nothing(cluster, start_relay):
+    origin = cluster.start_origin()
+    relay = start_relay(origin)
+    cluster.publish({"file": "first"}, "release")
+    requests = []
+    relay.request_filters.append(requests.append)
+    run_zenith("rm", relay.url, "release", "--key", cluster.publisher_key)
+    # Expiring the revision of the `rm` also expires its publish id.
+    cluster.publish({"file": "second"}, "release")
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    manifest = origin.fetch("manifest")
+    bodies = [exchange.request_body for exchange in requests if exchange.method == "POST"]
+    assert len(bodies) >= 2
+    for _ in ("before a restart", "after a restart"):
+        for body in bodies:
+            with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, origin.port)) as link:
+                link.request("POST", "/publish", body)
+                status = link.getresponse().status
+        assert status != 200
+        assert origin.fetch("manifest") == manifest
+        wait_until_ready(origin.restart())
