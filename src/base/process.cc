@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -58,6 +59,25 @@ StatusOr<int> WaitForProcess(pid_t pid) {
 bool WaitForSuccessfulExit(pid_t pid) {
   const StatusOr<int> wait_status = WaitForProcess(pid);
   return wait_status.ok() && *wait_status == 0;
+}
+
+Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function) {
+  const pid_t parent_pid = getpid();
+  const pid_t child_pid = fork();
+  if (child_pid < 0) return ErrnoError(errno, "cannot fork");
+  if (child_pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent_pid) _exit(ESRCH);
+    // The sockets and locks of a killed parent must not outlive it.
+    if (descriptor > 0) close_range(0, descriptor - 1, 0);
+    close_range(descriptor + 1, ~0U, 0);
+    _exit(function());
+  }
+  ZENITH_ASSIGN_OR_RETURN(const int wait_status, WaitForProcess(child_pid));
+  if (WIFSIGNALED(wait_status)) {
+    return AbortedError("process {} received signal {}", child_pid, WTERMSIG(wait_status));
+  }
+  return wait_status == 0 ? OkStatus() : ErrnoError(WEXITSTATUS(wait_status), "child process");
 }
 
 sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {

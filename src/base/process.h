@@ -1,6 +1,7 @@
 // Child processes and signal sets. Thread-safe.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <csignal>
@@ -32,6 +33,11 @@ StatusOr<int> WaitForProcess(pid_t pid);
 
 // Blocks until the child `pid` ends, and returns true if it exited with code 0.
 bool WaitForSuccessfulExit(pid_t pid);
+
+// Runs `function`, which returns 0 or an errno, in a child that keeps only `descriptor` open. This
+// is for system calls that sleep uninterruptibly, which would keep a killed caller from exiting.
+// `function` may make only async-signal-safe calls. Blocks until the child ends.
+Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function);
 
 sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers);
 

@@ -1,13 +1,10 @@
 #include "fuse/channel.h"
 
-#include <sys/prctl.h>
 #include <sys/uio.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
-#include <csignal>
 
 #include "base/logging.h"
 #include "base/process.h"
@@ -35,21 +32,6 @@ std::string EncodeInodeInvalidation(uint64_t node_id) {
 // Returns 0 or an errno. ENOENT means that the kernel has nothing to invalidate.
 int WriteNotification(int descriptor, const std::string& message) {
   return write(descriptor, message.data(), message.size()) >= 0 || errno == ENOENT ? 0 : errno;
-}
-
-// Runs in the child of a multi-threaded process: async-signal-safe calls only.
-[[noreturn]] void WriteNotificationsAndExit(int descriptor, const InvalidationBatch& batch,
-                                            pid_t parent_pid) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent_pid) _exit(ESRCH);
-  // The sockets and locks of a killed parent must not outlive it.
-  close_range(0, descriptor - 1, 0);
-  close_range(descriptor + 1, ~0U, 0);
-  for (const std::string& message : batch.messages()) {
-    if (const int error_number = WriteNotification(descriptor, message); error_number != 0)
-      _exit(error_number);
-  }
-  _exit(0);
 }
 
 }  // namespace
@@ -97,16 +79,13 @@ void Channel::InvalidateInode(uint64_t node_id) const {
 
 Status Channel::ApplyInvalidations(const InvalidationBatch& batch) const {
   if (batch.messages().empty()) return OkStatus();
-  const pid_t parent_pid = getpid();
-  const pid_t child_pid = fork();
-  if (child_pid < 0) return ErrnoError(errno, "fork the invalidation process");
-  if (child_pid == 0) WriteNotificationsAndExit(descriptor_, batch, parent_pid);
-  ZENITH_ASSIGN_OR_RETURN(const int wait_status, WaitForProcess(child_pid));
-  if (WIFSIGNALED(wait_status)) {
-    return AbortedError("the invalidation process received signal {}", WTERMSIG(wait_status));
-  }
-  if (WEXITSTATUS(wait_status) == 0) return OkStatus();
-  return ErrnoError(WEXITSTATUS(wait_status), "invalidate kernel caches");
+  const Status status = RunInChildProcess(descriptor_, [&] {
+    for (const std::string& message : batch.messages()) {
+      if (const int error_number = WriteNotification(descriptor_, message)) return error_number;
+    }
+    return 0;
+  });
+  return AddContext(status, "cannot invalidate kernel caches");
 }
 
 }  // namespace zenith

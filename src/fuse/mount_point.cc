@@ -163,11 +163,10 @@ Status DropUnusedInodes(const std::string& mount_point, dev_t device_number) {
   // Every reconfiguration prunes the unused dentries, even one that changes no option. Unlike an
   // invalidation, it leaves working directories and nested mounts alone.
   const FileDescriptor context(fspick(AT_FDCWD, mount_point.c_str(), FSPICK_CLOEXEC));
-  if (!context.is_valid() ||
-      fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) != 0) {
-    return ErrnoError(errno, fmt::format("reconfigure {}", Quote(mount_point)));
-  }
-  return OkStatus();
+  if (!context.is_valid()) return ErrnoError(errno, "cannot reconfigure " + Quote(mount_point));
+  return RunInChildProcess(context.get(), [&] {
+    return fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) == 0 ? 0 : errno;
+  });
 }
 
 Status UnmountFileSystem(const std::string& mount_point, dev_t device_number) {

@@ -26,7 +26,8 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       dispatcher_(&context_, &gate_, &reaper_, &control_),
       loop_(context_.channel, &state->journal, options_.scheduling,
             std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
-      background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1) {
+      background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
+      inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
   loop_.Start(context_.table, options_.fail_pending_requests);
   client->SetAdoptionCallback([this](const Revision&) {
     if (options_.switch_automatically) ScheduleBackgroundWork();
@@ -49,7 +50,8 @@ void MountServer::RunMaintenance() {
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
   const bool is_behind =
       options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
-  if (is_behind || reaper_.HasExcessTrees() || HasExcessInodes()) ScheduleBackgroundWork();
+  if (is_behind || reaper_.HasExcessTrees()) ScheduleBackgroundWork();
+  if (HasExcessInodes()) inode_thread_.TrySubmit([this] { DropExcessInodes(); });
 }
 
 bool MountServer::HasExcessInodes() const {
@@ -58,6 +60,7 @@ bool MountServer::HasExcessInodes() const {
 }
 
 void MountServer::DropExcessInodes() {
+  if (!HasExcessInodes()) return;  // The task was queued during the previous drop.
   const size_t inode_count = context_.table.GetNodeCount();
   const Status status = DropUnusedInodes(options_.mount_point, device_number_);
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
@@ -71,7 +74,6 @@ void MountServer::ScheduleBackgroundWork() {
     if (options_.switch_automatically)
       switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
     if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
-    if (HasExcessInodes()) DropExcessInodes();
   });
 }
 

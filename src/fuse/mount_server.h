@@ -60,6 +60,7 @@ class MountServer {
   RequestLoop loop_;
   // After loop_, because a switch in progress needs the requests in flight to be answered.
   ThreadPool background_thread_;
+  ThreadPool inode_thread_;  // Separate, because a drop takes half a minute and switches go on.
 };
 
 }  // namespace zenith
