@@ -33,6 +33,9 @@ killed at that moment, only `umount --force` ends the wait; no FUSE daemon can a
 A copy to or from `/dev/fuse` fails if it must fault a page in while SIGKILL is pending, and the kernel
 then fails the request with `EIO`. Each reader writes to its receive buffer before the first `read`.
 
+A third trap, a replayed request whose node the kernel has forgotten, is in
+[assumption-review.md](assumption-review.md).
+
 ## The supervisor's own death
 
 A worker whose parent is gone executes the program again as the new supervisor, by the same handover
