@@ -80,3 +80,45 @@ Sorted order would equal pack order and flatter every read-ahead.
 A run executes itself again in new PID, mount and network namespaces. Ports are then fixed, concurrent runs cannot
 meet, and the kernel removes every process and FUSE mount when a run is killed. A published repository is cached and
 cloned by hard links, so repeating a run on the 9 GB corpus costs no publish.
+
+Two defects of the benchmark were found by its own checks. Recording the reference output of a job let fontconfig write
+28 files into the corpus, after it had been published; the `find` job then failed on a count. The corpus is now read-only
+inside a run. And the job runner took a short read for the end of the file, so an I/O error after some good pages was
+reported as a wrong digest. It now reads once more after a short read of whole pages.
+
+## Noise
+
+An idle VM is not a steady one. With nearly the same binary on both sides, gcc with a warm proxy took 8.1 to 12.2 s, and
+the same job on local disk 6.2 to 8.3 s. WAN-bound times repeat within 2%: the peer's scipy start took 68.6 to 69.3 s at
+20 ms on a busy machine. Byte and request counts repeat within a few percent. So a limit of 1.05 times local disk cannot be
+decided by three runs, and changes were judged by counts and CPU time first. The peer was installed only on the busy VM.
+Its WAN-bound times are compared across machines; the two CPU-bound targets were run side by side there.
+
+## The roofline of 3 GB in 20,000 files
+
+Each stage alone, on the job's own bytes (3,147 MB, 1,121 MB compressed), in CPU seconds:
+
+| The job | TCP receive | SHA-256 | Cache write | zstd | Page cache fill | Total / 4 cores |
+|---|---|---|---|---|---|---|
+| 0.65 | 0.38 | 0.80 | 0.80 | 1.79 | 1.22 | 1.41 s |
+
+This omits FUSE requests and assumes perfect parallelism, so it is strict: 1.5 times it leaves about 70 us per file on
+the job's thread. A profile taken at 12.2 s showed the one request thread with 44% of the client's CPU time, decompression
+threads with 27%, HTTP with 14% and the cache writer with 11%.
+
+## What the request timeline showed
+
+Object requests per half second at 100 ms, soon after speculation was added. The link carries about 29 packs in that time.
+
+| Job | Requests |
+|---|---|
+| scipy | 7 0 5 47 4 12 28 5 9 14 9 2 9 1 0 5 0 1 7 13 0 4 5 3 |
+| scipy, with a profile | 8 10 38 28 24 36 19 |
+| root, with a profile | 5 8 41 42 28 17 40 16 31 22 30 15 |
+
+Without a profile the link is mostly idle, and yet scipy has used 94% of its limit on WAN bytes: more speculation of the same
+accuracy cannot reach the time target inside the byte target. A surprise points the same way: a synthetic job starts faster
+with a *wrong* profile (5.8 s, 321 MB) than with none (7.5 s, 146 MB), because the wrong one pulls most of the release's packs.
+
+Fetching every opened file whole, as the peer nearly does, was ruled out by a count: the files over 1 MiB that root and torch
+open compress to 340 and 194 MB, above the peer's 328 and 140 MB on the LAN.

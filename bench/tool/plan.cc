@@ -36,6 +36,11 @@ StatusOr<uint64_t> DigestReads(int descriptor, const std::string& path) {
     size = read(descriptor, buffer.data(), kReadBytes);
     if (size < 0) return ErrnoError(errno, "cannot read " + path);
     digest = Random(digest).Next() ^ XXH3_64bits(buffer.data(), static_cast<size_t>(size));
+    // Before an I/O error the kernel returns the whole pages that it has. Report that error.
+    const bool may_precede_error = size > 0 && size != kReadBytes && size % kPageBytes == 0;
+    if (may_precede_error && read(descriptor, buffer.data(), 1) < 0) {
+      return ErrnoError(errno, "cannot read " + path);
+    }
   }
   return digest;
 }
