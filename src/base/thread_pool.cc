@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/first_error.h"
+
 namespace zenith {
 
 int GetCoreCount() {
@@ -78,14 +80,12 @@ void ThreadPool::RunTasks() {
 
 Status RunInParallel(size_t count, int max_threads, const std::function<Status(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
-  std::mutex mutex;
-  Status first_error;
+  FirstError first_error;
   const auto run = [&] {
     for (size_t index = 0; (index = next_index++) < count;) {
       const Status status = function(index);
       if (status.ok()) continue;
       next_index = count;
-      const std::lock_guard lock(mutex);
       first_error.Update(status);
     }
   };
@@ -93,7 +93,7 @@ Status RunInParallel(size_t count, int max_threads, const std::function<Status(s
   for (size_t i = 1; i < std::min<size_t>(count, max_threads); ++i) threads.emplace_back(run);
   run();
   threads.clear();
-  return first_error;
+  return first_error.GetStatus();
 }
 
 }  // namespace zenith

@@ -167,4 +167,13 @@ Status RevisionIndex::VisitChildren(std::string_view name, uint64_t max_count,
   return status;
 }
 
+StatusOr<uint64_t> ResolveRevisionName(const TreeReader& reader, const ObjectRef& index,
+                                       const std::string& name) {
+  if (const std::optional<uint64_t> number = ParseUint64(name)) return *number;
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex opened_index, RevisionIndex::Open(reader, index));
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, opened_index.FindTag(name));
+  if (!revision) return NotFoundError("{} is neither a revision number nor a tag", Quote(name));
+  return *revision;
+}
+
 }  // namespace zenith

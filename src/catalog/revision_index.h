@@ -63,4 +63,8 @@ class RevisionIndex {
   Entry root_;
 };
 
+// Returns the revision that `name`, a number or a tag, stands for. Only a tag loads `index`.
+StatusOr<uint64_t> ResolveRevisionName(const TreeReader& reader, const ObjectRef& index,
+                                       const std::string& name);
+
 }  // namespace zenith

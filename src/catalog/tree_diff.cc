@@ -68,16 +68,6 @@ class ListingDiff {
 
 }  // namespace
 
-Status DiffDirectories(const TreeReader& reader, const Entry* old_directory,
-                       const Entry* new_directory, ChildVisitor visit) {
-  ListingDiff diff(reader, old_directory, new_directory);
-  while (true) {
-    ZENITH_ASSIGN_OR_RETURN(const ListingDiff::Difference difference, diff.FindNext());
-    if (difference.IsEnd()) return OkStatus();
-    ZENITH_RETURN_IF_ERROR(visit(difference.old_entry, difference.new_entry));
-  }
-}
-
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
                  DiffVisitor visit) {
   if (old_root == new_root || (old_root && new_root && *old_root == *new_root)) return OkStatus();

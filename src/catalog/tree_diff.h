@@ -6,14 +6,6 @@
 
 namespace zenith {
 
-// Receives the two entries at one name; at most one is null.
-using ChildVisitor = absl::FunctionRef<Status(const Entry* old_entry, const Entry* new_entry)>;
-
-// Visits, in name order, the children of two directories that are not equal (Entry::operator==),
-// and loads no shard that both share. A null or non-directory argument has no children.
-Status DiffDirectories(const TreeReader& reader, const Entry* old_directory,
-                       const Entry* new_directory, ChildVisitor visit);
-
 // Receives a path relative to the compared roots. Returns whether to descend below it.
 using DiffVisitor = absl::FunctionRef<StatusOr<bool>(const TreePath& path, const Entry* old_entry,
                                                      const Entry* new_entry)>;

@@ -155,10 +155,11 @@ TEST_F(TreeTest, HugeDirectoryIsSplitAndCheapToSearchEditAndCompare) {
   ASSERT_OK_AND_ASSIGN(const Entry edited, editor_.Put(root, TreePath{"0123457"}, Entry()));
   EXPECT_LT(store_.stored_bytes() - stored_bytes, 160 * kKiB);
   int difference_count = 0;
-  ASSERT_OK(DiffDirectories(reader_, &root, &edited, [&](const Entry*, const Entry*) {
-    ++difference_count;
-    return OkStatus();
-  }));
+  ASSERT_OK(
+      DiffTrees(reader_, &root, &edited, [&](const TreePath& path, const Entry*, const Entry*) {
+        if (!path.empty()) ++difference_count;
+        return path.empty();
+      }));
   EXPECT_EQ(difference_count, 1);
   EXPECT_LT(store_.loaded_bytes(), 400 * kKiB);
   EXPECT_TRUE(*editor_.Remove(edited, TreePath{"0123457"}) == root);

@@ -37,13 +37,8 @@ StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& option
 }
 
 StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& name) {
-  if (const std::optional<uint64_t> number = ParseUint64(name)) return *number;
   const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
-  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
-                          RevisionIndex::Open(reader, origin.base_manifest().revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, index.FindTag(name));
-  if (!revision) return NotFoundError("{} is neither a revision number nor a tag", Quote(name));
-  return *revision;
+  return ResolveRevisionName(reader, origin.base_manifest().revision_index, name);
 }
 
 int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, bool json,

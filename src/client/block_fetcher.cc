@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/first_error.h"
+
 namespace zenith {
 namespace {
 
@@ -44,17 +46,13 @@ class CompletionGroup {
       : on_done_(std::move(on_done)) {}
   CompletionGroup(const CompletionGroup&) = delete;
   CompletionGroup& operator=(const CompletionGroup&) = delete;
-  ~CompletionGroup() { on_done_(status_); }
+  ~CompletionGroup() { on_done_(first_error_.GetStatus()); }
 
-  void Record(const Status& status) {
-    const std::lock_guard lock(mutex_);
-    status_.Update(status);
-  }
+  void Record(const Status& status) { first_error_.Update(status); }
 
  private:
   const std::function<void(const Status&)> on_done_;
-  std::mutex mutex_;
-  Status status_;  // Guarded by mutex_.
+  FirstError first_error_;
 };
 
 }  // namespace

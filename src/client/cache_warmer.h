@@ -5,16 +5,10 @@
 #include <string>
 
 #include "catalog/tree_reader.h"
+#include "client/warming_target.h"
 #include "fetch/fetcher.h"
 
 namespace zenith {
-
-struct WarmingTarget {
-  ObjectRef root;
-  TreePath path;  // A file or a directory.
-  // Only the ranges that the access profiles of the release at `path` list.
-  bool only_profiles = false;
-};
 
 struct WarmingResult {
   uint64_t pack_count = 0;

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <span>
 
+#include "base/recent_map.h"
 #include "client/block_cache.h"
-#include "client/recent_map.h"
 #include "client/speculation_queue.h"
 #include "fetch/fetch_counters.h"
 

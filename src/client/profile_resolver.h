@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/recent_map.h"
 #include "catalog/tree_reader.h"
-#include "client/recent_map.h"
 #include "format/profile.h"
 
 namespace zenith {

@@ -143,8 +143,7 @@ class ClusterLauncher {
     if (node.role == "mount") return log.find("mounted on ") != std::string::npos;
     if (log.find("listening on ") == std::string::npos) return false;
     if (node.role == "proxy") return true;
-    const auto response = http_.Send({.url = node.address + std::string(kManifestUrlPath)});
-    return response.ok() && response->ToStatus().ok();
+    return http_.FetchBody({.url = node.address + std::string(kManifestUrlPath)}).ok();
   }
 
   Status WaitUntilReady() {

@@ -35,10 +35,6 @@ StatusOr<std::vector<std::string>> NormalizeUrls(const std::vector<std::string>&
   return urls;
 }
 
-ByteRange GetCoveredRange(std::span<const BlockRange> blocks) {
-  return {blocks.front().offset, blocks.back().offset + blocks.back().size - blocks.front().offset};
-}
-
 Status VerifyBlocks(std::span<const BlockRange> blocks, std::string_view body) {
   const uint64_t expected_size = GetCoveredRange(blocks).size;
   if (body.size() != expected_size) {

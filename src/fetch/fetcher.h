@@ -27,6 +27,11 @@ struct BlockRange {
   Hash hash;
 };
 
+// Returns the range from the first of `blocks`, which must not be empty, to the last.
+inline ByteRange GetCoveredRange(std::span<const BlockRange> blocks) {
+  return {blocks.front().offset, blocks.back().offset + blocks.back().size - blocks.front().offset};
+}
+
 // Verified bytes of an object: all of it, or a run of blocks that starts at `offset`.
 struct FetchedBytes {
   std::shared_ptr<const std::string> bytes;

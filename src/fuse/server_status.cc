@@ -12,21 +12,19 @@ namespace {
 constexpr int kMaxConcurrentRequests = 32;
 constexpr int kMaxJsonDepth = 32;
 
-StatusOr<std::string> FetchBody(HttpClient& client, const Url& base_url, std::string_view path,
-                                Duration timeout) {
+StatusOr<std::string> FetchResource(HttpClient& client, const Url& base_url, std::string_view path,
+                                    Duration timeout) {
   HttpClientRequest request;
   request.url = base_url.ToString().append(path);
   request.max_response_bytes = kMiB;
   request.total_timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout);
-  ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, client.Send(std::move(request)));
-  ZENITH_RETURN_IF_ERROR(response.ToStatus());
-  return std::move(response.body);
+  return client.FetchBody(std::move(request));
 }
 
 StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text,
                                      Duration timeout) {
   ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(text));
-  const StatusOr<std::string> body = FetchBody(client, url, kStatusUrlPath, timeout);
+  const StatusOr<std::string> body = FetchResource(client, url, kStatusUrlPath, timeout);
   if (body.ok()) {
     // Printing a value recurses, so deep nesting is dropped.
     const auto is_shallow = [](int depth, auto /*event*/, auto& /*value*/) {
@@ -39,7 +37,7 @@ StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text
   if (!absl::IsNotFound(body.status())) return body.status();
   // A static web server has only the manifest.
   ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
-                          FetchBody(client, url, kManifestUrlPath, timeout));
+                          FetchResource(client, url, kManifestUrlPath, timeout));
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(bytes));
   return nlohmann::json{{"repository", manifest.repository_name},
                         {"revision", manifest.revision},

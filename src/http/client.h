@@ -92,6 +92,11 @@ class HttpClient {
   // Start, and wait for the result. Not for use in a callback.
   absl::StatusOr<HttpClientResponse> Send(HttpClientRequest request,
                                           const std::stop_token& stop_token = {});
+
+  // Send, and return the body. An HTTP error status is an error, as in
+  // HttpClientResponse::ToStatus.
+  absl::StatusOr<std::string> FetchBody(HttpClientRequest request,
+                                        const std::stop_token& stop_token = {});
 };
 
 }  // namespace zenith

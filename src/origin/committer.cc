@@ -44,8 +44,8 @@ Status Committer::CommitEmptyRevision() {
 
 StatusOr<std::string> Committer::LoadObject(const ObjectRef& object) {
   StatusOr<std::string> bytes = repository_.objects().Get(object);
-  const bool is_lost = absl::IsNotFound(bytes.status()) || absl::IsDataLoss(bytes.status());
-  if (!is_lost || !replication_.get()->RepairObject(object.hash).ok()) return bytes;
+  if (!IsAbsentOrDamaged(bytes.status()) || !replication_.get()->RepairObject(object.hash).ok())
+    return bytes;
   return repository_.objects().Get(object);
 }
 

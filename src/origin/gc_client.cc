@@ -5,7 +5,8 @@
 
 #include "http/url.h"
 #include "replica/garbage_collector.h"
-#include "replica/node_status.h"
+#include "replica/repository.h"
+#include "replica/status_query.h"
 
 namespace zenith {
 namespace {
@@ -28,22 +29,16 @@ StatusOr<NodeStatus> FetchStatusWithRetries(HttpClient& http, const std::string&
   return status;
 }
 
-StatusOr<std::string> SendForBody(HttpClient& http, HttpClientRequest request) {
-  ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http.Send(std::move(request)));
-  ZENITH_RETURN_IF_ERROR(response.ToStatus());
-  return std::move(response.body);
-}
-
 StatusOr<CollectReport> CollectOnReplica(HttpClient& http, const std::string& url,
                                          const GcOptions& options, const PrivateKey& key) {
   HttpClientRequest request;
   request.url = url + std::string(kCollectUrlPath);
-  ZENITH_ASSIGN_OR_RETURN(const std::string nonce_line, SendForBody(http, request));
+  ZENITH_ASSIGN_OR_RETURN(const std::string nonce_line, http.FetchBody(request));
   request.method = "POST";
   request.body = EncodeCollectRequest(nonce_line.substr(0, nonce_line.find('\n')),
                                       MakeCollectOptions(options), key);
   request.stall_timeout = {};  // The response comes when the collection has finished.
-  ZENITH_ASSIGN_OR_RETURN(const std::string report, SendForBody(http, std::move(request)));
+  ZENITH_ASSIGN_OR_RETURN(const std::string report, http.FetchBody(std::move(request)));
   return DecodeCollectReport(report);
 }
 
@@ -122,7 +117,7 @@ StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) 
 
 StatusOr<GcResult> RunLocalGc(const std::string& directory, const GcOptions& options) {
   FileSystem& file_system = GetRealFileSystem();
-  ZENITH_RETURN_IF_ERROR(AddContext(file_system.GetFileInfo(directory + "/manifest").status(),
+  ZENITH_RETURN_IF_ERROR(AddContext(file_system.GetFileInfo(GetManifestPath(directory)).status(),
                                     fmt::format("{} is no repository", Quote(directory))));
   const auto repository = Repository::Open(&file_system, directory);
   if (absl::IsFailedPrecondition(repository.status())) {

@@ -53,7 +53,7 @@ Status CommitFirstRevision(Repository& repository, const InitializeOptions& opti
 Status InitializeRepository(FileSystem& file_system, const InitializeOptions& options) {
   ZENITH_RETURN_IF_ERROR(ValidateRepositoryName(options.repository_name));
   ZENITH_RETURN_IF_ERROR(CheckKeyIsNotServed(options.key_directory, options.directory));
-  const std::string manifest_path = options.directory + "/manifest";
+  const std::string manifest_path = GetManifestPath(options.directory);
   ZENITH_RETURN_IF_ERROR(CheckAbsent(file_system, manifest_path));
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().CreateDirectories(options.key_directory));
 

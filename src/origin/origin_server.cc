@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "replica/repository.h"
 
 namespace zenith {
 namespace {
@@ -59,7 +60,7 @@ Status OriginServer::OpenRepository(FileSystem& file_system, const OriginOptions
   }
   ZENITH_RETURN_IF_ERROR(signing_keys_.LoadFiles());
   if (options.replica_urls.empty() &&
-      absl::IsNotFound(file_system.GetFileInfo(options.directory + "/manifest").status())) {
+      absl::IsNotFound(file_system.GetFileInfo(GetManifestPath(options.directory)).status())) {
     return FailedPreconditionError(
         "{} holds no repository: create one with `zenith init`, or give --replica to recover it",
         Quote(options.directory));

@@ -8,6 +8,7 @@
 
 #include "origin/replica_monitor.h"
 #include "replica/epoch_store.h"
+#include "replica/status_query.h"
 #include "replica/synchronizer.h"
 
 namespace zenith {

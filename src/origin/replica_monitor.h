@@ -13,7 +13,7 @@
 #include "base/clock.h"
 #include "http/client.h"
 #include "replica/epoch.h"
-#include "replica/node_status.h"
+#include "replica/status_query.h"
 
 namespace zenith {
 

@@ -11,6 +11,7 @@
 #include "replica/problem_filter.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
+#include "replica/status_query.h"
 
 namespace zenith {
 namespace {

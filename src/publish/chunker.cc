@@ -6,6 +6,8 @@
 #include <cstring>
 #include <limits>
 
+#include "base/hash.h"
+
 namespace zenith {
 namespace {
 
@@ -15,9 +17,7 @@ constexpr std::array<uint64_t, 256> MakeGearTable() {
   uint64_t state = 0;
   for (uint64_t& word : table) {
     state += 0x9e3779b97f4a7c15;
-    word = (state ^ (state >> 30)) * 0xbf58476d1ce4e5b9;
-    word = (word ^ (word >> 27)) * 0x94d049bb133111eb;
-    word ^= word >> 31;
+    word = MixBits(state);
   }
   return table;
 }

@@ -27,7 +27,8 @@ Deduplicator::Deduplicator(const ReuseOptions& reuse_options, const LayoutOption
       region_bytes_(layout_options.pack_bytes * kTypicalCompressionRatio),
       pack_writer_(pack_writer),
       assembler_(assembler),
-      stats_(stats) {}
+      stats_(stats),
+      local_pieces_(kPiecesPerGeneration) {}
 
 Status Deduplicator::AddBatch(std::shared_ptr<Batch> batch) {
   open_window_bytes_ += batch->content_bytes + batch->items.size() * kItemOverheadBytes;
@@ -60,7 +61,7 @@ ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece, uint64_t file_siz
                            .is_unchanged = piece.is_unchanged};
   for (const Extent& copy : piece.copies) candidate.copies.push_back(DescribeCopy(copy));
   const bool shares_block = pack_writer_.IsSharingBlock(candidate.size, file_size);
-  if (const LocalPiece* local = FindLocalPiece(piece.hash)) {
+  if (const LocalPiece* local = local_pieces_.Find(piece.hash)) {
     // Even ids are packs and odd ones blocks. No id that comes from a hash is this small.
     const uint64_t block_number = shares_block ? local->shared_position / block_bytes_ : 0;
     const double size = candidate.size;
@@ -70,7 +71,8 @@ ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece, uint64_t file_siz
              ? ContainerShare{2 * block_number + 1, size / static_cast<double>(block_bytes_)}
              : ContainerShare{candidate.content_id, 1}});
   } else if (piece.copies.empty()) {
-    RememberLocalPiece(piece.hash, {.position = new_bytes_, .shared_position = new_shared_bytes_});
+    local_pieces_.InsertOrAssign(piece.hash,
+                                 {.position = new_bytes_, .shared_position = new_shared_bytes_});
     new_bytes_ += candidate.size;
     if (shares_block) new_shared_bytes_ += candidate.size;
     stats_.new_bytes += candidate.size;
@@ -105,7 +107,7 @@ PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision, uint64_
     pack_writer_.SkipPiece(piece.bytes.size(), file_size);
     return {.extent = piece.copies[decision]};
   }
-  const LocalPiece* found = FindLocalPiece(piece.hash);
+  const LocalPiece* found = local_pieces_.Find(piece.hash);
   LocalPiece local = found != nullptr ? *found : LocalPiece{new_bytes_, new_shared_bytes_};
   // A copy that this publish has just stored is as near as another one would be.
   if (local.location.block != nullptr &&
@@ -118,23 +120,9 @@ PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision, uint64_
     local.location = pack_writer_.AddPiece(piece.bytes, file_size);
     local.written_position = written_bytes_;
     written_bytes_ += piece.bytes.size();
-    RememberLocalPiece(piece.hash, local);
+    local_pieces_.InsertOrAssign(piece.hash, local);
   }
   return {{.block_offset = local.location.block_offset}, std::move(local.location.block)};
-}
-
-Deduplicator::LocalPiece* Deduplicator::FindLocalPiece(const Hash& hash) {
-  for (auto* pieces : {&recent_pieces_, &older_pieces_}) {
-    if (const auto found = pieces->find(hash); found != pieces->end()) return &found->second;
-  }
-  return nullptr;
-}
-
-void Deduplicator::RememberLocalPiece(const Hash& hash, LocalPiece piece) {
-  if (recent_pieces_.size() == kPiecesPerGeneration) {
-    older_pieces_ = std::exchange(recent_pieces_, {});
-  }
-  recent_pieces_.insert_or_assign(hash, std::move(piece));
 }
 
 }  // namespace zenith

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <vector>
 
+#include "base/recent_map.h"
 #include "publish/batch.h"
 #include "publish/reuse_policy.h"
 #include "publish/tree_assembler.h"
@@ -42,9 +41,6 @@ class Deduplicator {
   Status WriteWindow(const Window& window);
   PlannedExtent WritePiece(const Piece& piece, int decision, uint64_t file_size);
 
-  LocalPiece* FindLocalPiece(const Hash& hash);
-  void RememberLocalPiece(const Hash& hash, LocalPiece piece);
-
   ReusePolicy policy_;
   // The blocks and packs of this publish do not exist yet when the policy runs, so ranges of
   // positions of these sizes stand in for them.
@@ -60,8 +56,7 @@ class Deduplicator {
   uint64_t new_bytes_ = 0;
   uint64_t new_shared_bytes_ = 0;  // Those in pieces that share a block.
   uint64_t written_bytes_ = 0;
-  absl::flat_hash_map<Hash, LocalPiece> recent_pieces_;
-  absl::flat_hash_map<Hash, LocalPiece> older_pieces_;
+  RecentMap<Hash, LocalPiece> local_pieces_;
 };
 
 }  // namespace zenith

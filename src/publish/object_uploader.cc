@@ -28,16 +28,7 @@ void ObjectUploader::AddObject(UploadObject::Kind kind, const ObjectRef& ref, st
   auto objects = std::make_shared<std::vector<OwnedObject>>(std::exchange(batch_, {}));
   batch_bytes_ = 0;
   lock.unlock();
-  pool_.Submit([this, objects] {
-    const Status status = UploadBatch(*objects);
-    const std::lock_guard status_lock(mutex_);
-    status_.Update(status);
-  });
-}
-
-Status ObjectUploader::GetStatus() {
-  const std::lock_guard lock(mutex_);
-  return status_;
+  pool_.Submit([this, objects] { first_error_.Update(UploadBatch(*objects)); });
 }
 
 StatusOr<std::vector<UploadObject>> ObjectUploader::Finish() {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/first_error.h"
 #include "base/thread_pool.h"
 #include "publish/origin_client.h"
 #include "publish/publish_stats.h"
@@ -20,7 +21,7 @@ class ObjectUploader {
   // Queues an object. A failure appears in GetStatus and Finish.
   void AddObject(UploadObject::Kind kind, const ObjectRef& ref, std::string bytes);
   // Returns the first error of an upload so far.
-  Status GetStatus();
+  Status GetStatus() const { return first_error_.GetStatus(); }
 
   // Waits for the uploads. Returns the last, partial batch for the commit to carry, which is valid
   // as long as the uploader. Call it once, after every AddObject has returned.
@@ -41,11 +42,11 @@ class ObjectUploader {
   const bool is_dry_run_;
   PublishStats& stats_;
 
-  std::mutex mutex_;  // Guards the next three members.
+  std::mutex mutex_;  // Guards the next two members.
   std::vector<OwnedObject> batch_;
   uint64_t batch_bytes_ = 0;
-  Status status_;
 
+  FirstError first_error_;
   ThreadPool pool_;
 };
 

@@ -89,11 +89,7 @@ StatusOr<RevisionIndex> RepositoryBrowser::OpenRevisionIndex() const {
 StatusOr<uint64_t> RepositoryBrowser::ResolveRevision(
     const std::optional<std::string>& name) const {
   if (!name) return manifest_.revision;
-  if (const auto number = ParseUint64(*name)) return *number;
-  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenRevisionIndex());
-  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, index.FindTag(*name));
-  if (!revision) return NotFoundError("{} is neither a revision number nor a tag", Quote(*name));
-  return *revision;
+  return ResolveRevisionName(reader_, manifest_.revision_index, *name);
 }
 
 StatusOr<EntryPtr> RepositoryBrowser::LoadRevisionRoot(uint64_t revision) const {

@@ -7,6 +7,7 @@
 
 #include "http/client.h"
 #include "replica/epoch_store.h"
+#include "replica/status_query.h"
 #include "replica/synchronizer.h"
 #include "replica/upstream_follower.h"
 

@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
+#include "replica/repository.h"
 #include "replica/synchronizer.h"
 #include "store/object_store.h"
 
@@ -62,7 +63,7 @@ StatusOr<CheckResult> CheckDirectory(const std::string& directory,
                                      const CheckTargetOptions& options) {
   FileSystem& file_system = GetRealFileSystem();
   ZENITH_ASSIGN_OR_RETURN(const std::string text,
-                          ReadFile(file_system, directory + "/manifest", kMaxManifestBytes));
+                          ReadFile(file_system, GetManifestPath(directory), kMaxManifestBytes));
   std::unique_ptr<DirectoryRepairer> repairer;
   if (!options.repair_urls.empty()) {
     ZENITH_ASSIGN_OR_RETURN(repairer, DirectoryRepairer::Create(directory, options.repair_urls));

@@ -1,17 +1,13 @@
-// What an origin or a replica reports at URL/status, and requests to several nodes at once.
+// What an origin or a replica reports at URL/status.
 #pragma once
 
-#include <functional>
 #include <optional>
-#include <span>
-#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/status.h"
-#include "http/client.h"
-#include "http/protocol.h"
 #include "replica/epoch.h"
 
 namespace zenith {
@@ -56,36 +52,5 @@ std::string GenerateNonce();
 // could otherwise confirm a publish.
 std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce);
 StatusOr<NodeStatus> DecodeNodeStatus(std::string_view json, std::string_view nonce);
-
-// A request that a node answers with its status.
-struct StatusRequest {
-  std::string epoch_offer;  // If not empty, it is POSTed to kEpochUrlPath.
-  std::optional<LongPoll> long_poll;
-  std::chrono::milliseconds timeout{5'000};
-};
-
-StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
-                                     const StatusRequest& request,
-                                     const std::stop_token& stop_token);
-
-struct NodeAnswer {
-  std::string url;
-  NodeStatus status;
-};
-
-struct Survey {
-  std::vector<NodeAnswer> answers;  // One per distinct process, even if several URLs lead to it.
-  std::vector<std::string> errors;  // One per URL that gave no answer.
-};
-
-// Sends `request` to all `urls` at once, and waits for their statuses. Once
-// `is_sufficient` accepts the answers so far, the others get only a moment longer.
-Survey SurveyNodes(HttpClient& http, std::span<const std::string> urls,
-                   const StatusRequest& request,
-                   const std::function<bool(std::span<const NodeAnswer>)>& is_sufficient,
-                   const std::stop_token& stop_token);
-
-// Applies OverlapsEveryConfirmation to the answers of some of `replica_count` replicas.
-bool HasOverlap(size_t replica_count, std::span<const NodeAnswer> answers);
 
 }  // namespace zenith

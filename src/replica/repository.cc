@@ -46,7 +46,7 @@ Repository::Repository(FileSystem* file_system, const std::string& directory)
     : file_system_(*file_system),
       directory_(directory),
       state_directory_(directory + "/state"),
-      manifest_path_(directory + "/manifest"),
+      manifest_path_(GetManifestPath(directory)),
       retired_manifests_(file_system, state_directory_ + "/retired") {}
 
 StatusOr<std::unique_ptr<Repository>> Repository::Open(FileSystem* file_system,

@@ -18,6 +18,10 @@
 
 namespace zenith {
 
+inline std::string GetManifestPath(const std::string& repository_directory) {
+  return repository_directory + "/manifest";
+}
+
 // The manifest that a repository holds, with everything that it reaches.
 struct RepositoryHead {
   std::string text;

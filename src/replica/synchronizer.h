@@ -11,8 +11,8 @@
 
 #include "fetch/fetcher.h"
 #include "format/trust.h"
-#include "replica/node_status.h"
 #include "replica/repository.h"
+#include "replica/status_query.h"
 
 namespace zenith {
 

@@ -5,6 +5,7 @@
 #include "format/catalog_codec.h"
 #include "origin/initialize.h"
 #include "origin/key_list_edits.h"
+#include "replica/repository.h"
 
 namespace zenith {
 
@@ -123,7 +124,7 @@ PrivateKey OriginTest::AddPublisher(const std::string& name, const TreePath& pre
 }
 
 Manifest OriginTest::ReadManifest() const {
-  const std::string path = options_.directory + "/manifest";
+  const std::string path = GetManifestPath(options_.directory);
   return DecodeManifest(ReadFile(GetRealFileSystem(), path, kMaxManifestBytes).value()).value();
 }
 

@@ -28,9 +28,14 @@ class RecentMap {
   // Returns false, and changes nothing, if `key` is present.
   bool Insert(const Key& key, Value value = {}) {
     if (Contains(key)) return false;
-    if (newer_.size() >= capacity_) older_ = std::exchange(newer_, {});
-    newer_.emplace(key, std::move(value));
+    InsertOrAssign(key, std::move(value));
     return true;
+  }
+
+  // Replaces any value of `key`, which counts as inserted last.
+  void InsertOrAssign(const Key& key, Value value) {
+    if (newer_.size() >= capacity_) older_ = std::exchange(newer_, {});
+    newer_.insert_or_assign(key, std::move(value));
   }
 
   void Erase(const Key& key) {

@@ -1,0 +1,106 @@
+#include "replica/status_query.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+
+#include "replica/epoch_store.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kConnectTimeout{3'000};
+constexpr milliseconds kStragglerTimeout{500};
+
+HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& request,
+                                  std::string_view nonce) {
+  HttpClientRequest result;
+  const bool is_offer = !request.epoch_offer.empty();
+  result.method = is_offer ? "POST" : "GET";
+  result.url = fmt::format("{}{}?{}={}", url, is_offer ? kEpochUrlPath : kStatusUrlPath,
+                           kNonceParameter, nonce);
+  if (const std::optional<LongPoll>& poll = request.long_poll) {
+    result.url += fmt::format("&after={}&wait={}", poll->after_revision, poll->wait.count());
+  }
+  result.body = request.epoch_offer;
+  result.max_response_bytes = kMiB;
+  result.connect_timeout = kConnectTimeout;
+  result.total_timeout = request.timeout;
+  return result;
+}
+
+StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response,
+                                    std::string_view nonce) {
+  ZENITH_RETURN_IF_ERROR(response.status());
+  ZENITH_RETURN_IF_ERROR(response->ToStatus());
+  return DecodeNodeStatus(response->body, nonce);
+}
+
+// The state that SurveyNodes shares with its callbacks.
+struct SurveyProgress {
+  void Record(const std::string& url, StatusOr<NodeStatus> status) {
+    const std::lock_guard lock(mutex);
+    if (status.ok() && std::ranges::any_of(survey.answers, [&](const NodeAnswer& other) {
+          return other.status.instance == status->instance;
+        })) {
+      status = FailedPreconditionError("another URL leads to the same process");
+    }
+    if (status.ok()) {
+      survey.answers.push_back({url, *std::move(status)});
+    } else {
+      survey.errors.push_back(fmt::format("{}: {}", url, status.status()));
+    }
+    changed.notify_all();
+  }
+
+  std::mutex mutex;
+  std::condition_variable_any changed;
+  Survey survey;
+};
+
+}  // namespace
+
+StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
+                                     const StatusRequest& request,
+                                     const std::stop_token& stop_token) {
+  const std::string nonce = GenerateNonce();
+  return DecodeResponse(http.Send(MakeHttpRequest(url, request, nonce), stop_token), nonce);
+}
+
+Survey SurveyNodes(HttpClient& http, std::span<const std::string> urls,
+                   const StatusRequest& request,
+                   const std::function<bool(std::span<const NodeAnswer>)>& is_sufficient,
+                   const std::stop_token& stop_token) {
+  const auto progress = std::make_shared<SurveyProgress>();
+  const std::string nonce = GenerateNonce();
+  std::vector<std::shared_ptr<HttpCall>> calls;
+  for (const std::string& url : urls) {
+    calls.push_back(
+        http.Start(MakeHttpRequest(url, request, nonce),
+                   [progress, url, nonce](const StatusOr<HttpClientResponse>& response) {
+                     progress->Record(url, DecodeResponse(response, nonce));
+                   }));
+  }
+  std::unique_lock lock(progress->mutex);
+  const Survey& survey = progress->survey;
+  const auto is_finished = [&] {
+    return survey.answers.size() + survey.errors.size() == urls.size();
+  };
+  progress->changed.wait(lock, stop_token,
+                         [&] { return is_finished() || is_sufficient(survey.answers); });
+  progress->changed.wait_for(lock, stop_token, kStragglerTimeout, is_finished);
+  Survey result = survey;
+  lock.unlock();
+  for (const auto& call : calls) call->Cancel();
+  return result;
+}
+
+bool HasOverlap(size_t replica_count, std::span<const NodeAnswer> answers) {
+  const size_t voter_count = std::ranges::count_if(
+      answers, [](const NodeAnswer& answer) { return answer.status.is_voter; });
+  return OverlapsEveryConfirmation(replica_count, answers.size(), voter_count);
+}
+
+}  // namespace zenith
