@@ -18,8 +18,8 @@ struct CheckCommandOptions {
   bool json = false;
 };
 
-void PrintProblem(const Hash& hash, const Status& problem, const Status& repair) {
-  fmt::print(stderr, "object {}: {}; {}\n", hash, problem,
+void PrintObjectError(const Hash& hash, const Status& error, const Status& repair) {
+  fmt::print(stderr, "object {}: {}; {}\n", hash, error,
              repair.ok() ? "repaired" : fmt::format("not repaired: {}", repair));
 }
 
@@ -42,7 +42,7 @@ Status RunCheck(CheckCommandOptions options) {
   if (options.trusted_root != PublicKey()) options.check.trusted_root = options.trusted_root;
   const Duration progress_interval = std::chrono::seconds(isatty(STDERR_FILENO) != 0 ? 1 : 10);
   MonotonicTime next_progress_time = GetMonotonicTime() + progress_interval;
-  options.check.report_problem = PrintProblem;
+  options.check.report_error = PrintObjectError;
   options.check.report_progress = [&](const CheckReport& report) {
     if (GetMonotonicTime() < next_progress_time) return;
     next_progress_time = GetMonotonicTime() + progress_interval;

@@ -36,7 +36,7 @@ void PrintSummary(const Profile& profile, const std::string& output, const TreeP
 StatusOr<int> RecordProfile(const RecordOptions& options) {
   const std::string& program = options.command_line.front();
   ZENITH_ASSIGN_OR_RETURN(const MountedPath mount, options.release.empty()
-                                                       ? GuessMount(program)
+                                                       ? InferMount(program)
                                                        : LocateInMount(options.release));
   const std::string name =
       options.name.empty() ? std::filesystem::path(program).filename().string() : options.name;

@@ -125,7 +125,7 @@ class ClientImpl final : public Client {
                           .prefetcher = prefetcher_,
                           .errors = *errors_,
                           .pool = prefetch_pool_,
-                          .max_lead_bytes = options_.cache_bytes / 4}};
+                          .max_lookahead_bytes = options_.cache_bytes / 4}};
   RevisionTracker tracker_{options_, *fetcher_, objects_, *errors_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };

@@ -22,7 +22,7 @@ constexpr uint64_t kMaxDecodedBytes = 32 * kMiB;
 }  // namespace
 
 DirectoryReadAhead::DirectoryReadAhead(const SpeculationContext& context)
-    : context_(context), budget_(kBudget.CapCredit(context.max_lead_bytes)) {}
+    : context_(context), budget_(kBudget.CapCredit(context.max_lookahead_bytes)) {}
 
 void DirectoryReadAhead::Reset() {
   budget_.Reset();

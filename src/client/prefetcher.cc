@@ -89,7 +89,7 @@ Prefetcher::PackUse Prefetcher::RecordPackUse(const Hash& pack) {
   const bool is_site_cold = IsSiteCold();
   const std::lock_guard lock(mutex_);
   if (!read_packs_.Insert(pack)) return PackUse::kRepeated;
-  if (!prefetched_packs_.Contains(pack)) return PackUse::kFirstUnforeseen;
+  if (!prefetched_packs_.Contains(pack)) return PackUse::kFirstUnpredicted;
   if (is_site_cold) last_avoided_miss_time_ = GetMonotonicTime();
   return PackUse::kFirstAfterPrefetch;
 }

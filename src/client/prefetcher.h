@@ -32,7 +32,7 @@ class Prefetcher {
   // Like PrefetchPacks, but does nothing without a Zenith proxy.
   void HintPacks(std::span<const ObjectRef> packs);
 
-  enum class PackUse { kRepeated, kFirstAfterPrefetch, kFirstUnforeseen };
+  enum class PackUse { kRepeated, kFirstAfterPrefetch, kFirstUnpredicted };
   PackUse RecordPackUse(const Hash& pack);
   bool WasPackRead(const Hash& pack) const;
   // True if it was read or prefetched.

@@ -5,13 +5,13 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kInitialBlockLeadBytes = 16 * kMiB;
-constexpr uint64_t kMaxBlockLeadBytes = 128 * kMiB;
-// The lead of packs must exceed the WAN's bandwidth-delay product: 125 MB at 10 Gbit/s and 100 ms.
+constexpr uint64_t kInitialBlockLookaheadBytes = 16 * kMiB;
+constexpr uint64_t kMaxBlockLookaheadBytes = 128 * kMiB;
+// The pack lookahead must exceed the WAN's bandwidth-delay product: 125 MB at 10 Gbit/s, 100 ms.
 constexpr SpeculationBudget::Limits kPackBudget{
     .initial_bytes = 128 * kMiB, .waste_ratio = 2, .max_credit_bytes = kGiB};
-constexpr uint64_t kDecodeLeadBytes = 6 * kMiB;
-constexpr size_t kMaxDecodeLeadBlocks = 128;
+constexpr uint64_t kDecodeLookaheadBytes = 6 * kMiB;
+constexpr size_t kMaxDecodeLookaheadBlocks = 128;
 constexpr size_t kMinDecodeBatch = 12;
 constexpr uint64_t kMinBatchBytes = 2 * kMiB;
 constexpr size_t kMaxBlockCount = 131072;
@@ -29,9 +29,10 @@ ProfileReplay::ProfileReplay(const SpeculationContext& context, const ObjectRef&
     : context_(context),
       root_(root),
       release_(std::move(release)),
-      block_sequence_({.initial_bytes = kInitialBlockLeadBytes,
-                       .waste_ratio = 1,
-                       .max_credit_bytes = std::min(kMaxBlockLeadBytes, context.max_lead_bytes)}),
+      block_sequence_(
+          {.initial_bytes = kInitialBlockLookaheadBytes,
+           .waste_ratio = 1,
+           .max_credit_bytes = std::min(kMaxBlockLookaheadBytes, context.max_lookahead_bytes)}),
       pack_sequence_(kPackBudget) {}
 
 void ProfileReplay::SetProfile(const Profile& profile) {
@@ -150,10 +151,10 @@ void ProfileReplay::RequestDueItems() {
   for (const size_t index : pack_sequence_.TakeDueItems(0)) packs.push_back(packs_[index]);
   context_.prefetcher.HintPacks(packs);
   std::vector<BlockRef> blocks;
-  const uint64_t min_batch_bytes = std::min(kMinBatchBytes, context_.max_lead_bytes / 2);
+  const uint64_t min_batch_bytes = std::min(kMinBatchBytes, context_.max_lookahead_bytes / 2);
   for (const size_t index : block_sequence_.TakeDueItems(min_batch_bytes)) {
     blocks.push_back(blocks_[index]);
-    if (blocks.size() < kMaxDecodeLeadBlocks) continue;
+    if (blocks.size() < kMaxDecodeLookaheadBlocks) continue;
     context_.prefetcher.PrefetchBlocks(std::exchange(blocks, {}), false);
   }
   context_.prefetcher.PrefetchBlocks(std::move(blocks), false);
@@ -161,12 +162,12 @@ void ProfileReplay::RequestDueItems() {
 
 void ProfileReplay::DecodeAfter(size_t block_index) {
   std::vector<size_t> indexes;
-  const size_t end_index = std::min(blocks_.size(), block_index + kMaxDecodeLeadBlocks);
-  uint64_t lead_bytes = 0;
-  for (size_t index = block_index + 1; index < end_index && lead_bytes < kDecodeLeadBytes;
+  const size_t end_index = std::min(blocks_.size(), block_index + kMaxDecodeLookaheadBlocks);
+  uint64_t lookahead_bytes = 0;
+  for (size_t index = block_index + 1; index < end_index && lookahead_bytes < kDecodeLookaheadBytes;
        ++index) {
     const BlockRef& block = blocks_[index];
-    lead_bytes += block.content_size;
+    lookahead_bytes += block.content_size;
     if (is_decoded_[index] || context_.blocks.Locate(block) != BlockFetcher::Location::kLocal) {
       continue;
     }

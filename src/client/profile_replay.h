@@ -12,8 +12,8 @@
 
 namespace zenith {
 
-// Three stages run ahead of the job, each with a longer lead than the next: packs move to the site,
-// blocks to the disk cache, and their content into memory. Thread-safe.
+// Three stages run ahead of the job, each with a longer lookahead than the next: packs move to the
+// site, blocks to the disk cache, and their content into memory. Thread-safe.
 class ProfileReplay {
  public:
   ProfileReplay(const SpeculationContext& context, const ObjectRef& root, TreePath release);

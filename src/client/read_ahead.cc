@@ -22,7 +22,7 @@ constexpr SpeculationBudget::Limits kBudget{.initial_bytes = 3 * kMiB / 2,
 }  // namespace
 
 ReadAhead::ReadAhead(const SpeculationContext& context)
-    : context_(context), budget_(kBudget.CapCredit(context.max_lead_bytes)) {}
+    : context_(context), budget_(kBudget.CapCredit(context.max_lookahead_bytes)) {}
 
 void ReadAhead::Reset() {
   budget_.Reset();

@@ -11,9 +11,9 @@
 
 namespace zenith {
 
-// Decides how far ahead of a job the blocks or packs of a profile are requested. The lead grows as
-// the job confirms the profile, so a wrong profile costs little. If the job reads an item that was
-// not requested yet, the replay continues from there. Not thread-safe.
+// Decides how far ahead of a job the blocks or packs of a profile are requested. The lookahead
+// grows as the job confirms the profile, so a wrong profile costs little. If the job reads an item
+// that was not requested yet, the replay continues from there. Not thread-safe.
 class ReplaySequence {
  public:
   explicit ReplaySequence(SpeculationBudget::Limits limits) : budget_(limits) {}

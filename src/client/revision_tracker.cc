@@ -9,7 +9,7 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxRememberedAdoptions = 4096;
+constexpr size_t kMaxRecordedAdoptions = 4096;
 constexpr std::chrono::seconds kTimeoutWithRecord{4};
 constexpr std::chrono::seconds kTimeoutWithoutRecord{10};
 
@@ -105,7 +105,7 @@ void RevisionTracker::Install(VerifiedManifest verified) {
   revision.Set(static_cast<double>(verified.manifest.revision));
   const std::lock_guard lock(mutex_);
   adoptions_.push_back({MakeRevision(verified.manifest), verified.manifest.signing_key});
-  if (adoptions_.size() > kMaxRememberedAdoptions) adoptions_.pop_front();
+  if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();
   manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
 }
 

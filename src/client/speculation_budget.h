@@ -7,8 +7,8 @@ namespace zenith {
 // Bounds the bytes that a predictor fetches in vain. Fetching ahead spends credit, and a reader's
 // use of those bytes refunds it. Every byte that is read also earns `waste_ratio`. So a predictor
 // that is wrong wastes at most `initial_bytes` plus that fraction of what the job reads. While its
-// hit rate is at least `trusted_hit_rate`, refunds count double, so its lead grows quickly. Not
-// thread-safe.
+// hit rate is at least `trusted_hit_rate`, refunds count double, so its lookahead grows quickly.
+// Not thread-safe.
 class SpeculationBudget {
  public:
   struct Limits {

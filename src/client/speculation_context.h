@@ -19,8 +19,8 @@ struct ReadEvent {
   uint64_t end_offset = 0;  // Of the last extent that the read overlaps.
   std::vector<BlockRef> new_blocks;
   std::vector<ObjectRef> new_packs;
-  bool is_unforeseen = false;  // One of `new_packs` was not prefetched.
-  bool is_first_read = false;  // Of this file.
+  bool is_unpredicted = false;  // One of `new_packs` was not prefetched.
+  bool is_first_read = false;   // Of this file.
   // A job is running: another file was read shortly before. Until then, nothing but the file itself
   // may be fetched.
   bool is_in_job = false;
@@ -41,7 +41,7 @@ struct SpeculationContext {
   // For work that waits for the network. Use TrySubmit.
   ThreadPool& pool;
   // The most that may be fetched ahead without being evicted from the disk cache before its use.
-  uint64_t max_lead_bytes = 0;
+  uint64_t max_lookahead_bytes = 0;
 };
 
 }  // namespace zenith

@@ -83,9 +83,9 @@ void Speculator::HandleRead(ReadEvent event) {
   for (const BlockRef& block : event.new_blocks) {
     const Prefetcher::PackUse use = context_.prefetcher.RecordPackUse(block.pack.hash);
     if (use != Prefetcher::PackUse::kRepeated) event.new_packs.push_back(block.pack);
-    event.is_unforeseen |= use == Prefetcher::PackUse::kFirstUnforeseen;
+    event.is_unpredicted |= use == Prefetcher::PackUse::kFirstUnpredicted;
   }
-  if (event.is_unforeseen && IsLogLevelEnabled(LogLevel::kDebug)) {
+  if (event.is_unpredicted && IsLogLevelEnabled(LogLevel::kDebug)) {
     LogDebug("unforeseen read of {} at {}", Quote(FormatTreePath(event.path)), event.offset);
   }
   Dispatch(event);

@@ -25,7 +25,7 @@ constexpr uint64_t kNeighbourReachBytes = 24 * kMiB;
 constexpr uint64_t kTypicalCompressionRatio = 3;
 constexpr size_t kMaxVisitedEntries = 20'000;
 
-std::string_view GetFileKind(const std::string& name) {
+std::string_view GetFileExtension(const std::string& name) {
   if (IsSharedLibraryName(name)) return ".so";
   return std::string_view(name).substr(std::min(name.rfind('.'), name.size()));
 }
@@ -49,7 +49,7 @@ void Widening::HandleRead(const ReadEvent& event) {
   // LibraryPrefetch knows better which parts of a program matter, unless it has let this read miss.
   const bool widens_in_file =
       has_unread_part &&
-      (MayBeElfFile(*event.file) ? event.is_unforeseen && !event.is_first_read
+      (MayBeElfFile(*event.file) ? event.is_unpredicted && !event.is_first_read
                                  : event.is_first_read || !event.new_packs.empty());
   const bool widens_to_neighbours =
       event.is_in_job && event.is_first_read && !event.new_packs.empty();
@@ -72,12 +72,12 @@ void Widening::WidenInFile(const ReadEvent& event) {
 
 std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
                                                WalkDirection direction) const {
-  const std::string_view kind = GetFileKind(event.file->name);
+  const std::string_view kind = GetFileExtension(event.file->name);
   std::vector<BlockRef> blocks;
   absl::flat_hash_set<Hash> passed_packs;
   uint64_t passed_bytes = 0;
   const auto visit = [&](const Entry& file) {
-    const bool is_same_kind = GetFileKind(file.name) == kind;
+    const bool is_same_kind = GetFileExtension(file.name) == kind;
     std::vector<FileExtent> extents;
     if (file.extent_pages.empty() || is_same_kind) {
       extents = context_.blocking_reader.GetExtents(file, 0, kBackwardFileWindowBytes)

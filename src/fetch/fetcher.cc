@@ -160,7 +160,7 @@ std::optional<FetchedBytes> FetcherImpl::TryGetBlocksInline(const ObjectRef& pac
                          .max_response_bytes = range.size,
                          .total_timeout = kInlineTimeout});
   if (!absl::IsResourceExhausted(response.status())) counters_.requests.Add();
-  // FetchBlocks meets a lasting fault again, and then reports it and blames its source.
+  // FetchBlocks meets a lasting fault again, and then reports it and penalizes its source.
   if (!response.ok() || response->status != 206) return std::nullopt;
   if (!VerifyBlocks(blocks, response->body).ok()) {
     counters_.verification_failures.Add();

@@ -6,7 +6,7 @@
 namespace zenith {
 namespace {
 
-constexpr int kMaxUnansweredRequests = 64;
+constexpr int kMaxPendingRequests = 64;
 constexpr std::chrono::seconds kHintTimeout{5};
 
 }  // namespace
@@ -26,8 +26,8 @@ void HintSender::Send(std::span<const ObjectRef> objects) {
 }
 
 void HintSender::SendToProxy(int proxy, std::span<const PrefetchHint> hints) {
-  if (unanswered_count_ >= kMaxUnansweredRequests) return;
-  ++unanswered_count_;
+  if (pending_request_count_ >= kMaxPendingRequests) return;
+  ++pending_request_count_;
   for (const PrefetchHint& hint : hints) counters_.hinted_bytes.Add(hint.size);
   HttpClientRequest request;
   request.method = "POST";
@@ -38,7 +38,7 @@ void HintSender::SendToProxy(int proxy, std::span<const PrefetchHint> hints) {
   request.max_response_bytes = 4 << 10;
   request.total_timeout = kHintTimeout;
   http_.Start(std::move(request),
-              [this](const StatusOr<HttpClientResponse>&) { --unanswered_count_; });
+              [this](const StatusOr<HttpClientResponse>&) { --pending_request_count_; });
 }
 
 }  // namespace zenith

@@ -26,7 +26,7 @@ class HintSender {
   HttpClient& http_;
   const SourceSelector& selector_;
   FetchCounters& counters_;
-  std::atomic<int> unanswered_count_ = 0;
+  std::atomic<int> pending_request_count_ = 0;
 };
 
 }  // namespace zenith

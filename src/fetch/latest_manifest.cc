@@ -52,7 +52,7 @@ class ManifestSearch {
   const LatestManifestOptions& options_;
   const std::shared_ptr<ReplyQueue> queue_ = std::make_shared<ReplyQueue>();
   MonotonicTime deadline_ = GetMonotonicTime() + options_.timeout;
-  int unanswered_count_ = 0;
+  int pending_request_count_ = 0;
   std::multimap<MonotonicTime, Reply> retries_;
   std::set<int> verified_replicas_;
   std::set<int> failed_replicas_;
@@ -67,7 +67,7 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
     SendRequest({.replica = index % sources.replica_count(), .bypass_cache = options_.bypass_cache},
                 0);
   }
-  while (unanswered_count_ > 0 || (!newest_ && !retries_.empty())) {
+  while (pending_request_count_ > 0 || (!newest_ && !retries_.empty())) {
     const bool is_retry_next = !retries_.empty() && retries_.begin()->first < deadline_;
     if (auto reply = WaitForReply(is_retry_next ? retries_.begin()->first : deadline_)) {
       HandleReply(*std::move(reply));
@@ -89,7 +89,7 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
 }
 
 void ManifestSearch::SendRequest(const ManifestRequest& request, int retry_count) {
-  ++unanswered_count_;
+  ++pending_request_count_;
   fetcher_.FetchManifest(request,
                          [queue = queue_, request, retry_count](StatusOr<FetchedManifest> result) {
                            const std::lock_guard lock(queue->mutex);
@@ -106,7 +106,7 @@ std::optional<Reply> ManifestSearch::WaitForReply(MonotonicTime deadline) {
   }
   Reply reply = std::move(queue_->replies.front());
   queue_->replies.pop_front();
-  --unanswered_count_;
+  --pending_request_count_;
   return reply;
 }
 

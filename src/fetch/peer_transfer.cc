@@ -16,7 +16,7 @@ constexpr milliseconds kSilenceTimeout = kMaxPeerHoldTime + milliseconds(800);
 // How long the proxy may wait for its upstream before the fallback, which can name another, is
 // used.
 constexpr milliseconds kMaxAnnounceTime{6'000};
-constexpr uint64_t kMaxAnswerBytes = 4 * kKiB;
+constexpr uint64_t kMaxControlResponseBytes = 4 * kKiB;
 
 struct PeerMetrics {
   static PeerMetrics& Get() {
@@ -58,7 +58,7 @@ void PeerTransfer::Announce() {
       .url = sources.replica_url(sources.RankReplicas().front()) + MakeObjectUrlPath(object_.hash),
       .proxy_url = sources.proxy_url(proxy),
       .range = range_,
-      .max_response_bytes = kMaxAnswerBytes,
+      .max_response_bytes = kMaxControlResponseBytes,
       .total_timeout = kSilenceTimeout};
   request.headers.Add(kPeerPortHeader, std::to_string(context_.server.port()));
   context_.http.Start(std::move(request),
@@ -78,16 +78,16 @@ void PeerTransfer::HandleAnnouncement(const StatusOr<HttpClientResponse>& respon
   sequence_number_ = response->headers.GetNumber(kSequenceHeader).value_or(0);
   context_.server.SetSequenceNumber(*download_, sequence_number_);
   for (const std::string_view line : SplitText(response->body, '\n')) {
-    if (line.empty() || peer_addresses_.size() == kMaxPeersPerAnswer) continue;
+    if (line.empty() || peer_addresses_.size() == kMaxPeersPerResponse) continue;
     if (const StatusOr<HostPort> address = ParseHostPort(line); address.ok()) {
       peer_addresses_.push_back(address->ToString());
     }
   }
   deadline_ = GetMonotonicTime() + kMaxPeerTime;
-  AskNextPeer();
+  RequestFromNextPeer();
 }
 
-void PeerTransfer::AskNextPeer() {
+void PeerTransfer::RequestFromNextPeer() {
   const MonotonicTime now = GetMonotonicTime();
   std::erase_if(peer_addresses_, [&](const std::string& address) {
     return context_.health.IsAvoided(address, now);
@@ -105,7 +105,7 @@ void PeerTransfer::AskNextPeer() {
       .method = "POST",
       .url = fmt::format("http://{}{}", peer_addresses_.front(), kPeerBlocksUrlPath),
       .body = EncodePrefetchHints(blocks),
-      .max_response_bytes = range_.size + kMaxAnswerBytes,
+      .max_response_bytes = range_.size + kMaxControlResponseBytes,
       .stall_timeout = kSilenceTimeout,
       .total_timeout = ceil<milliseconds>(deadline_ - now)};
   request.headers.Add(kSequenceHeader, std::to_string(sequence_number_));
@@ -121,7 +121,7 @@ void PeerTransfer::HandlePeerResponse(StatusOr<HttpClientResponse> response, Dur
   // An honest peer holds a request for kMaxPeerHoldTime first.
   if (http_status == kStillWaitingStatus && elapsed > kMaxPeerHoldTime / 2) {
     std::rotate(peer_addresses_.begin(), peer_addresses_.begin() + 1, peer_addresses_.end());
-    return AskNextPeer();
+    return RequestFromNextPeer();
   }
   Status status = response.status();
   if (response.ok() && http_status != 503) status = AcceptBlocks(*std::move(response));
@@ -137,7 +137,7 @@ void PeerTransfer::HandlePeerResponse(StatusOr<HttpClientResponse> response, Dur
   }
   if (missing_blocks_.empty()) return FinishWithCollectedBytes();
   peer_addresses_.pop_front();
-  AskNextPeer();
+  RequestFromNextPeer();
 }
 
 Status PeerTransfer::AcceptBlocks(HttpClientResponse response) {

@@ -35,7 +35,7 @@ class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
  private:
   void Announce();
   void HandleAnnouncement(const StatusOr<HttpClientResponse>& response);
-  void AskNextPeer();
+  void RequestFromNextPeer();
   void HandlePeerResponse(StatusOr<HttpClientResponse> response, Duration elapsed);
   Status AcceptBlocks(HttpClientResponse response);
   void FetchRemainder();

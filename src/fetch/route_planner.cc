@@ -25,7 +25,7 @@ std::optional<Route> RoutePlanner::TakeNextRoute(std::span<const int> proxies,
       if (std::ranges::find(busy_routes, route) != busy_routes.end()) continue;
       const std::pair cost(
           GetCount(attempt_counts_, route),
-          GetCount(proxy_suspicions_, proxy) + GetCount(replica_suspicions_, replica));
+          GetCount(proxy_penalties_, proxy) + GetCount(replica_penalties_, replica));
       if (best_route && cost >= best_cost) continue;
       best_route = route;
       best_cost = cost;

@@ -25,13 +25,13 @@ class RoutePlanner {
   std::optional<Route> TakeNextRoute(std::span<const int> proxies, std::span<const int> replicas,
                                      std::span<const Route> busy_routes);
 
-  void SuspectProxy(int proxy) { ++proxy_suspicions_[proxy]; }
-  void SuspectReplica(int replica) { ++replica_suspicions_[replica]; }
+  void PenalizeProxy(int proxy) { ++proxy_penalties_[proxy]; }
+  void PenalizeReplica(int replica) { ++replica_penalties_[replica]; }
 
  private:
   std::map<Route, int> attempt_counts_;
-  std::map<int, int> proxy_suspicions_;
-  std::map<int, int> replica_suspicions_;
+  std::map<int, int> proxy_penalties_;
+  std::map<int, int> replica_penalties_;
 };
 
 }  // namespace zenith

@@ -119,7 +119,8 @@ void Transfer::StartAttempt(Route route) {
 void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientResponse> response) {
   const int proxy = attempt->route.proxy;
   if (absl::IsOutOfRange(response.status())) {
-    return HandleBadData(attempt, DataLossError("response exceeds {} bytes", request_.max_bytes));
+    return HandleInvalidBody(attempt,
+                             DataLossError("response exceeds {} bytes", request_.max_bytes));
   }
   if (!response.ok()) {
     // A proxy that timed out yet answers its probes was waiting for the replica. One that streams,
@@ -127,10 +128,10 @@ void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientRespon
     const bool is_timeout = absl::IsDeadlineExceeded(response.status());
     const bool is_truncated = attempt->call->GetReceivedBytes() > 0;
     if (proxy == kDirect || (is_timeout && context_.selector.IsProxyHealthy(proxy))) {
-      BlameReplica(*attempt, response.status());
+      RecordReplicaFailure(*attempt, response.status());
     } else {
-      BlameProxy(*attempt, response.status());
-      if (is_truncated) planner_.SuspectReplica(attempt->route.replica);
+      RecordProxyFailure(*attempt, response.status());
+      if (is_truncated) planner_.PenalizeReplica(attempt->route.replica);
     }
     round_had_transient_error_ = true;
     EndAttempt(attempt, response.status());
@@ -169,11 +170,11 @@ void Transfer::HandleErrorResponse(AttemptIterator attempt, const HttpClientResp
   if (error.ok()) error = UnavailableError("unexpected HTTP status {}", response.status);
   error = AddContext(error, attempt->description);
   if (absl::IsNotFound(error)) {
-    planner_.SuspectReplica(attempt->route.replica);
+    planner_.PenalizeReplica(attempt->route.replica);
   } else if (response.status == 503 && response.headers.Contains(kProxyHeader)) {
-    planner_.SuspectProxy(attempt->route.proxy);
+    planner_.PenalizeProxy(attempt->route.proxy);
   } else {
-    BlameReplica(*attempt, error);
+    RecordReplicaFailure(*attempt, error);
   }
   if (response.status >= 500 || response.status == 429 || response.status == 408) {
     round_had_transient_error_ = true;
@@ -184,7 +185,7 @@ void Transfer::HandleErrorResponse(AttemptIterator attempt, const HttpClientResp
 
 void Transfer::HandleVerification(AttemptIterator attempt, const Status& verification,
                                   HttpClientResponse response) {
-  if (!verification.ok()) return HandleBadData(attempt, verification);
+  if (!verification.ok()) return HandleInvalidBody(attempt, verification);
   const Route route = attempt->route;
   SourceSelector& selector = context_.selector;
   const MonotonicTime now = GetMonotonicTime();
@@ -202,14 +203,14 @@ void Transfer::HandleVerification(AttemptIterator attempt, const Status& verific
   // object as soon as any replica has delivered it.
   for (const Attempt& other : attempts_) {
     if (other.is_replica_silent && (&other != &*attempt || route.proxy != kDirect)) {
-      BlameReplica(other, DeadlineExceededError("{}: no response", other.description));
+      RecordReplicaFailure(other, DeadlineExceededError("{}: no response", other.description));
     }
   }
   context_.is_in_outage = false;
   Finish(TransferResult{std::move(response), route, attempt->is_range});
 }
 
-void Transfer::HandleBadData(AttemptIterator attempt, const Status& cause) {
+void Transfer::HandleInvalidBody(AttemptIterator attempt, const Status& cause) {
   const Status error = AddContext(cause, attempt->description);
   const Route route = attempt->route;
   const bool bypassed_cache = attempt->bypasses_cache;
@@ -217,10 +218,10 @@ void Transfer::HandleBadData(AttemptIterator attempt, const Status& cause) {
   if (bypassed_cache) {
     // A Zenith proxy verifies what it serves. Any other may just pass on the replica's bytes.
     if (context_.selector.IsZenithProxy(route.proxy)) {
-      BlameProxy(*attempt, error);
+      RecordProxyFailure(*attempt, error);
     } else {
-      BlameReplica(*attempt, error);
-      planner_.SuspectProxy(route.proxy);
+      RecordReplicaFailure(*attempt, error);
+      planner_.PenalizeProxy(route.proxy);
     }
   }
   EndAttempt(attempt, error);
@@ -229,13 +230,13 @@ void Transfer::HandleBadData(AttemptIterator attempt, const Status& cause) {
   StartAttempt(route);
 }
 
-void Transfer::BlameProxy(const Attempt& attempt, const Status& error) {
-  planner_.SuspectProxy(attempt.route.proxy);
+void Transfer::RecordProxyFailure(const Attempt& attempt, const Status& error) {
+  planner_.PenalizeProxy(attempt.route.proxy);
   context_.selector.ReportProxyFailure(attempt.route.proxy, error, GetMonotonicTime());
 }
 
-void Transfer::BlameReplica(const Attempt& attempt, const Status& error) {
-  planner_.SuspectReplica(attempt.route.replica);
+void Transfer::RecordReplicaFailure(const Attempt& attempt, const Status& error) {
+  planner_.PenalizeReplica(attempt.route.replica);
   SourceSelector& selector = context_.selector;
   if (request_.only_replica) return selector.ReportManifestFailure(attempt.route.replica, error);
   selector.ReportReplicaFailure(attempt.route.replica, error, GetMonotonicTime());
@@ -307,10 +308,10 @@ void Transfer::HedgeIfSilent(Attempt& attempt, MonotonicTime now) {
   const bool is_proxy_down = !context_.selector.IsProxyHealthy(proxy);
   const bool has_other_replica = !request_.only_replica && context_.selector.replica_count() > 1;
   if (is_proxy_down) {
-    planner_.SuspectProxy(proxy);
+    planner_.PenalizeProxy(proxy);
   } else if (has_other_replica && silence >= kSilenceBeforeReplicaHedge) {
     attempt.is_replica_silent = true;
-    planner_.SuspectReplica(attempt.route.replica);
+    planner_.PenalizeReplica(attempt.route.replica);
   } else {
     return;
   }
@@ -324,7 +325,7 @@ void Transfer::FailOnTimeout() {
   if (!request_.only_replica) context_.is_in_outage = true;
   if (!attempts_.empty()) {
     const Status silence = DeadlineExceededError("{}: no response", attempts_.front().description);
-    BlameReplica(attempts_.front(), silence);
+    RecordReplicaFailure(attempts_.front(), silence);
     if (error_.ok() || absl::IsNotFound(error_)) error_ = silence;
   }
   Finish(error_);

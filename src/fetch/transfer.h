@@ -90,9 +90,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   void HandleErrorResponse(AttemptIterator attempt, const HttpClientResponse& response);
   void HandleVerification(AttemptIterator attempt, const Status& verification,
                           HttpClientResponse response);
-  void HandleBadData(AttemptIterator attempt, const Status& error);
-  void BlameProxy(const Attempt& attempt, const Status& error);
-  void BlameReplica(const Attempt& attempt, const Status& error);
+  void HandleInvalidBody(AttemptIterator attempt, const Status& error);
+  void RecordProxyFailure(const Attempt& attempt, const Status& error);
+  void RecordReplicaFailure(const Attempt& attempt, const Status& error);
   void EndAttempt(AttemptIterator attempt, const Status& error);
   void Continue();
   void ScheduleProgressCheck(std::chrono::milliseconds delay);

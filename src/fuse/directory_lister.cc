@@ -34,7 +34,7 @@ class ListingReply {
         prefix_size_(has_attributes ? sizeof(fuse_entry_out) : 0),
         cookie_(cookie) {}
 
-  bool HasRoom(std::string_view name) const {
+  bool HasCapacity(std::string_view name) const {
     return bytes_.size() + prefix_size_ + GetDirentSize(name) <= max_size_;
   }
   void SkipEntry() { ++cookie_.index; }
@@ -96,7 +96,7 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
   const uint64_t first_index = reply.cookie().index - kDotEntryCount;
   return context.client.GetTreeReader(mode).ListDirectory(
       directory, first_index, [&](const Entry& entry) {
-        if (!reply.HasRoom(entry.name)) return false;
+        if (!reply.HasCapacity(entry.name)) return false;
         if (node.path.empty() && entry.name == kReservedDirectoryPath) {
           reply.SkipEntry();
           return true;

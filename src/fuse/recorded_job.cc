@@ -30,7 +30,7 @@ StatusOr<int> RunJob(const std::vector<std::string>& command_line, const std::st
 
 }  // namespace
 
-StatusOr<MountedPath> GuessMount(const std::string& program) {
+StatusOr<MountedPath> InferMount(const std::string& program) {
   std::vector<std::string> paths = {program};
   if (const char* search_path = secure_getenv("PATH");
       search_path != nullptr && program.find('/') == std::string::npos) {

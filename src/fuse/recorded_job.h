@@ -11,7 +11,7 @@ namespace zenith {
 
 // Returns the mount that holds `program` (searched in PATH) or the working directory, or else the
 // only Zenith mount.
-StatusOr<MountedPath> GuessMount(const std::string& program);
+StatusOr<MountedPath> InferMount(const std::string& program);
 
 // Runs `command_line` and returns its exit code as a shell would. Reads from the page cache never
 // reach a mount, so the job gets a new one, with empty caches, over mount.mount_point in a private

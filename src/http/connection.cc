@@ -37,11 +37,11 @@ class HttpConnection::Exchange final : public HttpResponder::Sink {
         request_number_(connection->request_number_) {}
 
   ~Exchange() override {
-    if (!is_answered_) Exchange::Send(MakeTextResponse(503, "the server abandoned the request"));
+    if (!has_responded_) Exchange::Send(MakeTextResponse(503, "the server abandoned the request"));
   }
 
   void Send(HttpResponse response) override {
-    if (is_answered_.exchange(true)) return;
+    if (has_responded_.exchange(true)) return;
     RunOnLoop([response = std::move(response)](HttpConnection& connection) mutable {
       connection.Respond(std::move(response));
     });
@@ -73,7 +73,7 @@ class HttpConnection::Exchange final : public HttpResponder::Sink {
   const std::weak_ptr<HttpConnection> connection_;
   const std::shared_ptr<LoopMailbox> mailbox_;
   const uint64_t request_number_;
-  std::atomic<bool> is_answered_{false};
+  std::atomic<bool> has_responded_{false};
 };
 
 HttpConnection::HttpConnection(ServerLoop* loop, Socket socket)

@@ -11,7 +11,7 @@ namespace zenith {
 // Once the proxy has the object, it answers with one "HOST:PORT" line for each of a few workers
 // that announced those bytes earlier.
 inline constexpr std::string_view kPeerPortHeader = "Zenith-Peer-Port";
-inline constexpr size_t kMaxPeersPerAnswer = 4;
+inline constexpr size_t kMaxPeersPerResponse = 4;
 
 // In that answer, the serial number of the announcement. The worker passes it on to the peers,
 // which wait only for their own downloads with a lower number. So no peers wait for each other in a

@@ -64,14 +64,16 @@ Status CommitHistory::CheckForOverlap(const ChangeSet& change_set, const Manifes
     ZENITH_RETURN_IF_ERROR(CompareWithBaseTree(change_set, manifest));
   }
   for (; commit != recent_commits_.end(); ++commit) {
-    for (const TreePath& theirs : commit->paths) {
-      for (const TreePath& ours : paths) {
-        if (!HasPathPrefix(theirs, ours) && !HasPathPrefix(ours, theirs)) continue;
+    for (const TreePath& committed_path : commit->paths) {
+      for (const TreePath& written_path : paths) {
+        if (!HasPathPrefix(committed_path, written_path) &&
+            !HasPathPrefix(written_path, committed_path))
+          continue;
         return AbortedError(
             "conflict: {} overlaps {}, which revision {} changed after this change began at "
             "revision {}; nothing was committed",
-            Quote(FormatTreePath(ours)), Quote(FormatTreePath(theirs)), commit->revision,
-            change_set.base_revision);
+            Quote(FormatTreePath(written_path)), Quote(FormatTreePath(committed_path)),
+            commit->revision, change_set.base_revision);
       }
     }
   }

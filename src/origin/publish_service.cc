@@ -46,7 +46,7 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
   switch (request.type) {
     case RequestType::kQuery:
       ZENITH_RETURN_IF_ERROR(AuthorizePublishing(principal));
-      return AnswerQuery(*session, request.message);
+      return HandleQuery(*session, request.message);
     case RequestType::kUpload:
       ZENITH_RETURN_IF_ERROR(StoreObjects(*session, principal, request.objects));
       return "";
@@ -90,7 +90,7 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
   return EncodeMessage(BeginReply{session->id, head->text});
 }
 
-StatusOr<std::string> PublishService::AnswerQuery(PublishSession& session,
+StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
                                                   std::string_view message) {
   static Counter& hits = GetCounter("zenith_origin_deduplication_lookups_total",
                                     "Content hashes looked up.", {{"result", "hit"}});

@@ -33,7 +33,7 @@ class PublishService {
   std::unique_ptr<TreeVerifier> MakeVerifier();
   StatusOr<std::string> BeginSession(const SignedPublishRequest& request,
                                      const Principal& principal);
-  StatusOr<std::string> AnswerQuery(PublishSession& session, std::string_view message);
+  StatusOr<std::string> HandleQuery(PublishSession& session, std::string_view message);
   Status StoreObjects(PublishSession& session, const Principal& principal,
                       const std::vector<UploadObject>& objects);
   Status CheckFreeSpace(uint64_t upload_bytes);

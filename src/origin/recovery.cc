@@ -16,7 +16,7 @@ constexpr uint64_t kSkippedEpochCount = 100;
 uint64_t GenerateEpochId() { return ComputeHash(GenerateRandomBytes(16)).GetPrefix() >> 11; }
 
 // `highest_number` is the highest revision number that is known to have been reserved.
-Status ValidateAnswer(const NodeStatus& status, uint64_t highest_number) {
+Status ValidateResponse(const NodeStatus& status, uint64_t highest_number) {
   if (status.role != kReplicaRole) return FailedPreconditionError("the node is no replica");
   if (status.revision > highest_number + kMaxLimitIncrease / 2) {
     return UnauthenticatedError(
@@ -34,51 +34,51 @@ Recovery::Recovery(Dependencies dependencies, std::vector<std::string> replica_u
   if (const auto stored = dependencies_.epochs.GetEpoch()) seen_epochs_.push_back(*stored);
 }
 
-void Recovery::AdoptAnswers(Survey& survey) {
+void Recovery::AdoptResponses(StatusQueryResult& query) {
   const auto head = dependencies_.repository.GetHead();
   uint64_t highest_number = head ? head->manifest.revision : 0;
-  for (const NodeAnswer& answer : survey.answers) {
-    highest_number = std::max(highest_number, answer.status.epoch.value_or(Epoch()).limit);
+  for (const NodeResponse& response : query.responses) {
+    highest_number = std::max(highest_number, response.status.epoch.value_or(Epoch()).limit);
   }
-  std::erase_if(survey.answers, [&](const NodeAnswer& answer) {
-    const Status status = ValidateAnswer(answer.status, highest_number);
-    if (!status.ok()) survey.errors.push_back(fmt::format("{}: {}", answer.url, status));
+  std::erase_if(query.responses, [&](const NodeResponse& response) {
+    const Status status = ValidateResponse(response.status, highest_number);
+    if (!status.ok()) query.errors.push_back(fmt::format("{}: {}", response.url, status));
     return !status.ok();
   });
-  const size_t answer_count = survey.answers.size();
-  dependencies_.synchronizer.SyncToAnswers(survey);
-  is_behind_ = survey.answers.size() < answer_count;
+  const size_t response_count = query.responses.size();
+  dependencies_.synchronizer.SyncToResponses(query);
+  is_behind_ = query.responses.size() < response_count;
 }
 
-Status Recovery::SurveyReplicas() {
-  const auto has_overlap = [&](std::span<const NodeAnswer> answers) {
-    return HasOverlap(replica_urls_.size(), answers);
+Status Recovery::QueryReplicas() {
+  const auto has_overlap = [&](std::span<const NodeResponse> responses) {
+    return HasOverlap(replica_urls_.size(), responses);
   };
-  Survey survey =
-      SurveyNodes(dependencies_.http, replica_urls_, {}, has_overlap, dependencies_.stop_token);
-  AdoptAnswers(survey);
-  for (const NodeAnswer& answer : survey.answers) {
-    const std::optional<Epoch>& epoch = answer.status.epoch;
+  StatusQueryResult query =
+      QueryNodes(dependencies_.http, replica_urls_, {}, has_overlap, dependencies_.stop_token);
+  AdoptResponses(query);
+  for (const NodeResponse& response : query.responses) {
+    const std::optional<Epoch>& epoch = response.status.epoch;
     const bool is_own = epoch && proposal_ && epoch->id == proposal_->id;
     if (epoch && !is_own && std::ranges::count(seen_epochs_, *epoch) == 0) {
       seen_epochs_.push_back(*epoch);
     }
   }
-  has_overlap_ = has_overlap(survey.answers);
+  has_overlap_ = has_overlap(query.responses);
   if (!has_overlap_ && !is_forced_) {
     return UnavailableError(
         "recovery needs all {} replicas, or {} that have not restarted since an origin last "
         "reached them: {}",
-        replica_urls_.size(), GetMajority(replica_urls_.size()), fmt::join(survey.errors, "; "));
+        replica_urls_.size(), GetMajority(replica_urls_.size()), fmt::join(query.errors, "; "));
   }
   if (dependencies_.repository.GetHead() == nullptr) {
     return UnavailableError("neither {} nor a replica holds a manifest; run `zenith init` first",
                             Quote(dependencies_.repository.directory()));
   }
-  return CompleteOrAbandonHead(survey);
+  return CompleteOrAbandonHead(query);
 }
 
-Status Recovery::CompleteOrAbandonHead(const Survey& survey) {
+Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
   Repository& repository = dependencies_.repository;
   Synchronizer& synchronizer = dependencies_.synchronizer;
   const Status completeness = synchronizer.CompleteHead(replica_urls_);
@@ -87,7 +87,7 @@ Status Recovery::CompleteOrAbandonHead(const Survey& survey) {
   if (is_forced_) return repository.Commit(head->text, {.ignore_lost_objects = true});
 
   // The answers overlap every confirmation, so what follows the newest of them is unconfirmed.
-  const NodeStatus& newest = survey.answers.front().status;
+  const NodeStatus& newest = query.responses.front().status;
   if (!synchronizer.GetMissingObject() || newest.revision < dependencies_.confirmed_revision ||
       newest.revision >= head->manifest.revision) {
     return completeness;
@@ -128,22 +128,23 @@ Status Recovery::EstablishProposal() {
   const StatusOr<std::string> offer = dependencies_.make_offer(*proposal_, "");
   // Without a listed signing key there is no offer until a publish has changed the key list.
   if (!offer.ok()) return is_forced_ ? OkStatus() : offer.status();
-  const auto has_majority = [&](std::span<const NodeAnswer> answers) {
-    const size_t count = std::ranges::count_if(
-        answers, [&](const NodeAnswer& answer) { return answer.status.epoch == proposal_; });
+  const auto has_majority = [&](std::span<const NodeResponse> responses) {
+    const size_t count = std::ranges::count_if(responses, [&](const NodeResponse& response) {
+      return response.status.epoch == proposal_;
+    });
     return count >= GetMajority(replica_urls_.size());
   };
-  Survey survey = SurveyNodes(dependencies_.http, replica_urls_, {.epoch_offer = *offer},
-                              has_majority, dependencies_.stop_token);
+  StatusQueryResult query = QueryNodes(dependencies_.http, replica_urls_, {.epoch_offer = *offer},
+                                       has_majority, dependencies_.stop_token);
   // An origin that is still running may have had a publish confirmed until this moment.
-  AdoptAnswers(survey);
-  if (has_majority(survey.answers) || is_forced_) return OkStatus();
+  AdoptResponses(query);
+  if (has_majority(query.responses) || is_forced_) return OkStatus();
   return UnavailableError("fewer than {} replicas have stored the new epoch: {}",
-                          GetMajority(replica_urls_.size()), fmt::join(survey.errors, "; "));
+                          GetMajority(replica_urls_.size()), fmt::join(query.errors, "; "));
 }
 
 StatusOr<RecoveryResult> Recovery::TryToRecover() {
-  ZENITH_RETURN_IF_ERROR(SurveyReplicas());
+  ZENITH_RETURN_IF_ERROR(QueryReplicas());
   ZENITH_RETURN_IF_ERROR(PlanProposal());
   ZENITH_RETURN_IF_ERROR(EstablishProposal());
   Epoch epoch = *proposal_;

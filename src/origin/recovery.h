@@ -43,9 +43,9 @@ class Recovery {
   bool is_behind() const { return is_behind_; }
 
  private:
-  void AdoptAnswers(Survey& survey);
-  Status SurveyReplicas();
-  Status CompleteOrAbandonHead(const Survey& survey);
+  void AdoptResponses(StatusQueryResult& query);
+  Status QueryReplicas();
+  Status CompleteOrAbandonHead(const StatusQueryResult& query);
   Status PlanProposal();
   Status EstablishProposal();
 

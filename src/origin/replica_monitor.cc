@@ -35,7 +35,7 @@ void ReplicaMonitor::Start(const Epoch& epoch, uint64_t head_revision,
   for (Replica& replica : replicas_) {
     replica = {.url = replica.url};
     threads_.emplace_back(
-        [this, &replica](const std::stop_token& stop_token) { Watch(replica, stop_token); });
+        [this, &replica](const std::stop_token& stop_token) { WatchReplica(replica, stop_token); });
   }
 }
 
@@ -105,22 +105,22 @@ bool ReplicaMonitor::WaitForConfirmation(uint64_t revision, Duration timeout) {
   });
 }
 
-ReplicaMonitor::Needs ReplicaMonitor::ComputeNeeds() const {
-  Needs needs;
-  if (!takeover_error_.ok()) return needs;
-  needs.empty_revision = is_old_revision_awaited_ && head_revision_ < first_confirmable_revision_;
-  needs.empty_revision |=
+ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
+  RequiredActions actions;
+  if (!takeover_error_.ok()) return actions;
+  actions.empty_revision = is_old_revision_awaited_ && head_revision_ < first_confirmable_revision_;
+  actions.empty_revision |=
       !abandoned_ranges_.empty() && head_revision_ < abandoned_ranges_.back().second;
   uint64_t rival_limit = 0;
   for (const Replica& replica : replicas_) {
     if (!replica.status) continue;
     const NodeStatus& status = *replica.status;
     // An earlier origin committed that revision, and this one could not recover it.
-    needs.empty_revision |=
+    actions.empty_revision |=
         status.revision > head_revision_ && status.revision < epoch_.first_revision;
     if (status.missing_object && status.revision < head_revision_ &&
         status.revision >= confirmed_revision_.value_or(0)) {
-      needs.missing_objects.push_back(*status.missing_object);
+      actions.missing_objects.push_back(*status.missing_object);
     }
     // A failed start of an origin left this record. Only a higher established limit replaces it.
     if (status.epoch && status.epoch->id != epoch_.id) {
@@ -130,20 +130,20 @@ ReplicaMonitor::Needs ReplicaMonitor::ComputeNeeds() const {
   const uint64_t next_revision = ComputeNextRevision();
   const bool is_running_out = next_revision + kReservedRevisionCount / 2 > epoch_.limit;
   if (epoch_.IsEstablished() && (is_running_out || rival_limit > epoch_.limit)) {
-    needs.extension = epoch_;
-    needs.extension->limit = std::max(rival_limit + 1, next_revision + kReservedRevisionCount);
+    actions.extension = epoch_;
+    actions.extension->limit = std::max(rival_limit + 1, next_revision + kReservedRevisionCount);
   }
-  return needs;
+  return actions;
 }
 
-ReplicaMonitor::Needs ReplicaMonitor::WaitForNeeds() {
+ReplicaMonitor::RequiredActions ReplicaMonitor::WaitForRequiredActions() {
   std::unique_lock lock(mutex_);
-  Needs needs;
+  RequiredActions actions;
   changed_.wait_for(lock, stop_token_, kIdlePollInterval, [&] {
-    needs = ComputeNeeds();
-    return needs.extension || needs.empty_revision;
+    actions = ComputeRequiredActions();
+    return actions.extension || actions.empty_revision;
   });
-  return stop_token_.stop_requested() ? Needs() : needs;
+  return stop_token_.stop_requested() ? RequiredActions() : actions;
 }
 
 void ReplicaMonitor::ProposeExtension(const Epoch& extension) {
@@ -237,8 +237,8 @@ bool ReplicaMonitor::IsLagging(const Replica& replica) const {
          replica.status->revision < head_revision_;
 }
 
-StatusOr<NodeStatus> ReplicaMonitor::Exchange(const Replica& replica,
-                                              const std::stop_token& stop_token) {
+StatusOr<NodeStatus> ReplicaMonitor::ExchangeStatus(const Replica& replica,
+                                                    const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   StatusRequest request;
   if (NeedsOffer(replica)) {
@@ -255,7 +255,7 @@ StatusOr<NodeStatus> ReplicaMonitor::Exchange(const Replica& replica,
   return FetchNodeStatus(http_, replica.url, request, stop_token);
 }
 
-void ReplicaMonitor::Watch(Replica& replica, const std::stop_token& stop_token) {
+void ReplicaMonitor::WatchReplica(Replica& replica, const std::stop_token& stop_token) {
   const auto summarize = [](const std::optional<NodeStatus>& status) {
     return status ? std::optional(std::tuple(status->revision, status->epoch, status->is_voter,
                                              status->is_serving))
@@ -264,7 +264,7 @@ void ReplicaMonitor::Watch(Replica& replica, const std::stop_token& stop_token) 
   Duration retry_delay = kFirstRetryDelay;
   while (!stop_token.stop_requested()) {
     const MonotonicTime start_time = GetMonotonicTime();
-    StatusOr<NodeStatus> status = Exchange(replica, stop_token);
+    StatusOr<NodeStatus> status = ExchangeStatus(replica, stop_token);
     if (stop_token.stop_requested()) return;
     std::unique_lock lock(mutex_);
     const auto previous = summarize(replica.status);

@@ -26,7 +26,7 @@ class ReplicaMonitor {
                                                            const std::string& admitted_instance)>;
 
   // What the origin has to do next.
-  struct Needs {
+  struct RequiredActions {
     std::optional<Epoch> extension;  // To store on its own disk and pass to ProposeExtension.
     bool empty_revision = false;     // To commit, because it supersedes unconfirmed revisions.
     std::vector<Hash>
@@ -56,7 +56,7 @@ class ReplicaMonitor {
   uint64_t GetConfirmedRevision() const;
 
   // Returns after a second at most.
-  Needs WaitForNeeds();
+  RequiredActions WaitForRequiredActions();
   void ProposeExtension(const Epoch& extension);
 
  private:
@@ -76,12 +76,12 @@ class ReplicaMonitor {
   bool CanAdmit(const Replica& replica) const;
   bool NeedsOffer(const Replica& replica) const;
   bool IsLagging(const Replica& replica) const;
-  Needs ComputeNeeds() const;
+  RequiredActions ComputeRequiredActions() const;
   void RecordStatus(Replica& replica, StatusOr<NodeStatus> status);
   void UpdateQuorums();
 
-  void Watch(Replica& replica, const std::stop_token& stop_token);
-  StatusOr<NodeStatus> Exchange(const Replica& replica, const std::stop_token& stop_token);
+  void WatchReplica(Replica& replica, const std::stop_token& stop_token);
+  StatusOr<NodeStatus> ExchangeStatus(const Replica& replica, const std::stop_token& stop_token);
 
   HttpClient& http_;
   const OfferFactory make_offer_;

@@ -8,7 +8,7 @@
 #include "origin/loss_detector.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
-#include "replica/problem_filter.h"
+#include "replica/error_log_throttle.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 #include "replica/status_query.h"
@@ -130,7 +130,7 @@ class ReplicationImpl final : public Replication {
     Recovery recovery({repository_, synchronizer_, epochs_, *http_, make_offer_, stop_token_,
                        loss_detector_.confirmed_revision()},
                       options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0);
-    ProblemFilter problem_filter;
+    ErrorLogThrottle log_throttle;
     do {
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
       if (stop_token_.stop_requested()) break;
@@ -143,7 +143,7 @@ class ReplicationImpl final : public Replication {
         return true;
       }
       SetReadiness(UnavailableError("the origin is recovering: {}", result.status()));
-      if (problem_filter.ShouldLog(result.status())) {
+      if (log_throttle.ShouldLog(result.status())) {
         LogWarning("not accepting publishes yet: {}", result.status());
       }
       // Nothing suggests that the disk is old, so readers and new replicas need not wait.
@@ -156,18 +156,18 @@ class ReplicationImpl final : public Replication {
 
   // Returns false after a stop, and true if an object of an unconfirmed revision is lost.
   bool MaintainEpoch() {
-    ProblemFilter problem_filter;
+    ErrorLogThrottle log_throttle;
     while (!stop_token_.stop_requested()) {
-      const ReplicaMonitor::Needs needs = monitor_.WaitForNeeds();
+      const ReplicaMonitor::RequiredActions actions = monitor_.WaitForRequiredActions();
       loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
-      if (loss_detector_.DetectLoss(needs.missing_objects)) return true;
+      if (loss_detector_.DetectLoss(actions.missing_objects)) return true;
       Status status;
-      if (needs.extension) {
-        status = epochs_.Store({*needs.extension, options_.replica_urls});
-        if (status.ok()) monitor_.ProposeExtension(*needs.extension);
+      if (actions.extension) {
+        status = epochs_.Store({*actions.extension, options_.replica_urls});
+        if (status.ok()) monitor_.ProposeExtension(*actions.extension);
       }
-      if (needs.empty_revision) status.Update(options_.commit_empty_revision());
-      if (problem_filter.ShouldLog(status)) {
+      if (actions.empty_revision) status.Update(options_.commit_empty_revision());
+      if (log_throttle.ShouldLog(status)) {
         LogError("cannot maintain the epoch: {}", status);
       }
       if (!status.ok()) SleepUnlessStopped(kRetryDelay, stop_token_);
@@ -182,7 +182,7 @@ class ReplicationImpl final : public Replication {
     service_.StopServing();
     monitor_.Stop();
     loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
-    repairer_.ForgetDamage();
+    repairer_.ClearDamageRecords();
     revision_before_loss_ = repository_.GetHead()->manifest.revision;
   }
 
@@ -195,8 +195,8 @@ class ReplicationImpl final : public Replication {
     epochs_.Store({epoch, options_.replica_urls}).IgnoreError();
     const StatusOr<std::string> offer = MakeOffer(epoch, "");
     if (!offer.ok()) return;
-    SurveyNodes(*http_, options_.replica_urls, {.epoch_offer = *offer, .timeout = kCloseTimeout},
-                [](std::span<const NodeAnswer>) { return false; }, {});
+    QueryNodes(*http_, options_.replica_urls, {.epoch_offer = *offer, .timeout = kCloseTimeout},
+               [](std::span<const NodeResponse>) { return false; }, {});
   }
 
   Repository& repository_;

@@ -40,10 +40,10 @@ HttpResponse AnnouncementHandler::IntroducePeers(const ObjectRef& object,
   }
   ProxyMetrics::Get().peer_announcements.Increment();
   const HostPort address{request.client_address, static_cast<uint16_t>(port)};
-  const PeerTracker::Answer answer =
+  const PeerTracker::Introduction introduction =
       tracker_.Announce(object, *range, address.ToString(), GetMonotonicTime());
-  HttpResponse response = MakeTextResponse(200, absl::StrJoin(answer.peer_addresses, "\n"));
-  response.headers.Add(kSequenceHeader, std::to_string(answer.sequence_number));
+  HttpResponse response = MakeTextResponse(200, absl::StrJoin(introduction.peer_addresses, "\n"));
+  response.headers.Add(kSequenceHeader, std::to_string(introduction.sequence_number));
   response.headers.Add(kCacheHeader, is_hit ? kCacheHit : kCacheMiss);
   return response;
 }

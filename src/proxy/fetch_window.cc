@@ -17,7 +17,7 @@ constexpr std::chrono::milliseconds kMinQueueDelay{5};
 
 }  // namespace
 
-bool FetchWindow::HasRoom(MissPriority priority) const {
+bool FetchWindow::HasCapacity(MissPriority priority) const {
   if (priority == MissPriority::kHint) {
     return reserved_bytes_ < window_bytes_ && fetch_count_ < kMaxFetches * 3 / 4;
   }

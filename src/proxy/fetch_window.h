@@ -28,7 +28,7 @@ class FetchWindow {
     MonotonicTime start_time;
   };
 
-  bool HasRoom(MissPriority priority) const;
+  bool HasCapacity(MissPriority priority) const;
 
   Fetch RecordStart(uint64_t expected_size, MonotonicTime now);
 

@@ -24,12 +24,12 @@ double SimulateLink(double bytes_per_second) {
   MonotonicTime now = GetMonotonicTime();
   MonotonicTime link_idle_time = now;
   for (int step = 0; step < 2000; ++step) {
-    while (window.HasRoom(MissPriority::kHint)) {
+    while (window.HasCapacity(MissPriority::kHint)) {
       transfers.push_back(
           {window.RecordStart(kSize, now), std::max(link_idle_time, now + milliseconds(100))});
       link_idle_time = transfers.back().first_byte_time + transfer_time;
     }
-    EXPECT_TRUE(window.HasRoom(MissPriority::kDemand));
+    EXPECT_TRUE(window.HasCapacity(MissPriority::kDemand));
     const auto [fetch, first_byte_time] = transfers.front();
     transfers.pop_front();
     now = first_byte_time + transfer_time;

@@ -57,7 +57,7 @@ struct ManifestCache::Upstream {
   bool IsFresh() const { return last_result.ok() && copy && copy->GetAge() < copy->lifetime; }
 
   // Sends the copy whatever its age, or the last error.
-  void Answer(const Waiter& waiter) const {
+  void Respond(const Waiter& waiter) const {
     if (!copy || !(last_result.ok() || waiter.accepts_stale)) {
       return waiter.responder.Send(MakeUpstreamErrorResponse(last_result));
     }
@@ -139,7 +139,7 @@ ManifestCache::UpstreamPointer ManifestCache::FindOrAddUpstream(const std::strin
 
 void ManifestCache::ServeWaiter(const UpstreamPointer& upstream, Waiter waiter) {
   if (upstream->IsFresh()) {
-    upstream->Answer(waiter);
+    upstream->Respond(waiter);
     return StartPoll(upstream);
   }
   upstream->fetch_waiters.push_back(std::move(waiter));
@@ -165,7 +165,7 @@ void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
     }
     RecordResult(upstream, start_time, std::move(result));
     for (const Waiter& waiter : std::exchange(upstream->fetch_waiters, {}))
-      upstream->Answer(waiter);
+      upstream->Respond(waiter);
     if (!upstream->no_cache_waiters.empty()) StartFetch(upstream);
     StartPoll(upstream);
   });
@@ -229,7 +229,7 @@ void ManifestCache::ReleaseLongPolls(const UpstreamPointer& upstream) {
     const Waiter& waiter = item.second;
     const bool keeps_waiting = upstream->last_result.ok() && upstream->copy->revision &&
                                upstream->copy->revision <= waiter.after_revision;
-    if (!keeps_waiting) upstream->Answer(waiter);
+    if (!keeps_waiting) upstream->Respond(waiter);
     return !keeps_waiting;
   });
 }

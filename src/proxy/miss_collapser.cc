@@ -158,7 +158,8 @@ void MissCollapser::StartQueuedAttempts() {
   for (auto& [url, source] : sources_) {
     while (!source.queue.empty()) {
       const uint64_t rank = source.queue.begin()->first;
-      if (!source.window.HasRoom(rank == kDemandRank ? MissPriority::kDemand : MissPriority::kHint))
+      if (!source.window.HasCapacity(rank == kDemandRank ? MissPriority::kDemand
+                                                         : MissPriority::kHint))
         break;
       const AttemptPointer attempt = source.queue.extract(source.queue.begin()).mapped().lock();
       source.current_rank = std::max(source.current_rank, rank);

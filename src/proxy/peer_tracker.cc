@@ -40,7 +40,7 @@ std::vector<std::string> ChoosePeers(std::vector<const Holder*> holders, const P
                                      uint64_t seed, MonotonicTime now) {
   std::vector<std::string> addresses;
   PartSet uncovered = parts;
-  while (addresses.size() < kMaxPeersPerAnswer && !holders.empty()) {
+  while (addresses.size() < kMaxPeersPerResponse && !holders.empty()) {
     auto best = holders.begin();
     const bool prefers_settled = addresses.size() % 2 == 0;
     std::tuple<size_t, bool, uint64_t> best_score;
@@ -66,8 +66,8 @@ struct PeerTracker::Swarm {
   std::vector<Holder> holders;  // Guarded by `mutex`.
 };
 
-PeerTracker::Answer PeerTracker::Announce(const ObjectRef& object, ByteRange range,
-                                          const std::string& address, MonotonicTime now) {
+PeerTracker::Introduction PeerTracker::Announce(const ObjectRef& object, ByteRange range,
+                                                const std::string& address, MonotonicTime now) {
   std::shared_ptr<Swarm> swarm = swarms_.Find(object.hash).value_or(nullptr);
   if (!swarm) {
     const std::lock_guard lock(creation_mutex_);
@@ -90,7 +90,8 @@ PeerTracker::Answer PeerTracker::Announce(const ObjectRef& object, ByteRange ran
     }
   }
   const uint64_t seed = MixBits(address_hash + object.hash.GetPrefix() % kPreferredPeerCount);
-  Answer answer{++sequence_number_, ChoosePeers(std::move(candidates), parts, seed, now)};
+  Introduction introduction{++sequence_number_,
+                            ChoosePeers(std::move(candidates), parts, seed, now)};
 
   auto own = std::ranges::find(holders, address_hash, &Holder::address_hash);
   if (own == holders.end()) {
@@ -101,7 +102,7 @@ PeerTracker::Answer PeerTracker::Announce(const ObjectRef& object, ByteRange ran
   }
   own->parts |= parts;
   own->announce_time = now;
-  return answer;
+  return introduction;
 }
 
 }  // namespace zenith

@@ -15,20 +15,20 @@
 namespace zenith {
 
 // Each proxy tracks only the objects that it owns, so tracking scales out with the proxies. Its
-// knowledge is approximate and disposable: a wrong answer costs a worker one request.
+// knowledge is approximate and disposable: a wrong entry costs a worker one request.
 //
 // Thread-safe. Uses about 256 MiB at most.
 class PeerTracker {
  public:
-  struct Answer {
+  struct Introduction {
     uint64_t sequence_number = 0;
     std::vector<std::string> peer_addresses;  // In the order to try them.
   };
 
   // Records that the worker at `address` is about to hold `range` of `object`, and returns workers
   // that announced those bytes before. `range` must be a non-empty part of the object.
-  Answer Announce(const ObjectRef& object, ByteRange range, const std::string& address,
-                  MonotonicTime now);
+  Introduction Announce(const ObjectRef& object, ByteRange range, const std::string& address,
+                        MonotonicTime now);
 
  private:
   struct Swarm;

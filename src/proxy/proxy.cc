@@ -54,16 +54,17 @@ class SiteProxy final : public Proxy {
                                      .max_connections = options.max_connections,
                                      .congestion_control = kLanCongestionControl};
     server_options.response_headers.Add(kProxyHeader, "1");
-    ZENITH_ASSIGN_OR_RETURN(server_, HttpServer::Start(std::move(server_options),
-                                                       std::bind_front(&SiteProxy::Route, this)));
+    ZENITH_ASSIGN_OR_RETURN(server_,
+                            HttpServer::Start(std::move(server_options),
+                                              std::bind_front(&SiteProxy::RouteRequest, this)));
     return OkStatus();
   }
 
   std::string url() const override { return server_->url(); }
 
  private:
-  void Route(const HttpRequest& request, const HttpResponder& responder) {
-    if (request.origin.empty()) return responder.Send(AnswerDirectRequest(request));
+  void RouteRequest(const HttpRequest& request, const HttpResponder& responder) {
+    if (request.origin.empty()) return responder.Send(HandleDirectRequest(request));
     const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
     const std::string_view path = request.path;
     const std::string_view prefix = object ? object->prefix : path.substr(0, path.rfind('/'));
@@ -95,7 +96,7 @@ class SiteProxy final : public Proxy {
     responder.Send(MakeTextResponse(404, Quote(path) + " is not a part of a repository"));
   }
 
-  HttpResponse AnswerDirectRequest(const HttpRequest& request) const {
+  HttpResponse HandleDirectRequest(const HttpRequest& request) const {
     if (request.path != kStatusUrlPath) {
       return MakeTextResponse(
           404, "this is a forward proxy: pass its URL to --proxy, not as a repository URL");

@@ -159,7 +159,7 @@ class HttpOriginClient final : public OriginClient {
       Status status = attempt();
       if (!IsTransient(status)) return status;
       if (!first_failure_time) first_failure_time = GetMonotonicTime();
-      const Duration limit = has_answered_ ? timeout : std::min(timeout, kFirstContactTimeout);
+      const Duration limit = has_responded_ ? timeout : std::min(timeout, kFirstContactTimeout);
       if (GetMonotonicTime() + delay - *first_failure_time > limit) return status;
       if (!SleepUnlessStopped(delay, options_.stop_token)) {
         return CancelledError("the publish was cancelled");
@@ -191,13 +191,13 @@ class HttpOriginClient final : public OriginClient {
     const StatusCode code = response.ToStatus().code();
     if (response.headers.Get(kResponseChecksumHeader) !=
         ComputeResponseChecksum(identity, code, response.body)) {
-      const bool is_other_server = !has_answered_ && response.status / 100 == 4 &&
+      const bool is_other_server = !has_responded_ && response.status / 100 == 4 &&
                                    !response.headers.Contains(kResponseChecksumHeader);
       return Status(is_other_server ? StatusCode::kFailedPrecondition : StatusCode::kUnavailable,
                     fmt::format("the response of {} (HTTP {}) is damaged, or that is not an origin",
                                 options_.url, response.status));
     }
-    has_answered_ = true;
+    has_responded_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);
     if (was_refused != nullptr) *was_refused = !IsOutcomeUnknown(code);
     if (response.body.ends_with('\n')) response.body.pop_back();
@@ -223,7 +223,7 @@ class HttpOriginClient final : public OriginClient {
     return session_id_ = std::move(reply.session_id);
   }
 
-  void ForgetSession(const std::string& session_id) {
+  void InvalidateSession(const std::string& session_id) {
     const std::lock_guard lock(mutex_);
     if (session_id_ == session_id) session_id_.clear();
   }
@@ -234,7 +234,7 @@ class HttpOriginClient final : public OriginClient {
     ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
       ZENITH_ASSIGN_OR_RETURN(const std::string session_id, EnsureSession());
       reply = Send(MakeHttpRequest(type, session_id, message, objects));
-      if (reply.status().code() == kUnknownSessionCode) ForgetSession(session_id);
+      if (reply.status().code() == kUnknownSessionCode) InvalidateSession(session_id);
       return reply.status();
     }));
     return reply;
@@ -264,7 +264,7 @@ class HttpOriginClient final : public OriginClient {
     const StatusOr<CommitReply> reply = bytes.ok() ? DecodeCommitReply(*bytes) : bytes.status();
     if (!reply.ok()) {
       progress.may_be_applied |= !was_refused && !options_.dry_run;
-      if (reply.status().code() == kUnknownSessionCode) ForgetSession(session_id);
+      if (reply.status().code() == kUnknownSessionCode) InvalidateSession(session_id);
       return reply.status();
     }
     progress.session_with_objects = session_id;
@@ -275,7 +275,7 @@ class HttpOriginClient final : public OriginClient {
                                      : progress.reply.already_applied;
     progress.reply = *reply;
     progress.reply.already_applied = already_applied;
-    if (reply->state == State::kConfirmed) ForgetSession(session_id);  // It needs no abort.
+    if (reply->state == State::kConfirmed) InvalidateSession(session_id);  // It needs no abort.
     return OkStatus();
   }
 
@@ -307,7 +307,7 @@ class HttpOriginClient final : public OriginClient {
   const MonotonicTime begin_time_ = GetMonotonicTime();
   Manifest base_manifest_;  // Constant after Connect.
   std::atomic<uint64_t> next_sequence_number_ = 0;
-  std::atomic<bool> has_answered_ = false;
+  std::atomic<bool> has_responded_ = false;
 
   std::mutex mutex_;        // Guards session_id_, and is held while a session begins.
   std::string session_id_;  // Empty if there is no session.

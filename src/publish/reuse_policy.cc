@@ -28,7 +28,7 @@ void ReusePolicy::AddWindow(std::vector<ReuseCandidate> window) {
     if (piece.copies.empty()) {
       budget_bytes_ += options_.rewrite_ratio * piece.size;
     } else if (!piece.is_unchanged) {
-      stray_budget_bytes_ += options_.stray_rewrite_ratio * piece.size;
+      sparse_pack_budget_bytes_ += options_.sparse_pack_rewrite_ratio * piece.size;
     }
   }
   windows_.push_back(std::move(window));
@@ -50,7 +50,8 @@ ReusePolicy::Utilization ReusePolicy::GetPossibleUtilization() const {
 }
 
 void ReusePolicy::AbandonContainers(ContainerShare StoredCopy::*kind, double sufficient_utilization,
-                                    bool may_use_stray_budget, std::vector<Reference>& references) {
+                                    bool may_use_sparse_pack_budget,
+                                    std::vector<Reference>& references) {
   struct Container {
     double utilization = 0;
     double current_bytes = 0;
@@ -73,9 +74,10 @@ void ReusePolicy::AbandonContainers(ContainerShare StoredCopy::*kind, double suf
   std::ranges::sort(ranking);
   for (const auto& [utilization, id] : ranking) {
     Container& container = containers[id];
-    const bool uses_stray_budget = may_use_stray_budget && !container.has_unchanged_piece &&
-                                   container.current_bytes <= stray_budget_bytes_;
-    double& budget_bytes = uses_stray_budget ? stray_budget_bytes_ : budget_bytes_;
+    const bool uses_sparse_pack_budget = may_use_sparse_pack_budget &&
+                                         !container.has_unchanged_piece &&
+                                         container.current_bytes <= sparse_pack_budget_bytes_;
+    double& budget_bytes = uses_sparse_pack_budget ? sparse_pack_budget_bytes_ : budget_bytes_;
     container.is_abandoned = container.current_bytes <= budget_bytes;
     if (container.is_abandoned) budget_bytes -= container.current_bytes;
   }
@@ -109,8 +111,8 @@ std::vector<int> ReusePolicy::DecideWindow() {
   }
   windows_.pop_front();
 
-  // Stray packs are the cheapest to leave. Blocks come next: every worker pays for them.
-  AbandonContainers(&StoredCopy::pack, options_.stray_utilization, true, references);
+  // Sparse packs are the cheapest to leave. Blocks come next: every worker pays for them.
+  AbandonContainers(&StoredCopy::pack, options_.sparse_pack_utilization, true, references);
   AbandonContainers(&StoredCopy::block, options_.sufficient_block_utilization, false, references);
   AbandonContainers(&StoredCopy::pack, options_.sufficient_pack_utilization, false, references);
 

@@ -17,9 +17,9 @@ struct ReuseOptions {
   // Bytes that may be stored again per byte of new content. This bounds the storage overhead.
   double rewrite_ratio = 0.48;
   // Bytes that may be stored again per byte of known content, so that a release with little new
-  // content can still avoid the packs of which it uses less than `stray_utilization`.
-  double stray_rewrite_ratio = 0.005;
-  double stray_utilization = 0.125;
+  // content can still avoid the packs of which it uses less than `sparse_pack_utilization`.
+  double sparse_pack_rewrite_ratio = 0.005;
+  double sparse_pack_utilization = 0.125;
 };
 
 // The part of a container, a block or a pack, that a piece takes up.
@@ -80,13 +80,13 @@ class ReusePolicy {
   // Abandons the references of the current window into those containers of one `kind` that are used
   // less than `sufficient_utilization`, the least used first.
   void AbandonContainers(ContainerShare StoredCopy::*kind, double sufficient_utilization,
-                         bool may_use_stray_budget, std::vector<Reference>& references);
+                         bool may_use_sparse_pack_budget, std::vector<Reference>& references);
 
   const ReuseOptions options_;
   std::deque<std::vector<ReuseCandidate>> windows_;
   Utilization previous_utilization_;
   double budget_bytes_ = 0;
-  double stray_budget_bytes_ = 0;
+  double sparse_pack_budget_bytes_ = 0;
 };
 
 }  // namespace zenith

@@ -81,7 +81,7 @@ TEST(ReusePolicyTest, StoresNothingForUnchangedContent) {
   EXPECT_EQ(CountStored(DecideAlone(window)), 0);
 }
 
-TEST(ReusePolicyTest, AbandonsAStrayPackWithoutNewContent) {
+TEST(ReusePolicyTest, AbandonsASparsePackWithoutNewContent) {
   Window window;
   AppendPieces(window, 1, {1000});
   for (uint64_t pack_id = 0; pack_id < 10; ++pack_id) AppendPieces(window, 100, {pack_id});

@@ -35,7 +35,8 @@ class CatchUp {
   std::vector<std::string> ListSourceUrls() const;
 
  private:
-  std::vector<std::string> DiscoverReplicaUrls(std::span<const NodeAnswer> upstream_answers) const;
+  std::vector<std::string> DiscoverReplicaUrls(
+      std::span<const NodeResponse> upstream_responses) const;
   Status CatchUpWithoutOrigin(const FollowerProgress& progress, const NodeStatus& self,
                               const std::stop_token& stop_token);
 

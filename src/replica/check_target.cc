@@ -84,10 +84,10 @@ StatusOr<CheckResult> CheckDirectory(const std::string& directory,
     if (size != pack.size) return DataLossError("it has {} bytes instead of {}", size, pack.size);
     return options.skip_pack_content ? OkStatus() : VerifyObjectFile(*file, pack.hash);
   };
-  check.handle_problem = [&](const ObjectRef& object, const Status& problem) {
+  check.handle_error = [&](const ObjectRef& object, const Status& error) {
     Status repair =
         repairer ? repairer->Repair(object) : NotFoundError("no --repair-from is given");
-    options.report_problem(object.hash, problem, repair);
+    options.report_error(object.hash, error, repair);
     return repair;
   };
   check.report_progress = options.report_progress;
@@ -108,9 +108,9 @@ StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptio
   if (options.skip_pack_content) {
     check.check_pack = [](const ObjectRef&) { return OkStatus(); };
   }
-  check.handle_problem = [&](const ObjectRef& object, const Status& problem) {
+  check.handle_error = [&](const ObjectRef& object, const Status& error) {
     Status repair = UnavailableError("the server has no intact source");
-    options.report_problem(object.hash, problem, repair);
+    options.report_error(object.hash, error, repair);
     return repair;
   };
   check.report_progress = options.report_progress;

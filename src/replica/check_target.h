@@ -18,7 +18,7 @@ struct CheckTargetOptions {
   std::vector<std::string> repair_urls;
   bool skip_pack_content = false;
   // Called on several threads at once, for each object that was absent, damaged or unreadable.
-  std::function<void(const Hash&, const Status& problem, const Status& repair)> report_problem;
+  std::function<void(const Hash&, const Status& error, const Status& repair)> report_error;
   std::function<void(const CheckReport&)> report_progress;
 };
 

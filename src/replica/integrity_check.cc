@@ -25,14 +25,14 @@ StatusOr<CheckReport> CheckObjects(const Manifest& manifest, const CheckOptions&
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
     if (options.stop_token.stop_requested()) return CancelledError("the check was stopped");
     StatusOr<std::vector<Reference>> children = CheckObject(reference, options);
-    const bool had_problem = !children.ok();
-    if (had_problem && options.handle_problem(reference.object, children.status()).ok()) {
+    const bool had_error = !children.ok();
+    if (had_error && options.handle_error(reference.object, children.status()).ok()) {
       children = CheckObject(reference, options);
     }
     const std::lock_guard lock(mutex);
     ++report.object_count;
     report.byte_count += reference.object.size;
-    if (had_problem) ++(children.ok() ? report.repaired_count : report.damaged_count);
+    if (had_error) ++(children.ok() ? report.repaired_count : report.damaged_count);
     if (options.report_progress) options.report_progress(report);
     return std::move(children).value_or(std::vector<Reference>());
   };

@@ -24,8 +24,8 @@ struct CheckOptions {
   ObjectLoader load_object;
   // If set, checks packs instead of `load_object`, for a quick check that reads none.
   std::function<Status(const ObjectRef&)> check_pack;
-  // Called for each object with a problem. Returns OK if it has repaired the object.
-  std::function<Status(const ObjectRef&, const Status& problem)> handle_problem;
+  // Called for each object with an error. Returns OK if it has repaired the object.
+  std::function<Status(const ObjectRef&, const Status& error)> handle_error;
   // If set, called after each object, one call at a time.
   std::function<void(const CheckReport&)> report_progress;
   int thread_count = 1;

@@ -70,15 +70,15 @@ void ObjectRepairer::FinishRepair(const Hash& hash, const Status& status) {
   for (const Callback& callback : waiting.mapped()) callback(status);
 }
 
-void ObjectRepairer::ReportDamage(const Hash& hash, const Status& problem) {
+void ObjectRepairer::ReportDamage(const Hash& hash, const Status& error) {
   static Counter& damage_count = GetCounter("zenith_object_damage_total",
                                             "Stored objects found absent, damaged or unreadable.");
   const std::lock_guard lock(mutex_);
   if (damaged_objects_.size() >= kMaxDamagedObjectCount) return;
-  if (absl::IsDataLoss(problem)) objects_.SetDamaged(hash, true);
+  if (absl::IsDataLoss(error)) objects_.SetDamaged(hash, true);
   if (!damaged_objects_.insert(hash).second) return;
   damage_count.Increment();
-  LogError("stored object {} needs repair: {}", hash, problem);
+  LogError("stored object {} needs repair: {}", hash, error);
 }
 
 void ObjectRepairer::RetryRepairs() {
@@ -104,7 +104,7 @@ uint64_t ObjectRepairer::GetDamagedCount() const {
   return damaged_objects_.size();
 }
 
-void ObjectRepairer::ForgetDamage() {
+void ObjectRepairer::ClearDamageRecords() {
   const std::lock_guard lock(mutex_);
   damaged_objects_.clear();
 }

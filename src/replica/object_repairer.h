@@ -43,12 +43,12 @@ class ObjectRepairer {
   void StartRepair(const Hash& hash, Callback callback);
 
   // Records an object that this node must hold. It counts as damaged until a repair succeeds.
-  void ReportDamage(const Hash& hash, const Status& problem);
+  void ReportDamage(const Hash& hash, const Status& error);
   void RetryRepairs();
   uint64_t GetDamagedCount() const;
 
   // For the start of a scrub, which reports again whatever is still reachable.
-  void ForgetDamage();
+  void ClearDamageRecords();
 
  private:
   StatusOr<std::string> Download(const std::string& url, const Hash& hash);

@@ -21,12 +21,12 @@ class ObjectWalker::Traversal {
     Push(roots);
     lock.unlock();
     VisitUntilEmpty();
-    helpers_.WaitUntilIdle();
+    worker_pool_.WaitUntilIdle();
     return status_;
   }
 
  private:
-  // The calling worker takes one of the references, and helpers start for the others.
+  // The calling worker takes one of the references, and pool threads start for the others.
   void Push(std::span<const Reference> references) {
     size_t pushed_count = 0;
     for (auto next = references.rbegin(); next != references.rend(); ++next) {
@@ -34,7 +34,7 @@ class ObjectWalker::Traversal {
       stack_.push_back(*next);
       if (++pushed_count > 1 && worker_count_ < walker_.max_threads_) {
         ++worker_count_;
-        helpers_.Submit([this] { VisitUntilEmpty(); });
+        worker_pool_.Submit([this] { VisitUntilEmpty(); });
       }
     }
   }
@@ -61,7 +61,7 @@ class ObjectWalker::Traversal {
   std::vector<Reference> stack_;
   int worker_count_ = 1;
   Status status_;
-  ThreadPool helpers_{"walk", walker_.max_threads_};
+  ThreadPool worker_pool_{"walk", walker_.max_threads_};
 };
 
 bool ObjectWalker::MarkVisited(const Reference& reference) {

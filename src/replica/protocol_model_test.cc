@@ -85,7 +85,7 @@ TEST(ProtocolModelTest, LosesPublishIfConfirmationIgnoresEpoch) {
 }
 
 TEST(ProtocolModelTest, FailsIfRecoveryAcceptsMinority) {
-  EXPECT_NE(FindViolation(kThreeReplicas, Weakening::kSmallSurveyQuorum), Violation::kNone);
+  EXPECT_NE(FindViolation(kThreeReplicas, Weakening::kSmallQueryQuorum), Violation::kNone);
 }
 
 TEST(ProtocolModelTest, FailsIfRestartedReplicasCountAsVoters) {

@@ -123,7 +123,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   void CatchUpAndServe() {
     scrubber_.WaitForStartupCheck();
-    ProblemFilter problem_filter;
+    ErrorLogThrottle log_throttle;
     while (!stop_token_.stop_requested()) {
       const FollowerProgress progress = follower_.GetProgress();
       const Status status = TryToCatchUp(progress);
@@ -135,7 +135,7 @@ class ReplicaServerImpl final : public ReplicaServer {
       }
       std::unique_lock lock(mutex_);
       catch_up_status_ = status;
-      if (progress.has_tried_every_upstream && problem_filter.ShouldLog(status))
+      if (progress.has_tried_every_upstream && log_throttle.ShouldLog(status))
         LogInfo("not serving yet: {}", status);
       progress_changed_.wait_for(lock, stop_token_, kCatchUpRetryDelay,
                                  [&] { return std::exchange(has_new_progress_, false); });

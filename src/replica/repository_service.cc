@@ -6,7 +6,7 @@ namespace zenith {
 namespace {
 
 constexpr int kObjectThreadCount = 32;
-constexpr uint64_t kMaxRememberedVerifications = 65536;
+constexpr uint64_t kMaxCachedVerifications = 65536;
 // A file whose size and mtime are unchanged is not hashed again for this long.
 constexpr Duration kVerificationLifetime = std::chrono::minutes(1);
 
@@ -30,8 +30,8 @@ StatusOr<HttpBody> OpenRepairedObject(ObjectStore& objects, const Hash& hash) {
 }
 
 // Names no local path.
-HttpResponse MakeObjectErrorResponse(const Hash& hash, const Status& problem) {
-  return MakeErrorResponse(absl::IsNotFound(problem)
+HttpResponse MakeObjectErrorResponse(const Hash& hash, const Status& error) {
+  return MakeErrorResponse(absl::IsNotFound(error)
                                ? NotFoundError("no object {}", hash)
                                : DataLossError("object {} is damaged or unreadable here", hash));
 }
@@ -51,7 +51,7 @@ RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* rep
       role_(role),
       instance_(GenerateNonce()),
       add_status_(std::move(add_status)),
-      verifications_(kMaxRememberedVerifications),
+      verifications_(kMaxCachedVerifications),
       object_pool_("serve", kObjectThreadCount) {
   NotifyHeadChanged();
 }
@@ -69,7 +69,7 @@ void RepositoryService::HandleRequest(const HttpRequest& request, const HttpResp
   }
   if (!is_object) {
     const std::string nonce(request.GetQueryParameter(kNonceParameter).value_or(""));
-    return AnswerOrWait(request, {responder, request.path == kStatusUrlPath, nonce});
+    return RespondOrWait(request, {responder, request.path == kStatusUrlPath, nonce});
   }
   const auto serve = [this, hash = object_path->hash, headers = request.headers, responder] {
     ServeObject(hash, headers, responder);
@@ -97,7 +97,7 @@ void RepositoryService::NotifyHeadChanged() {
   serving.Set(is_serving_ ? 1 : 0);
   const std::map<uint64_t, Waiter> waiters = std::exchange(waiters_, {});
   lock.unlock();
-  for (const auto& [id, waiter] : waiters) AnswerWaiter(waiter);
+  for (const auto& [id, waiter] : waiters) RespondToWaiter(waiter);
 }
 
 NodeStatus RepositoryService::GetStatus() const {
@@ -133,17 +133,17 @@ HttpResponse RepositoryService::BuildStatusResponse(std::string_view nonce) cons
   return MakeJsonResponse(200, EncodeNodeStatus(GetStatus(), nonce));
 }
 
-void RepositoryService::AnswerWaiter(const Waiter& waiter) const {
+void RepositoryService::RespondToWaiter(const Waiter& waiter) const {
   waiter.responder.Send(waiter.is_status_request ? BuildStatusResponse(waiter.nonce)
                                                  : BuildManifestResponse(waiter.nonce));
 }
 
-void RepositoryService::AnswerOrWait(const HttpRequest& request, const Waiter& waiter) {
+void RepositoryService::RespondOrWait(const HttpRequest& request, const Waiter& waiter) {
   const std::optional<LongPoll> poll = ParseLongPoll(request);
   std::unique_lock lock(mutex_);
   if (!poll || !is_serving_ || repository_.GetHead()->manifest.revision > poll->after_revision) {
     lock.unlock();
-    return AnswerWaiter(waiter);
+    return RespondToWaiter(waiter);
   }
   const uint64_t id = next_waiter_id_++;
   waiters_.emplace(id, waiter);
@@ -152,7 +152,7 @@ void RepositoryService::AnswerOrWait(const HttpRequest& request, const Waiter& w
     std::unique_lock timeout_lock(mutex_);
     const auto expired = waiters_.extract(id);
     timeout_lock.unlock();
-    if (expired) AnswerWaiter(expired.mapped());
+    if (expired) RespondToWaiter(expired.mapped());
   });
 }
 
@@ -184,10 +184,10 @@ void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers
   }
   // The repair may outlive this service, but not the repository.
   repairer_.StartRepair(hash, [&objects = repository_.objects(), hash, headers, responder,
-                               problem = body.status()](const Status& repair) {
+                               error = body.status()](const Status& repair) {
     const StatusOr<HttpBody> repaired = repair.ok() ? OpenRepairedObject(objects, hash) : repair;
     if (repaired.ok()) return SendObject(headers, *repaired, responder);
-    responder.Send(MakeObjectErrorResponse(hash, problem));
+    responder.Send(MakeObjectErrorResponse(hash, error));
   });
 }
 

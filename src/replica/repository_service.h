@@ -66,8 +66,8 @@ class RepositoryService {
   };
 
   HttpResponse BuildManifestResponse(std::string_view nonce) const;
-  void AnswerWaiter(const Waiter& waiter) const;
-  void AnswerOrWait(const HttpRequest& request, const Waiter& waiter);
+  void RespondToWaiter(const Waiter& waiter) const;
+  void RespondOrWait(const HttpRequest& request, const Waiter& waiter);
   StatusOr<HttpBody> OpenVerifiedObject(const Hash& hash, bool must_verify);
   void ServeObject(const Hash& hash, const HttpHeaders& headers, const HttpResponder& responder);
 

@@ -26,7 +26,7 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
 
 void Scrubber::WaitForStartupCheck() const { startup_check_.wait_until(startup_deadline_); }
 
-StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& suspect) {
+StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& hash_to_verify) {
   const auto head = repository_.GetHead();
   if (head == nullptr) return UnavailableError("no manifest is stored");
   ObjectStore& objects = repository_.objects();
@@ -38,13 +38,13 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& s
   options.load_object = [&](const ObjectRef& object) { return objects.Get(object); };
   if (!verify_packs) {
     options.check_pack = [&](const ObjectRef& pack) -> Status {
-      if (pack.hash == suspect) return objects.Get(pack).status();
+      if (pack.hash == hash_to_verify) return objects.Get(pack).status();
       ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
       return is_present ? OkStatus() : NotFoundError("the file is absent or has the wrong size");
     };
   }
-  options.handle_problem = [&](const ObjectRef& object, const Status& problem) {
-    repairer_.ReportDamage(object.hash, problem);
+  options.handle_error = [&](const ObjectRef& object, const Status& error) {
+    repairer_.ReportDamage(object.hash, error);
     return repairer_.Repair(object.hash);
   };
   options.thread_count = kCheckThreadCount;
@@ -56,8 +56,8 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& s
   return report;
 }
 
-bool Scrubber::HasIrreparableDamage(const Hash& suspect) {
-  const StatusOr<CheckReport> report = CheckRepository(/*verify_packs=*/false, suspect);
+bool Scrubber::HasIrreparableDamage(const Hash& hash_to_verify) {
+  const StatusOr<CheckReport> report = CheckRepository(/*verify_packs=*/false, hash_to_verify);
   return report.ok() && report->damaged_count > 0;
 }
 
@@ -80,7 +80,7 @@ void Scrubber::Run() {
   MonotonicTime next_retry_time = GetMonotonicTime();
   while (SleepUnlessStopped(kTickInterval, stop_token_)) {
     if (scrub_task_.IsDue()) {
-      repairer_.ForgetDamage();
+      repairer_.ClearDamageRecords();
       if (CheckRepository(/*verify_packs=*/true).ok()) scrub_task_.RecordRun();
     }
     const uint64_t damaged_count = repairer_.GetDamagedCount();

@@ -29,14 +29,14 @@ class Scrubber {
   // Retries the repairs that have failed, and returns whether any succeeded. Thread-safe.
   bool RepairKnownDamage();
 
-  // Checks the presence of all objects, and the content of `suspect`. Returns whether damage
+  // Checks the presence of all objects, and the content of `hash_to_verify`. Returns whether damage
   // remains after repairs. Thread-safe.
-  bool HasIrreparableDamage(const Hash& suspect);
+  bool HasIrreparableDamage(const Hash& hash_to_verify);
 
  private:
   void Run();
   // Fails if it was stopped, or there is nothing to check yet.
-  StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& suspect = Hash());
+  StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& hash_to_verify = Hash());
 
   Repository& repository_;
   ObjectRepairer& repairer_;

@@ -12,7 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kConnectTimeout{3'000};
-constexpr milliseconds kStragglerTimeout{500};
+constexpr milliseconds kLateResponseTimeout{500};
 
 HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& request,
                                   std::string_view nonce) {
@@ -38,26 +38,26 @@ StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response
   return DecodeNodeStatus(response->body, nonce);
 }
 
-// The state that SurveyNodes shares with its callbacks.
-struct SurveyProgress {
+// The state that QueryNodes shares with its callbacks.
+struct QueryProgress {
   void Record(const std::string& url, StatusOr<NodeStatus> status) {
     const std::lock_guard lock(mutex);
-    if (status.ok() && std::ranges::any_of(survey.answers, [&](const NodeAnswer& other) {
+    if (status.ok() && std::ranges::any_of(query.responses, [&](const NodeResponse& other) {
           return other.status.instance == status->instance;
         })) {
       status = FailedPreconditionError("another URL leads to the same process");
     }
     if (status.ok()) {
-      survey.answers.push_back({url, *std::move(status)});
+      query.responses.push_back({url, *std::move(status)});
     } else {
-      survey.errors.push_back(fmt::format("{}: {}", url, status.status()));
+      query.errors.push_back(fmt::format("{}: {}", url, status.status()));
     }
     changed.notify_all();
   }
 
   std::mutex mutex;
   std::condition_variable_any changed;
-  Survey survey;
+  StatusQueryResult query;
 };
 
 }  // namespace
@@ -69,11 +69,11 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
   return DecodeResponse(http.Send(MakeHttpRequest(url, request, nonce), stop_token), nonce);
 }
 
-Survey SurveyNodes(HttpClient& http, std::span<const std::string> urls,
-                   const StatusRequest& request,
-                   const std::function<bool(std::span<const NodeAnswer>)>& is_sufficient,
-                   const std::stop_token& stop_token) {
-  const auto progress = std::make_shared<SurveyProgress>();
+StatusQueryResult QueryNodes(
+    HttpClient& http, std::span<const std::string> urls, const StatusRequest& request,
+    const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
+    const std::stop_token& stop_token) {
+  const auto progress = std::make_shared<QueryProgress>();
   const std::string nonce = GenerateNonce();
   std::vector<std::shared_ptr<HttpCall>> calls;
   for (const std::string& url : urls) {
@@ -84,23 +84,23 @@ Survey SurveyNodes(HttpClient& http, std::span<const std::string> urls,
                    }));
   }
   std::unique_lock lock(progress->mutex);
-  const Survey& survey = progress->survey;
+  const StatusQueryResult& query = progress->query;
   const auto is_finished = [&] {
-    return survey.answers.size() + survey.errors.size() == urls.size();
+    return query.responses.size() + query.errors.size() == urls.size();
   };
   progress->changed.wait(lock, stop_token,
-                         [&] { return is_finished() || is_sufficient(survey.answers); });
-  progress->changed.wait_for(lock, stop_token, kStragglerTimeout, is_finished);
-  Survey result = survey;
+                         [&] { return is_finished() || is_sufficient(query.responses); });
+  progress->changed.wait_for(lock, stop_token, kLateResponseTimeout, is_finished);
+  StatusQueryResult result = query;
   lock.unlock();
   for (const auto& call : calls) call->Cancel();
   return result;
 }
 
-bool HasOverlap(size_t replica_count, std::span<const NodeAnswer> answers) {
+bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses) {
   const size_t voter_count = std::ranges::count_if(
-      answers, [](const NodeAnswer& answer) { return answer.status.is_voter; });
-  return OverlapsEveryConfirmation(replica_count, answers.size(), voter_count);
+      responses, [](const NodeResponse& response) { return response.status.is_voter; });
+  return OverlapsEveryConfirmation(replica_count, responses.size(), voter_count);
 }
 
 }  // namespace zenith

@@ -25,24 +25,25 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const StatusRequest& request,
                                      const std::stop_token& stop_token);
 
-struct NodeAnswer {
+struct NodeResponse {
   std::string url;
   NodeStatus status;
 };
 
-struct Survey {
-  std::vector<NodeAnswer> answers;  // One per distinct process, even if several URLs lead to it.
-  std::vector<std::string> errors;  // One per URL that gave no answer.
+struct StatusQueryResult {
+  // One per distinct process, even if several URLs lead to it.
+  std::vector<NodeResponse> responses;
+  std::vector<std::string> errors;  // One per URL that gave no response.
 };
 
 // Sends `request` to all `urls` at once, and waits for their statuses. Once
-// `is_sufficient` accepts the answers so far, the others get only a moment longer.
-Survey SurveyNodes(HttpClient& http, std::span<const std::string> urls,
-                   const StatusRequest& request,
-                   const std::function<bool(std::span<const NodeAnswer>)>& is_sufficient,
-                   const std::stop_token& stop_token);
+// `is_sufficient` accepts the responses so far, the others get only a moment longer.
+StatusQueryResult QueryNodes(
+    HttpClient& http, std::span<const std::string> urls, const StatusRequest& request,
+    const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
+    const std::stop_token& stop_token);
 
-// Applies OverlapsEveryConfirmation to the answers of some of `replica_count` replicas.
-bool HasOverlap(size_t replica_count, std::span<const NodeAnswer> answers);
+// Applies OverlapsEveryConfirmation to the responses of some of `replica_count` replicas.
+bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses);
 
 }  // namespace zenith

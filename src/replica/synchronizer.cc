@@ -173,19 +173,19 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
                     fmt::format("cannot sync to revision {}", manifest.revision));
 }
 
-void Synchronizer::SyncToAnswers(Survey& survey) {
-  std::vector<NodeAnswer> answers = std::exchange(survey.answers, {});
-  std::ranges::sort(answers, std::greater(),
-                    [](const NodeAnswer& answer) { return answer.status.revision; });
+void Synchronizer::SyncToResponses(StatusQueryResult& query) {
+  std::vector<NodeResponse> responses = std::exchange(query.responses, {});
+  std::ranges::sort(responses, std::greater(),
+                    [](const NodeResponse& response) { return response.status.revision; });
   std::vector<std::string> urls;
-  for (const NodeAnswer& answer : answers) urls.push_back(answer.url);
-  for (size_t index = 0; index < answers.size(); ++index) {
-    const std::string& manifest = answers[index].status.manifest;
+  for (const NodeResponse& response : responses) urls.push_back(response.url);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    const std::string& manifest = responses[index].status.manifest;
     const Status status = manifest.empty() ? OkStatus() : SyncTo(manifest, urls, index);
     if (status.ok()) {
-      survey.answers.push_back(std::move(answers[index]));
+      query.responses.push_back(std::move(responses[index]));
     } else {
-      survey.errors.push_back(fmt::format("{}: {}", urls[index], status));
+      query.errors.push_back(fmt::format("{}: {}", urls[index], status));
     }
   }
 }

@@ -45,10 +45,10 @@ class Synchronizer {
   Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
                 size_t source_index);
 
-  // Syncs to the manifests of `survey`, and sorts its answers newest first. Moves each answer that
-  // the repository cannot catch up with to the survey's errors, so that it does not count towards a
-  // quorum.
-  void SyncToAnswers(Survey& survey);
+  // Syncs to the manifests of `query`, and sorts its responses newest first. Moves each response
+  // that the repository cannot catch up with to the query's errors, so that it does not count
+  // towards a quorum.
+  void SyncToResponses(StatusQueryResult& query);
 
   // Fetches whatever the current manifest reaches and the repository lacks, outside the complete
   // catalogs. That is a full check for a restored copy, and nearly free otherwise.

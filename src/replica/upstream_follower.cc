@@ -36,7 +36,7 @@ UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, HttpClient* http,
 
 void UpstreamFollower::Start() {
   for (size_t index = 0; index < urls_.size(); ++index) {
-    threads_.emplace_back([this, index] { Follow(index); });
+    threads_.emplace_back([this, index] { FollowUpstream(index); });
   }
 }
 
@@ -116,13 +116,13 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
   lock.unlock();
   if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", urls_[index]);
-  if (upstream.problem_filter.ShouldLog(result)) {
+  if (upstream.log_throttle.ShouldLog(result)) {
     LogWarning("upstream {}: {}", urls_[index], result);
   }
   on_attempt_finished_();
 }
 
-void UpstreamFollower::Follow(size_t index) {
+void UpstreamFollower::FollowUpstream(size_t index) {
   std::optional<uint64_t> known_revision;
   Duration retry_delay = kFirstRetryDelay;
   for (Duration delay(0); SleepUnlessStopped(delay, stop_token_);) {

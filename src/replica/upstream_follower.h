@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "http/client.h"
+#include "replica/error_log_throttle.h"
 #include "replica/node_status.h"
-#include "replica/problem_filter.h"
 #include "replica/synchronizer.h"
 
 namespace zenith {
@@ -46,10 +46,10 @@ class UpstreamFollower {
     bool has_been_tried = false;
     bool is_disk_full = false;
     std::optional<MonotonicTime> lag_start_time;
-    ProblemFilter problem_filter;  // Only the upstream's own thread uses it.
+    ErrorLogThrottle log_throttle;  // Only the upstream's own thread uses it.
   };
 
-  void Follow(size_t index);
+  void FollowUpstream(size_t index);
   StatusOr<HttpClientResponse> PollManifest(size_t index, std::optional<uint64_t> after_revision);
   // Returns the manifest's revision.
   StatusOr<uint64_t> SyncToResponse(size_t index, const HttpClientResponse& response);

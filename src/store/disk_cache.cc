@@ -63,7 +63,7 @@ class SegmentedCache final : public DiskCache {
       while (GetStatistics().entry_count > options_.max_entries) EvictOldestSegment();
     }
     UpdateCapacity();
-    MakeRoom(0).IgnoreError();
+    EnsureFreeSpace(0).IgnoreError();
     return OkStatus();
   }
 
@@ -206,7 +206,7 @@ class SegmentedCache final : public DiskCache {
     const uint64_t required_bytes =
         bytes.size() + sizeof(CacheRecord) + CacheSegment::kOverheadBytes;
     if (unchecked_bytes_ + required_bytes > kSpaceCheckIntervalBytes) UpdateCapacity();
-    if (Status status = MakeRoom(required_bytes); !status.ok()) {
+    if (Status status = EnsureFreeSpace(required_bytes); !status.ok()) {
       UpdateCapacity();
       return status;
     }
@@ -266,7 +266,7 @@ class SegmentedCache final : public DiskCache {
     statistics_.capacity_bytes = std::min(options_.max_bytes, available - reserve);
   }
 
-  Status MakeRoom(uint64_t required_bytes) {
+  Status EnsureFreeSpace(uint64_t required_bytes) {
     DiskCacheStatistics statistics = GetStatistics();
     const uint64_t capacity = statistics.capacity_bytes;
     const bool can_fit = required_bytes <= std::min(capacity, kMaxSegmentBytes);

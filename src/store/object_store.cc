@@ -28,8 +28,8 @@ ObjectStore::ObjectStore(FileSystem* file_system, std::string objects_directory,
 StatusOr<std::unique_ptr<ObjectStore>> ObjectStore::Open(FileSystem* file_system,
                                                          std::string objects_directory,
                                                          std::string staging_directory) {
-  ZENITH_ASSIGN_OR_RETURN(const auto leftovers, file_system->ListDirectory(staging_directory));
-  for (const std::string& name : leftovers) {
+  ZENITH_ASSIGN_OR_RETURN(const auto stale_names, file_system->ListDirectory(staging_directory));
+  for (const std::string& name : stale_names) {
     ZENITH_RETURN_IF_ERROR(file_system->RemoveFile(fmt::format("{}/{}", staging_directory, name)));
   }
   ZENITH_ASSIGN_OR_RETURN(const auto bucket_names, file_system->ListDirectory(objects_directory));

@@ -90,7 +90,7 @@ StatusOr<std::unique_ptr<File>> FaultyFileSystem::OpenFile(const std::string& pa
                                                            mode_t permissions) {
   const std::lock_guard lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("open", path));
-  if (mode != OpenMode::kRead) RememberDurableName(path);
+  if (mode != OpenMode::kRead) RecordDurableName(path);
   ZENITH_ASSIGN_OR_RETURN(auto file, real_.OpenFile(path, mode, permissions));
   return std::make_unique<FaultyFile>(*this, path, std::move(file));
 }
@@ -118,15 +118,15 @@ Status FaultyFileSystem::CreateDirectories(const std::string& path) {
 Status FaultyFileSystem::RenameFile(const std::string& from, const std::string& to) {
   const std::lock_guard lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("rename", to));
-  RememberDurableName(from);
-  RememberDurableName(to);
+  RecordDurableName(from);
+  RecordDurableName(to);
   return real_.RenameFile(from, to);
 }
 
 Status FaultyFileSystem::RemoveFile(const std::string& path) {
   const std::lock_guard lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("remove", path));
-  RememberDurableName(path);
+  RecordDurableName(path);
   return real_.RemoveFile(path);
 }
 
@@ -161,7 +161,7 @@ std::optional<std::string> FaultyFileSystem::CreateBackupLink(const std::string&
   return backup_path;
 }
 
-void FaultyFileSystem::RememberDurableName(const std::string& path) {
+void FaultyFileSystem::RecordDurableName(const std::string& path) {
   if (!durable_names_.contains(path)) durable_names_[path] = CreateBackupLink(path);
 }
 

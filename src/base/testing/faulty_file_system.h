@@ -52,7 +52,7 @@ class FaultyFileSystem final : public FileSystem {
   Status InjectFault(std::string_view operation, const std::string& path);
   // Returns a new hard link to `path`, or nullopt if it is absent.
   std::optional<std::string> CreateBackupLink(const std::string& path);
-  void RememberDurableName(const std::string& path);
+  void RecordDurableName(const std::string& path);
 
   FileSystem& real_ = GetRealFileSystem();
   const TemporaryDirectory backup_directory_;

@@ -47,7 +47,7 @@ struct Replica {
   auto operator<=>(const Replica&) const = default;
 };
 
-enum Phase : uint8_t { kDown, kSurveying, kProposing, kReady };
+enum Phase : uint8_t { kDown, kQuerying, kProposing, kReady };
 
 struct Origin {
   Node disk;
@@ -128,7 +128,7 @@ class Explorer {
 
   static void ObserveNode(Origin& origin, const Node& node) {
     origin.disk.revision = std::max(origin.disk.revision, node.revision);
-    if (origin.phase == kSurveying && node.record != 0)
+    if (origin.phase == kQuerying && node.record != 0)
       origin.seen_records |= 1 << (node.record - 1);
   }
 
@@ -194,7 +194,7 @@ class Explorer {
     Origin& origin = state.origins[id];
     Replica& replica = state.replicas[index];
     uint8_t& flags = replica.flags[id];
-    if (origin.phase == kSurveying) {
+    if (origin.phase == kQuerying) {
       if (flags & kAnswered) return;
       flags |= kAnswered;
       if (replica.is_voter || Has(Weakening::kRestartedReplicasVote)) flags |= kAnsweredAsVoter;
@@ -229,14 +229,14 @@ class Explorer {
   void ExploreOrigin(const State& state, int id) {
     const Phase phase = state.origins[id].phase;
     if (phase == kDown) return StartOrigin(state, id);
-    if (phase == kSurveying) ProposeEpoch(state, id);
+    if (phase == kQuerying) ProposeEpoch(state, id);
     if (phase == kProposing) EstablishEpoch(state, id);
     if (phase == kReady) {
       CommitRevision(state, id);
       ConfirmRevision(state, id);
       ExtendEpoch(state, id);
     }
-    if (phase != kSurveying) StopOrigin(state, id);
+    if (phase != kQuerying) StopOrigin(state, id);
     for (int index = 0; index < bounds_.replica_count; ++index) {
       if (index == 0 || state.replicas[index] != state.replicas[index - 1]) {
         ExploreReplica(state, id, index);
@@ -250,7 +250,7 @@ class Explorer {
       State next = state;
       ++next.start_count;
       next.loss_count += loss_count;
-      next.origins[id] = {.disk = disk, .phase = kSurveying};
+      next.origins[id] = {.disk = disk, .phase = kQuerying};
       ObserveNode(next.origins[id], disk);
       Visit(next, step);
     };
@@ -264,7 +264,7 @@ class Explorer {
     Origin& origin = state.origins[id];
     const size_t voter_count = CountFlags(state, id, kAnsweredAsVoter);
     if (!OverlapsEveryConfirmation(replica_count_, CountFlags(state, id, kAnswered),
-                                   voter_count + Subtract(Weakening::kSmallSurveyQuorum))) {
+                                   voter_count + Subtract(Weakening::kSmallQueryQuorum))) {
       return;
     }
     const EpochList seen = ListSeenEpochs(state, origin);

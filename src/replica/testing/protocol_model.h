@@ -33,7 +33,7 @@ enum class Weakening {
   kAdmitBeforeCatchUp,
   kConfirmAnyHead,
   kConfirmWithoutEpoch,
-  kSmallSurveyQuorum,
+  kSmallQueryQuorum,
   kRestartedReplicasVote,
   kOneMoreStaleNode,
 };

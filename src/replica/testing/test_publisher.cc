@@ -55,15 +55,15 @@ std::string TestPublisher::Publish(const std::map<std::string, int>& releases, b
 Status VerifyHead(Repository& repository) {
   const auto head = repository.GetHead();
   if (head == nullptr) return NotFoundError("the repository has no manifest");
-  Status first_problem;
+  Status first_error;
   CheckOptions options;
   options.load_object = [&](const ObjectRef& object) { return repository.objects().Get(object); };
-  options.handle_problem = [&](const ObjectRef&, const Status& problem) {
-    first_problem.Update(problem);
+  options.handle_error = [&](const ObjectRef&, const Status& problem) {
+    first_error.Update(problem);
     return problem;
   };
   ZENITH_RETURN_IF_ERROR(CheckObjects(head->manifest, options).status());
-  return first_problem;
+  return first_error;
 }
 
 size_t CountStoredObjects(Repository& repository) {

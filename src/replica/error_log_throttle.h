@@ -9,7 +9,7 @@
 namespace zenith {
 
 // Not thread-safe.
-class ProblemFilter {
+class ErrorLogThrottle {
  public:
   // Takes the result of each attempt. Returns true for an error whose code differs from that of the
   // attempt before, and for a lasting one every 30 seconds. Messages vary too much to compare.
