@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import run_zenith
+from harness.browsing import run_reader_command
 
 
 @pytest.fixture
@@ -18,7 +18,7 @@ def repository(cluster):
 
 
 def run_reader(cluster, command, *arguments):
-    return run_zenith(command, cluster.origin.url, *arguments, "--trust", cluster.trust_key).stdout
+    return run_reader_command(cluster, command, *arguments).stdout
 
 
 def commit(cluster, *arguments):

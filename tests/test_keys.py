@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness import run_zenith, write_tree
+from harness.browsing import run_reader_command
 
 
 def generate_key(cluster, name):
@@ -114,7 +115,7 @@ def test_an_origin_that_lost_its_disk_recovers_after_a_rotation(cluster):
     shutil.rmtree(cluster.origin.directory)
     cluster.origin.start()
     cluster.publish({"file": "new"}, "/b")
-    result = run_zenith("cat", cluster.origin.url, "/a/file", "--trust", cluster.trust_key)
+    result = run_reader_command(cluster, "cat", "/a/file")
     assert result.stdout == "kept"
 
 
@@ -124,5 +125,5 @@ def test_a_lost_signing_key_is_replaced_with_the_root_key(cluster):
     cluster.start_origin("--allow-unlisted-key")
     change_keys(cluster, "rotate", cluster.keys / "signing.pub", next_public_key)
     cluster.publish({"file": "new"}, "/a")
-    result = run_zenith("cat", cluster.origin.url, "/a/file", "--trust", cluster.trust_key)
+    result = run_reader_command(cluster, "cat", "/a/file")
     assert result.stdout == "new"

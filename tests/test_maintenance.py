@@ -8,7 +8,13 @@ import random
 import pytest
 
 from harness import run_zenith, wait_until, write_tree
-from harness.repositories import check_directory, generate_release, list_objects, mount_small_disk
+from harness.repositories import (
+    check_directory,
+    generate_release,
+    list_objects,
+    measure_stored_bytes,
+    mount_small_disk,
+)
 
 IMMEDIATELY = ["--keep", "0", "--grace", "0"]
 RELEASE_BYTES = 1_000_000
@@ -17,10 +23,6 @@ RELEASE_BYTES = 1_000_000
 def run_gc(cluster, server, *options):
     arguments = [server.url, "--key", cluster.publisher_key, "--json", *options]
     return json.loads(run_zenith("gc", *arguments).stdout)
-
-
-def measure_stored_bytes(server):
-    return sum(file.stat().st_size for file in list_objects(server.directory))
 
 
 def read_release(cluster, server, *options):

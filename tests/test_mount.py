@@ -18,10 +18,7 @@ import pytest
 
 from harness import describe_tree, run_zenith, wait_until, write_tree
 from harness.cluster import sum_metric
-
-
-def is_mounted(path):
-    return f" {path} " in Path("/proc/self/mountinfo").read_text()
+from harness.processes import is_mounted
 
 
 def is_process_running(pid):

@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness.processes import count_mounts, is_mounted
 
 KILL_COUNT = int(os.environ.get("ZENITH_KILL_COUNT", 150))
 FILE_COUNT = 20
@@ -152,7 +153,7 @@ def test_readers_notice_no_kill_of_the_supervisor_and_no_reload(cluster, mount):
         status = mount.get_status()
         assert status["restart_count"] == 10
         os.kill(status["supervisor_pid"], signal.SIGTERM)
-        wait_until(lambda: f" {mount.path} " not in Path("/proc/self/mountinfo").read_text())
+        wait_until(lambda: not is_mounted(mount.path))
     finally:
         mount.kill()
 
@@ -237,4 +238,4 @@ def test_mount_replaces_one_whose_processes_are_all_gone(cluster, mount):
     assert "not connected" in run_zenith("probe", mount.path, expected_exit_code=1).stderr
     mount.start()
     assert (mount.path / "tree/files/0").read_bytes() == make_content(1, 0)
-    assert Path("/proc/self/mountinfo").read_text().count(f" {mount.path} ") == 1
+    assert count_mounts(mount.path) == 1

@@ -14,21 +14,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import find_free_port, run_zenith, wait_until, write_tree
+from harness.browsing import run_reader_command
+from harness.repositories import measure_stored_bytes, mount_small_disk
 
 
 def read_file(cluster, path):
-    arguments = ["cat", cluster.origin.url, path, "--trust", cluster.trust_key]
-    return run_zenith(*arguments, text=False).stdout
+    return run_reader_command(cluster, "cat", path, text=False).stdout
 
 
 def read_log(cluster):
-    output = run_zenith("log", cluster.origin.url, "--json", "--trust", cluster.trust_key)
-    return json.loads(output.stdout)
-
-
-def count_object_bytes(cluster):
-    objects = (cluster.origin.directory / "objects").rglob("*")
-    return sum(path.stat().st_size for path in objects if path.is_file())
+    return json.loads(run_reader_command(cluster, "log", "--json").stdout)
 
 
 def test_init_creates_private_keys_for_their_owner_only(cluster):
@@ -93,12 +88,12 @@ def test_a_lost_index_is_rebuilt(cluster):
     files = {f"small{i}": generator.randbytes(20_000) for i in range(200)}
     files["large"] = generator.randbytes(6_000_000)
     cluster.publish(files, "/first")
-    stored_bytes = count_object_bytes(cluster)
+    stored_bytes = measure_stored_bytes(cluster.origin)
     assert origin.stop() == 0
     shutil.rmtree(origin.directory / "state/index")
     origin.start()
     cluster.publish(files, "/second")
-    assert count_object_bytes(cluster) - stored_bytes < 100_000
+    assert measure_stored_bytes(cluster.origin) - stored_bytes < 100_000
 
 
 def test_gc_shrinks_the_index_and_collected_content_is_uploaded_again(cluster):
@@ -172,12 +167,8 @@ def test_publishes_are_applied_once_while_the_origin_is_killed(cluster, tmp_path
 
 @pytest.fixture
 def small_disk(tmp_path):
-    path = tmp_path / "disk"
-    path.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", path]).returncode != 0:
-        pytest.skip("mounting a tmpfs needs root")
-    yield path
-    subprocess.run(["umount", "--lazy", path], check=True)
+    with mount_small_disk(tmp_path / "disk", "16m") as path:
+        yield path
 
 
 def test_a_full_disk_fails_the_publish_and_damages_nothing(small_disk, cluster, tmp_path):

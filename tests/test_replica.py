@@ -16,6 +16,7 @@ from harness import Cluster, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
 from harness.repositories import (
     check_directory,
+    find_largest_object,
     generate_release,
     get_status,
     list_objects,
@@ -33,10 +34,6 @@ def get_object_path(file):
 def is_intact(file):
     expected_hash = file.parent.name + file.name
     return file.exists() and hashlib.sha256(file.read_bytes()).hexdigest() == expected_hash
-
-
-def find_pack(server):
-    return max(list_objects(server.directory), key=lambda file: file.stat().st_size)
 
 
 def wait_for_upstream_problem(replica, text):
@@ -120,7 +117,7 @@ def test_manifest_waits_for_last_object_and_sync_resumes(cluster, fault):
         replica.wait_for_revision(0)
         replica.stop()
         cluster.publish(generate_release(1, 10_000_000), "one")
-        pack_path = "/" + get_object_path(find_pack(cluster.origin))
+        pack_path = "/" + get_object_path(find_largest_object(cluster.origin))
         relay.rewrite = lambda path, *reply: fault(*reply) if path == pack_path else reply
         replica.start()
         wait_until(lambda: relay.paths.count(pack_path) >= 4, "retries of the pack")
@@ -204,7 +201,7 @@ def test_mirror_serves_without_upstream_only_from_intact_directory(cluster, repl
     replica.start()
     wait_for_problem(replica, "waiting for an upstream")
     assert replica.get_revision() is None
-    assert replica.fetch(get_object_path(find_pack(replica)))
+    assert replica.fetch(get_object_path(find_largest_object(replica)))
     cluster.origin.start()
     assert wait_until(replica.get_revision) == 2
 
@@ -221,7 +218,7 @@ def test_damaged_object_is_repaired_before_it_is_served(replica, damage):
 
 def test_damaged_object_is_withheld_until_upstream_returns(cluster, replica):
     cluster.origin.stop()
-    pack = find_pack(replica)
+    pack = find_largest_object(replica)
     pack.write_bytes(bytes(pack.stat().st_size))
     with pytest.raises(urllib.error.HTTPError):
         replica.fetch(get_object_path(pack))
@@ -233,7 +230,7 @@ def test_damaged_object_is_withheld_until_upstream_returns(cluster, replica):
 
 def test_objects_removed_while_stopped_are_fetched_again(cluster, replica):
     replica.stop()
-    pack = find_pack(replica)
+    pack = find_largest_object(replica)
     pack.unlink()
     replica.start()
     wait_until(lambda: is_intact(pack))
@@ -247,7 +244,7 @@ def test_objects_removed_while_stopped_are_fetched_again(cluster, replica):
 def test_replica_that_starts_with_objects_missing_waits_for_a_source(cluster, replica):
     cluster.origin.stop()
     replica.stop()
-    pack = find_pack(replica)
+    pack = find_largest_object(replica)
     pack.unlink()
     wait_for_problem(replica.start(), "1 absent or damaged objects")
     assert replica.get_revision() is None
@@ -260,7 +257,7 @@ def test_scrub_finds_damage_that_nobody_reads(cluster):
     cluster.start_origin()
     replica = cluster.start_replica("--scrub-interval", "1s")
     cluster.publish(generate_release(1), "one")
-    pack = find_pack(replica)
+    pack = find_largest_object(replica)
     pack.write_bytes(bytes(pack.stat().st_size))
     wait_until(lambda: is_intact(pack))
 

@@ -1,80 +1,29 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
-import concurrent.futures
-import contextlib
-import json
 import shutil
-import signal
 
 import pytest
 
-from harness import Server, find_free_port, run_zenith, wait_until, write_tree
-from harness.cluster import repeat_option
+from harness import find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
+from harness.replication import (
+    assert_converges,
+    assert_publish_is_refused,
+    create_origin,
+    pause,
+    publish,
+    publish_unconfirmed,
+    start_group,
+)
 from harness.repositories import (
-    check_directory,
     destroy_disk,
-    generate_release,
-    get_status,
-    list_objects,
-    list_root,
     save_disk,
     wait_for_problem,
     wait_for_voters,
     wait_until_ready,
 )
 
-EXIT_UNCONFIRMED = 3
 NO_QUORUM = "recovery needs all"
-
-
-def create_origin(cluster, replica_urls, name="origin"):
-    options = ["--key", cluster.keys / "signing.key", *repeat_option("--replica", replica_urls)]
-    return Server("origin", cluster.directory / name, options)
-
-
-def start_group(cluster, replica_count=3):
-    """Starts replicas that know only the origin's URL, and then the origin."""
-    ports = [find_free_port() for _ in range(replica_count)]
-    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports])
-    replicas = [cluster.start_replica(port=port) for port in ports]
-    cluster.origin.start()
-    wait_for_voters(replicas)
-    return replicas
-
-
-def publish(cluster, name, *options, expected_exit_code=0):
-    """Publishes a directory called `name`, and returns the revision without waiting for it."""
-    source = write_tree(cluster.directory / f"source-{name}", generate_release(name))
-    options = ["--path", name, "--publish-id", name, "--json", *options]
-    result = cluster.run_publisher_command(
-        "publish", source, *options, expected_exit_code=expected_exit_code
-    )
-    return json.loads(result.stdout)["revision"] if result.stdout else None
-
-
-def publish_unconfirmed(cluster, name):
-    return publish(cluster, name, "--confirm-timeout", "500ms", expected_exit_code=EXIT_UNCONFIRMED)
-
-
-def assert_publish_is_refused(cluster):
-    publish(cluster, "refused", "--retry-timeout", "500ms", expected_exit_code=1)
-
-
-@contextlib.contextmanager
-def pause(*servers):
-    for server in servers:
-        server.send_signal(signal.SIGSTOP)
-    yield
-    for server in servers:
-        server.send_signal(signal.SIGCONT)
-
-
-def assert_converges(cluster, expected_names):
-    for server in [cluster.origin, *cluster.replicas]:
-        wait_until(lambda: server.get_revision() == cluster.origin.get_revision(), server.url)
-        assert list_root(cluster, server) == sorted(expected_names)
-        assert check_directory(cluster, server)["damaged"] == 0
 
 
 @pytest.mark.parametrize("replica_count, quorum", [(1, 1), (2, 1), (3, 2), (4, 2)])
@@ -319,17 +268,6 @@ def test_replica_directory_becomes_origin_without_replicas(cluster):
     assert_converges(cluster, ["first", "second"])
 
 
-def test_origin_repairs_its_objects_from_replica(cluster):
-    start_group(cluster, 1)
-    publish(cluster, "first")
-    for file in list_objects(cluster.origin.directory):
-        file.write_bytes(b"damaged")
-    run_zenith("check", cluster.origin.url, "--trust", cluster.trust_key)
-    publish(cluster, "second")
-    assert list_root(cluster, cluster.origin) == ["first", "second"]
-    assert get_status(cluster.origin)["damaged_objects"] == 0
-
-
 def rotate_signing_key(cluster):
     """Tells the origin that next.key replaces signing.key."""
     keys = [cluster.keys / name for name in ("signing.pub", "next.pub")]
@@ -384,67 +322,3 @@ def test_replica_with_lost_key_change_follows_the_recovered_origin(cluster):
         revision = publish(cluster, "first")
     third.wait_for_revision(revision)
     assert_converges(cluster, ["first"])
-
-
-@pytest.mark.sanitizers
-@pytest.mark.parametrize("loss", ["absent pack", "damaged pack", "everything", "torn backup"])
-def test_origin_abandons_unconfirmed_revision_whose_only_copy_is_lost(cluster, loss):
-    (replica,) = start_group(cluster, 1)
-    publish(cluster, "first")
-    replica.stop()
-    replicated_files = set(list_objects(cluster.origin.directory))
-    lost_revision = publish_unconfirmed(cluster, "second")
-    new_files = set(list_objects(cluster.origin.directory)) - replicated_files
-    pack = max(new_files, key=lambda file: file.stat().st_size)
-    if loss == "damaged pack":
-        pack.write_bytes(bytes(pack.stat().st_size))
-    else:
-        for file in new_files if loss == "everything" else [pack]:
-            file.unlink()
-    if loss == "torn backup":
-        cluster.origin.kill()
-        save_disk(cluster.origin)()
-        cluster.origin.start()
-    replica.start()
-    wait_until(lambda: "abandoned" in cluster.origin.read_log())
-    assert publish(cluster, "second") > lost_revision
-    assert_converges(cluster, ["first", "second"])
-    cluster.run_publisher_command("gc")
-
-
-def test_abandoned_revision_is_not_confirmed_to_waiting_publisher(cluster):
-    (replica,) = start_group(cluster, 1)
-    replica.stop()
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        arguments = [cluster, "first", "--confirm-timeout", "10s"]
-        publishing = executor.submit(publish, *arguments, expected_exit_code=EXIT_UNCONFIRMED)
-        cluster.origin.wait_for_revision(1)
-        max(list_objects(cluster.origin.directory), key=lambda file: file.stat().st_size).unlink()
-        replica.start()
-        publishing.result()
-    replica.wait_for_revision(2)
-    assert list_root(cluster, replica) == []
-
-
-def test_publish_replaces_object_that_is_known_to_be_damaged(cluster):
-    cluster.start_origin()
-    publish(cluster, "first")
-    pack = max(list_objects(cluster.origin.directory), key=lambda file: file.stat().st_size)
-    pack.write_bytes(bytes(pack.stat().st_size))
-    with pytest.raises(OSError):
-        cluster.origin.fetch(pack.relative_to(cluster.origin.directory))
-    cluster.publish(generate_release("first"), "copy")
-    assert check_directory(cluster, cluster.origin)["damaged"] == 0
-
-
-def test_path_whose_object_is_lost_everywhere_is_removed(cluster):
-    cluster.start_origin()
-    publish(cluster, "first")
-    cluster.origin.stop()
-    max(list_objects(cluster.origin.directory), key=lambda file: file.stat().st_size).unlink()
-    save_disk(cluster.origin)()
-    cluster.origin.arguments.append("--force-recovery")
-    cluster.origin.start()
-    cluster.run_publisher_command("rm", "first")
-    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
-    assert check_directory(cluster, cluster.origin)["damaged"] == 0

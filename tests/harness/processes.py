@@ -50,6 +50,14 @@ def find_free_port():
     raise RuntimeError("no free port in 100 attempts")
 
 
+def count_mounts(path):
+    return Path("/proc/self/mountinfo").read_text().count(f" {path} ")
+
+
+def is_mounted(path):
+    return count_mounts(path) > 0
+
+
 class Process:
     """A restartable foreground command in its own process group, with its output in log_path."""
 

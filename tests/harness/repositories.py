@@ -20,6 +20,14 @@ def list_objects(directory):
     return sorted(directory.glob("objects/*/*"))
 
 
+def find_largest_object(server):
+    return max(list_objects(server.directory), key=lambda file: file.stat().st_size)
+
+
+def measure_stored_bytes(server):
+    return sum(file.stat().st_size for file in list_objects(server.directory))
+
+
 def get_status(server):
     return json.loads(server.fetch("status"))
 

@@ -148,9 +148,6 @@ class Node(Process):
         finally:
             _run_checked("mount", "-o", f"remount,size={DISK_SIZE_BYTES}", self._disk)
 
-    def has_snapshot(self) -> bool:
-        return self._snapshot.exists()
-
     def save_snapshot(self) -> None:
         """Copies the disk. The process must be stopped or paused."""
         shutil.rmtree(self._snapshot, ignore_errors=True)
@@ -173,8 +170,8 @@ class Node(Process):
                 if path.is_file():
                     files.append((path.stat().st_mtime_ns, path))
         recent = [path for _, path in sorted(files)[-4 * file_count:]]
-        victims = generator.sample(recent, min(file_count, len(recent)))
-        for path in victims:
+        selected_paths = generator.sample(recent, min(file_count, len(recent)))
+        for path in selected_paths:
             with contextlib.suppress(FileNotFoundError):
                 damage_file(path, generator)
-        return victims
+        return selected_paths

@@ -1,0 +1,60 @@
+"""Starts an origin with replicas that confirm its publishes, and publishes to it."""
+
+import contextlib
+import json
+import signal
+
+from harness import Server, find_free_port, wait_until, write_tree
+from harness.cluster import repeat_option
+from harness.repositories import check_directory, generate_release, list_root, wait_for_voters
+
+EXIT_UNCONFIRMED = 3
+
+
+def create_origin(cluster, replica_urls, name="origin"):
+    options = ["--key", cluster.keys / "signing.key", *repeat_option("--replica", replica_urls)]
+    return Server("origin", cluster.directory / name, options)
+
+
+def start_group(cluster, replica_count=3):
+    """Starts replicas that know only the origin's URL, and then the origin."""
+    ports = [find_free_port() for _ in range(replica_count)]
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports])
+    replicas = [cluster.start_replica(port=port) for port in ports]
+    cluster.origin.start()
+    wait_for_voters(replicas)
+    return replicas
+
+
+def publish(cluster, name, *options, expected_exit_code=0):
+    """Publishes a directory called `name`, and returns the revision without waiting for it."""
+    source = write_tree(cluster.directory / f"source-{name}", generate_release(name))
+    options = ["--path", name, "--publish-id", name, "--json", *options]
+    result = cluster.run_publisher_command(
+        "publish", source, *options, expected_exit_code=expected_exit_code
+    )
+    return json.loads(result.stdout)["revision"] if result.stdout else None
+
+
+def publish_unconfirmed(cluster, name):
+    return publish(cluster, name, "--confirm-timeout", "500ms", expected_exit_code=EXIT_UNCONFIRMED)
+
+
+def assert_publish_is_refused(cluster):
+    publish(cluster, "refused", "--retry-timeout", "500ms", expected_exit_code=1)
+
+
+@contextlib.contextmanager
+def pause(*servers):
+    for server in servers:
+        server.send_signal(signal.SIGSTOP)
+    yield
+    for server in servers:
+        server.send_signal(signal.SIGCONT)
+
+
+def assert_converges(cluster, expected_names):
+    for server in [cluster.origin, *cluster.replicas]:
+        wait_until(lambda: server.get_revision() == cluster.origin.get_revision(), server.url)
+        assert list_root(cluster, server) == sorted(expected_names)
+        assert check_directory(cluster, server)["damaged"] == 0
