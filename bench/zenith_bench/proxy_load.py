@@ -101,7 +101,8 @@ def start_proxy(server: str, site: Site, binary: Path, repository: Path, core_co
                                             UPSTREAM_URL, "--listen", f"127.0.0.1:{squid.PORT}"])
 
 
-def measure_load(group: ProcessGroup, script: Path, arguments: argparse.Namespace) -> dict[str, str]:
+def measure_load(group: ProcessGroup, script: Path,
+                 arguments: argparse.Namespace) -> dict[str, str]:
     """Runs wrk, and meanwhile polls the manifest as a worker would."""
     poller = ProxyConnection(squid.PORT)
     poller.send_request(f"{UPSTREAM_URL}/manifest")
@@ -152,7 +153,8 @@ def run_command(arguments: argparse.Namespace) -> None:
                 network = Network(group, paths.tool, Link(0, 0), None)
                 start_origin(group, network, binary, repository)
                 os.sched_setaffinity(0, cores[:core_count])
-                start_proxy(server, Site(group, network, directory, 1), binary, repository, core_count)
+                start_proxy(server, Site(group, network, directory, 1), binary, repository,
+                            core_count)
                 os.sched_setaffinity(0, cores[core_count:] or cores)
                 connection = ProxyConnection(squid.PORT)
                 for digest in digests:

@@ -64,7 +64,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     binaries = arguments.zenith or [workspace.BUILD_DIRECTORY / "zenith"]
     origin_binary = paths.copy_binary(workspace.BUILD_DIRECTORY / "zenith")
     repository = paths.make_directory("repository")
-    digests = create_repository(origin_binary, repository, DEMAND_PACK_COUNT + arguments.hinted_packs)
+    digests = create_repository(origin_binary, repository,
+                                DEMAND_PACK_COUNT + arguments.hinted_packs)
     rows = []
     for binary in binaries * arguments.repeats:
         directory = paths.make_directory("site")
