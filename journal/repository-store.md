@@ -51,3 +51,12 @@ content, 1.28 times as much. Dead space inside live packs is only 18 MB of that,
 Each object is hashed before it is sent, at most once a minute. A request for an absent object is passed upstream,
 since the server cannot tell whether the object is reachable without a walk. As a side effect, a lagging replica can
 serve objects of a revision that it has not synced yet.
+
+## The grace period and clock steps
+
+The first version dated replaced manifests by the wall clock. In a fault run, a step of +30 s cancelled a grace period of
+10 s, and the origin deleted objects of a manifest that it had served 0.7 s earlier. They are now dated by the monotonic
+clock. No boot id is needed: a time from an earlier boot, read as one of this boot, is later than the true time.
+
+Retention had a similar gap: a revision that was current for 100 days expired at once if its successor was committed with
+the clock set back. A time that does not ascend now expires nothing; the next one that does decides.

@@ -82,15 +82,20 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
   std::set<uint64_t> tagged_revisions;
   for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
   std::vector<uint64_t> expired_revisions;
-  // A clock that was set back must not make a revision look older than its predecessors. A time in
-  // the future is ignored for that, or it would retain all later revisions.
+  // A revision that is dated before a predecessor was committed with the clock set back, so only a
+  // later, ascending time shows when its predecessor was replaced. A time in the future retains
+  // only its predecessor, not all later revisions.
   int64_t latest_time = 0;
-  for (size_t next = 1; next < records.size(); ++next) {
-    const uint64_t revision = records[next - 1].revision;
-    const int64_t time = records[next - 1].publish_unix_seconds;
-    if (time <= now_unix_seconds) latest_time = std::max(latest_time, time);
-    if (std::max(latest_time, records[next].publish_unix_seconds) <= cutoff &&
-        !tagged_revisions.contains(revision)) {
+  size_t expired_count = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const int64_t time = records[index].publish_unix_seconds;
+    if (time < latest_time || time > now_unix_seconds) continue;
+    latest_time = time;
+    if (time <= cutoff) expired_count = index;
+  }
+  for (size_t index = 0; index < expired_count; ++index) {
+    const uint64_t revision = records[index].revision;
+    if (records[index + 1].publish_unix_seconds <= cutoff && !tagged_revisions.contains(revision)) {
       expired_revisions.push_back(revision);
     }
   }

@@ -96,7 +96,7 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
   LogError("abandoned the unconfirmed revisions after {}, because {}", *newest.revision,
            completeness);
   // Garbage collection could not mark from the abandoned manifests.
-  return repository.retired_manifests().RemoveBefore(GetUnixNanoseconds());
+  return repository.retired_manifests().RemoveBefore(MonotonicTime::max());
 }
 
 // Keeps the proposal of an earlier attempt if it is still valid, since a new one skips its numbers.

@@ -21,12 +21,13 @@ class GarbageCollector {
       : repository_(repository),
         options_(options),
         stop_token_(std::move(stop_token)),
-        cutoff_ns_(GetUnixNanoseconds() - options.grace_period.count()) {}
+        retirement_cutoff_(GetMonotonicTime() - options.grace_period),
+        mtime_cutoff_ns_(GetUnixNanoseconds() - options.grace_period.count()) {}
 
   StatusOr<CollectReport> Run() {
     ZENITH_RETURN_IF_ERROR(AddContext(MarkAll(), "nothing was deleted, because marking failed"));
     if (!options_.dry_run) {
-      ZENITH_RETURN_IF_ERROR(repository_.retired_manifests().RemoveBefore(cutoff_ns_));
+      ZENITH_RETURN_IF_ERROR(repository_.retired_manifests().RemoveBefore(retirement_cutoff_));
     }
     for (size_t bucket = 0; bucket < ObjectStore::kBucketCount; ++bucket) {
       ZENITH_RETURN_IF_ERROR(SweepBucket(bucket));
@@ -99,7 +100,8 @@ class GarbageCollector {
   Status MarkRecentManifests() {
     const auto head = repository_.GetHead();
     if (head == marked_head_) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(auto manifests, repository_.retired_manifests().ListSince(cutoff_ns_));
+    ZENITH_ASSIGN_OR_RETURN(auto manifests,
+                            repository_.retired_manifests().ListSince(retirement_cutoff_));
     manifests.push_back(head->manifest);
     for (const Manifest& manifest : manifests) {
       ZENITH_RETURN_IF_ERROR(Mark(ListReferences(manifest)));
@@ -128,7 +130,7 @@ class GarbageCollector {
   Status SweepObject(const Hash& hash, bool is_leased) {
     const StatusOr<FileInfo> info = repository_.objects().GetObjectInfo(hash);
     if (!info.ok()) return absl::IsNotFound(info.status()) ? OkStatus() : info.status();
-    if (is_leased || info->mtime_ns >= cutoff_ns_) {
+    if (is_leased || info->mtime_ns >= mtime_cutoff_ns_) {
       ++report_.deferred_objects;
       report_.deferred_bytes += info->size;
       return OkStatus();
@@ -164,7 +166,8 @@ class GarbageCollector {
   Repository& repository_;
   const CollectOptions& options_;
   const std::stop_token stop_token_;
-  const int64_t cutoff_ns_;
+  const MonotonicTime retirement_cutoff_;
+  const int64_t mtime_cutoff_ns_;
   ObjectWalker walker_{std::min(GetCoreCount(), kMaxMarkThreadCount)};
   std::shared_ptr<const RepositoryHead> marked_head_;
   std::shared_ptr<const RepositoryHead> pruned_head_;  // When the complete set was last pruned.

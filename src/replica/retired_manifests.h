@@ -1,18 +1,21 @@
 // The manifests that a repository has replaced, for the grace period of garbage collection.
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file_system.h"
 #include "format/manifest.h"
 
 namespace zenith {
 
 // One file per manifest, named by the time of its replacement. A new file is not flushed: losing it
-// only shortens a grace period. Times are in Unix nanoseconds. Thread-safe.
+// only shortens a grace period. Thread-safe.
+//
+// Times are on the monotonic clock, so a step of the wall clock shortens no grace period. That
+// clock restarts at boot. A file from an earlier boot therefore counts as younger than it is.
 class RetiredManifests {
  public:
   RetiredManifests(FileSystem* file_system, std::string directory)
@@ -20,14 +23,14 @@ class RetiredManifests {
 
   Status Add(std::string_view manifest_text);
 
-  // Returns the manifests replaced at or after `cutoff_ns`. Skips torn files.
-  StatusOr<std::vector<Manifest>> ListSince(int64_t cutoff_ns);
+  // Returns the manifests replaced at or after `cutoff`. Skips torn files.
+  StatusOr<std::vector<Manifest>> ListSince(MonotonicTime cutoff);
 
   // Durable. Call it before deleting an object that those manifests reach.
-  Status RemoveBefore(int64_t cutoff_ns);
+  Status RemoveBefore(MonotonicTime cutoff);
 
  private:
-  StatusOr<std::vector<std::string>> ListPaths(int64_t begin_ns, int64_t end_ns);
+  StatusOr<std::vector<std::string>> ListPaths(MonotonicTime begin, MonotonicTime end);
 
   FileSystem& file_system_;
   const std::string directory_;

@@ -8,7 +8,8 @@ import pytest
 from harness import run_zenith
 
 from .nodes import build_clock_library, make_clock_environment
-from .scenario import assert_files_match, generate_files
+from .repository import Repository
+from .scenario import assert_files_match, generate_files, load_stored_manifest
 
 DAY_S = 86_400
 
@@ -69,3 +70,23 @@ def test_retention_counts_from_the_replacement_of_a_revision(cluster, set_origin
     assert job.stdout == generate_release(1)["file-0"]
     set_origin_clock(115)
     assert collect_garbage(cluster, "--grace", "0") == [second]
+
+
+@pytest.mark.parametrize("offsets_days", [(0, 400), (-400, 0)])
+def test_clock_step_does_not_shorten_the_grace_period(cluster, set_origin_clock, offsets_days):
+    set_origin_clock(offsets_days[0])
+    for seed in range(2):
+        cluster.publish(generate_release(seed), "release")
+    manifest = load_stored_manifest(cluster.origin.directory)
+    assert collect_garbage(cluster, "--keep", "0")
+    set_origin_clock(offsets_days[1])
+    collect_garbage(cluster)
+    assert Repository(cluster.origin.directory).list_missing_objects(manifest) == []
+
+
+def test_gc_keeps_a_long_lived_revision_whose_successor_is_backdated(cluster, set_origin_clock):
+    cluster.publish(generate_release(0), "release")
+    set_origin_clock(-400)
+    cluster.publish(generate_release(1), "release")
+    set_origin_clock(100)
+    assert collect_garbage(cluster, "--grace", "0") == [0]
