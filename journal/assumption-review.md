@@ -2,8 +2,8 @@
 
 ## Problem
 
-Tests written by an author share the author's beliefs about other software. So a reviewer who had written none of the
-code compared those beliefs with their sources, and tried each suspicion on the running program. Every fix below has a
+Tests share the code's assumptions about other software, so they cannot reveal a wrong one. An independent review
+compared those assumptions with their sources, and tried each suspicion on the running program. Every fix below has a
 test that fails without it.
 
 Sources: `fs/fuse` and `fs/super.c` of Linux 6.12, prctl(2), and libcurl's `vtls/openssl.c` were read. RFC 9110,

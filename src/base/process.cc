@@ -92,4 +92,13 @@ void BlockSignals(std::initializer_list<int> signal_numbers) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void UnblockSignals(std::initializer_list<int> signal_numbers) {
+  const sigset_t signals = MakeSignalSet(signal_numbers);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+std::vector<std::string_view> SplitProcessStat(std::string_view text) {
+  return SplitText(text.substr(text.rfind(')') + 1), ' ');
+}
+
 }  // namespace zenith

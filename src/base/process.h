@@ -7,6 +7,7 @@
 #include <csignal>
 #include <initializer_list>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -43,5 +44,10 @@ sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers);
 
 // Blocks the signals in this thread and in the threads that it starts later.
 void BlockSignals(std::initializer_list<int> signal_numbers);
+void UnblockSignals(std::initializer_list<int> signal_numbers);
+
+// Splits the content of /proc/PID/stat after the command name, which may itself hold spaces.
+// Element 1 is the state; see proc(5). The result points into `text`.
+std::vector<std::string_view> SplitProcessStat(std::string_view text);
 
 }  // namespace zenith

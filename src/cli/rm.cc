@@ -21,7 +21,7 @@ StatusOr<int> RunRemove(const RemoveOptions& options) {
                                   Quote(text));
     }
   }
-  // A path that is repeated, or lies below another, is gone when its turn comes.
+  // A path that is repeated, or lies below another, no longer exists when it is removed.
   std::ranges::sort(paths);
   std::vector<Operation> operations;
   for (const TreePath& path : paths) {

@@ -3,8 +3,8 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "fetch/server_status.h"
 #include "fuse/control_client.h"
-#include "fuse/server_status.h"
 
 namespace zenith {
 namespace {

@@ -18,7 +18,7 @@
 namespace zenith {
 
 // Reads through the disk cache, and writes to it in the background. An object stays in memory
-// until it is written, or for as long as there is room if the disk refuses it. Thread-safe.
+// until it is written, or for as long as memory allows if the disk refuses it. Thread-safe.
 class ObjectCache {
  public:
   using BytesPtr = std::shared_ptr<const std::string>;

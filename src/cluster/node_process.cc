@@ -25,10 +25,9 @@ std::string GetStartStamp(pid_t pid) {
     return ReadFile(GetRealFileSystem(), path, 64 * kKiB).value_or("");
   };
   const std::string stat = read_text(fmt::format("/proc/{}/stat", pid));
-  // The fields after the command name, which may itself hold spaces; see proc(5).
   constexpr size_t kStateField = 1;
   constexpr size_t kStartTimeField = 20;
-  const auto fields = SplitText(std::string_view(stat).substr(stat.rfind(')') + 1), ' ');
+  const auto fields = SplitProcessStat(stat);
   if (fields.size() <= kStartTimeField || fields[kStateField] == "Z") return "";
   return fmt::format("{}/{}", read_text("/proc/sys/kernel/random/boot_id").substr(0, 36),
                      fields[kStartTimeField]);

@@ -28,7 +28,7 @@ struct TransferContext {
   std::minstd_rand random{std::random_device()()};
   // Which of the proxies this worker uses for a hot object.
   const size_t spread_index = random();
-  // A transfer has timed out and nothing has succeeded since, so further ones give up sooner.
+  // A transfer has timed out and nothing has succeeded since, so further ones time out sooner.
   bool is_in_outage = false;
 };
 

@@ -14,6 +14,9 @@ inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxSymlinkTargetBytes = 4095;
 inline constexpr size_t kMaxPathDepth = 4096;
 
+// The name at the root of the tree that mounts use for their control directory.
+inline constexpr std::string_view kReservedRootName = ".zenith";
+
 // The names from the root down. Empty is the root.
 using TreePath = std::vector<std::string>;
 

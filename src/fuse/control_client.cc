@@ -72,8 +72,7 @@ StatusOr<nlohmann::json> ReloadMount(const std::string& path) {
   for (const MonotonicTime deadline = GetMonotonicTime() + kReloadTimeout;
        GetMonotonicTime() < deadline;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    ZENITH_ASSIGN_OR_RETURN(nlohmann::json after,
-                            SendControlRequest(path, {{"command", "status"}}));
+    ZENITH_ASSIGN_OR_RETURN(nlohmann::json after, FetchMountStatus(path));
     if (after["failed_reload_count"] != before["failed_reload_count"]) {
       return FailedPreconditionError(
           "the installed program cannot take over {}, so the running one stays; the mount's log "

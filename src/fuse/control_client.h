@@ -11,6 +11,10 @@ namespace zenith {
 // the reply. Blocks until the mount answers.
 StatusOr<nlohmann::json> SendControlRequest(const std::string& path, const nlohmann::json& request);
 
+inline StatusOr<nlohmann::json> FetchMountStatus(const std::string& path) {
+  return SendControlRequest(path, {{"command", "status"}});
+}
+
 // Makes the mount at `path` execute the installed program and read its options again, and returns
 // the status of the new worker.
 StatusOr<nlohmann::json> ReloadMount(const std::string& path);

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/metrics.h"
+#include "base/process.h"
 #include "base/text.h"
 #include "base/thread_pool.h"
 
@@ -55,8 +56,7 @@ ThreadState ReadThreadState(const FileDescriptor& stat_file) {
   constexpr size_t kCoreFieldIndex = 37;  // From the end of the command name.
   std::array<char, 1024> buffer{};
   if (pread(stat_file.get(), buffer.data(), buffer.size() - 1, 0) <= 0) return {};
-  const std::string_view text(buffer.data());
-  const std::vector<std::string_view> fields = SplitText(text.substr(text.rfind(')') + 1), ' ');
+  const std::vector<std::string_view> fields = SplitProcessStat(buffer.data());
   if (fields.size() <= kCoreFieldIndex) return {};
   const uint64_t core = ParseUint64(fields[kCoreFieldIndex]).value_or(CPU_SETSIZE);
   const cpu_set_t allowed_cores = GetAllowedCores();

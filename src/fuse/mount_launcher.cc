@@ -80,8 +80,7 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state,
   FileDescriptor writer(pipe_ends[1]);
   if (pid > 0) {
     writer.Reset();
-    const sigset_t signals = MakeSignalSet({SIGHUP, SIGINT, SIGTERM});
-    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    UnblockSignals({SIGHUP, SIGINT, SIGTERM});
     return WaitForBackgroundMount(reader.get());
   }
   reader.Reset();

@@ -1,29 +1,14 @@
-// Mounting, unmounting and finding the kernel's side of a Zenith mount.
+// Mounts, configures and unmounts the kernel's side of a Zenith mount.
 #pragma once
 
 #include <sys/types.h>
 
 #include <string>
-#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
 namespace zenith {
-
-// A line of /proc/PID/mountinfo that describes a Zenith mount.
-struct MountInfo {
-  dev_t device_number;
-  std::string
-      root;  // The directory of the file system that is mounted: "/" unless it is a bind mount.
-  std::string mount_point;
-};
-
-// Returns the Zenith mounts of a process, bottom first. `process` is a PID or "self".
-StatusOr<std::vector<MountInfo>> ListMounts(const std::string& process);
-
-// Returns the topmost Zenith mount at the canonical path `mount_point`, or kNotFound.
-StatusOr<MountInfo> FindMount(const std::string& mount_point);
 
 // Returns the canonical path of `path`, which must be a directory with no working Zenith mount on
 // it. A Zenith mount whose processes are all gone is unmounted.

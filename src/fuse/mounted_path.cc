@@ -4,7 +4,7 @@
 
 #include "client/client_status.h"
 #include "fuse/control_client.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount_table.h"
 
 namespace zenith {
 
@@ -22,7 +22,7 @@ StatusOr<MountedPath> LocateInMount(const std::string& path) {
   }
   if (innermost == nullptr) return NotFoundError("{} is not in a Zenith mount", Quote(path));
   ZENITH_ASSIGN_OR_RETURN(const TreePath mounted_root, ParseTreePath(innermost->root));
-  const bool is_pinned = mounted_root.size() == 3 && mounted_root.front() == ".zenith";
+  const bool is_pinned = mounted_root.size() == 3 && mounted_root.front() == kReservedRootName;
   if (!mounted_root.empty() && !is_pinned) {
     return InvalidArgumentError(
         "{} shows only a subdirectory of the repository; use the whole mount",
@@ -32,8 +32,7 @@ StatusOr<MountedPath> LocateInMount(const std::string& path) {
   MountedPath result{.mount_point = innermost->mount_point};
   ZENITH_ASSIGN_OR_RETURN(result.path,
                           ParseTreePath(canonical_path.substr(result.mount_point.size())));
-  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status,
-                          SendControlRequest(result.mount_point, {{"command", "status"}}));
+  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, FetchMountStatus(result.mount_point));
   result.revision = status.value("revision", uint64_t{0});
   ZENITH_ASSIGN_OR_RETURN(result.options, GetOptionsFromStatus(status));
   return result;

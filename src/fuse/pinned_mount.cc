@@ -10,6 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "fuse/control_client.h"
+#include "fuse/tree_view.h"
 
 namespace zenith {
 namespace {
@@ -63,7 +64,7 @@ StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point,
   std::error_code error;
   const std::string target = std::filesystem::canonical(mount_point, error);
   if (error) return ErrnoError(error.value(), Quote(mount_point));
-  const std::string source = fmt::format("{}/.zenith/revisions/{}", target, revision);
+  const std::string source = fmt::format("{}/{}/{}", target, kRevisionsDirectoryPath, revision);
   ZENITH_RETURN_IF_ERROR(EnterMountNamespace(target));
   if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) != 0) {
     return ErrnoError(errno, fmt::format("mount revision {} on {}", revision, Quote(target)));

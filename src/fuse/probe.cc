@@ -24,8 +24,7 @@ Status ReadFirstBytes(const std::string& path) {
 }
 
 StatusOr<uint64_t> RunChecks(const ProbeOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status,
-                          SendControlRequest(options.mount_point, {{"command", "status"}}));
+  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, FetchMountStatus(options.mount_point));
   const uint64_t revision = status.value("revision", uint64_t{0});
   if (status.value("voided", false))
     return FailedPreconditionError("a key revocation has voided revision {}", revision);

@@ -10,7 +10,7 @@
 
 #include "base/process.h"
 #include "fuse/in_process_mount.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount_table.h"
 #include "fuse/pinned_mount.h"
 
 namespace zenith {

@@ -4,7 +4,7 @@
 
 #include "base/file_system.h"
 #include "base/logging.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount_table.h"
 
 namespace zenith {
 namespace {

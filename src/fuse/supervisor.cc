@@ -35,8 +35,7 @@ Supervisor::Supervisor(Handover handover, SharedState* state, WorkerMain worker_
 void Supervisor::BlockSignals() {
   // An ignored SIGCHLD, which is inherited, would discard the wait statuses.
   std::signal(SIGCHLD, SIG_DFL);
-  const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2});
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  zenith::BlockSignals({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2});
 }
 
 Status Supervisor::Run() {

@@ -5,11 +5,12 @@
 #include <string_view>
 
 #include "catalog/tree_reader.h"
+#include "format/path.h"
 #include "fuse/node_storage.h"
 
 namespace zenith {
 
-inline constexpr std::string_view kReservedDirectoryPath = ".zenith";
+inline constexpr std::string_view kReservedDirectoryPath = kReservedRootName;
 inline constexpr std::string_view kRevisionFilePath = ".zenith/revision";
 inline constexpr std::string_view kRevisionsDirectoryPath = ".zenith/revisions";
 

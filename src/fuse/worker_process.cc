@@ -29,8 +29,7 @@ WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t superv
   // can wait for a page that this worker has yet to read. Fails without CAP_SYS_RESOURCE.
   prctl(PR_SET_IO_FLUSHER, 1L, 0L, 0L, 0L);
   prctl(PR_SET_PDEATHSIG, kSupervisorDeathSignal);
-  const sigset_t signals = MakeSignalSet({SIGTERM});
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  UnblockSignals({SIGTERM});
 }
 
 void WorkerProcess::WaitForUnmount(const std::function<void()>& run_maintenance) const {

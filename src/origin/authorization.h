@@ -9,9 +9,6 @@
 
 namespace zenith {
 
-// The name at the root of the tree that mounts use for their control directory.
-inline constexpr std::string_view kReservedRootName = ".zenith";
-
 struct Principal {
   bool IsPublisher() const { return !prefixes.empty(); }
   bool OwnsWholeTree() const;

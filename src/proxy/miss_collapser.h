@@ -20,7 +20,7 @@
 
 namespace zenith {
 
-// Where a request wants its object from.
+// The source from which a request expects its object.
 struct FetchRoute {
   std::string upstream_url;
   std::string sibling_url;  // If set, that proxy is asked first.
@@ -47,7 +47,7 @@ class MissCollapser {
   // Verifies the cached copy if there is one, and fetches the object otherwise. Never blocks.
   void Fetch(const Hash& hash, const FetchRoute& route, Callback callback);
 
-  // Queues the objects that are not cached, as far as the queue has room. Never blocks.
+  // Queues the objects that are not cached, until the queue is full. Never blocks.
   void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects);
 
   void Stop();

@@ -24,7 +24,7 @@ class BatchReader {
 
  private:
   Status ReadItems(Batch& batch) const;
-  // `buffer` has room for the segment and for PrivateKeyDetector::kKeyTextBytes more.
+  // `buffer` holds the segment and PrivateKeyDetector::kKeyTextBytes more.
   Status ReadSegment(BatchItem& item, char* buffer, HashChainLink* hash_chain) const;
   Status FindCopies(Batch& batch) const;
   // Marks the pieces that the published file at the same path has too.

@@ -38,7 +38,7 @@ struct CacheExtent {
 struct DiskCacheStatistics {
   uint64_t entry_count = 0;
   uint64_t used_bytes = 0;
-  uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less room.
+  uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less free space.
   uint64_t evicted_bytes = 0;
   uint64_t damaged_entry_count = 0;
   uint64_t failed_write_count = 0;
@@ -57,7 +57,7 @@ class DiskCache {
   virtual ~DiskCache() = default;
 
   // Stores `bytes`, which the caller has verified to have the SHA-256 `hash`. Does nothing if the
-  // entry exists. An error (ResourceExhausted if eviction cannot make room) leaves the cache
+  // entry exists. An error (ResourceExhausted if eviction frees too little) leaves the cache
   // usable.
   virtual absl::Status Put(const Hash& hash, std::string_view bytes) = 0;
 

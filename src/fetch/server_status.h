@@ -9,7 +9,7 @@
 
 namespace zenith {
 
-// Asks the origins, replicas, proxies or static web servers at `urls` for their status, in
+// Requests the status of the origins, replicas, proxies or static web servers at `urls`, in
 // parallel. Returns one object per URL: the server's own fields and "url", plus "lag" (revisions
 // behind the newest of them) if it has a "revision"; or "url" and "error". Nothing in it is
 // verified.

@@ -1,4 +1,4 @@
-#include "fuse/server_status.h"
+#include "fetch/server_status.h"
 
 #include "base/thread_pool.h"
 #include "format/manifest.h"
