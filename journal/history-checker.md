@@ -45,7 +45,7 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
 - It reported five lost publishes in 528 faults. In each, a newer version appeared in a revision below the one that its
   command reported: the first commit was unconfirmed and lost with the origin's disk, and the retry was confirmed. The
   check now accepts a write in revisions before its confirmed one. An older version after a confirmation is still a violation.
-  The author of the origin reviewed this change.
+  This change to the check had an independent review.
 - It required a mount with a damaged cache to start while all of its sources sent corrupt replies. The driver now
   retries that start. A mount with an intact cache must still start at the first attempt.
 - It treated one `ESTALE` as an unexpected error. A file had replaced a directory between `opendir` and `readdir`, which

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <numbers>
 
+#include "base/hash.h"
+
 namespace zenith::bench {
 
 // SplitMix64. Unlike the distributions of <random>, its results do not depend on the standard
@@ -15,12 +17,7 @@ class Random {
   // Returns an independent generator for `key`, without advancing this one.
   Random Derive(uint64_t key) const { return Random(Random(state_ ^ Random(key).Next()).Next()); }
 
-  uint64_t Next() {
-    uint64_t value = state_ += 0x9e3779b97f4a7c15;
-    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-    return value ^ (value >> 31);
-  }
+  uint64_t Next() { return MixBits(state_ += 0x9e3779b97f4a7c15); }
 
   // Returns a value in [0, limit).
   uint64_t NextBelow(uint64_t limit) { return Next() % limit; }
