@@ -17,7 +17,9 @@ using std::chrono::seconds;
 
 constexpr size_t kMaxUpstreams = 1024;
 constexpr seconds kFetchTimeout{5};
-constexpr seconds kMaxPollWait{20};
+// An upstream that is cut off sends no reset, so workers keep preferring it, and miss publishes,
+// until a poll times out: for up to kMaxPollWait + kFetchTimeout. See journal/grid-scale.md.
+constexpr seconds kMaxPollWait{2};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
 constexpr seconds kMinPollingPeriod{120};  // Polling lasts this long after a worker's request.
 

@@ -70,6 +70,12 @@ TEST_F(ManifestCacheTest, ReportsAFailedUpstreamUnlessStaleIsAcceptedAndThenReco
   EXPECT_EQ(Get(url_).body, MakeManifest(3));
 }
 
+TEST_F(ManifestCacheTest, FailsAWorkersLongPollIfTheUpstreamIsSilent) {
+  StartPolling(1);
+  first_.HoldRequests(path_);
+  EXPECT_EQ(Get(url_ + "?after=1&wait=20").status, 504);
+}
+
 TEST_F(ManifestCacheTest, PassesOnAManifestThatItCannotDecodeButDoesNotKeepIt) {
   first_.SetResponse(path_, MakeTextResponse(200, "a later format"));
   EXPECT_EQ(Get(url_).body, "a later format\n");
