@@ -13,6 +13,9 @@ PROJECT_ROOT = Path(__file__).resolve().parents[2]
 ZENITH_BINARY = str(Path(os.environ.get("ZENITH_BINARY", PROJECT_ROOT / "build/zenith")).resolve())
 TIMEOUT_SECONDS = 120
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|runtime error:|check failed:")
+MAX_RESERVED_PORT_COUNT = 64
+
+_port_reservations = []
 
 
 def run_zenith(*arguments, expected_exit_code=0, timeout=600, **options):
@@ -38,9 +41,25 @@ def wait_until(predicate, description="the condition", timeout=TIMEOUT_SECONDS):
     return result
 
 
+def reserve_port(port):
+    """Returns False if any test process has reserved `port`, which it may not have bound yet."""
+    reservation = socket.socket(socket.AF_UNIX)
+    try:
+        reservation.bind(f"\0zenith-test-port-{port}")
+    except OSError:
+        reservation.close()
+        return False
+    _port_reservations.append(reservation)
+    if len(_port_reservations) > MAX_RESERVED_PORT_COUNT:
+        _port_reservations.pop(0).close()
+    return True
+
+
 def find_free_port():
     """Returns a free port below the ephemeral range, so it stays free while a server is down."""
     for port in random.SystemRandom().sample(range(10000, 32000), 100):
+        if not reserve_port(port):
+            continue
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))
