@@ -1,5 +1,7 @@
 """Failures that other content-addressed filesystems have had in their clients and caches."""
 
+import contextlib
+import http.client
 import os
 import shutil
 
@@ -7,6 +9,7 @@ import pytest
 
 from harness import wait_until
 
+from .relay import LOOPBACK_HOST
 from .scenario import (
     MIB, assert_files_match, generate_files, invert_bytes, list_object_paths, read_or_fail_with_eio,
 )
@@ -66,6 +69,36 @@ def test_corrupt_replica_is_bypassed(cluster, start_relay, corrupt_index, proxy_
     for _ in range(proxy_count):
         cluster.start_proxy(allowed=relays)
     assert_files_match(cluster.start_mount(sources=relays).path / "release", FILES)
+
+
+def announce_peer(proxy, origin, object_path, peer_port):
+    """Tells `proxy` that the peer on `peer_port` holds the whole object."""
+    headers = {"Range": f"bytes=0-{object_path.stat().st_size - 1}",
+               "Zenith-Peer-Port": str(peer_port)}
+    url = f"{origin.url}/{object_path.relative_to(origin.directory)}"
+    with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, proxy.port)) as connection:
+        connection.request("POST", url, headers=headers)
+        return connection.getresponse().status == 200
+
+
+def test_peer_that_sends_wrong_blocks_is_bypassed(cluster, start_relay):
+    origin = cluster.start_origin()
+    cluster.publish(FILES, "release")
+    proxy = cluster.start_proxy()
+    peer, requests = start_relay(origin), []
+
+    def send_wrong_blocks(exchange):
+        sizes = [int(line.split()[1]) for line in exchange.request_body.splitlines()]
+        exchange.status, exchange.reply_body = 200, bytes(sum(sizes))
+        exchange.reply_headers = {"Zenith-Included-Blocks": "1" * len(sizes)}
+        requests.append(exchange)
+
+    peer.request_filters.append(send_wrong_blocks)
+    for path in list_object_paths(origin.directory):
+        wait_until(lambda: announce_peer(proxy, origin, path, peer.server_port), "an announcement")
+    mount = cluster.start_mount("--peer-listen", f"{LOOPBACK_HOST}:0")
+    assert_files_match(mount.path / "release", FILES)
+    assert requests
 
 
 def deny_access(exchange):
