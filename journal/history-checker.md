@@ -33,8 +33,11 @@ The seed fixes the faults but not the thread interleaving, so most findings got 
 | No publish was ever confirmed again. | Short run under ASan, seed 1 | A disk fault hit the only copy of an object of an unconfirmed revision. Replicas could not sync, and the origin kept building on that revision. Losing the whole disk was survivable, but losing one file was not. | `test_origin_continues_after_losing_the_only_copy_of_an_unconfirmed_object` |
 | Repeating an unconfirmed `key rotate` with its publish id, as its message advised, reported that nothing had changed. | The same run | The command checked its arguments against the key list that it had already changed. | `test_unconfirmed_key_rotation_is_confirmed_by_repeating_it` |
 | A replica that restarted on an old disk served revision 3039 after 5060 had been confirmed. | Long run, seed 103 | It took a replayed manifest for the origin's current one: the nonce check did not cover the body. | `test_restored_replica_does_not_take_a_replayed_manifest_for_the_current_one` |
-| After abandoning broken revisions, the origin committed the publisher's retry on an object that it knew to be corrupt. | Long run, seed 104 | The file still existed, so it counted as present. It now counts as absent. | Only the fault run |
-| `gc` expired a revision 3 s after it was current, with `--keep 10s`. | Long run, seed 106 | The origin's clock had been set back when its successor was committed. Retention now uses the running maximum of the publish times. | Only the fault run, which permits the resulting `EIO` |
+| After abandoning broken revisions, the origin committed the publisher's retry on an object that it knew to be corrupt. | Long run, seed 104 | The file still existed, so it counted as present. It now counts as absent. | `test_repeated_publish_does_not_reuse_the_corrupt_object_of_an_abandoned_revision` |
+| `gc` expired a revision 3 s after it was current, with `--keep 10s`. | Long run, seed 106 | The origin's clock had been set back when its successor was committed. Retention now uses the running maximum of the publish times. | `test_gc_keeps_revisions_that_were_replaced_while_the_clock_was_set_back` |
+| `gc` still expired a revision seconds after it was current, if it had been current for longer than `--keep`. | A test written for the previous finding | The running maximum only dated the successor to the revision's own publish time. A time that does not ascend now expires nothing. | `test_gc_keeps_a_long_lived_revision_whose_successor_is_backdated` |
+| The origin lacked objects of two manifests that it had served 0.7 s and 5 s earlier, with `--grace 10s`. | Seed 200 | Both times a `gc` overlapped a clock step of +30 s, which cancelled the grace period. That now runs on the monotonic clock. The checker is unchanged. | `test_clock_step_does_not_shorten_the_grace_period` |
+| An origin that restarted took a revision forged with a stolen signing key from its replicas, and `key rotate` then signed that tree with the new key. | A test of the documented procedure, with three replicas | Recovery trusts every manifest of a listed key. Not fixed: the thief could sign epochs too. The procedure now says to rotate before any restart. | None |
 | Both processes of a mount leaked 50 bytes and exited with 1 under ASan. | Short run under ASan | The mount point string that libfuse keeps in `fuse_session_mount`; now exempt from the leak check. | `test_faults.py` with ASan |
 | TSan reported races on `absl::Status`. | Short run under TSan | Not a race: Debian's Abseil is not instrumented, so its reference count is invisible. Now suppressed. | `test_faults.py` with TSan |
 
@@ -60,6 +63,16 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
   recorder now fails the history.
 - In the first run on separate machines, the start script took a dying process for a live one and left half of the mounts
   down after a power loss. The checker reported that they ran no job.
+
+## Review of those changes
+
+A second checker, who had written neither the product nor the changes and did not read `src/`, reviewed three of them.
+
+| Change | Verdict |
+|---|---|
+| `ESTALE` as a straddling walk | The reason holds, but the code was wider than it: any straddling listing of either changing directory could return `ESTALE`, also one that is only ever removed. The checker now requires that a file or link replaced the directory within the probe's revisions. |
+| The retried start of a mount | Also wider than its reason: any exit code 1 after a loss of the cache was retried, even with healthy sources, which would hide a mount that trips over its damaged cache once. A retry now needs a fault on every proxy of the mount, or on every replica, in that round. |
+| Recording revisions before `gc` | Sound. It only adds observations, which get the same checks. But the 16 reports had been the only symptom of early expiry, since `EIO` is permitted during faults, so retention now has its own tests. |
 
 ## Runs
 
