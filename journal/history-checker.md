@@ -74,6 +74,18 @@ A second checker, who had written neither the product nor the changes and did no
 | The retried start of a mount | Also wider than its reason: any exit code 1 after a loss of the cache was retried, even with healthy sources, which would hide a mount that trips over its damaged cache once. A retry now needs a fault on every proxy of the mount, or on every replica, in that round. |
 | Recording revisions before `gc` | Sound. It only adds observations, which get the same checks. But the 16 reports had been the only symptom of early expiry, since `EIO` is permitted during faults, so retention now has its own tests. |
 
+## Slow machines
+
+Three limits are wall-clock times, so a starved machine can exceed them without a bug: the freshness bounds (6 and 7 s),
+the grace period within which an audit must finish (10 s), and a mount's `--timeout 3s` in two tests. None did in these
+runs, one each, pinned to two cores. The audit has the least margin that was measured.
+
+| Beside the tests | Short fault run | Longest audit |
+|---|---|---|
+| Nothing | 70 s | 2.4 s |
+| 4 busy loops | 82 s | 4.1 s |
+| 8 busy loops and a second pytest worker | 196 s | 8.6 s |
+
 ## Runs
 
 | Commit | Run | Faults | Switches | Live reads | Jobs | Straddling walks (in neither revision) | Findings in the product |
