@@ -21,6 +21,12 @@ def test_every_man_page_of_a_command_has_an_example(tmp_path):
         assert ".SH EXAMPLES" in page.read_text() or ".SH COMMANDS" in page.read_text(), page.name
 
 
+def test_help_command_shows_what_is_required():
+    assert run_zenith("help").stdout == run_zenith("--help").stdout
+    usage = "Usage: zenith mount URL MOUNTPOINT --trust FILE --cache DIR [OPTIONS]\n"
+    assert usage in run_zenith("help", "mount").stdout
+
+
 @pytest.mark.sanitizers
 @pytest.mark.parametrize(
     "words,expected",
@@ -37,7 +43,16 @@ def test_bash_completion(words, expected):
 @pytest.mark.parametrize(
     "arguments,message",
     [
-        (["mout"], "mout"),
+        (["mout"], 'zenith: "mout" is not a command'),
+        (["key", "ad", "x"], 'zenith key: "ad" is not a command'),
+        (["run", "/sw", "ls", "-l"], "Usage: zenith run MOUNTPOINT [--revision N | --tag NAME] --"),
+        (["gc", "repository", "--keep", "14"], "--keep: 14 needs a unit"),
+        (["gc", "localhost:1"], "--key is required with a URL"),
+        (["status", "/sw", "http://localhost:1"], "either one mount point or URLs"),
+        (["tag", "localhost:1", "v1"], "give NAME and --key"),
+        (["publish", "localhost:1", "source", "--key", "k"], "--path is required"),
+        (["publish", "localhost:1", "", "--path", "a", "--key", "k"], "SOURCE is required"),
+        (["publish", "localhost:1", "--key", "k"], "SOURCE is required"),
         (["proxy", "cache"], "--listen is required"),
         (["proxy", "cache", "--cache-size", "large"], '--cache-size: invalid size "large"'),
         (["cluster", "up", "--mounts", "-1"], "--mounts: expected an integer"),

@@ -109,3 +109,9 @@ def test_rollback_is_a_higher_revision_with_old_content(repository):
     assert commit(repository, "rollback", "both") == 6
     assert run_reader(repository, "cat", "/app/file") == "two"
     assert "nonsense" in get_refusal(repository, "rollback", "nonsense")
+
+
+def test_recursive_option_is_accepted(repository):
+    repository.run_publisher_command("cp", "-r", "/app", "/copy")
+    repository.run_publisher_command("rm", "-rf", "/app")
+    assert run_reader(repository, "ls") == "copy\n"

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import describe_tree, run_zenith, wait_until, write_tree
+from harness import ZENITH_BINARY, describe_tree, find_free_port, run_zenith, wait_until, write_tree
 from harness.cluster import sum_metric
 from harness.processes import is_mounted
 
@@ -146,7 +146,8 @@ def test_io_error_is_logged_and_not_cached(running_cluster):
     assert "Input/output error" in probe.stderr
     running_cluster.proxies[0].start()
     assert (mount.path / "tree/file").read_text() == "content"
-    assert run_zenith("probe", mount.path, "--read", "tree/file").stdout == "OK: revision 1\n"
+    for path in ("tree/file", mount.path / "tree/file"):
+        assert run_zenith("probe", mount.path, "--read", path).stdout == "OK: revision 1\n"
 
 
 @pytest.mark.sanitizers
@@ -162,6 +163,17 @@ def test_background_mount_is_usable_at_once_and_exits_on_unmount(cluster, mount_
     for name in ("supervisor_pid", "worker_pid"):
         wait_until(lambda: not is_process_running(status[name]), f"exit of {name}")
     assert "is unmounted" in (cluster.directory / "cache/mount.log").read_text()
+
+
+def test_interrupted_background_mount_leaves_nothing(cluster, mount_point):
+    command = [ZENITH_BINARY, "mount", f"http://127.0.0.1:{find_free_port()}", mount_point]
+    command += ["--trust", cluster.trust_key, "--cache", cluster.directory / "cache"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: is_mounted(mount_point), "the kernel's mount")
+        process.send_signal(signal.SIGINT)
+        assert "nothing is mounted" in process.stderr.read()
+    assert process.returncode == 1
+    assert not is_mounted(mount_point)
 
 
 def test_termination_unmounts_even_with_an_open_file(running_cluster):
@@ -215,6 +227,8 @@ def test_status_of_mount_and_servers(running_cluster, tmp_path):
         assert sum_metric(response.read().decode(), "zenith_mount_revision") == 1
 
     assert json.loads(run_zenith("status", replica.url + "/", "--json").stdout)["revision"] == 1
+    text = run_zenith("status", replica.url.removeprefix("http://")).stdout
+    assert "publish time:" in text and "signature" not in text
     lagging.stop()
     urls = f"{origin.url},{replica.url},{lagging.url}"
     result = run_zenith("status", urls, "--json", expected_exit_code=1)

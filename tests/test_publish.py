@@ -1,5 +1,6 @@
 """zenith publish with a directory as its source."""
 
+import contextlib
 import json
 import os
 import random
@@ -12,8 +13,9 @@ from pathlib import Path
 
 import pytest
 
+from harness import Cluster
 from harness.browsing import describe_published_tree, run_reader_command
-from harness.processes import ZENITH_BINARY, wait_until
+from harness.processes import ZENITH_BINARY, run_zenith, wait_until
 from harness.trees import describe_tree, write_tree
 
 
@@ -247,3 +249,62 @@ def test_publish_survives_a_crash_of_the_origin(cluster, paused_publish):
     assert process.wait(600) == 0
     assert cluster.origin.get_revision() == 1
     assert run_reader_command(cluster, "cat", "sw/data", text=False).stdout == content
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("size", [0, 10, 5 << 20])
+def test_single_file_is_published_at_the_path(cluster, tmp_path, size):
+    content = random.Random(1).randbytes(size)
+    source = write_tree(tmp_path / "source", {"setup.sh": content, "link": Path("setup.sh")})
+    (source / "setup.sh").chmod(0o750)
+    cluster.publish({"other": "other"}, "sw")
+    assert cluster.publish(source / "link", "sw/setup")["files"] == 1
+    assert run_reader_command(cluster, "cat", "sw/setup", text=False).stdout == content
+    assert run_reader_command(cluster, "ls", "-l", "sw/setup").stdout.startswith("-rwxr-x---")
+    assert not cluster.publish(source / "setup.sh", "sw/setup")["changed"]
+    assert_refused(cluster, source / "setup.sh", '"/sw" is a directory')
+
+
+def test_key_or_failed_download_is_not_published_as_a_single_file(cluster, tmp_path):
+    assert_refused(cluster, cluster.publisher_key, "contains a private key")
+    for name in ("v1.tar", "v1.tar.gz", "v1.tgz"):
+        (tmp_path / name).write_text("404 Not Found")
+        assert_refused(cluster, tmp_path / name, "not in tar format")
+
+
+def test_link_moves_without_a_source(cluster):
+    cluster.publish({"v1/file": "1", "v2/file": "2", "latest": Path("v2")}, "sw")
+    cluster.run_publisher_command("publish", "--symlink", "sw/latest=v1", "--remove", "sw/v2")
+    assert run_reader_command(cluster, "ls", "sw").stdout.split() == ["latest", "v1"]
+    assert run_reader_command(cluster, "cat", "sw/latest/file").stdout == "1"
+
+
+def test_overlay_does_not_replace_a_link_at_its_path(cluster, tmp_path):
+    cluster.publish({"file": "1"}, "v1", "--symlink", "sw=v1")
+    source = write_tree(tmp_path / "hotfix", {"fix": "fix"})
+    assert_refused(cluster, source, '"/sw" is a symlink', "--overlay")
+
+
+def test_publish_to_a_replica_names_the_mistake(cluster, tmp_path):
+    arguments = [cluster.start_replica().url, tmp_path, "--path", "sw"]
+    result = run_zenith("publish", *arguments, "--key", cluster.publisher_key, expected_exit_code=1)
+    assert "replicas, proxies and web servers accept no changes" in result.stderr
+
+
+def test_cat_ends_silently_when_its_reader_closes_the_pipe(cluster):
+    cluster.publish({"file": b"x" * (1 << 20)}, "sw")
+    command = [ZENITH_BINARY, "cat", cluster.origin.url, "sw/file", "--trust", cluster.trust_key]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        process.stdout.close()
+        assert process.stderr.read() == b""
+    assert process.returncode == -signal.SIGPIPE
+
+
+def test_progress_names_the_wait_for_replicas(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "replicated")) as replicated:
+        replicated.start_origin(replica_count=1)
+        replicated.publish({"file": "1"}, "sw")
+        replicated.replicas[0].stop()
+        arguments = ["publish", "--symlink", "latest=sw", "--confirm-timeout", "5s"]
+        result = replicated.run_publisher_command(*arguments, expected_exit_code=3)
+    assert "its replicas to confirm" in result.stderr

@@ -151,6 +151,19 @@ Option& Command::AddNegatedFlag(std::string names, bool& target, std::string des
   return option;
 }
 
+std::string Command::GetSynopsis() const {
+  if (!synopsis_.empty()) return synopsis_;
+  if (!subcommands_.empty()) return "COMMAND ...";
+  std::string positionals;
+  std::string required_options;
+  for (const Option& option : options_) {
+    if (!option.IsPositional() && !option.required) continue;
+    const std::string usage = option.required ? option.GetUsage() : "[" + option.GetUsage() + "]";
+    (option.IsPositional() ? positionals : required_options) += usage + " ";
+  }
+  return positionals + required_options + "[OPTIONS]";
+}
+
 void Command::SetAction(std::function<Status()> action) {
   action_ = [action = std::move(action)]() -> StatusOr<int> {
     ZENITH_RETURN_IF_ERROR(action());

@@ -98,6 +98,15 @@ class Command {
     return subcommands_.emplace_back(std::move(name), std::move(summary));
   }
 
+  // Replaces the text that GetSynopsis derives from the options.
+  void SetSynopsis(std::string synopsis) { synopsis_ = std::move(synopsis); }
+  // Returns what follows the command's name in a usage line, such as "URL --key FILE [OPTIONS]".
+  std::string GetSynopsis() const;
+
+  // Checks the combination of options before the action runs. An error gives kExitUsage.
+  void SetValidator(std::function<Status()> validator) { validator_ = std::move(validator); }
+  Status ValidateOptions() const { return validator_ ? validator_() : OkStatus(); }
+
   // An error is printed as "zenith NAME: message" and gives kExitFailure.
   void SetAction(std::function<Status()> action);
   void SetActionWithExitCode(std::function<StatusOr<int>()> action) { action_ = std::move(action); }
@@ -116,7 +125,9 @@ class Command {
   std::list<Option> options_;
   std::list<Command> subcommands_;
   std::vector<std::string> examples_;
+  std::string synopsis_;
   bool has_config_file_ = false;
+  std::function<Status()> validator_;
   std::function<StatusOr<int>()> action_;
 };
 

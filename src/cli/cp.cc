@@ -11,6 +11,7 @@ struct CopyOptions {
   std::string destination;
   std::string revision;
   bool force = false;
+  bool recursive = false;  // Accepted for those who type it by habit.
 };
 
 StatusOr<int> RunCopy(const CopyOptions& options) {
@@ -36,6 +37,7 @@ const CommandRegistration kRegistration(
       command.AddOption("--revision", options->revision, "Take SOURCE from this revision or tag")
           .SetValueName("REVISION");
       command.AddFlag("-f,--force", options->force, "Replace DESTINATION if it exists");
+      command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample(
           "zenith cp http://origin:8000 /nightly/monday /releases/2.0 --key publisher.key");
       command.SetActionWithExitCode([options] { return RunCopy(*options); });

@@ -39,7 +39,6 @@ void PrintText(const GcResult& result, bool is_dry_run) {
 StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
   const std::string& target = options.gc.client.url;
   if (!IsUrl(target)) return RunLocalGc(target, options.gc);
-  if (options.key_path.empty()) return InvalidArgumentError("--key is required with a URL");
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
   return RunRemoteGc(options.gc, key);
 }
@@ -52,6 +51,17 @@ StatusOr<int> RunGc(const GcCommandOptions& options) {
   return kExitUnconfirmed;
 }
 
+// Elsewhere a bare number is seconds, but "--keep 14" must not expire what 14 days would keep.
+void RequireUnit(Option& option) {
+  option.store = [store = option.store](const std::string& text) {
+    if (text.find_first_not_of("0123456789.") == std::string::npos &&
+        text.find_first_of("123456789") != std::string::npos) {
+      return InvalidArgumentError("{0} needs a unit, such as {0}d or {0}h", text);
+    }
+    return store(text);
+  };
+}
+
 void DefineGcCommand(Command& command) {
   auto options = std::make_shared<GcCommandOptions>();
   OriginClientOptions& client = options->gc.client;
@@ -61,11 +71,12 @@ void DefineGcCommand(Command& command) {
       .SetRequired();
   command.AddOption("--key", options->key_path, "Private key of a publisher of the whole tree")
       .SetValueName("FILE");
-  command.AddOption("--keep", options->gc.retention_period,
-                    "At an origin's URL: keep tags and every revision current within this period");
-  command.AddOption("--grace", options->gc.grace_period,
-                    "How long an object stays after it has become unreachable");
-  command.AddFlag("--dry-run", client.dry_run, "Report what would happen, and change nothing");
+  RequireUnit(command.AddOption(
+      "--keep", options->gc.retention_period,
+      "At an origin's URL: keep tags and every revision current within this period"));
+  RequireUnit(command.AddOption("--grace", options->gc.grace_period,
+                                "How long an object stays after it has become unreachable"));
+  command.AddFlag("-n,--dry-run", client.dry_run, "Report what would happen, and change nothing");
   command.AddOption("--retry-timeout", client.retry_timeout,
                     "How long to retry an unreachable node");
   command.AddOption("--confirm-timeout", client.confirm_timeout,
@@ -73,6 +84,10 @@ void DefineGcCommand(Command& command) {
   command.AddFlag("--json", options->json, "Print the result as JSON");
   command.AddExample("zenith gc http://origin:8000 --key publisher.key --dry-run");
   command.AddExample("zenith gc http://replica1:8000 --key publisher.key --grace 0");
+  command.SetValidator([options] {
+    if (!IsUrl(options->gc.client.url) || !options->key_path.empty()) return OkStatus();
+    return InvalidArgumentError("--key is required with a URL");
+  });
   command.SetActionWithExitCode([options] { return RunGc(*options); });
 }
 

@@ -46,14 +46,21 @@ StatusOr<PublicKey> ResolveKey(const KeyList& list, const std::string& text) {
                                 name_count);
   }
   if (const StatusOr<PrivateKey> key = PrivateKey::Load(text); key.ok()) return key->public_key();
-  return PublicKey::Load(text);
+  StatusOr<PublicKey> key = PublicKey::Load(text);
+  if (!absl::IsNotFound(key.status())) return key;
+  return NotFoundError("{} is neither a key file nor a publisher in `zenith key list`",
+                       Quote(text));
 }
 
-Status EditForAdd(const KeyOptions& options, KeyChange& change) {
+Status ValidateAddOptions(const KeyOptions& options) {
   if (options.is_signing_key ? !options.publisher_name.empty() || !options.prefixes.empty()
                              : options.publisher_name.empty() || options.prefixes.empty()) {
     return InvalidArgumentError("give either --signing, or --publisher NAME and --prefix PATH");
   }
+  return OkStatus();
+}
+
+Status EditForAdd(const KeyOptions& options, KeyChange& change) {
   ZENITH_ASSIGN_OR_RETURN(const PublicKey key, ResolveKey(change.list, options.key));
   if (options.is_signing_key) return AddSigningKey(change.list, key);
   PublisherKey publisher{key, options.publisher_name, {}};
@@ -209,6 +216,7 @@ void DefineKeyCommand(Command& command) {
                 "Path that the publisher may write; / is the whole tree")
       .SetValueName("PATH");
   add.AddFlag("--signing", added->is_signing_key, "The key signs manifests");
+  add.SetValidator([added] { return ValidateAddOptions(*added); });
   add.AddExample(
       "zenith key add http://origin:8000 alice.pub --publisher alice --prefix /gcc --key root.key");
 

@@ -1,9 +1,11 @@
 // Parses the command line with CLI11 and runs the selected subcommand.
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "base/text.h"
 #include "cli/command.h"
@@ -12,20 +14,48 @@
 namespace zenith {
 namespace {
 
+// CLI11 would show every positional argument as optional, because StoreOptions enforces them.
+class HelpFormatter : public CLI::Formatter {
+ public:
+  explicit HelpFormatter(std::string usage) : usage_(std::move(usage)) { column_width(34); }
+
+  std::string make_usage(const CLI::App* /*app*/, std::string /*name*/) const override {
+    return "Usage: " + usage_ + "\n";
+  }
+
+ private:
+  const std::string usage_;
+};
+
+// Prints the error, and returns the exit code.
+int ReportUsageError(const std::string& invocation, const Command& command,
+                     std::string_view message) {
+  fmt::print(stderr, "{0}: {1}\nUsage: {0} {2}\nRun '{0} --help' for more.\n", invocation,
+             EscapeControlCharacters(message), command.GetSynopsis());
+  return kExitUsage;
+}
+
 class CommandLineParser {
  public:
   explicit CommandLineParser(const Command& root) : app_(root.summary(), root.name()) {
     app_.set_version_flag("--version", "zenith " ZENITH_VERSION);
-    app_.get_formatter()->column_width(34);
-    DefineCommand(root, app_);
+    DefineCommand(root, root.name(), app_);
   }
 
   // Returns the exit code.
-  int Run(int argc, char** argv) {
+  int Run(std::vector<std::string> arguments) {
+    if (!arguments.empty() && arguments.front() == "help") {
+      arguments.erase(arguments.begin());
+      arguments.emplace_back("--help");
+    }
+    std::ranges::reverse(arguments);  // The order that CLI11 expects.
+    std::string parse_error;
     try {
-      app_.parse(argc, argv);
+      app_.parse(arguments);
+    } catch (const CLI::Success& request) {
+      return app_.exit(request);
     } catch (const CLI::ParseError& error) {
-      return app_.exit(error) == 0 ? 0 : kExitUsage;
+      parse_error = error.what();
     }
     const CLI::App* app = &app_;
     std::string name = app->get_name();
@@ -34,13 +64,16 @@ class CommandLineParser {
       name += " " + app->get_name();
     }
     const Command& command = *commands_.at(app);
+    if (!command.action() && !app->remaining().empty()) {
+      parse_error = fmt::format("{} is not a command", Quote(app->remaining().front()));
+    }
+    if (!parse_error.empty()) return ReportUsageError(name, command, parse_error);
     if (!command.action()) {
       fmt::print(stderr, "{}", app->help());
       return kExitUsage;
     }
     if (const Status status = StoreOptions(command); !status.ok()) {
-      fmt::print(stderr, "{0}: {1}\nRun '{0} --help' for usage.\n", name, status);
-      return kExitUsage;
+      return ReportUsageError(name, command, GetMessage(status));
     }
     StatusOr<int> exit_code = command.action()();
     if (exit_code.ok() && std::fflush(stdout) != 0) {
@@ -52,8 +85,9 @@ class CommandLineParser {
   }
 
  private:
-  void DefineCommand(const Command& command, CLI::App& app) {
+  void DefineCommand(const Command& command, const std::string& invocation, CLI::App& app) {
     commands_[&app] = &command;
+    app.formatter(std::make_shared<HelpFormatter>(invocation + " " + command.GetSynopsis()));
     for (const Option& option : command.options()) DefineOption(option, app);
     if (command.has_config_file()) {
       app.add_option("--config", config_path_, kConfigOptionHelp)->type_name("FILE");
@@ -63,7 +97,8 @@ class CommandLineParser {
     app.footer(footer);
     app.require_subcommand(0, 1);
     for (const Command& subcommand : command.subcommands()) {
-      DefineCommand(subcommand, *app.add_subcommand(subcommand.name(), subcommand.summary()));
+      DefineCommand(subcommand, invocation + " " + subcommand.name(),
+                    *app.add_subcommand(subcommand.name(), subcommand.summary()));
     }
   }
 
@@ -95,7 +130,7 @@ class CommandLineParser {
       return InvalidArgumentError("{} is required, or the key {} in {}", option.names,
                                   Quote(GetConfigKey(option)), config_path_);
     }
-    return OkStatus();
+    return command.ValidateOptions();
   }
 
   CLI::App app_;
@@ -114,7 +149,7 @@ int main(int argc, char** argv) {
   std::signal(SIGXFSZ, [](int) {});  // Exceeding `ulimit -f` becomes EFBIG.
   try {
     const zenith::Command root = zenith::BuildRootCommand();
-    return zenith::CommandLineParser(root).Run(argc, argv);
+    return zenith::CommandLineParser(root).Run({argv + std::min(argc, 1), argv + argc});
   } catch (const std::exception& error) {
     std::fprintf(stderr, "zenith: %s\n", error.what());
     return zenith::kExitFailure;

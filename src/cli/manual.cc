@@ -19,16 +19,6 @@ std::string FormatItem(const std::string& term, const std::string& description) 
   return fmt::format(".TP\n\\fB{}\\fR\n{}\n", EscapeRoff(term), EscapeRoff(description));
 }
 
-std::string FormatSynopsis(const Command& command, const std::string& invocation) {
-  std::string synopsis = invocation + (command.subcommands().empty() ? "" : " COMMAND");
-  for (const Option& option : command.options()) {
-    if (!option.IsPositional() && !option.required) continue;
-    const std::string usage = option.GetUsage();
-    synopsis += " " + (option.required ? usage : "[" + usage + "]");
-  }
-  return synopsis + " [OPTIONS]";
-}
-
 // `invocation` is such as "zenith cluster up".
 Status WriteManPages(const Command& command, const std::string& invocation,
                      const std::string& directory) {
@@ -36,7 +26,7 @@ Status WriteManPages(const Command& command, const std::string& invocation,
   std::string page = fmt::format(".TH {} 1 \"\" \"zenith " ZENITH_VERSION
                                  "\"\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n",
                                  absl::AsciiStrToUpper(name), name, EscapeRoff(command.summary()),
-                                 EscapeRoff(FormatSynopsis(command, invocation)));
+                                 EscapeRoff(invocation + " " + command.GetSynopsis()));
   if (!command.subcommands().empty()) page += ".SH COMMANDS\n";
   for (const Command& subcommand : command.subcommands()) {
     page += FormatItem(fmt::format("{}-{}(1)", name, subcommand.name()), subcommand.summary());

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "base/json.h"
+#include "base/text.h"
 #include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
@@ -33,7 +34,10 @@ StatusOr<MountedPath> LocateTarget(const PrefetchOptions& options) {
     return InvalidArgumentError("a URL needs --path, --trust and --proxy");
   }
   MountedPath target;
-  target.options.fetch = {.replica_urls = {options.target}, .proxy_urls = options.proxy_urls};
+  target.options.fetch.proxy_urls = options.proxy_urls;
+  for (const std::string_view url : SplitText(options.target, ',')) {
+    target.options.fetch.replica_urls.emplace_back(url);
+  }
   ZENITH_ASSIGN_OR_RETURN(target.options.trusted_root, PublicKey::Load(options.trust_path));
   ZENITH_ASSIGN_OR_RETURN(target.path, ParseTreePath(options.path));
   return target;

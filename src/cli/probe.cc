@@ -17,7 +17,9 @@ const CommandRegistration kRegistration(
     "probe", "Check that a mount is fit to run jobs", [](Command& command) {
       auto options = std::make_shared<ProbeOptions>();
       command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount").SetRequired();
-      command.AddOption("--read", options->paths, "Also read this file, relative to MOUNTPOINT")
+      command
+          .AddOption("--read", options->paths,
+                     "Also read this file, absolute or relative to MOUNTPOINT")
           .SetValueName("PATH");
       command.AddOption("--timeout", options->timeout, "Fail if the mount takes longer to answer");
       command.AddOption("--max-age", options->max_age,

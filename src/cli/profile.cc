@@ -79,6 +79,7 @@ const CommandRegistration kRegistration(
           .SetValueName("DIR");
       command.AddOption("--name", options->name, "Its file name (default: that of the program)")
           .SetValueName("NAME");
+      command.SetSynopsis("[OPTIONS] -- COMMAND...");
       command.AddExample("zenith profile record -- /sw/python/3.12/bin/python -c 'import scipy'");
       command.AddExample("zenith profile record --release /sw/app/2.1 --name fit -- ./fit.sh");
       command.SetActionWithExitCode([options] { return RecordProfile(*options); });

@@ -19,7 +19,7 @@ struct PublishCommandOptions {
   CommitOptions commit;
   PublishOptions publish;
   std::string source;
-  TreePath path;
+  std::optional<TreePath> path;
   bool overlay = false;
   bool quiet = false;
   std::vector<PathChange> further_changes;
@@ -66,7 +66,9 @@ void PrintProgress(const std::future<StatusOr<CommitReply>>& result, const Publi
   const auto interval = std::chrono::milliseconds(is_terminal ? 200 : 2000);
   while (result.wait_for(interval) != std::future_status::ready) {
     fmt::print(stderr, "{}publishing: {}{}", is_terminal ? "\r\x1b[K" : "",
-               FormatTotals(stats, dry_run), is_terminal ? "" : "\n");
+               stats.is_committing ? "waiting for the origin to commit and its replicas to confirm"
+                                   : FormatTotals(stats, dry_run),
+               is_terminal ? "" : "\n");
   }
   if (is_terminal) fmt::print(stderr, "\r\x1b[K");
 }
@@ -92,7 +94,7 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
 std::vector<PathChange> ListChanges(const PublishCommandOptions& options) {
   std::vector<PathChange> changes = options.further_changes;
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
-  changes.insert(changes.begin(), {type, options.path, options.source});
+  if (options.path) changes.insert(changes.begin(), {type, *options.path, options.source});
   std::stable_partition(changes.begin(), changes.end(), [](const PathChange& change) {
     return change.type == PathChange::Type::kRemove;
   });
@@ -117,7 +119,7 @@ StatusOr<int> AttemptPublish(PublishCommandOptions& options, MonotonicTime start
                stats.added_count.load(), stats.modified_count.load(), stats.removed_count.load());
   }
   nlohmann::json details = DescribeStats(stats, GetMonotonicTime() - start);
-  details["path"] = FormatTreePath(options.path);
+  details["path"] = options.path ? nlohmann::json(FormatTreePath(*options.path)) : nullptr;
   details["tags"] = publish.tags;
   return PrintCommitResult(reply, origin->publish_id(), options.commit.json, std::move(details));
 }
@@ -133,6 +135,16 @@ StatusOr<int> RunPublish(PublishCommandOptions& options) {
   return AttemptPublish(options, start);
 }
 
+Status ValidateOptions(const PublishCommandOptions& options) {
+  if (!options.source.empty()) {
+    return options.path ? OkStatus() : InvalidArgumentError("--path is required");
+  }
+  if (options.path || options.overlay || options.further_changes.empty()) {
+    return InvalidArgumentError("SOURCE is required");
+  }
+  return OkStatus();
+}
+
 void AddTuningOptions(Command& command, PublishOptions& options) {
   options.thread_count = std::min(GetCoreCount(), kMaxDefaultThreadCount);
   command.AddOption("--threads", options.thread_count, "Threads that hash and compress");
@@ -146,14 +158,11 @@ void AddTuningOptions(Command& command, PublishOptions& options) {
 void DefinePublishCommand(Command& command) {
   auto options = std::make_shared<PublishCommandOptions>();
   AddCommitOptions(command, options->commit);
-  command
-      .AddOption("SOURCE", options->source,
-                 "A directory, a tar archive, or - for a tar archive on standard input")
-      .SetRequired();
-  command
-      .AddParsedOption("--path", "PATH", options->path, ParsePathOption,
-                       "The subtree that SOURCE replaces; / is the whole tree")
-      .SetRequired();
+  command.SetSynopsis("ORIGIN_URL SOURCE --path PATH --key FILE [OPTIONS]");
+  command.AddOption("SOURCE", options->source,
+                    "A directory, a tar archive, a file, or - for a tar archive on standard input");
+  command.AddParsedOption("--path", "PATH", options->path, ParsePathOption,
+                          "What SOURCE replaces; / is the whole tree");
   command.AddFlag("--overlay", options->overlay, "Keep the entries under --path that SOURCE lacks");
   AddChangeOption(command, *options, PathChange::Type::kPut, "--add", "PATH=SOURCE",
                   "Also replace PATH with another source, in the same revision");
@@ -169,10 +178,13 @@ void DefinePublishCommand(Command& command) {
   command.AddExample(
       "zenith publish http://origin:8000 v2.tar.zst --path sw/v2 --symlink sw/latest=v2 "
       "--key publisher.key");
+  command.AddExample(
+      "zenith publish http://origin:8000 --symlink sw/latest=v1 --key publisher.key");
+  command.SetValidator([options] { return ValidateOptions(*options); });
   command.SetActionWithExitCode([options] { return RunPublish(*options); });
 }
 
-const CommandRegistration kRegistration("publish", "Publish a directory or tar archive",
+const CommandRegistration kRegistration("publish", "Publish a directory, tar archive or file",
                                         DefinePublishCommand);
 
 }  // namespace

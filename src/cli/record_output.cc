@@ -1,11 +1,25 @@
 #include "cli/record_output.h"
 
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
 
 #include "base/text.h"
 
 namespace zenith {
+namespace {
+
+// Ends the process silently, like any filter, if the reader has closed the pipe.
+Status HandleOutputError() {
+  const int error_number = errno;
+  if (error_number == EPIPE) {
+    std::signal(SIGPIPE, SIG_DFL);
+    std::raise(SIGPIPE);
+  }
+  return ErrnoError(error_number, "cannot write to standard output");
+}
+
+}  // namespace
 
 std::string QuoteIfNeeded(std::string_view text) {
   std::string quoted = Quote(text);
@@ -42,13 +56,10 @@ nlohmann::json DescribeEntry(const Entry& entry) {
 
 Status WriteOutput(std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return OkStatus();
-  return ErrnoError(errno, "cannot write to standard output");
+  return HandleOutputError();
 }
 
-Status FlushOutput() {
-  return std::fflush(stdout) == 0 ? OkStatus()
-                                  : ErrnoError(errno, "cannot write to standard output");
-}
+Status FlushOutput() { return std::fflush(stdout) == 0 ? OkStatus() : HandleOutputError(); }
 
 Status RecordPrinter::PrintLine(std::string_view line) const {
   return WriteOutput(fmt::format("{}\n", line));

@@ -1,5 +1,7 @@
 #include "cli/repository_options.h"
 
+#include <unistd.h>
+
 #include "base/text.h"
 
 namespace zenith {
@@ -35,6 +37,12 @@ Option& AddUrlListOption(Command& command, std::string name, std::vector<std::st
 Option& AddUrlListOption(Command& command, std::string name, std::vector<Url>& urls,
                          std::string description) {
   return AddParsedUrlListOption(command, std::move(name), urls, ParseUrl, std::move(description));
+}
+
+bool IsUrl(const std::string& target) {
+  if (target.find("://") != std::string::npos) return true;
+  const std::string authority = target.substr(0, target.find_first_of("/,"));
+  return ParseHostPort(authority).ok() && access(authority.c_str(), F_OK) != 0;
 }
 
 }  // namespace zenith

@@ -19,7 +19,8 @@ Option& AddUrlListOption(Command& command, std::string name, std::vector<std::st
 Option& AddUrlListOption(Command& command, std::string name, std::vector<Url>& urls,
                          std::string description);
 
-// Distinguishes a URL from a path, in an argument that accepts either.
-inline bool IsUrl(std::string_view target) { return target.find("://") != std::string_view::npos; }
+// Distinguishes a URL from a path, in an argument that accepts either. "HOST:PORT" is a URL unless
+// a file has that name.
+bool IsUrl(const std::string& target);
 
 }  // namespace zenith

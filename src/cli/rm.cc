@@ -10,6 +10,7 @@ struct RemoveOptions {
   CommitOptions commit;
   std::vector<std::string> paths;
   bool force = false;
+  bool recursive = false;  // Accepted for those who type it by habit.
 };
 
 StatusOr<int> RunRemove(const RemoveOptions& options) {
@@ -39,6 +40,7 @@ const CommandRegistration kRegistration(
       AddCommitOptions(command, options->commit);
       command.AddOption("PATH", options->paths, "Paths in the repository").SetRequired();
       command.AddFlag("-f,--force", options->force, "Allow / as a path");
+      command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample("zenith rm http://origin:8000 /nightly/monday --key publisher.key");
       command.SetActionWithExitCode([options] { return RunRemove(*options); });
     });

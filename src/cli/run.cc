@@ -23,10 +23,6 @@ struct RunOptions {
 };
 
 StatusOr<int> RunPinned(const RunOptions& options) {
-  if (options.selector.number && !options.selector.tag.empty()) {
-    fmt::print(stderr, "zenith run: --revision and --tag exclude each other\n");
-    return kExitUsage;
-  }
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
                           EnterPinnedMount(options.mount_point, options.selector));
   setenv("ZENITH_REVISION", std::to_string(revision).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
@@ -49,6 +45,11 @@ const CommandRegistration kRegistration(
           .SetValueName("NAME");
       command.AddExample("zenith run /sw -- /sw/python/3.12/bin/python analysis.py");
       command.AddExample("zenith run /sw --tag production -- ./job.sh");
+      command.SetSynopsis("MOUNTPOINT [--revision N | --tag NAME] -- COMMAND...");
+      command.SetValidator([options] {
+        if (!options->selector.number || options->selector.tag.empty()) return OkStatus();
+        return InvalidArgumentError("--revision and --tag exclude each other");
+      });
       command.SetActionWithExitCode([options] { return RunPinned(*options); });
     });
 

@@ -1,8 +1,10 @@
 #include <algorithm>
+#include <array>
 #include <memory>
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/repository_options.h"
 #include "fetch/server_status.h"
 #include "fuse/control_client.h"
 
@@ -16,27 +18,53 @@ struct StatusOptions {
   Duration timeout = std::chrono::seconds(10);
 };
 
-// Formats a value on one line; the fields of an object become "key=value".
+// Text output starts with these members, in this order, also inside a nested object.
+constexpr auto kLeadingKeys = std::to_array<std::string_view>(
+    {"revision", "adopted_revision", "repository", "role", "mount_point", "url", "time", "serving",
+     "problem", "online", "publish_time", "publish_unix_seconds", "manifest_age_seconds"});
+// Members that only other nodes need; text output omits them.
+constexpr auto kProtocolKeys =
+    std::to_array<std::string_view>({"checksum", "instance", "manifest", "unix_seconds"});
+
+using Member = std::pair<std::string, std::string>;  // Label and text.
+
+std::string FormatValue(const nlohmann::json& value);
+
+// Converts sizes and times, whose unit is the suffix of `key`.
+Member FormatMember(std::string key, const nlohmann::json& value) {
+  std::string text = FormatValue(value);
+  if (value.is_number_unsigned() && key.ends_with("bytes")) {
+    text = FormatByteSize(value.get<uint64_t>());
+  } else if (value.is_number_integer() && key.ends_with("_unix_seconds")) {
+    key = key.substr(0, key.rfind("unix_seconds")) + "time";
+    text = FormatUnixTime(value.get<int64_t>());
+  }
+  std::ranges::replace(key, '_', ' ');
+  return {EscapeControlCharacters(key), text};
+}
+
+std::vector<std::string> ListShownKeys(const nlohmann::json& object) {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : object.items()) {
+    if (std::ranges::count(kProtocolKeys, key) == 0) keys.push_back(key);
+  }
+  std::ranges::stable_sort(
+      keys, {}, [](const std::string& key) { return std::ranges::find(kLeadingKeys, key); });
+  return keys;
+}
+
+// Formats a value on one line; the members of an object become "label=text, label=text".
 std::string FormatValue(const nlohmann::json& value) {
   if (value.is_string()) return EscapeControlCharacters(value.get<std::string>());
   if (value.is_number_float()) return fmt::format("{:.3f}", value.get<double>());
   if (value.is_null()) return "-";
   if (!value.is_object()) return SerializeJson(value);
-  std::string text;
-  for (const auto& [key, field] : value.items()) {
-    text += fmt::format("{}{}={}", text.empty() ? "" : " ", EscapeControlCharacters(key),
-                        FormatValue(field));
+  std::string line;
+  for (const std::string& key : ListShownKeys(value)) {
+    const auto [label, text] = FormatMember(key, value[key]);
+    if (!text.empty()) line += fmt::format("{}{}={}", line.empty() ? "" : ", ", label, text);
   }
-  return text;
-}
-
-void PrintField(std::string name, const nlohmann::json& value) {
-  std::ranges::replace(name, '_', ' ');
-  name = EscapeControlCharacters(name) + ":";
-  for (const nlohmann::json& item : value.is_array() ? value : nlohmann::json::array({value})) {
-    if (const std::string text = FormatValue(item); !text.empty())
-      fmt::print("{:<24} {}\n", std::exchange(name, ""), text);
-  }
+  return line;
 }
 
 void PrintStatus(const nlohmann::json& status, bool as_json) {
@@ -44,9 +72,14 @@ void PrintStatus(const nlohmann::json& status, bool as_json) {
     fmt::print("{}\n", SerializeJson(status));
     return;
   }
-  if (status.contains("revision")) PrintField("revision", status["revision"]);
-  for (const auto& [name, value] : status.items()) {
-    if (name != "revision") PrintField(name, value);
+  for (const std::string& key : ListShownKeys(status)) {
+    const nlohmann::json& value = status[key];
+    bool is_first = true;
+    for (const nlohmann::json& item : value.is_array() ? value : nlohmann::json::array({value})) {
+      const auto [label, text] = FormatMember(key, item);
+      if (text.empty()) continue;
+      fmt::print("{:<26} {}\n", std::exchange(is_first, false) ? label + ":" : "", text);
+    }
   }
 }
 
@@ -74,15 +107,15 @@ void PrintServerList(const std::vector<nlohmann::json>& statuses, bool as_json) 
   }
   fmt::print("{:>10} {:>6}  {}\n", "REVISION", "LAG", "URL");
   for (const nlohmann::json& status : statuses) {
+    const std::string problem =
+        FormatValue(status.value("error", status.value("problem", nlohmann::json(""))));
     fmt::print("{:>10} {:>6}  {}{}\n", FormatValue(status.value("revision", none)),
                FormatValue(status.value("lag", none)), FormatValue(status["url"]),
-               status.contains("error") ? "  " + FormatValue(status["error"]) : "");
+               problem.empty() ? "" : "  " + problem);
   }
 }
 
 Status ShowServerStatuses(const StatusOptions& options) {
-  if (options.metrics)
-    return InvalidArgumentError("--metrics is for a mount; a server has URL/metrics");
   std::vector<std::string> urls;
   for (const std::string& target : options.targets) {
     for (const std::string_view url : SplitText(target, ',')) {
@@ -102,6 +135,16 @@ Status ShowServerStatuses(const StatusOptions& options) {
   return UnavailableError("{}: {}", FormatValue((*failed)["url"]), FormatValue((*failed)["error"]));
 }
 
+Status ValidateOptions(const StatusOptions& options) {
+  if (options.targets.size() > 1 && !std::ranges::all_of(options.targets, IsUrl)) {
+    return InvalidArgumentError("give either one mount point or URLs");
+  }
+  if (options.metrics && IsUrl(options.targets.front())) {
+    return InvalidArgumentError("--metrics is for a mount; a server has URL/metrics");
+  }
+  return OkStatus();
+}
+
 const CommandRegistration kRegistration(
     "status", "Show the state of a mount or of servers", [](Command& command) {
       auto options = std::make_shared<StatusOptions>();
@@ -115,10 +158,9 @@ const CommandRegistration kRegistration(
       command.AddExample("zenith status /sw");
       command.AddExample(
           "zenith status http://origin:8000 http://replica1:8000 http://replica2:8000");
+      command.SetValidator([options] { return ValidateOptions(*options); });
       command.SetAction([options] {
-        const bool is_mount = options->targets.size() == 1 &&
-                              options->targets.front().find("://") == std::string::npos;
-        return is_mount ? ShowMountStatus(*options) : ShowServerStatuses(*options);
+        return (IsUrl(options->targets.front()) ? ShowServerStatuses : ShowMountStatus)(*options);
       });
     });
 

@@ -33,17 +33,21 @@ Status ListTags(const TagOptions& options) {
   return printer.Finish();
 }
 
-StatusOr<int> RunTag(const TagOptions& options) {
+Status ValidateOptions(const TagOptions& options) {
   if (options.name.empty() ? options.trust_path.empty() || options.remove
                            : options.commit.key_path.empty()) {
     return InvalidArgumentError("give NAME and --key to change a tag, or --trust to list the tags");
   }
+  if (options.remove && !options.revision.empty()) {
+    return InvalidArgumentError("--delete takes one NAME and no REVISION");
+  }
+  return OkStatus();
+}
+
+StatusOr<int> RunTag(const TagOptions& options) {
   if (options.name.empty()) {
     ZENITH_RETURN_IF_ERROR(ListTags(options));
     return 0;
-  }
-  if (options.remove && !options.revision.empty()) {
-    return InvalidArgumentError("--delete takes one NAME and no REVISION");
   }
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
   uint64_t revision = origin->base_manifest().revision;
@@ -71,6 +75,7 @@ const CommandRegistration kRegistration(
           .SetValueName("FILE");
       command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
       command.AddExample("zenith tag http://replica:8000 --trust root.pub");
+      command.SetValidator([options] { return ValidateOptions(*options); });
       command.SetActionWithExitCode([options] { return RunTag(*options); });
     });
 

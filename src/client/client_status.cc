@@ -62,7 +62,7 @@ json FormatClientStatus(const ClientState& state) {
   return {{"repository", manifest.repository_name},
           {"root_key", state.options.trusted_root.ToHex()},
           {"adopted_revision", manifest.revision},
-          {"published", FormatUnixTime(manifest.publish_unix_seconds)},
+          {"publish_time", FormatUnixTime(manifest.publish_unix_seconds)},
           {"manifest_lifetime_seconds", manifest.lifetime_seconds},
           {"manifest_age_seconds", contact_time ? json(contact_age_seconds) : json()},
           {"online", contact_time && contact_age_seconds <= manifest.lifetime_seconds + 1.0},

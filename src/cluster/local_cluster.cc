@@ -1,5 +1,7 @@
 #include "cluster/local_cluster.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <netinet/in.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
@@ -156,7 +158,8 @@ class ClusterLauncher {
       if (is_running && IsReady(node, log)) {
         ++ready_node_count_;
       } else if (!is_running || GetMonotonicTime() > deadline) {
-        return UnavailableError("{} did not start: {}", node.name, log);
+        return UnavailableError("{} did not start: {}", node.name,
+                                absl::StrJoin(absl::StrSplit(log, '\n', absl::SkipEmpty()), "; "));
       } else {
         std::this_thread::sleep_for(std::chrono::milliseconds(10));
       }

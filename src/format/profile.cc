@@ -67,7 +67,7 @@ StatusOr<Profile> DecodeProfile(std::string_view text) {
   bool has_header = false;
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     std::string_view line = TakeField(text, '\n');
-    if (line.ends_with('\r')) line.remove_suffix(1);
+    line = line.substr(0, line.find_last_not_of(" \t\r") + 1);  // Paths encode their spaces.
     if (line.empty() || line.starts_with('#')) continue;
     if (line.starts_with(kHeaderPrefix)) {
       // The header may repeat, so that concatenated profiles are a profile.

@@ -17,7 +17,7 @@ TEST(ProfileTest, DecodesTheGoldenFile) {
 }
 
 TEST(ProfileTest, AcceptsEditedAndConcatenatedText) {
-  EXPECT_EQ(DecodeProfile("\xEF\xBB\xBFzenith-profile 1\r\n# note\r\n\r\n0 1 2 a b\r\n"
+  EXPECT_EQ(DecodeProfile("\xEF\xBB\xBFzenith-profile 1 \r\n# note\r\n \r\n0 1 2 a b\t\r\n"
                           "zenith-profile 1\n1 1 2 c")
                 .value(),
             (Profile{{"a b", 2, 0, 1}, {"c", 2, 1, 1}}));

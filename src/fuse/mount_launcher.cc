@@ -1,7 +1,10 @@
 #include "fuse/mount_launcher.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -59,7 +62,17 @@ void DetachFromTerminal(FileDescriptor log_file) {
 }
 
 // Runs in the parent. The workers inherit the pipe, so this reads one message and not to the end.
-Status WaitForBackgroundMount(int pipe_descriptor) {
+// SIGINT and SIGTERM, which must be blocked, cancel the mount: it would otherwise appear later.
+Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
+  const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM});
+  const FileDescriptor signal_descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+  std::array<pollfd, 2> events = {
+      {{pipe_descriptor, POLLIN, 0}, {signal_descriptor.get(), POLLIN, 0}}};
+  if (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0 && events[0].revents == 0) {
+    kill(supervisor_pid, SIGTERM);
+    TEMP_FAILURE_RETRY(waitpid(supervisor_pid, nullptr, 0));
+    return CancelledError("interrupted before the mount was usable; nothing is mounted");
+  }
   std::array<char, PIPE_BUF> buffer{};
   const ssize_t size = TEMP_FAILURE_RETRY(read(pipe_descriptor, buffer.data(), buffer.size()));
   if (size <= 0) return AbortedError("the mount's processes ended before the mount was usable");
@@ -80,8 +93,8 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state,
   FileDescriptor writer(pipe_ends[1]);
   if (pid > 0) {
     writer.Reset();
-    UnblockSignals({SIGHUP, SIGINT, SIGTERM});
-    return WaitForBackgroundMount(reader.get());
+    UnblockSignals({SIGHUP});
+    return WaitForBackgroundMount(reader.get(), pid);
   }
   reader.Reset();
   DetachFromTerminal(std::move(log_file));

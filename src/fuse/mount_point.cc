@@ -90,8 +90,8 @@ StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::s
   // libfuse has written the cause to standard error.
   if (session == nullptr || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
     return PermissionDeniedError(
-        "cannot mount {}: mounting needs access to /dev/fuse, and either root, fusermount3 or a "
-        "user namespace",
+        "cannot mount {} for the reason above; an ordinary user needs access to /dev/fuse, and "
+        "either a user namespace or fusermount3 and a mount point of their own",
         Quote(mount_point));
   }
   FileDescriptor device(fcntl(fuse_session_fd(session.get()), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));

@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <filesystem>
 
 #include "base/file_system.h"
 #include "base/text.h"
@@ -40,8 +41,10 @@ StatusOr<uint64_t> RunChecks(const ProbeOptions& options) {
     }
   }
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
+  std::error_code error;
+  const std::string prefix = std::filesystem::weakly_canonical(options.mount_point, error) / "";
   for (const std::string& path : options.paths)
-    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(options.mount_point + "/" + path));
+    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(path.starts_with(prefix) ? path : prefix + path));
   return revision;
 }
 

@@ -80,8 +80,10 @@ class RevisionBuilder {
     EntryPtr source_root = std::make_shared<const Entry>(root_);
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr target, reader_.LookUpPath(source_root, operation.path));
     if (target != nullptr && !operation.overwrite) {
-      return AlreadyExistsError("{} already exists; use --force to replace it",
-                                Quote(FormatTreePath(operation.path)));
+      return AlreadyExistsError(
+          "{} already exists; name the path of the copy itself, or replace it entirely with "
+          "--force",
+          Quote(FormatTreePath(operation.path)));
     }
     if (operation.revision) {
       ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, GetRecord(*operation.revision));
@@ -137,8 +139,9 @@ class RevisionBuilder {
       return OkStatus();
     }
     if (!operation.overwrite) {
-      return AlreadyExistsError("tag {} already names revision {}; `zenith tag --force` moves it",
-                                Quote(operation.tag), *revision);
+      return AlreadyExistsError(
+          "tag {} already names revision {}; `publish --move-tag` or `tag --force` moves it",
+          Quote(operation.tag), *revision);
     }
     ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, GetRecord(*revision));
     const Principal& principal = request_.principal;

@@ -20,6 +20,7 @@ StatusOr<std::optional<Entry>> BaseTreeWalker::MatchItem(SourceItem& item) {
     ZENITH_ASSIGN_OR_RETURN(base, AdvancePast(&item.entry.name));
   } else if (base_ != nullptr) {
     base = *base_;
+    ZENITH_RETURN_IF_ERROR(CheckTopLevelType(item.entry));
     if (!is_overlay_ && base->is_directory()) prefetcher_.emplace(reader_, *base->listing);
   }
   if (item.entry.is_directory()) {
@@ -28,6 +29,21 @@ StatusOr<std::optional<Entry>> BaseTreeWalker::MatchItem(SourceItem& item) {
     stats_.removed_count += base->listing->counts().entry_count;
   }
   return base;
+}
+
+Status BaseTreeWalker::CheckTopLevelType(const Entry& entry) const {
+  if (!entry.is_directory() && base_->is_directory()) {
+    return FailedPreconditionError(
+        "the source is one file and no tar archive, but {} is a directory; give the path of the "
+        "file itself",
+        Quote(FormatTreePath(path_)));
+  }
+  if (is_overlay_ && entry.is_directory() && !base_->is_directory()) {
+    return FailedPreconditionError("--overlay needs a directory, but {} is a {}",
+                                   Quote(FormatTreePath(path_)),
+                                   base_->is_symlink() ? "symlink" : "file");
+  }
+  return OkStatus();
 }
 
 Status BaseTreeWalker::EnterDirectory(SourceItem& item, const std::optional<Entry>& base) {

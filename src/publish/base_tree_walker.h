@@ -31,6 +31,9 @@ class BaseTreeWalker {
  private:
   // Moves past `name` in the innermost directory and returns its entry. Null moves to the end.
   StatusOr<std::optional<Entry>> AdvancePast(const std::string* name);
+  // Refuses the replacements that would surprise a user of cp: a directory by a single file, and
+  // a link such as "latest" by the few files of an overlay.
+  Status CheckTopLevelType(const Entry& entry) const;
   Status EnterDirectory(SourceItem& item, const std::optional<Entry>& base);
 
   const TreeReader& reader_;

@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <filesystem>
 #include <thread>
 #include <vector>
 
@@ -138,6 +139,26 @@ SourceItem MakeItem(std::string name, EntryType type, const struct stat& attribu
   return item;
 }
 
+SourceItem MakeFileItem(const std::shared_ptr<const OpenDirectory>& parent, const std::string& name,
+                        const struct stat& attributes) {
+  SourceItem item = MakeItem(name, EntryType::kFile, attributes);
+  item.entry.size = attributes.st_size;
+  item.content = std::make_shared<DirectoryFileContent>(parent, name, attributes);
+  return item;
+}
+
+class FileSource : public Source {
+ public:
+  explicit FileSource(SourceItem item) : item_(std::move(item)) {}
+
+  StatusOr<std::optional<SourceItem>> ReadNextItem() override {
+    return std::exchange(item_, std::nullopt);
+  }
+
+ private:
+  std::optional<SourceItem> item_;
+};
+
 class DirectorySource : public Source {
  public:
   DirectorySource(FileDescriptor root, std::string path)
@@ -180,12 +201,7 @@ class DirectorySource : public Source {
     if (fstatat(parent_descriptor, name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW) != 0) {
       return parent->MakeChildError("stat", name);
     }
-    if (S_ISREG(attributes.st_mode)) {
-      SourceItem item = MakeItem(name, EntryType::kFile, attributes);
-      item.entry.size = attributes.st_size;
-      item.content = std::make_shared<DirectoryFileContent>(parent, name, attributes);
-      return item;
-    }
+    if (S_ISREG(attributes.st_mode)) return MakeFileItem(parent, name, attributes);
     if (S_ISDIR(attributes.st_mode)) {
       FileDescriptor child(
           openat(parent_descriptor, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
@@ -213,6 +229,20 @@ class DirectorySource : public Source {
 
 std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::string path) {
   return std::make_unique<DirectorySource>(std::move(directory), std::move(path));
+}
+
+StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path file = std::filesystem::canonical(path, error);
+  FileDescriptor parent(open(file.parent_path().c_str(), O_PATH | O_CLOEXEC));
+  struct stat attributes {};
+  if (error || fstatat(parent.get(), file.filename().c_str(), &attributes, 0) != 0) {
+    return ErrnoError(error ? error.value() : errno,
+                      fmt::format("cannot open source {}", Quote(path)));
+  }
+  const auto directory =
+      std::make_shared<OpenDirectory>(OpenDirectory{{}, file.parent_path(), std::move(parent)});
+  return std::make_unique<FileSource>(MakeFileItem(directory, file.filename(), attributes));
 }
 
 }  // namespace zenith

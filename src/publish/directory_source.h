@@ -15,4 +15,7 @@ namespace zenith {
 // FileContent keeps its directory open.
 std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::string path);
 
+// Returns the regular file that `path` leads to, as a tree of one entry.
+StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path);
+
 }  // namespace zenith

@@ -191,11 +191,15 @@ class HttpOriginClient final : public OriginClient {
     const StatusCode code = response.ToStatus().code();
     if (response.headers.Get(kResponseChecksumHeader) !=
         ComputeResponseChecksum(identity, code, response.body)) {
-      const bool is_other_server = !has_responded_ && response.status / 100 == 4 &&
-                                   !response.headers.Contains(kResponseChecksumHeader);
-      return Status(is_other_server ? StatusCode::kFailedPrecondition : StatusCode::kUnavailable,
-                    fmt::format("the response of {} (HTTP {}) is damaged, or that is not an origin",
-                                options_.url, response.status));
+      // A static web server answers a POST with 405 or 501.
+      if (!has_responded_ && (response.status / 100 == 4 || response.status == 501) &&
+          !response.headers.Contains(kResponseChecksumHeader)) {
+        return FailedPreconditionError(
+            "{} is not an origin (HTTP {}); replicas, proxies and web servers accept no changes",
+            options_.url, response.status);
+      }
+      return UnavailableError("the response of {} (HTTP {}) is damaged, or that is not an origin",
+                              options_.url, response.status);
     }
     has_responded_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);

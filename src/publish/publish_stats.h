@@ -28,6 +28,7 @@ struct PublishStats {
   Counter uploaded_object_count = 0;
   Counter uploaded_pack_bytes = 0;
   Counter uploaded_metadata_bytes = 0;
+  std::atomic<bool> is_committing = false;  // Everything is read, and the commit is requested.
 };
 
 }  // namespace zenith

@@ -138,6 +138,7 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
     operations.push_back(Operation::MakeSetTag(tag, std::nullopt, options.move_tags));
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<UploadObject> last_objects, uploader.Finish());
+  stats.is_committing = true;
   return origin.Commit(std::move(operations), last_objects);
 }
 

@@ -20,7 +20,7 @@ namespace zenith {
 
 struct PathChange {
   enum class Type : uint8_t {
-    kPut,      // Replaces `path` with `source`: a directory, a tar archive, or "-".
+    kPut,      // Replaces `path` with `source`: anything that OpenSource accepts.
     kOverlay,  // Merges `source` into `path`.
     kSymlink,  // Makes `path` a symlink whose target is `source`.
     kRemove,

@@ -3,14 +3,33 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <filesystem>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
+#include "publish/archive_reader.h"
 #include "publish/directory_source.h"
 #include "publish/tar_source.h"
 
 namespace zenith {
+namespace {
+
+// A failed download under such a name must be an error, and not be published as a file.
+bool HasArchiveExtension(const std::filesystem::path& path) {
+  constexpr auto kExtensions =
+      std::to_array<std::string_view>({".tar", ".tgz", ".tbz", ".tbz2", ".txz", ".tzst", ".zip"});
+  return path.stem().extension() == ".tar" ||
+         std::ranges::count(kExtensions, path.extension().native()) != 0;
+}
+
+bool HasArchiveHeader(const std::string& path) {
+  return ArchiveReader::Open(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))).ok();
+}
+
+}  // namespace
 
 StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path) {
   if (path == "-") {
@@ -26,6 +45,9 @@ StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path) {
     return ErrnoError(errno, fmt::format("cannot open source {}", Quote(path)));
   }
   if (S_ISDIR(attributes.st_mode)) return OpenDirectorySource(std::move(descriptor), path);
+  if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
+    return OpenFileSource(path);
+  }
   return OpenTarSource(std::move(descriptor), Quote(path));
 }
 

@@ -43,7 +43,8 @@ class Source {
   virtual StatusOr<std::optional<SourceItem>> ReadNextItem() = 0;
 };
 
-// Opens a directory, a tar archive, or for "-" the tar archive on standard input.
+// Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.
+// A regular file is an archive if its name or its first bytes say so.
 StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path);
 
 // The error for an entry whose `mode` has a file type that a repository cannot hold.
