@@ -252,9 +252,9 @@ def test_publish_survives_a_crash_of_the_origin(cluster, paused_publish):
 
 
 @pytest.mark.sanitizers
-@pytest.mark.parametrize("size", [0, 10, 5 << 20])
-def test_single_file_is_published_at_the_path(cluster, tmp_path, size):
-    content = random.Random(1).randbytes(size)
+@pytest.mark.parametrize("zero_count,size", [(0, 0), (0, 10), (0, 5 << 20), (1 << 20, 0)])
+def test_single_file_is_published_at_the_path(cluster, tmp_path, zero_count, size):
+    content = bytes(zero_count) + random.Random(1).randbytes(size)
     source = write_tree(tmp_path / "source", {"setup.sh": content, "link": Path("setup.sh")})
     (source / "setup.sh").chmod(0o750)
     cluster.publish({"other": "other"}, "sw")

@@ -25,8 +25,15 @@ bool HasArchiveExtension(const std::filesystem::path& path) {
          std::ranges::count(kExtensions, path.extension().native()) != 0;
 }
 
-bool HasArchiveHeader(const std::string& path) {
-  return ArchiveReader::Open(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))).ok();
+// A tar reader takes zeros for an empty archive, but that has at most one record of 10 KiB.
+bool HasArchiveHeader(const std::string& path, off_t size) {
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 512> header{};
+  if (size > 10240 && pread(file.get(), header.data(), header.size(), 0) > 0 &&
+      header == decltype(header){}) {
+    return false;
+  }
+  return ArchiveReader::Open(std::move(file)).ok();
 }
 
 }  // namespace
@@ -45,7 +52,8 @@ StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path) {
     return ErrnoError(errno, fmt::format("cannot open source {}", Quote(path)));
   }
   if (S_ISDIR(attributes.st_mode)) return OpenDirectorySource(std::move(descriptor), path);
-  if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
+  if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) &&
+      !HasArchiveHeader(path, attributes.st_size)) {
     return OpenFileSource(path);
   }
   return OpenTarSource(std::move(descriptor), Quote(path));
