@@ -75,7 +75,8 @@ std::vector<int> SourceSelector::RankReplicas() const {
   }
   const auto get_tier = [&](int replica) {
     const SourceStatus& status = replicas_[replica].status;
-    return std::pair(!status.is_healthy, status.revision != highest_revision);
+    return std::tuple(!status.is_healthy, status.revision != highest_revision,
+                      !replicas_[replica].has_answered);
   };
   const auto best_tier = get_tier(std::ranges::min(order, {}, get_tier));
   Duration lowest_latency = std::chrono::hours(1);
@@ -163,6 +164,7 @@ void SourceSelector::ReportManifestFailure(int replica, const Status& error) {
 
 void SourceSelector::ReportReplicaAlive(int replica, MonotonicTime now) {
   const std::lock_guard lock(mutex_);
+  replicas_[replica].has_answered = true;
   replicas_[replica].RecordAlive(now);
 }
 

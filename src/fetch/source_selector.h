@@ -46,8 +46,9 @@ class SourceSelector {
   std::vector<int> RankProxies(const Hash& key) const;
 
   // Returns the replicas by health, then by whether they hold the highest reported revision, then
-  // by latency. Similar latencies keep the configured order, so that the workers of a site agree
-  // and a cache that is keyed by URL stores each object once.
+  // by whether they have ever answered, then by latency. Similar latencies keep the configured
+  // order, so that the workers of a site agree and a cache that is keyed by URL stores each object
+  // once.
   std::vector<int> RankReplicas() const;
 
   bool IsZenithProxy(int proxy) const;
@@ -80,6 +81,7 @@ class SourceSelector {
   struct Source {
     SourceStatus status;
     bool is_kind_known = false;  // Proxies only.
+    bool has_answered = false;   // Replicas only: with a manifest, verified or not.
     int failure_count = 0;       // Since the last verified object.
     MonotonicTime backoff_end;
 

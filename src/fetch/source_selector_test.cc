@@ -80,6 +80,13 @@ TEST(SourceSelectorTest, RanksReplicasByHealthThenRevisionThenLatency) {
   EXPECT_THAT(selector.RankReplicas(), ElementsAre(2, 1, 0));
 }
 
+TEST(SourceSelectorTest, PrefersAReplicaThatHasAnsweredBeforeAnyRevisionIsVerified) {
+  SourceSelector selector(kReplicas, {}, false);
+  selector.ReportReplicaAlive(2, kStart);
+  selector.ReportReplicaLatency(2, 100ms);
+  EXPECT_THAT(selector.RankReplicas(), ElementsAre(2, 0, 1));
+}
+
 TEST(SourceSelectorTest, AProxyThatHasNotAnsweredIsTakenToBeLikeTheOthers) {
   SourceSelector selector(kReplicas, {"http://a", "http://b"}, false);
   EXPECT_FALSE(selector.IsZenithProxy(1));
