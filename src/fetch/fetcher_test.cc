@@ -209,6 +209,21 @@ TEST_F(FetcherTest, LeavesAProxyThatLiesOrIsCutOffFromTheReplicas) {
   }
 }
 
+TEST_F(FetcherTest, DoesNotRepeatALongPollAfterAGatewayTimeout) {
+  CreateFetcher({&replica_, &other_replica_}, {&proxy_, &other_proxy_});
+  std::atomic<int> request_count = 0;
+  const auto time_out = [&](const HttpRequest&, HttpResponse& response) {
+    ++request_count;
+    response = MakeTextResponse(504, "the upstream timed out");
+    return true;
+  };
+  proxy_.SetFault(time_out);
+  other_proxy_.SetFault(time_out);
+  EXPECT_FALSE(fetcher_->GetManifest({.long_poll = LongPoll{1, 5s}}).ok());
+  EXPECT_EQ(request_count, 1);
+  EXPECT_EQ(fetcher_->sources().RankReplicas().front(), 1);
+}
+
 TEST_F(FetcherTest, SpreadsAHotObjectAndNamesItsOwner) {
   const auto mark_hot = [](const HttpRequest&, HttpResponse& response) {
     response.headers.Set(kHotHeader, "1");

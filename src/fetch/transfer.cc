@@ -180,6 +180,9 @@ void Transfer::HandleErrorResponse(AttemptIterator attempt, const HttpClientResp
     round_had_transient_error_ = true;
   }
   EndAttempt(attempt, error);
+  // Every other proxy would hold this long poll until its own timeout, while another replica may
+  // already serve a newer revision.
+  if (response.status == 504 && request_.server_wait > Duration(0)) return Finish(error);
   Continue();
 }
 
