@@ -1,13 +1,9 @@
 """A replica follows its upstreams, writes the manifest last, and repairs itself."""
 
-import contextlib
-import functools
 import hashlib
-import http.server
 import itertools
 import signal
 import subprocess
-import threading
 import urllib.error
 
 import pytest
@@ -25,6 +21,7 @@ from harness.repositories import (
     save_disk,
     wait_for_problem,
 )
+from harness.static_server import serve_directory
 
 
 def get_object_path(file):
@@ -38,18 +35,6 @@ def is_intact(file):
 
 def wait_for_upstream_problem(replica, text):
     wait_until(lambda: text in get_status(replica)["upstreams"][0]["problem"], text)
-
-
-@contextlib.contextmanager
-def serve_directory(directory):
-    """Yields the URL of a static web server."""
-    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=directory)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}/"
-        finally:
-            server.shutdown()
 
 
 @pytest.fixture
