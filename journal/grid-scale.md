@@ -1,7 +1,73 @@
 # The whole system on 307 machines
 
-[docs/performance.md](../docs/performance.md#grid-scale-run) describes the deployment, the workload and the faults.
+[docs/performance.md](../docs/performance.md#grid-scale-run) describes the deployment, the workload and the faults. The tree's
+2.08 million files (4.7 GB, 1.8 GB stored) were published as four concurrent parts, and confirmed after 62 s.
 
-With 5,130 mounts no machine was saturated. The tail came from a replica that was cut off: proxies needed 25 s to notice,
-workers then repeated their long poll through each proxy, and every new mount asked that replica for its first objects.
-The last mount adopted a publish after 30 s, and p99 of the start time was 3.6 s. Shortening the proxy's poll gave 16 s and 3.6 s.
+## Every run with four sites
+
+| Run | Code | MB read per mount | p50, p99, max start, s | Mount at site A: p99, max | Last adoption after the replica was cut off, s | Violations |
+|---|---|---|---|---|---|---|
+| Trial: 72 mounts in 30 s, no faults | 9e7c55f | not summed; 4,000 files | 7.8, 21.7, 21.7 | 0.7, 0.7 | | 0 |
+| 1 | 9e7c55f | 25 | 1.08, 3.58, 7.59 | 2.7, 3.3 | 29.9 | 0 |
+| 2 | With fix 1 | 33 | 1.13, 3.55, 7.50 | 2.7, 3.3 | 15.8 | 0 |
+| 3 | With fixes 1 to 3 | 41 | 1.15, 2.79, 5.97 | 1.1, 1.7 | 5.0 | 0 |
+| 4 | 941cf75 | 22 | 0.82, 2.11, 2.80 | 1.1, 1.6 | 6.0 | 0 |
+| 5 | ece5aec, the same sources | 25 | 0.80, 1.69, 2.78 | 0.2, 0.3 | 2.7 | 0 |
+
+The documentation calls runs 3 to 5 runs 1 to 3. No job or read failed in any. Old and new code did not alternate, the releases
+differ in size, and other changes landed in between, so the medians say nothing about the fixes. The columns that they aim at do.
+
+The trial only measured its workers' two saturated cores. I halved the arrival rate, shrank the job, and touched each new
+machine's memory once before the first run.
+
+## The bottleneck: thousands of workers and one silent replica
+
+No machine of run 1 was saturated. The slow starts were those that arrived in seconds 15 to 20 at site A, and publishes
+reached sites A and C up to 30 s late. That is within the promised 70 s, but 15 times the usual delay.
+
+**1. A proxy took 25 s to notice a replica that was cut off,** since its long poll waited 20 s and then 5 s more. Until then it
+answered workers' polls from its copy. The wait is now 2 s, which costs a replica one small request per proxy every 2 s.
+By itself: 29.9 to 15.8 s. **A wrong guess:** I expected it to remove the slow starts too. They did not move.
+
+**2. A worker repeated the failed long poll through each other proxy,** and each held it for another 5 s, until the worker's own
+deadline of 15 s. A long poll now ends at its first 504, and the next one goes to the best remaining replica: 15.8 to at most 6.0 s.
+Rejected on paper: letting the proxy fail such polls at once. A site that loses its WAN would then poll every proxy from every
+mount each second.
+
+**3. A new mount asked the dead replica for its key list and root catalog.** It ranks replicas by verified revision, but it needs the
+key list to verify one, so at that moment all were equal and the configured order won. With one worker that is a rare 3 s. In a
+storm, some new mount is always the first to ask for a new root catalog, and the proxy then defers everybody's requests for it by
+1.5 s, even those that name a healthy replica. So site D, which never prefers replica 1, saw delays of 2 s too. When the
+proxy that owned the key list died, all mounts of the next seconds waited 3 s. A replica that has answered now ranks above one
+that has not. At site A, the median and the maximum start in seconds 15 to 20 fell from 2.0 and 7.5 s to 1.0 and 3.4 s.
+
+Fixes 2 and 3 were measured together, but act on different figures. What remains is the detection time: in the first 7 s of a
+partition a mount can still take 1.8 s. An object fetch that stalls could mark the replica for the whole proxy; I did not build that.
+
+## A suspect that was not the cause
+
+Each mount keeps 4 to 5 idle connections to every proxy, however many proxies there are, so 2,520 mounts held 11,800 on each. I
+was about to shorten the idle timeout, and first put all 5,130 mounts at one site. The proxies reached three quarters of their limit
+after 34 s and closed two thirds of their connections. No listen queue overflowed on the two that I examined, the median start rose by 0.3 s,
+and p99 was 1.65 s. A nearly equal rise appears late in the storm of 108 mounts, so it probably comes from the worker machines. I left the timeout alone.
+
+## Runs at one site
+
+[The table](../docs/performance.md#storms-on-separate-machines) has all of them. Those with 108 and 1,008 mounts ran at the same time,
+on separate machines. The one with 5,130 mounts and no fault precedes fix 1. The larger job and the largest peer exchange ran on the final
+sources; the others have fix 1 only. With a single replica, fixes 2 and 3 change no choice.
+
+**The next bottleneck is the proxies' network.** A job three times as large asked for 4.0 GB/s from eight machines that were
+earlier seen to send at most 550 MB/s each. The load was even (28.5 to 32.0 GB) and no job failed, but the median start grew from 3.6 s to 10.6 s during the
+window. The proxy machines used at most 65% of their CPU, and the median worker machine 43%. I did not repeat this with more proxies, or
+time a lone worker on that job, so the cause is inferred.
+
+**Peer exchange held at 5,130 mounts** with eight proxies, which sent 108 MB instead of 54.6 GB. They used as much CPU as without
+it, for 588,000 announcements. These are not spread like hot packs: one proxy got 171,000 and one none.
+
+## Limits of the method
+
+- Starts were compared in buckets of 5 s by arrival, which is what separated the faults from the load.
+- The network drops a path that is idle for 30 s and is slow to restore it, so each machine sent its peers an empty datagram every 8 s.
+- `history check` scanned all reads once per mount. It now groups them first, and checks 5,130 mounts in about a minute.
+- The WAN figures leave out the padding with which a starting proxy warms its connections: 12 MiB per replica.

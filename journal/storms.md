@@ -26,3 +26,6 @@ Servers now close idle connections from three quarters of the limit, before acce
 30 s showed nothing in the next 10 s (longest start 2.6 s, against 2.9 s), but made that late tail worse: p99 10.5 s.
 
 Neither of these last two fixes was measured by itself, and the connection limit is a correlation, not a proven cause.
+
+With peer exchange, 200 workers took 41 MB from the proxies instead of 6,262, but 5,000 workers on two proxies failed: the
+tunnels could not carry the requests. [grid-scale.md](grid-scale.md) has later runs with both fixes, other jobs and no late tail.
