@@ -56,3 +56,10 @@ Under emulation a worker starts so slowly that many of the kills hit it before i
 
 The cost to a running job is one store per request. The supervisor adds 0.3 MB of private memory, and
 3 ms of CPU time to mounting.
+
+## Control commands are not replayed
+
+Replaying every journaled request assumed that all are idempotent. `zenith switch` is not. In a long fault run, a worker died
+between its reply and the release of the journal slot, and its successor switched a `--switch manual` mount again, to a revision
+published meanwhile. A recovered control request now gets `ESTALE`: the kernel drops that if it already has a reply, and
+otherwise the command sends its request again.

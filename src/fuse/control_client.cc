@@ -15,10 +15,10 @@
 namespace zenith {
 namespace {
 
-constexpr int kMaxAttemptCount = 8;
+constexpr int kMaxAttemptCount = 64;
 constexpr Duration kReloadTimeout = std::chrono::seconds(60);
 
-// Returns the reply, or nullopt if the worker was replaced between two of its parts.
+// Returns the reply, or nullopt if the worker was replaced before it had sent all of it.
 StatusOr<std::optional<std::string>> ExchangeMessages(int descriptor, const std::string& request) {
   ControlMessage message = {};
   if (request.size() > message.data.size()) {

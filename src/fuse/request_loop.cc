@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "base/logging.h"
+#include "fuse/control_message.h"
 
 namespace zenith {
 namespace {
@@ -203,9 +204,13 @@ void RequestLoop::DeferRequest(const Request& request) {
 void RequestLoop::ReplaySlot(size_t slot_index, InodeTable& table) {
   const Request request = journal_.GetRequest(slot_index);
   const auto node_id = static_cast<NodeId>(request.header().nodeid);
+  // A command such as "switch" must not run after its caller has returned. A caller that still
+  // waits sends it again on ESTALE.
+  const bool is_control_command = request.header().opcode == FUSE_IOCTL &&
+                                  request.GetArgument<fuse_ioctl_in>().cmd == kControlIoctl;
   if (node_id == 0) {
     SubmitSlot(slot_index);
-  } else if (table.RetainNode(node_id)) {
+  } else if (!is_control_command && table.RetainNode(node_id)) {
     SubmitSlot(slot_index, [&table, node_id] { table.ForgetLookups(node_id, 1); });
   } else {
     channel_.SendError(request, ESTALE);
