@@ -31,12 +31,12 @@ class FaultInjector:
 
     def __init__(self, deployment: Deployment) -> None:
         self._deployment, self._log = deployment, deployment.log
-        self._faulty_nodes: set[str] = set()  # The nodes of the current round.
+        self._fault_kinds: dict[str, str] = {}  # By node, in the current round.
 
     def run_round(self, plans: list[PlannedFault]) -> None:
         """Returns once every fault is removed and every server has recovered its lost data."""
         events = [Fault(plan.node, plan.kind, 0.0, 0.0) for plan in plans]
-        self._faulty_nodes = {plan.node for plan in plans}
+        self._fault_kinds = {plan.node: plan.kind for plan in plans}
         try:
             with concurrent.futures.ThreadPoolExecutor(len(plans)) as executor:
                 list(executor.map(self._inject_fault, plans, events))
@@ -44,7 +44,7 @@ class FaultInjector:
                 if event.kind in DATA_LOSS_FAULTS and event.node in self._deployment.auditors:
                     self._wait_for_recovery(self._deployment.nodes[event.node], event)
         finally:
-            self._faulty_nodes = set()
+            self._fault_kinds = {}
             for event in events:
                 event.end = event.end or get_time()
                 self._log.append(event)
@@ -73,11 +73,15 @@ class FaultInjector:
         wait_until(try_start, f"{node.name} to start")
 
     def _has_only_faulty_sources(self, mount: Node) -> bool:
-        """Returns whether this round has a fault on every proxy of `mount`, or on every replica."""
+        """Returns whether this round has a fault on every proxy of `mount`, or on every replica.
+
+        The proxies of a site share their WAN links, so a link fault on one of them hits all.
+        """
         deployment = self._deployment
         proxies = next(route.proxies for route in deployment.routes if route.mount == mount.name)
         replicas = [replica.name for replica in deployment.list_nodes("replica")]
-        return any(tier and self._faulty_nodes.issuperset(tier) for tier in (proxies, replicas))
+        return any(self._fault_kinds.get(proxy) in LINK_FAULTS for proxy in proxies) or any(
+            tier and set(tier) <= self._fault_kinds.keys() for tier in (proxies, replicas))
 
     def _inject_fault(self, plan: PlannedFault, event: Fault) -> None:
         time.sleep(plan.delay_s)

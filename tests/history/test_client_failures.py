@@ -71,6 +71,21 @@ def test_corrupt_replica_is_bypassed(cluster, start_relay, corrupt_index, proxy_
     assert_files_match(cluster.start_mount(sources=relays).path / "release", FILES)
 
 
+def corrupt_manifest(exchange):
+    if exchange.is_manifest_request():
+        exchange.reply_body = exchange.reply_body.replace(b"\npublished ", b"\npublished 1")
+
+
+@pytest.mark.parametrize("corrupt_index", [0, 1])
+def test_new_mount_bypasses_a_proxy_that_corrupts_manifests(cluster, start_relay, corrupt_index):
+    cluster.start_origin(replica_count=3)
+    cluster.publish({"file": "content"}, "release")
+    relays = [start_relay(cluster.start_proxy()) for _ in range(2)]
+    relays[corrupt_index].reply_filters.append(corrupt_manifest)
+    for _ in range(3):
+        assert (cluster.start_mount(proxies=relays).path / "release/file").read_text() == "content"
+
+
 def announce_peer(proxy, origin, object_path, peer_port):
     """Tells `proxy` that the peer on `peer_port` holds the whole object."""
     headers = {"Range": f"bytes=0-{object_path.stat().st_size - 1}",
