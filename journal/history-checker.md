@@ -38,6 +38,7 @@ The seed fixes the faults but not the thread interleaving, so most findings got 
 | `gc` still expired a revision seconds after it was current, if it had been current for longer than `--keep`. | A test written for the previous finding | The running maximum only dated the successor to the revision's own publish time. A time that does not ascend now expires nothing. | `test_gc_keeps_a_long_lived_revision_whose_successor_is_backdated` |
 | The origin lacked objects of two manifests that it had served 0.7 s and 5 s earlier, with `--grace 10s`. | Seed 200 | Both times a `gc` overlapped a clock step of +30 s, which cancelled the grace period. That now runs on the monotonic clock. The checker is unchanged. | `test_clock_step_does_not_shorten_the_grace_period` |
 | An origin that restarted took a revision forged with a stolen signing key from its replicas, and `key rotate` then signed that tree with the new key. | A test of the documented procedure, with three replicas | Recovery trusts every manifest of a listed key. Not fixed: the thief could sign epochs too. The procedure now says to rotate before any restart. | None |
+| A manual mount moved forward while no `zenith switch` ran. | Long run, seed 206 | Its worker was killed just after it had answered a switch, and the successor replayed the request. Control requests are no longer replayed; the command sends them again. | `test_successor_of_a_killed_worker_does_not_repeat_an_answered_switch`, in which a real-time command preempts the worker. Without that priority it missed the window. |
 | Both processes of a mount leaked 50 bytes and exited with 1 under ASan. | Short run under ASan | The mount point string that libfuse keeps in `fuse_session_mount`; now exempt from the leak check. | `test_faults.py` with ASan |
 | TSan reported races on `absl::Status`. | Short run under TSan | Not a race: Debian's Abseil is not instrumented, so its reference count is invisible. Now suppressed. | `test_faults.py` with TSan |
 
@@ -71,7 +72,7 @@ A second checker, who had written neither the product nor the changes and did no
 | Change | Verdict |
 |---|---|
 | `ESTALE` as a straddling walk | The reason holds, but the code was wider than it: any straddling listing of either changing directory could return `ESTALE`, also one that is only ever removed. The checker now requires that a file or link replaced the directory within the probe's revisions. |
-| The retried start of a mount | Also wider than its reason: any exit code 1 after a loss of the cache was retried, even with healthy sources, which would hide a mount that trips over its damaged cache once. A retry now needs a fault on every proxy of the mount, or on every replica, in that round. |
+| The retried start of a mount | Also wider than its reason: any exit code 1 after a loss of the cache was retried, even with healthy sources, which would hide a mount that trips over its damaged cache once. A retry now needs a fault on every proxy of the mount, or on every replica, in that round. A link fault on one proxy counts for all: the first version of this rule overlooked that a site's proxies share their WAN relays, and stopped seed 214 when a mount with an empty cache refused corrupt manifests. A separate test has one corrupt proxy beside a healthy one. |
 | Recording revisions before `gc` | Sound. It only adds observations, which get the same checks. But the 16 reports had been the only symptom of early expiry, since `EIO` is permitted during faults, so retention now has its own tests. |
 
 ## Slow machines
@@ -95,6 +96,10 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | 2902da7 | Seeds 101 to 108, 32 shared cores at a load of up to 120 | 2,501 | 10,718 | 27 million | 5,297 | 3,258 (3) | Catch-up, the corrupt object, retention |
 | f7d028c | Seeds 101 to 112, one machine of 6 cores each | 1,843 | 13,551 | 36 million | 4,237 | 5,817 (1) | None |
 | f7d028c | 14 machines, 12 mounts | 27 | 1,765 | 2.8 million | 490 | 338 (1) | None |
+| 33d91e8 | Seed 200, 32 shared cores | 183 | 1,339 | 3.5 million | 404 | 596 (0) | The grace period |
+| 8c86512 | Seed 200, after that fix | 201 | 1,424 | 3.5 million | 387 | 624 (0) | None |
+| ece5aec | Seeds 201 to 212, six at a time on 32 shared cores | 2,234 | 13,566 | 43 million | 5,226 | 5,431 (2) | The repeated switch |
+| 6606207 | Seeds 206, 213 and 214, after that fix; the retry rule above stopped 214 after 75 faults | 363 | 2,788 | 6.9 million | 752 | 1,268 (0) | None |
 
 On separate machines, a power loss counts once for each mount on the machine. Time from the confirmation to the last mount,
 without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
