@@ -100,6 +100,7 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | 8c86512 | Seed 200, after that fix | 201 | 1,424 | 3.5 million | 387 | 624 (0) | None |
 | ece5aec | Seeds 201 to 212, six at a time on 32 shared cores | 2,234 | 13,566 | 43 million | 5,226 | 5,431 (2) | The repeated switch |
 | 6606207 | Seeds 206, 213 and 214, after that fix; the retry rule above stopped 214 after 75 faults | 363 | 2,788 | 6.9 million | 752 | 1,268 (0) | None |
+| 6606207 | Seed 214 with the corrected rule; the refused start did not recur | 142 | 1,132 | 3.4 million | 366 | 537 (0) | None |
 
 On separate machines, a power loss counts once for each mount on the machine. Time from the confirmation to the last mount,
 without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
