@@ -101,6 +101,14 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | ece5aec | Seeds 201 to 212, six at a time on 32 shared cores | 2,234 | 13,566 | 43 million | 5,226 | 5,431 (2) | The repeated switch |
 | 6606207 | Seeds 206, 213 and 214, after that fix; the retry rule above stopped 214 after 75 faults | 363 | 2,788 | 6.9 million | 752 | 1,268 (0) | None |
 | 6606207 | Seed 214 with the corrected rule; the refused start did not recur | 142 | 1,132 | 3.4 million | 366 | 537 (0) | None |
+| 6606207 | Seeds 301 to 312, six at a time on 32 cores, at first beside the whole test suite | 2,070 | 13,690 | 35 million | 4,584 | 5,573 (3) | Freshness; open |
+
+The open finding is from seed 307. `replica-0` stalled its responses for 9 s from the moment at which the others began to serve
+revision 1003, and `replica-2` had sent a manifest with a wrong key 2.5 s earlier. `mount-a0` adopted nothing for 6.2 s. It then
+adopted revision 1014, which had been current from 2.3 to 2.6 s, just after logging a 2.5 s timeout on the stalled replica. So it
+seems to have seen a manifest in time, and to have spent over 3 s fetching the root catalog from the stalled replica. That is inferred
+from the logs, and machine load may have added to it. The fix to try is to fetch the objects of an adoption from the replica that
+sent the manifest. The run was not repeated.
 
 On separate machines, a power loss counts once for each mount on the machine. Time from the confirmation to the last mount,
 without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
