@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <utility>
+#include <vector>
 
 namespace zenith {
 
@@ -49,9 +50,13 @@ class LruCache {
     Unlink(key, removed);
   }
 
-  uint64_t total_cost() const {
+  // Most recently used first.
+  std::vector<Key> ListKeys() const {
+    std::vector<Key> keys;
     const std::lock_guard lock(mutex_);
-    return total_cost_;
+    keys.reserve(items_.size());
+    for (const Item& item : items_) keys.push_back(item.key);
+    return keys;
   }
 
  private:

@@ -50,7 +50,9 @@ TEST(LruCacheTest, EvictsLeastRecentlyUsedByCost) {
   EXPECT_FALSE(cache.Contains(2));
   cache.Insert(1, 101, 6);
   EXPECT_EQ(cache.Find(1), 101);
-  EXPECT_EQ(cache.total_cost(), 10);
+  EXPECT_TRUE(cache.Contains(3));
+  cache.Insert(4, 400, 1);
+  EXPECT_EQ(cache.ListKeys(), (std::vector{4, 1}));
 }
 
 }  // namespace

@@ -106,12 +106,12 @@ class ClientImpl final : public Client {
   const std::unique_ptr<Fetcher> fetcher_;
   const std::unique_ptr<DiskCache> disk_;
   InstanceCounter io_errors_{"zenith_client_io_errors_total", "Errors returned to programs."};
-  ObjectCache objects_{*fetcher_, *disk_, *errors_};
+  const std::shared_ptr<CatalogCache> catalog_cache_ =
+      std::make_shared<CatalogCache>(kCatalogCacheBytes);
+  ObjectCache objects_{*fetcher_, *disk_, *catalog_cache_, *errors_};
   BlockFetcher block_fetcher_{*fetcher_, objects_};
   BlockCache block_cache_{block_fetcher_};
   FileReader files_{block_fetcher_, block_cache_};
-  const std::shared_ptr<CatalogCache> catalog_cache_ =
-      std::make_shared<CatalogCache>(kCatalogCacheBytes);
   const TreeReader blocking_reader_ = MakeTreeReader(FetchMode::kBlocking);
   const TreeReader non_blocking_reader_ = MakeTreeReader(FetchMode::kNonBlocking);
   Prefetcher prefetcher_{*fetcher_, objects_, block_fetcher_, block_cache_};

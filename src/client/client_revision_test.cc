@@ -109,6 +109,47 @@ TEST_F(ClientRevisionTest, DoesNotAdoptARevisionWhoseRootIsUnavailable) {
   EXPECT_EQ(client_->GetAdoptedRevision().number, 1);
 }
 
+TEST_F(ClientRevisionTest, RootCatalogIsOnDiskWhenItsRevisionIsAdopted) {
+  Publish({});
+  ASSERT_OK(OpenClient());
+  // What a crash at the moment of the adoption would leave.
+  const std::string cache_copy = directory_.GetPath("cache-copy");
+  std::atomic<bool> is_copied = false;
+  client_->SetAdoptionCallback([&](const Revision&) {
+    std::filesystem::copy(options_.cache_directory, cache_copy,
+                          std::filesystem::copy_options::recursive);
+    is_copied = true;
+  });
+  Publish({{"file", "content"}});
+  ASSERT_TRUE(WaitUntil([&] { return is_copied.load(); }));
+  client_.reset();
+
+  replica_.Pause();
+  options_.cache_directory = cache_copy;
+  options_.start_from_record = true;
+  ASSERT_OK(OpenClient());
+  EXPECT_OK(LookUp("file"));
+}
+
+TEST_F(ClientRevisionTest, CatalogsInUseStayOnDiskWhileBlocksAreEvicted) {
+  options_.cache_bytes = 2 * kMiB;
+  options_.enable_speculation = false;
+  TestFiles files;
+  for (int index = 0; index < 100; ++index) {
+    files[std::to_string(index)] = GenerateRandomBytes(64 * kKiB);
+  }
+  Publish(files);
+  ASSERT_OK(OpenClient());
+  for (const auto& [path, content] : files) ASSERT_OK(ReadFile(path));
+  client_.reset();
+
+  replica_.Pause();
+  options_.start_from_record = true;
+  ASSERT_OK(OpenClient());
+  ASSERT_OK_AND_ASSIGN(const std::string content, ReadFile(files.rbegin()->first));
+  EXPECT_TRUE(content == files.rbegin()->second);
+}
+
 TEST_F(ClientRevisionTest, RevocationVoidsAForgedHighRevision) {
   Publish({{"file", "genuine"}});
   ASSERT_OK(OpenClient());

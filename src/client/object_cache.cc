@@ -12,14 +12,24 @@ constexpr uint64_t kMaxQueuedWriteBytes = 40 * kMiB;
 // Writes are batched, since waking the writer costs more than writing a block.
 constexpr uint64_t kWriteBatchBytes = 2 * kMiB;
 constexpr std::chrono::milliseconds kWriteBatchDelay{25};
+// A use protects an entry only during the last eighth of its time in the disk cache.
+constexpr uint64_t kRetentionsPerCacheTurnover = 32;
 
 }  // namespace
 
-ObjectCache::ObjectCache(Fetcher& fetcher, DiskCache& disk, ErrorLog& errors)
-    : fetcher_(fetcher), disk_(disk), errors_(errors), unwritten_(kMaxUnwrittenBytes) {}
+ObjectCache::ObjectCache(Fetcher& fetcher, DiskCache& disk, const CatalogCache& decoded_catalogs,
+                         ErrorLog& errors)
+    : fetcher_(fetcher),
+      disk_(disk),
+      decoded_catalogs_(decoded_catalogs),
+      errors_(errors),
+      unwritten_(kMaxUnwrittenBytes) {}
 
 StatusOr<std::string> ObjectCache::Load(const ObjectRef& object, FetchMode mode) {
-  if (const auto bytes = unwritten_.Find(object.hash)) return **bytes;
+  if (const auto bytes = unwritten_.Find(object.hash)) {
+    WriteObject(object.hash, **bytes);
+    return **bytes;
+  }
   if (auto bytes = disk_.Get(object.hash)) return *std::move(bytes);
   if (mode == FetchMode::kNonBlocking) {
     StartFetch(object, FetchPriority::kDemand);
@@ -35,6 +45,7 @@ StatusOr<std::string> ObjectCache::Load(const ObjectRef& object, FetchMode mode)
                        });
   const StatusOr<FetchedBytes> fetched = future.get();
   if (!fetched.ok()) return ConvertFetchError(fetched.status());
+  WriteObject(object.hash, *fetched->bytes);
   return *fetched->bytes;
 }
 
@@ -63,9 +74,11 @@ std::optional<std::string> ObjectCache::ReadRange(const Hash& hash, uint64_t off
 void ObjectCache::Insert(const Hash& hash, const BytesPtr& bytes) {
   if (Contains(hash)) return;
   unwritten_.Insert(hash, bytes, bytes->size());
-  SubmitWrite(bytes->size(), [this, hash, bytes] {
-    if (WriteToDisk(hash, *bytes)) unwritten_.Erase(hash);
-  });
+  SubmitWrite(bytes->size(), [this, hash, bytes] { WriteObject(hash, *bytes); });
+}
+
+void ObjectCache::WriteObject(const Hash& hash, std::string_view bytes) {
+  if (WriteToDisk(hash, bytes)) unwritten_.Erase(hash);
 }
 
 bool ObjectCache::SubmitWrite(uint64_t byte_count, std::function<void()> write) {
@@ -103,7 +116,21 @@ void ObjectCache::WaitForWrites() {
 bool ObjectCache::WriteToDisk(const Hash& hash, std::string_view bytes) {
   const Status status = disk_.Put(hash, bytes);
   if (!status.ok()) errors_.AddWarning(fmt::format("cannot write to the disk cache: {}", status));
+  const uint64_t capacity = disk_.GetStatistics().capacity_bytes;
+  if ((bytes_since_retention_ += bytes.size()) > capacity / kRetentionsPerCacheTurnover) {
+    bytes_since_retention_ = 0;
+    RetainDecodedCatalogs(capacity / 8);
+  }
   return status.ok();
+}
+
+// The disk cache does not see the uses of a decoded catalog. An empty read counts as one.
+void ObjectCache::RetainDecodedCatalogs(uint64_t max_bytes) {
+  for (const ObjectRef& catalog : decoded_catalogs_.ListKeys()) {
+    if (catalog.size > max_bytes) return;
+    max_bytes -= catalog.size;
+    disk_.ReadRange(catalog.hash, 0, 0);
+  }
 }
 
 }  // namespace zenith

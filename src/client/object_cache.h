@@ -10,6 +10,7 @@
 
 #include "base/lru_cache.h"
 #include "base/thread_pool.h"
+#include "catalog/tree_reader.h"
 #include "client/error_log.h"
 #include "client/fetch_mode.h"
 #include "fetch/fetcher.h"
@@ -18,15 +19,20 @@
 namespace zenith {
 
 // Reads through the disk cache, and writes to it in the background. An object stays in memory
-// until it is written, or for as long as memory allows if the disk refuses it. Thread-safe.
+// until it is written, or for as long as memory allows if the disk refuses it.
+//
+// Cached blocks are unreachable without their catalogs, which a restarted process can read only
+// from disk during an outage. So a catalog is written before its first use, and is not evicted
+// while it is in use. Thread-safe.
 class ObjectCache {
  public:
   using BytesPtr = std::shared_ptr<const std::string>;
 
-  // Stop `fetcher` before destroying this object.
-  ObjectCache(Fetcher& fetcher, DiskCache& disk, ErrorLog& errors);
+  // `decoded_catalogs` are those in use. Stop `fetcher` before destroying this object.
+  ObjectCache(Fetcher& fetcher, DiskCache& disk, const CatalogCache& decoded_catalogs,
+              ErrorLog& errors);
 
-  // Returns the verified bytes of `object`.
+  // Returns the verified bytes of the catalog `object`.
   StatusOr<std::string> Load(const ObjectRef& object, FetchMode mode);
 
   // Fetches `object` unless it is cached. `on_done` may be empty; it runs on any thread.
@@ -54,13 +60,17 @@ class ObjectCache {
 
  private:
   void StartWriteBatch();
+  void WriteObject(const Hash& hash, std::string_view bytes);
+  void RetainDecodedCatalogs(uint64_t max_bytes);
 
   Fetcher& fetcher_;
   DiskCache& disk_;
+  const CatalogCache& decoded_catalogs_;
   ErrorLog& errors_;
   LruCache<Hash, BytesPtr> unwritten_;
   std::atomic<uint64_t> queued_write_bytes_ = 0;
-  std::mutex batch_mutex_;  // Guards the next two members.
+  std::atomic<uint64_t> bytes_since_retention_ = 0;  // Written since RetainDecodedCatalogs.
+  std::mutex batch_mutex_;                           // Guards the next two members.
   std::vector<std::function<void()>> batch_;
   uint64_t batch_bytes_ = 0;
   ThreadPool writer_pool_{"cache-writer", 2};
