@@ -23,6 +23,18 @@ miss. The proxy answers all waiters once any replica delivers, so the first requ
 succeeded and earned it the credit. And its next manifest would have restored its rank within a second anyway. Now a
 hedged request blames its replica even if it wins, and the demotion lasts 10 s, doubling.
 
+**A second one: the 3 s were too long for a short manifest lifetime.** With a lifetime of 5 s, a mount took 6.2 s to adopt a
+revision while its preferred replica stalled. By its log it saw the manifest after 2.5 s, at the next poll of another replica, and
+then waited over 3 s for the root catalog. One of the other replicas had just been demoted for a forged manifest, and health ranks
+before revision. A test with two stalling replicas and a demoted good one reproduces a late adoption.
+
+| Option | Verdict |
+|---|---|
+| Fetch a revision's catalogs from the replica that announced it | The first idea; rejected on paper. A replica that stalls on objects announces revisions too |
+| Rank by revision before health | Rejected on paper: one replica that dies while it is ahead would delay every fetch of old content |
+| A shorter delay for all repositories | Rejected for the congested WAN above; a lifetime of 60 s does not need it |
+| **A fifth of the lifetime, between 1 and 3 s, and three polls per lifetime instead of two** | Chosen. By arithmetic, the case above takes 1.7 + 1.5 s: a proxy holds back the second request for 1.5 s |
+
 ## Retries
 
 - A fetch tries untried routes at once, the least suspected first, at most 12 per round. Rounds are 0.1 to 1.6 s apart,
@@ -48,8 +60,19 @@ order, because Squid caches by URL, and workers that disagree would fetch each p
   replica of three costs 50 ms. The key list and the root catalog are fetched together: two round trips in all.
 - One-second polls were planned; long polls of 5 s replaced them, with fewer requests and no waiting. Other proxies get
   plain polls, since they would cache each query string separately.
-- Every replica is also polled twice per lifetime. **A wrong guess:** that subtracting `Age` is enough. The checker
+- Every replica is also polled three times per lifetime. **A wrong guess:** that subtracting `Age` is enough. The checker
   showed that the cache then revalidates exactly once per lifetime, which leaves no time to fetch and switch. Polls now
   send `max-age` of half the lifetime.
 - The record of the newest manifest is two files overwritten in place. Write-and-rename needs free space, so a full
   disk would have forced a choice between going stale and risking a step backwards after a restart.
+
+## Catalogs during an outage
+
+A test that kills a mount's worker while the origin is paused failed in one CI run: the new worker answered `EIO` for `/`. The kill
+came 25 ms after an adoption. The manifest was on disk by then, but the root catalog was still in a batch of cache writes, which
+waits for up to 25 ms. A catalog is now written before its first use; prefetched ones stay batched.
+
+Reading that code showed a second way to lose the root. A decoded catalog is used from memory, so the disk cache saw it as unused
+and evicted it, which left every cached block unreachable after an offline restart. Catalogs in memory now count as used, up to an
+eighth of the cache. Both cases have a unit test that fails without the change. Cache writes are still not synced, so a power
+loss can lose recent catalogs.

@@ -13,6 +13,8 @@ constexpr seconds kMaxDelayAfterFailure{5};
 constexpr seconds kMinTimeout{2};
 constexpr seconds kMaxTimeout{10};
 constexpr std::chrono::milliseconds kMinPollInterval{250};
+// The rest of a lifetime is for fetching the new catalogs, which may need hedged requests.
+constexpr int kPollsPerLifetime = 3;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, Error
 void ManifestPoller::Start() {
   if (tracker_.GetLastContactTime()) contact_time_.Set(static_cast<double>(GetUnixSeconds()));
   // The age of the answers that the mount saw is not known here, so the first round comes early.
-  const Duration delay = std::min<Duration>(GetLifetime() / 2, kMaxDelayAfterFailure);
+  const Duration delay =
+      std::min<Duration>(GetLifetime() / kPollsPerLifetime, kMaxDelayAfterFailure);
   for (int replica = 0; replica < fetcher_.sources().replica_count(); ++replica) {
     ScheduleReplicaPoll(replica, delay, false);
   }
@@ -40,12 +43,13 @@ void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypas
   fetcher_.Schedule(delay, [this, replica, bypass_cache] {
     Poll({.replica = replica, .bypass_cache = bypass_cache}, [=, this](const Outcome& outcome) {
       const Duration lifetime = GetLifetime();
-      const Duration next_delay = outcome.is_trusted
-                                      ? std::min(lifetime / 2, lifetime * 3 / 4 - outcome.age)
-                                      : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
-      // A cache that serves a manifest past its lifetime, or a damaged one, is made to refetch.
+      const Duration max_age = lifetime * 3 / 4;
+      const Duration next_delay =
+          outcome.is_trusted ? std::min(lifetime / kPollsPerLifetime, max_age - outcome.age)
+                             : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
+      // A cache that serves an older manifest, or a damaged one, is made to refetch.
       ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
-                          outcome.was_rejected || outcome.age >= lifetime);
+                          outcome.was_rejected || outcome.age >= max_age);
     });
   });
 }

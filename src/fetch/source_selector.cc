@@ -15,6 +15,11 @@ constexpr std::chrono::milliseconds kFirstReplicaBackoff{10'000};
 constexpr int kMaxBackoffDoublings = 5;
 constexpr size_t kMaxHotObjects = 4096;
 
+// A pack can take over 2 s on a congested WAN, and an early hedge moves a site to a distant
+// replica.
+constexpr Duration kMaxReplicaHedgeDelay = std::chrono::seconds(3);
+constexpr Duration kMinReplicaHedgeDelay = std::chrono::seconds(1);
+
 // Latencies up to 1.5 times the lowest plus this margin count as equal.
 constexpr std::chrono::milliseconds kLatencyMargin{15};
 
@@ -91,6 +96,16 @@ std::vector<int> SourceSelector::RankReplicas() const {
     return std::pair(get_tier(replica), std::max(latency, near_latency));
   });
   return order;
+}
+
+Duration SourceSelector::GetReplicaHedgeDelay() const {
+  const std::lock_guard lock(mutex_);
+  return std::clamp(manifest_lifetime_ / 5, kMinReplicaHedgeDelay, kMaxReplicaHedgeDelay);
+}
+
+void SourceSelector::ReportManifestLifetime(Duration lifetime) {
+  const std::lock_guard lock(mutex_);
+  manifest_lifetime_ = lifetime;
 }
 
 bool SourceSelector::IsZenithProxy(int proxy) const {

@@ -51,6 +51,11 @@ class SourceSelector {
   // once.
   std::vector<int> RankReplicas() const;
 
+  // For how long a replica may be silent before an object is requested from the next one too. A
+  // short manifest lifetime shortens it, so that a new revision's catalogs arrive within that time.
+  Duration GetReplicaHedgeDelay() const;
+  void ReportManifestLifetime(Duration lifetime);
+
   bool IsZenithProxy(int proxy) const;
   bool IsProxyHealthy(int proxy) const;
 
@@ -98,9 +103,10 @@ class SourceSelector {
   std::vector<uint64_t> proxy_seeds_;
 
   mutable std::mutex mutex_;
-  std::vector<Source> replicas_;           // Guarded by mutex_.
-  absl::flat_hash_set<Hash> hot_objects_;  // Guarded by mutex_.
-  std::vector<Source> proxies_;            // Guarded by mutex_.
+  std::vector<Source> replicas_;                  // Guarded by mutex_.
+  absl::flat_hash_set<Hash> hot_objects_;         // Guarded by mutex_.
+  std::vector<Source> proxies_;                   // Guarded by mutex_.
+  Duration manifest_lifetime_ = Duration::max();  // Guarded by mutex_.
 };
 
 }  // namespace zenith

@@ -97,6 +97,15 @@ TEST(SourceSelectorTest, AProxyThatHasNotAnsweredIsTakenToBeLikeTheOthers) {
   EXPECT_FALSE(selector.IsZenithProxy(1));
 }
 
+TEST(SourceSelectorTest, ShortManifestLifetimeShortensTheHedgeDelay) {
+  SourceSelector selector(kReplicas, {}, false);
+  EXPECT_EQ(selector.GetReplicaHedgeDelay(), 3s);
+  for (const auto& [lifetime, expected] : {std::pair(60s, 3s), {10s, 2s}, {1s, 1s}}) {
+    selector.ReportManifestLifetime(lifetime);
+    EXPECT_EQ(selector.GetReplicaHedgeDelay(), expected);
+  }
+}
+
 TEST(SourceSelectorTest, SimilarLatenciesKeepTheConfiguredOrder) {
   SourceSelector selector(kReplicas, {}, false);
   selector.ReportReplicaLatency(0, 110ms);

@@ -13,7 +13,7 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kFirstProgressCheck{300};
 constexpr milliseconds kProgressCheckInterval{100};
-constexpr milliseconds kSilenceBeforeReplicaHedge{3000};
+constexpr milliseconds kMaxSilenceAfterDeadline{3000};
 constexpr milliseconds kConnectTimeout{5000};
 constexpr milliseconds kOutageTimeout{3000};
 constexpr milliseconds kFirstRetryDelay{100};
@@ -295,8 +295,7 @@ void Transfer::CheckProgress() {
       attempt.received_bytes = received_bytes;
       attempt.progress_time = now;
     }
-    is_progressing |=
-        received_bytes > 0 && now - attempt.progress_time < kSilenceBeforeReplicaHedge;
+    is_progressing |= received_bytes > 0 && now - attempt.progress_time < kMaxSilenceAfterDeadline;
     if (now < deadline_) HedgeIfSilent(attempt, now);
   }
   if (now >= deadline_ && !is_progressing) return FailOnTimeout();
@@ -312,7 +311,7 @@ void Transfer::HedgeIfSilent(Attempt& attempt, MonotonicTime now) {
   const bool has_other_replica = !request_.only_replica && context_.selector.replica_count() > 1;
   if (is_proxy_down) {
     planner_.PenalizeProxy(proxy);
-  } else if (has_other_replica && silence >= kSilenceBeforeReplicaHedge) {
+  } else if (has_other_replica && silence >= context_.selector.GetReplicaHedgeDelay()) {
     attempt.is_replica_silent = true;
     planner_.PenalizeReplica(attempt.route.replica);
   } else {

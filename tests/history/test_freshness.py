@@ -68,12 +68,12 @@ def generate_release(index):
             for directory in ("a", "a/b", "a/b/c")}
 
 
-def assert_freshness_bound(cluster, mounts):
+def assert_freshness_bound(cluster, mounts, lifetime_s=LIFETIME_S):
     """Fails only if a read that starts after the bound still shows the old revision."""
     for index, delay_s in enumerate(PUBLISH_DELAYS_S):
         time.sleep(delay_s)
         revision = cluster.publish(generate_release(index), "release", wait=False)["revision"]
-        deadline = time.monotonic() + LIFETIME_S + SYNC_INTERVAL_S
+        deadline = time.monotonic() + lifetime_s + SYNC_INTERVAL_S
 
         def is_adopted():
             is_late = time.monotonic() > deadline
@@ -130,3 +130,27 @@ def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, fre
     else:
         preferred_upstream.get_callee_port = lambda: None
     assert_freshness_bound(cluster, mounts)
+
+
+def test_bound_holds_if_only_a_demoted_replica_delivers(cluster, start_relay):
+    lifetime_s = 5
+    cluster.start_origin("--lifetime", f"{lifetime_s}s")
+    replicas = [start_polling_replica(cluster, start_relay)[0] for _ in range(3)]
+    *stalling, demoted = sources = [start_relay(replica) for replica in replicas]
+    revision = cluster.publish({"file": "content"}, "first", wait=False)["revision"]
+    for replica in replicas:
+        replica.wait_for_revision(revision)
+    for source in sources:
+        source.request_filters.append(disable_long_polling)
+
+    def corrupt_reply(exchange):
+        exchange.reply_body = exchange.reply_body[::-1]
+
+    demoted.reply_filters.append(corrupt_reply)
+    mount = cluster.start_mount(sources=sources, proxies=[])
+    wait_until(lambda: not mount.get_status()["replicas"][2]["healthy"])
+    demoted.reply_filters.remove(corrupt_reply)
+    for source in stalling:
+        source.request_filters.append(
+            lambda exchange: exchange.is_object_request() and time.sleep(60))
+    assert_freshness_bound(cluster, [mount], lifetime_s)
