@@ -41,6 +41,22 @@ encoding would lower it; they were not tried.
 - In a UTF-8 locale it normalizes pax names. In the C locale it warns and keeps the bytes, so that one
   warning is accepted.
 
+## Fractional times before 1970
+
+libarchive's `pax_time` applies the sign to the whole seconds only: `mtime=-1.25` reads as -0.75, and `-0.25` as +0.25. The
+source of 3.9.0dev still does. Its writer has the matching defect and writes -1.25 as `-2.75`, so the meaning of a record
+depends on its producer.
+
+| Option | Outcome |
+|---|---|
+| Negate the fraction if the seconds are negative | Rejected: misses `-0.25`, makes bsdtar's archives wrong, and breaks if libarchive is fixed |
+| Refuse every fraction with seconds of 0 or less | Rejected: refuses valid archives, also one with `0.25` |
+| Read the record's text in just those cases | Chosen. It does not depend on libarchive's arithmetic |
+
+libarchive does not expose that text, so one handle now decompresses (format `raw`), a second reads tar, and the bytes of the
+current header stay in a window between them. Headers with two mtime records are refused in these cases. So is a negative
+fraction under bsdtar's header name, `PaxHeader/`.
+
 ## Replacing a large subtree
 
 A publish walks the subtree that it replaces, to keep unchanged extents and to count changes. The scanning thread first

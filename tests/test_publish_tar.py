@@ -100,6 +100,46 @@ def test_archive_gives_the_same_tree_as_its_directory(cluster, tmp_path, tar_opt
     assert cluster.publish(source, "sw")["uploaded_bytes"] == 0
 
 
+def test_fractional_mtimes_around_1970_are_exact(cluster, tmp_path):
+    mtimes_ns = [-1_250_000_000, -250_000_000, -1, -10**9, -10**18 - 1, 0, 1, 250_000_000]
+    source = write_tree(tmp_path / "source", {f"at{mtime_ns}": "" for mtime_ns in mtimes_ns})
+    for mtime_ns in mtimes_ns:
+        os.utime(source / f"at{mtime_ns}", ns=(-1, mtime_ns))
+    archive = tmp_path / "archive"
+    subprocess.run(["tar", "-cf", archive, "--format=pax", "-C", source, "."], check=True)
+    cluster.publish(archive, "sw")
+    assert describe_published_tree(cluster, "sw") == describe_tree(source)
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("compressor", ["cat", "zstd"])
+def test_negative_mtime_is_exact_at_every_offset_in_the_stream(cluster, compressor):
+    """Members of 2,560 bytes put the boundaries of the input buffers at every header record."""
+    members = [make_member(str(index), content=" mtime=1\n", mtime=-0.25) for index in range(600)]
+    zero_padding = bytes(20 << 20)
+    archive = make_archive(*members) + zero_padding + make_archive(make_member("z", mtime=-0.25))
+    compressed = subprocess.run([compressor], input=archive, capture_output=True, check=True).stdout
+    publish_archive(cluster, compressed)
+    records = json.loads(run_reader_command(cluster, "ls", "sw", "--json").stdout)
+    mtimes = [(record["mtime_seconds"], record["mtime_nanoseconds"]) for record in records]
+    assert mtimes == [(-1, 750_000_000)] * 601
+
+
+def test_ambiguous_mtime_publishes_nothing(cluster):
+    def make_pax_archive(header_name, records):
+        header = make_member(header_name, tarfile.XHDTYPE, size=len(records))[0]
+        return make_archive((header, io.BytesIO(records)), make_file("a"))
+
+    cases = {
+        "bsdtar and POSIX": make_pax_archive("PaxHeader/a", b"15 mtime=-2.75\n"),
+        "exactly one mtime record": make_pax_archive("x", b"14 mtime=0.25\n15 mtime=-0.25\n"),
+    }
+    for cause, archive in cases.items():
+        message = publish_archive(cluster, archive, expected_exit_code=1).stderr.decode()
+        assert '"a" has an ambiguous mtime' in message and cause in message
+    assert cluster.origin.get_revision() == 0
+
+
 def test_paths_are_normalized_and_parents_implied(cluster):
     names = ["z/1", "./a//b/./2", "/absolute/3", "a/4", "z/0"]
     directory = make_member("a/", tarfile.DIRTYPE, mode=0o750)

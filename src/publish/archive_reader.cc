@@ -1,11 +1,10 @@
 #include "publish/archive_reader.h"
 
+#include <absl/time/time.h>
 #include <archive.h>
 #include <archive_entry.h>
 #include <sys/stat.h>
-#include <zlib.h>
 
-#include <cerrno>
 #include <utility>
 
 #include "base/text.h"
@@ -15,7 +14,6 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kInputBufferBytes = 256 * kKiB;
 constexpr int64_t kTarRecordBytes = 512;
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
@@ -27,7 +25,29 @@ bool IsNameConversionWarning(archive* handle) {
   return ToView(archive_error_string(handle)).find("can't be converted") != std::string_view::npos;
 }
 
-StatusOr<ArchiveMember> ConvertHeader(archive_entry* header) {
+// Reads the mtime from the text of the pax record in `header_bytes`. libarchive (3.6 to 3.9)
+// applies a minus sign to the whole seconds only, so it reads -1.25 as -0.75, and -0.25 as 0.25.
+StatusOr<Timestamp> ReadPaxMtime(std::string_view header_bytes) {
+  constexpr std::string_view kKeyword = " mtime=";
+  const size_t offset = header_bytes.find(kKeyword);
+  if (offset == std::string_view::npos || offset != header_bytes.rfind(kKeyword)) {
+    return InvalidArgumentError("its headers do not have exactly one mtime record");
+  }
+  const std::string_view suffix = header_bytes.substr(offset + kKeyword.size());
+  const std::string value(suffix.substr(0, suffix.find('\n')));
+  absl::Duration since_epoch;
+  if (!absl::ParseDuration(value + "s", &since_epoch)) {
+    return InvalidArgumentError("{} is not a decimal number", Quote(value));
+  }
+  // libarchive's writer has the same defect, and some correct writers use its pax header names.
+  if (value.starts_with('-') && header_bytes.find("PaxHeader/") != std::string_view::npos) {
+    return InvalidArgumentError("bsdtar and POSIX give different meanings to {}", Quote(value));
+  }
+  const timespec time = absl::ToTimespec(absl::UnixEpoch() + since_epoch);
+  return Timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
+}
+
+StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view header_bytes) {
   ArchiveMember member;
   member.path = ToView(archive_entry_pathname(header));
   Entry& entry = member.entry;
@@ -63,58 +83,57 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header) {
   entry.uid = uid;
   entry.gid = gid;
   entry.mtime = {archive_entry_mtime(header), static_cast<uint32_t>(nanoseconds)};
+  if (entry.mtime.seconds <= 0 && nanoseconds != 0) {
+    const StatusOr<Timestamp> mtime = ReadPaxMtime(header_bytes);
+    if (!mtime.ok()) {
+      return InvalidArgumentError("{} has an ambiguous mtime: {}; use whole seconds",
+                                  Quote(member.path), mtime.status());
+    }
+    entry.mtime = *mtime;
+  }
   return member;
 }
 
 }  // namespace
 
-ArchiveReader::ArchiveReader()
-    : input_buffer_(kInputBufferBytes),
-      input_(nullptr, gzclose),
-      archive_(archive_read_new(), archive_read_free) {}
+ArchiveReader::ArchiveReader(std::unique_ptr<ArchiveInput> input)
+    : input_(std::move(input)), archive_(archive_read_new(), archive_read_free) {}
 
 StatusOr<std::unique_ptr<ArchiveReader>> ArchiveReader::Open(FileDescriptor input) {
-  std::unique_ptr<ArchiveReader> reader(new ArchiveReader());
-  // libarchive 3.6 ignores gzip checksums. zlib checks them, and passes other formats through.
-  reader->input_.reset(gzdopen(input.get(), "rb"));
-  if (reader->input_ == nullptr) return ErrnoError(errno, "cannot read the archive");
-  input.Release();
-  gzbuffer(reader->input_.get(), kInputBufferBytes / 2);
+  constexpr std::string_view kErrorContext = "expected a directory or a tar archive";
+  auto archive_input = ArchiveInput::Open(std::move(input));
+  if (!archive_input.ok()) return AddContext(archive_input.status(), kErrorContext);
+  std::unique_ptr<ArchiveReader> reader(new ArchiveReader(*std::move(archive_input)));
   archive* handle = reader->archive_.get();
-  archive_read_support_filter_all(handle);
   archive_read_support_format_tar(handle);
   // Reading past the end marker also reaches the checksum at the end of a compressed stream.
   archive_read_set_format_option(handle, "tar", "read_concatenated_archives", "1");
   if (archive_read_open(handle, reader.get(), nullptr, ReadInput, nullptr) != ARCHIVE_OK) {
-    return AddContext(reader->MakeArchiveError(), "expected a directory or a tar archive");
+    return AddContext(reader->MakeArchiveError(), kErrorContext);
   }
   return reader;
 }
 
 ssize_t ArchiveReader::ReadInput(archive* /*handle*/, void* reader, const void** bytes) {
   auto& self = *static_cast<ArchiveReader*>(reader);
-  *bytes = self.input_buffer_.data();
-  const int size = gzread(self.input_.get(), self.input_buffer_.data(), kInputBufferBytes);
-  int error_code = Z_OK;
-  const std::string_view message = gzerror(self.input_.get(), &error_code);
-  if (error_code == Z_OK) return size;
-  // zlib starts its messages with "<fd:N>: ".
-  self.input_error_ = message.substr(message.find(' ') + 1);
-  return ARCHIVE_FATAL;
+  const StatusOr<std::string_view> next_bytes = self.input_->ReadNextBytes();
+  self.input_status_.Update(next_bytes.status());
+  if (!next_bytes.ok()) return ARCHIVE_FATAL;
+  *bytes = next_bytes->data();
+  return std::ssize(*next_bytes);
 }
 
 Status ArchiveReader::MakeArchiveError() const {
-  const std::string_view cause =
-      input_error_.empty() ? ToView(archive_error_string(archive_.get())) : input_error_;
-  return InvalidArgumentError("the archive is truncated, damaged or not in tar format ({})",
-                              EscapeControlCharacters(cause));
+  if (!input_status_.ok()) return input_status_;
+  return MakeDamagedArchiveError(archive_error_string(archive_.get()));
 }
 
 StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
   archive* handle = archive_.get();
   archive_entry* header = nullptr;
+  input_->ReleaseBytesBefore(archive_filter_bytes(handle, 0));
   const int result = archive_read_next_header(handle, &header);
-  if (result == ARCHIVE_EOF && input_error_.empty()) {
+  if (result == ARCHIVE_EOF && input_status_.ok()) {
     // libarchive also reports a regular end if the input stops between two members.
     if (archive_filter_bytes(handle, 0) - archive_read_header_position(handle) < kTarRecordBytes) {
       return InvalidArgumentError("the archive is truncated: it has no end-of-archive marker");
@@ -124,13 +143,15 @@ StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
   if (result != ARCHIVE_OK && (result != ARCHIVE_WARN || !IsNameConversionWarning(handle))) {
     return MakeArchiveError();
   }
-  return ConvertHeader(header);
+  return ConvertHeader(header, input_->GetRecentBytes(archive_read_header_position(handle),
+                                                      archive_filter_bytes(handle, 0)));
 }
 
 StatusOr<std::optional<ArchiveBlock>> ArchiveReader::ReadNextBlock() {
   const void* bytes = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;
+  input_->ReleaseBytesBefore(archive_filter_bytes(archive_.get(), 0));
   const int result = archive_read_data_block(archive_.get(), &bytes, &size, &offset);
   if (result == ARCHIVE_EOF) return std::nullopt;
   if (result != ARCHIVE_OK || offset < 0) return MakeArchiveError();

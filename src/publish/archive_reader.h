@@ -5,14 +5,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "format/entry.h"
-
-struct archive;
-struct gzFile_s;
+#include "publish/archive_input.h"
 
 namespace zenith {
 
@@ -42,15 +39,14 @@ class ArchiveReader {
   StatusOr<std::optional<ArchiveBlock>> ReadNextBlock();
 
  private:
-  ArchiveReader();
+  explicit ArchiveReader(std::unique_ptr<ArchiveInput> input);
 
   static ssize_t ReadInput(archive* handle, void* reader, const void** bytes);
   Status MakeArchiveError() const;
 
-  std::vector<char> input_buffer_;
-  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> input_;
+  const std::unique_ptr<ArchiveInput> input_;
   std::unique_ptr<archive, int (*)(archive*)> archive_;
-  std::string input_error_;
+  Status input_status_;
 };
 
 }  // namespace zenith

@@ -1,0 +1,88 @@
+#include "publish/archive_input.h"
+
+#include <archive.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kFileBufferBytes = 256 * kKiB;
+constexpr size_t kMinRetainedBytes = 4 * kMiB;
+
+}  // namespace
+
+Status MakeDamagedArchiveError(const char* cause) {
+  return InvalidArgumentError("the archive is truncated, damaged or not in tar format ({})",
+                              EscapeControlCharacters(cause == nullptr ? "" : cause));
+}
+
+ArchiveInput::ArchiveInput()
+    : file_buffer_(kFileBufferBytes),
+      file_(nullptr, gzclose),
+      decompressor_(archive_read_new(), archive_read_free) {}
+
+StatusOr<std::unique_ptr<ArchiveInput>> ArchiveInput::Open(FileDescriptor input) {
+  std::unique_ptr<ArchiveInput> self(new ArchiveInput());
+  // libarchive 3.6 ignores gzip checksums. zlib checks them, and passes other formats through.
+  self->file_.reset(gzdopen(input.get(), "rb"));
+  if (self->file_ == nullptr) return ErrnoError(errno, "cannot read the archive");
+  input.Release();
+  gzbuffer(self->file_.get(), kFileBufferBytes / 2);
+  archive* handle = self->decompressor_.get();
+  archive_read_support_filter_all(handle);
+  archive_read_support_format_raw(handle);
+  archive_entry* header = nullptr;
+  if (archive_read_open(handle, self.get(), nullptr, ReadFile, nullptr) != ARCHIVE_OK ||
+      archive_read_next_header(handle, &header) != ARCHIVE_OK) {
+    return self->MakeDecompressionError();
+  }
+  return self;
+}
+
+ssize_t ArchiveInput::ReadFile(archive* /*handle*/, void* input, const void** bytes) {
+  auto& self = *static_cast<ArchiveInput*>(input);
+  *bytes = self.file_buffer_.data();
+  const int size = gzread(self.file_.get(), self.file_buffer_.data(), kFileBufferBytes);
+  int error_code = Z_OK;
+  const std::string_view message = gzerror(self.file_.get(), &error_code);
+  if (error_code == Z_OK) return size;
+  // zlib starts its messages with "<fd:N>: ".
+  self.file_error_ = message.substr(message.find(' ') + 1);
+  return ARCHIVE_FATAL;
+}
+
+Status ArchiveInput::MakeDecompressionError() const {
+  return MakeDamagedArchiveError(file_error_.empty() ? archive_error_string(decompressor_.get())
+                                                     : file_error_.c_str());
+}
+
+StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
+  const void* data = nullptr;
+  size_t size = 0;
+  la_int64_t offset = 0;
+  const int result = archive_read_data_block(decompressor_.get(), &data, &size, &offset);
+  if (result == ARCHIVE_EOF && file_error_.empty()) return std::string_view();
+  if (result != ARCHIVE_OK) return MakeDecompressionError();
+
+  size_t discarded_size = std::max(released_offset_, window_offset_) - window_offset_;
+  if (window_.size() - discarded_size > 2 * kMinRetainedBytes) {
+    discarded_size = window_.size() - kMinRetainedBytes;
+  }
+  window_.erase(0, discarded_size);
+  window_offset_ += discarded_size;
+  const std::string_view bytes(static_cast<const char*>(data), size);
+  window_ += bytes;
+  return bytes;
+}
+
+std::string_view ArchiveInput::GetRecentBytes(uint64_t begin_offset, uint64_t end_offset) const {
+  begin_offset = std::max(begin_offset, window_offset_);
+  return std::string_view(window_).substr(begin_offset - window_offset_, end_offset - begin_offset);
+}
+
+}  // namespace zenith

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+struct archive;
+struct gzFile_s;
+
+namespace zenith {
+
+// The decompressed bytes of an archive. The most recent ones stay accessible by offset, because
+// libarchive's tar reader does not expose the text of a pax header. Not thread-safe.
+class ArchiveInput {
+ public:
+  // `input` may be a pipe, and is plain or has any compression that libarchive knows.
+  static StatusOr<std::unique_ptr<ArchiveInput>> Open(FileDescriptor input);
+
+  // Returns the next bytes, valid until the next call, or none at the end.
+  StatusOr<std::string_view> ReadNextBytes();
+  // Allows the bytes before `offset` to be discarded.
+  void ReleaseBytesBefore(uint64_t offset) { released_offset_ = offset; }
+  // Returns the retained part of [begin_offset, end_offset): at least the last 4 MiB that were read
+  // and not released.
+  std::string_view GetRecentBytes(uint64_t begin_offset, uint64_t end_offset) const;
+
+ private:
+  ArchiveInput();
+
+  static ssize_t ReadFile(archive* handle, void* input, const void** bytes);
+  Status MakeDecompressionError() const;
+
+  std::vector<char> file_buffer_;
+  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
+  std::string file_error_;
+  std::unique_ptr<archive, int (*)(archive*)> decompressor_;
+  std::string window_;
+  uint64_t window_offset_ = 0;
+  uint64_t released_offset_ = 0;
+};
+
+// The error for input that cannot be decoded. `cause` is a library's message, and may be null.
+Status MakeDamagedArchiveError(const char* cause);
+
+}  // namespace zenith
