@@ -60,3 +60,16 @@ clock. No boot id is needed: a time from an earlier boot, read as one of this bo
 
 Retention had a similar gap: a revision that was current for 100 days expired at once if its successor was committed with
 the clock set back. A time that does not ascend now expires nothing; the next one that does decides.
+
+With the origin's clock 400 days ahead, `gc` still expired every untagged revision. Options:
+
+| Option | Outcome |
+|---|---|
+| Measure from the newest publish time | Rejected: one publish after the step defeats it, and an idle repository never expires anything |
+| The origin's start time plus its monotonic uptime | Rejected: misses a boot with a wrong clock, and a start before NTP has synchronized blocks expiry until the next restart |
+| The median of the nodes' clocks | Rejected: `gc` usually runs on the origin's machine, whose clock would count twice |
+| The earliest clock of the origin, its replicas and the machine that runs `gc` | Chosen: stateless, and `/status` already has the times. A clock that is behind costs only space, and `gc` names it |
+
+A single machine without replicas has only one clock, and is not protected. Nor is a publish time that is too early but still
+ascends. The tests in `tests/history/test_retention.py` that simulated elapsed days by a step of the origin's clock alone now
+step the clock of `gc` too.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "http/url.h"
+#include "origin/retention_clock.h"
 #include "replica/garbage_collector.h"
 #include "replica/repository.h"
 #include "replica/status_query.h"
@@ -42,9 +43,8 @@ StatusOr<CollectReport> CollectOnReplica(HttpClient& http, const std::string& ur
   return DecodeCollectReport(report);
 }
 
-// `origin_unix_seconds` is on the clock that dated the revisions; this machine's may be wrong.
-StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& key,
-                                   int64_t origin_unix_seconds) {
+StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& key,
+                                  int64_t now_unix_seconds) {
   ZENITH_ASSIGN_OR_RETURN(const auto client, OriginClient::Begin(options.client, key));
   const Manifest& manifest = client->base_manifest();
   const TreeReader reader([&](const ObjectRef& object) { return client->GetObject(object); });
@@ -55,7 +55,7 @@ StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& k
   GcResult result;
   result.revision = manifest.revision;
   result.expired_revisions =
-      SelectExpiredRevisions(records, tags, origin_unix_seconds, options.retention_period);
+      SelectExpiredRevisions(records, tags, now_unix_seconds, options.retention_period);
   CollectOptions collect_options = MakeCollectOptions(options);
   if (options.client.dry_run) {
     collect_options.expiring_revisions = result.expired_revisions;
@@ -69,6 +69,22 @@ StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& k
   ZENITH_ASSIGN_OR_RETURN(const std::string report,
                           client->CollectGarbage(EncodeCollectOptions(collect_options)));
   ZENITH_ASSIGN_OR_RETURN(result.report, DecodeCollectReport(report));
+  return result;
+}
+
+StatusOr<GcResult> CollectOnOrigin(HttpClient& http, const NodeStatus& origin,
+                                   const GcOptions& options, const PrivateKey& key) {
+  // No clock error can shorten a retention period of zero.
+  const RetentionTime now = options.retention_period == Duration::zero()
+                                ? RetentionTime{origin.unix_seconds}
+                                : FetchRetentionTime(http, origin, options.client.stop_token);
+  StatusOr<GcResult> result = ExpireAndSweep(options, key, now.unix_seconds);
+  if (absl::IsResourceExhausted(result.status())) {
+    // Expiring revisions needs space for a commit. At time 0 nothing expires, so this only sweeps.
+    ZENITH_RETURN_IF_ERROR(ExpireAndSweep(options, key, /*now_unix_seconds=*/0).status());
+    result = ExpireAndSweep(options, key, now.unix_seconds);
+  }
+  if (result.ok()) result->clock_warning = now.warning;
   return result;
 }
 
@@ -107,13 +123,7 @@ StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) 
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,
                           FetchStatusWithRetries(*http, url, options.client));
-  if (status.role == kOriginRole) {
-    StatusOr<GcResult> result = CollectOnOrigin(options, key, status.unix_seconds);
-    if (!absl::IsResourceExhausted(result.status())) return result;
-    // Expiring revisions needs space for a commit. At time 0 nothing expires, so this only sweeps.
-    ZENITH_RETURN_IF_ERROR(CollectOnOrigin(options, key, /*origin_unix_seconds=*/0).status());
-    return CollectOnOrigin(options, key, status.unix_seconds);
-  }
+  if (status.role == kOriginRole) return CollectOnOrigin(*http, status, options, key);
   GcResult result;
   result.revision = status.revision.value_or(0);
   ZENITH_ASSIGN_OR_RETURN(result.report, CollectOnReplica(*http, url, options, key));

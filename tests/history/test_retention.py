@@ -1,6 +1,7 @@
 """`gc` keeps what jobs may still need, also when the origin's clock steps."""
 
 import json
+import os
 import struct
 
 import pytest
@@ -35,8 +36,9 @@ def generate_release(seed):
 
 
 def collect_garbage(cluster, *options):
-    """Returns the expired revisions. `--keep` has its default of 14 days."""
-    result = cluster.run_publisher_command("gc", "--json", *options)
+    """Runs gc on the origin's clock, and returns the expired revisions. `--keep` is 14 days."""
+    environment = {**os.environ, **cluster.origin.environment}
+    result = cluster.run_publisher_command("gc", "--json", *options, env=environment)
     return json.loads(result.stdout)["expired_revisions"]
 
 

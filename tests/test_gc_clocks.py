@@ -1,0 +1,66 @@
+"""zenith gc expires a revision only if every clock that it reads is past the retention period."""
+
+import json
+import os
+import struct
+
+import pytest
+
+from history.nodes import build_clock_library, make_clock_environment
+
+DAY_S = 86_400
+
+
+@pytest.fixture
+def collect_with_clocks(cluster, tmp_path):
+    """Publishes revisions 1 and 2. Returns a function that shifts the clocks and runs gc."""
+    cluster.start_origin(replica_count=1)
+    for content in ("old", "new"):
+        cluster.publish({"file": content}, "app")
+    library = build_clock_library(tmp_path)
+
+    def make_environment(name, offset_days):
+        (tmp_path / name).write_bytes(struct.pack("q", offset_days * DAY_S))
+        return make_clock_environment(library, tmp_path / name)
+
+    def collect_garbage(origin_days, replica_days, client_days, *options):
+        """A `replica_days` of None stops the replica. Returns the expired revisions and stderr."""
+        cluster.origin.environment = make_environment("origin-clock", origin_days)
+        cluster.origin.restart()
+        cluster.run_publisher_command("rm", "app", "--dry-run")  # Waits for the recovery.
+        replica = cluster.replicas[0]
+        replica.stop()
+        if replica_days is not None:
+            replica.environment = make_environment("replica-clock", replica_days)
+            replica.start()
+        environment = {**os.environ, **make_environment("client-clock", client_days)}
+        result = cluster.run_publisher_command("gc", "--json", *options, env=environment)
+        return json.loads(result.stdout)["expired_revisions"], result.stderr
+
+    return collect_garbage
+
+
+def test_clock_of_replica_prevents_early_expiry(cluster, collect_with_clocks):
+    expired_revisions, warning = collect_with_clocks(400, 0, 400)
+    assert expired_revisions == []
+    assert f"the clock of {cluster.replicas[0].url}" in warning
+
+
+def test_clock_of_client_prevents_early_expiry(collect_with_clocks):
+    expired_revisions, warning = collect_with_clocks(400, 400, 0)
+    assert expired_revisions == []
+    assert "the clock of this machine" in warning
+
+
+def test_nothing_expires_if_no_replica_responds(collect_with_clocks):
+    expired_revisions, warning = collect_with_clocks(400, None, 400)
+    assert expired_revisions == []
+    assert "no replica verifies" in warning
+
+
+def test_revisions_expire_once_all_clocks_pass_retention_period(collect_with_clocks):
+    assert collect_with_clocks(15, 15, 15) == ([0, 1], "")
+
+
+def test_zero_retention_period_ignores_other_clocks(collect_with_clocks):
+    assert collect_with_clocks(0, -400, -400, "--keep", "0") == ([0, 1], "")
