@@ -44,8 +44,9 @@ class ProxyConnection:
     def __init__(self, port: int) -> None:
         self._connection = http.client.HTTPConnection("127.0.0.1", port, timeout=120)
 
-    def send_request(self, target: str, body: str | None = None) -> bytes:
-        self._connection.request("POST" if body else "GET", target, body)
+    def send_request(self, target: str, body: str | None = None,
+                     headers: dict[str, str] | None = None) -> bytes:
+        self._connection.request("POST" if body else "GET", target, body, headers or {})
         response = self._connection.getresponse()
         content = response.read()
         if response.status >= 300:
@@ -55,7 +56,9 @@ class ProxyConnection:
     def time_pack(self, digest: str) -> float:
         """Fetches and checks a pack, and returns the seconds that the fetch took."""
         start = time.monotonic()
-        content = self.send_request(UPSTREAM_URL + get_object_path(digest))
+        # Workers request ranges of packs, and the proxy selects its connection pool by that.
+        content = self.send_request(UPSTREAM_URL + get_object_path(digest),
+                                    headers={"Range": "bytes=0-"})
         seconds = time.monotonic() - start
         if hashlib.sha256(content).hexdigest() != digest:
             raise BenchmarkError(f"the proxy returned wrong bytes for {digest}")

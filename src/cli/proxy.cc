@@ -37,9 +37,8 @@ void DefineProxy(Command& command) {
                     "Limit of open worker connections, lowered to fit the descriptor limit");
   command.AddOption("--ca-file", options->ca_file, "Certificates to trust for HTTPS upstreams")
       .SetValueName("FILE");
-  command.AddNegatedFlag(
-      "--no-warm-up", options->warms_up_connections,
-      "Do not take new WAN connections through TCP slow start with 1 MiB of padding each");
+  command.AddNegatedFlag("--no-warm-up", options->warms_up_connections,
+                         "Do not take new WAN connections through TCP slow start with padding");
   command.EnableConfigFile();
   command.AddExample(
       "zenith proxy /var/cache/zenith-proxy --listen 0.0.0.0:3128 --allow http://replica1:8000 "

@@ -41,9 +41,9 @@ HttpResponse MakeMetricsResponse() {
   return response;
 }
 
-HttpResponse MakePaddingResponse() {
+HttpResponse MakePaddingResponse(const HttpHeaders& request_headers) {
   static const HttpBody kPadding = HttpBody::FromString(std::string(kPaddingBytes, '\0'));
-  HttpResponse response{200, {}, kPadding};
+  HttpResponse response = MakeRangeResponse(request_headers, kPadding);
   response.headers.Add("Cache-Control", "no-store");
   return response;
 }
@@ -55,7 +55,7 @@ HttpHandler AddCommonEndpoints(HttpHandler handler, const HttpServerOptions& opt
              HttpRequest request, HttpResponder responder) {
     if (request.origin.empty() && request.method == "GET") {
       if (request.path == kPaddingUrlPath && has_padding)
-        return responder.Send(MakePaddingResponse());
+        return responder.Send(MakePaddingResponse(request.headers));
       if (request.path == "/metrics") return responder.Send(MakeMetricsResponse());
       if (request.path == kHealthUrlPath) {
         const absl::Status health = check_health ? check_health() : absl::OkStatus();

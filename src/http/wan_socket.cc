@@ -23,8 +23,7 @@ void RestartBandwidthProbing(int socket_descriptor, uint64_t response_size) {
   socklen_t info_size = sizeof info;
   if (response_size < kMinResponseBytes ||
       getsockopt(socket_descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
-      info.tcpi_rtt < kMinRoundTripMicroseconds ||
-      uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss >= response_size) {
+      info.tcpi_rtt < kMinRoundTripMicroseconds) {
     return;
   }
   // Selecting an algorithm initializes it, unless it is the current one. Reno is always allowed.

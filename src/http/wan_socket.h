@@ -9,10 +9,10 @@ namespace zenith {
 // Returns false, and changes nothing, if the kernel does not offer `algorithm` to this process.
 bool SetCongestionControl(int socket_descriptor, std::string_view algorithm);
 
-// Call on a BBR socket before sending `response_size` bytes. Once BBR has measured a small share of
-// a busy link, it raises its rate by only a quarter every eight round trips, so a connection would
-// stay slow long after the link is free. If the response does not fit the congestion window, this
-// returns BBR to its startup phase, which keeps the window and probes exponentially from there.
+// Call on a BBR socket before sending `response_size` bytes. A connection that carries one pack per
+// round trip never shows BBR the rate of the link, so BBR would spread each pack over half a round
+// trip, and more after it has shared the link. Before a large response, this returns BBR to its
+// startup phase, which keeps the congestion window and derives the pacing rate from it.
 void RestartBandwidthProbing(int socket_descriptor, uint64_t response_size);
 
 }  // namespace zenith

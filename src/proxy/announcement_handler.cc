@@ -19,7 +19,7 @@ void AnnouncementHandler::HandleRequest(const std::string& upstream_url, const H
     responder.Send(MakeTextResponse(kStillWaitingStatus, "still fetching"));
   });
   // The timeout releases the request. Its worker then announces again, and is recorded only then.
-  misses_.Fetch(hash, {upstream_url},
+  misses_.Fetch(hash, ObjectClass::kPack, {upstream_url},
                 [this, hash, weak_request = std::weak_ptr(held_request), responder](
                     const StatusOr<HttpBody>& object, bool is_hit) {
                   const std::shared_ptr<HttpRequest> request = weak_request.lock();

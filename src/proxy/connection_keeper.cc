@@ -20,7 +20,10 @@ void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target)
     if (response.ok() && response->time_to_first_byte >= kMinWanRoundTrip) {
       HttpClientRequest request = probe;
       // If the probe had to connect, the pool is empty: the proxy or the upstream has just started.
-      if (target.warms_up && response->connect_time >= kMinWanRoundTrip) request.method = "GET";
+      if (target.padding_bytes > 0 && response->connect_time >= kMinWanRoundTrip) {
+        request.method = "GET";
+        request.range = {0, target.padding_bytes};
+      }
       for (int index = 0; index < target.connection_count; ++index) {
         client.Start(request, [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
       }

@@ -11,7 +11,7 @@ namespace zenith {
 struct ConnectionPoolTarget {
   std::string upstream_url;
   int connection_count = 0;
-  bool warms_up = false;  // New connections first carry kPaddingBytes each.
+  uint64_t padding_bytes = 0;  // What each new connection carries first; at most kPaddingBytes.
 };
 
 // A pack takes about nine round trips on a new connection, and under two on one that has carried as

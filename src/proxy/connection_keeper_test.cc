@@ -29,7 +29,7 @@ std::vector<std::string> RecordMethods(int round_trip_ms, int connect_ms, bool w
   RecordingClient client;
   client.response.time_to_first_byte = milliseconds(round_trip_ms);
   client.response.connect_time = milliseconds(connect_ms);
-  KeepConnectionsOpen(client, {"http://replica", 2, warms_up});
+  KeepConnectionsOpen(client, {"http://replica", 2, warms_up ? 1000U : 0U});
   return client.methods;
 }
 

@@ -5,11 +5,16 @@
 namespace zenith {
 namespace {
 
-// The window's bounds, in bandwidth-delay products. A pack takes 1.6 round trips on an idle path.
+// The window's bounds, in bandwidth-delay products.
 constexpr double kMaxGain = 3;
-constexpr double kMinGain = 1.5;
+constexpr double kMinGain = 1.25;
+// The starts of one window are spread over this many round trips.
+constexpr double kPacingRoundTrips = 1.25;
 // Even a tiny object takes a connection.
-constexpr uint64_t kMinReservedBytes = 512 * kKiB;
+constexpr uint64_t kMinReservedBytes = 768 * kKiB;
+// Beyond 1.5 windows, a fetch is likely to need a new connection, and then nine round trips. So
+// demand first waits this many for a used one.
+constexpr int kMaxDemandWaitRoundTrips = 4;
 constexpr uint64_t kMinDemandBytes = 32 * FetchWindow::kTypicalObjectBytes;
 constexpr std::chrono::minutes kRoundTripLifetime{10};
 // Shorter delays are noise of the two hosts rather than a queue on the path.
@@ -17,16 +22,29 @@ constexpr std::chrono::milliseconds kMinQueueDelay{5};
 
 }  // namespace
 
-bool FetchWindow::HasCapacity(MissPriority priority) const {
+MonotonicTime FetchWindow::GetEarliestStartTime(MissPriority priority,
+                                                MonotonicTime queue_time) const {
   if (priority == MissPriority::kHint) {
-    return reserved_bytes_ < window_bytes_ && fetch_count_ < kMaxFetches * 3 / 4;
+    const bool has_capacity = reserved_bytes_ < window_bytes_ && fetch_count_ < kMaxFetches * 3 / 4;
+    return has_capacity ? next_paced_start_time_ - kMinQueueDelay : MonotonicTime::max();
   }
-  return reserved_bytes_ < std::max(2 * window_bytes_, kMinDemandBytes) &&
-         fetch_count_ < kMaxFetches;
+  if (reserved_bytes_ >= std::max(2 * window_bytes_, kMinDemandBytes) ||
+      fetch_count_ >= kMaxFetches) {
+    return MonotonicTime::max();
+  }
+  const MonotonicTime paced_time = next_paced_start_time_ - kMinQueueDelay - round_trip_time_ / 2;
+  if (reserved_bytes_ + kMinReservedBytes <= window_bytes_ * 3 / 2) return paced_time;
+  return std::max(paced_time, queue_time + kMaxDemandWaitRoundTrips * round_trip_time_);
 }
 
-FetchWindow::Fetch FetchWindow::RecordStart(uint64_t expected_size, MonotonicTime now) {
-  const Fetch fetch{std::clamp(expected_size, kMinReservedBytes, kMinBytes), delivered_bytes_, now};
+FetchWindow::Fetch FetchWindow::RecordStart(uint64_t expected_size, MonotonicTime queue_time,
+                                            MonotonicTime now) {
+  const uint64_t size = std::min(expected_size, kMinBytes);
+  const Fetch fetch{std::max(size, kMinReservedBytes), delivered_bytes_, now, now - queue_time};
+  const double window_share = static_cast<double>(size) / static_cast<double>(window_bytes_);
+  next_paced_start_time_ =
+      std::max(next_paced_start_time_, now) +
+      std::chrono::duration_cast<Duration>(window_share * kPacingRoundTrips * round_trip_time_);
   reserved_bytes_ += fetch.reserved_bytes;
   ++fetch_count_;
   return fetch;
@@ -39,15 +57,17 @@ void FetchWindow::RecordDelivery(const Fetch& fetch, uint64_t size, Duration tim
     round_trip_time_ = time_to_first_byte;
     round_trip_expiry_ = now + kRoundTripLifetime;
   }
+  // An overestimated round trip, such as that of a paused upstream, must not delay later fetches.
+  next_paced_start_time_ = std::min(next_paced_start_time_, now + round_trip_time_);
   const double bytes_per_round_trip =
       static_cast<double>(delivered_bytes_ - fetch.delivered_bytes_at_start) *
       ToSeconds(round_trip_time_) / ToSeconds(std::max(now - fetch.start_time, Duration(1)));
   // A low rate alone may mean few requests or new connections, so the queue decides the direction.
   const Duration queue_delay = time_to_first_byte - round_trip_time_ - kMinQueueDelay;
   const double gain = static_cast<double>(window_bytes_) / std::max(bytes_per_round_trip, 1.0);
-  if (queue_delay < round_trip_time_ / 8 && gain < kMaxGain) {
-    window_bytes_ = std::min(window_bytes_ + size, kMaxBytes);
-  } else if (queue_delay > round_trip_time_ / 2 && gain > kMinGain) {
+  if (queue_delay < round_trip_time_ / 8 && gain < kMaxGain && fetch.wait_time > round_trip_time_) {
+    window_bytes_ = std::min(window_bytes_ + size / 4, kMaxBytes);
+  } else if (queue_delay > round_trip_time_ / 3 && gain > kMinGain) {
     window_bytes_ = std::max(window_bytes_ - std::min(size / 2, window_bytes_), kMinBytes);
   }
 }

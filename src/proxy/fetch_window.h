@@ -1,4 +1,4 @@
-// How many bytes may be in flight from one upstream.
+// Decides when the next fetch from one upstream may start.
 #pragma once
 
 #include <cstdint>
@@ -10,10 +10,10 @@ namespace zenith {
 
 enum class MissPriority { kDemand, kHint };
 
-// Grows until a queue forms on the path, and stays between 1.5 and 3 bandwidth-delay products. Less
-// leaves the link idle between requests. More gains no throughput, but delays demand behind hints
-// and spreads the traffic over connections whose congestion windows then stay small. Demand may use
-// twice the window. Not thread-safe.
+// Holds the queue on the path near a quarter of a round trip. A longer one gains no throughput,
+// delays demand behind hints, and loses packets, which costs a pack up to 15 round trips. For the
+// same reasons, fetches are paced: a window's worth starts over a round trip, not at once. Demand
+// may exceed both the window and the pacing rate. See journal/wan-connections.md. Not thread-safe.
 class FetchWindow {
  public:
   static constexpr uint64_t kTypicalObjectBytes = 2 * kMiB;
@@ -26,11 +26,14 @@ class FetchWindow {
     uint64_t reserved_bytes = 0;
     uint64_t delivered_bytes_at_start = 0;
     MonotonicTime start_time;
+    Duration wait_time{0};  // In the queue. The window grows only under a backlog.
   };
 
-  bool HasCapacity(MissPriority priority) const;
+  // For a fetch that has been queued since `queue_time`. MonotonicTime::max() means that another
+  // fetch must finish first.
+  MonotonicTime GetEarliestStartTime(MissPriority priority, MonotonicTime queue_time) const;
 
-  Fetch RecordStart(uint64_t expected_size, MonotonicTime now);
+  Fetch RecordStart(uint64_t expected_size, MonotonicTime queue_time, MonotonicTime now);
 
   // Call for a successful fetch, before RecordFinish.
   void RecordDelivery(const Fetch& fetch, uint64_t size, Duration time_to_first_byte,
@@ -48,6 +51,7 @@ class FetchWindow {
   uint64_t delivered_bytes_ = 0;
   Duration round_trip_time_{0};  // The shortest recent time to a first byte.
   MonotonicTime round_trip_expiry_;
+  MonotonicTime next_paced_start_time_;
 };
 
 }  // namespace zenith

@@ -23,13 +23,17 @@ double SimulateLink(double bytes_per_second) {
   std::deque<Transfer> transfers;
   MonotonicTime now = GetMonotonicTime();
   MonotonicTime link_idle_time = now;
-  for (int step = 0; step < 2000; ++step) {
-    while (window.HasCapacity(MissPriority::kHint)) {
+  for (int step = 0; step < 4000; ++step) {
+    const MonotonicTime start_time =
+        std::max(now, window.GetEarliestStartTime(MissPriority::kHint, {}));
+    if (transfers.empty() || start_time < transfers.front().first_byte_time + transfer_time) {
+      now = start_time;
       transfers.push_back(
-          {window.RecordStart(kSize, now), std::max(link_idle_time, now + milliseconds(100))});
+          {window.RecordStart(kSize, {}, now), std::max(link_idle_time, now + milliseconds(100))});
       link_idle_time = transfers.back().first_byte_time + transfer_time;
+      EXPECT_LE(window.GetEarliestStartTime(MissPriority::kDemand, now), now);
+      continue;
     }
-    EXPECT_TRUE(window.HasCapacity(MissPriority::kDemand));
     const auto [fetch, first_byte_time] = transfers.front();
     transfers.pop_front();
     now = first_byte_time + transfer_time;
@@ -40,17 +44,54 @@ double SimulateLink(double bytes_per_second) {
 }
 
 TEST(FetchWindowTest, FillsTheLinkWithAShortQueue) {
-  for (const double bytes_per_second : {30e6, 125e6, 1250e6}) {
-    EXPECT_NEAR(SimulateLink(bytes_per_second), 2.1, 0.9) << bytes_per_second;
+  EXPECT_NEAR(SimulateLink(30e6), 2.1, 0.9);
+  for (const double bytes_per_second : {125e6, 1250e6}) {
+    EXPECT_NEAR(SimulateLink(bytes_per_second), 1.4, 0.25) << bytes_per_second;
   }
 }
 
 TEST(FetchWindowTest, ASlowFetchOnAnEmptyPathDoesNotShrinkIt) {
   FetchWindow window;
   const MonotonicTime now = GetMonotonicTime();
-  window.RecordDelivery(window.RecordStart(kSize, now), kSize, milliseconds(100),
+  window.RecordDelivery(window.RecordStart(kSize, {}, now), kSize, milliseconds(100),
                         now + milliseconds(900));
   EXPECT_EQ(window.window_bytes(), FetchWindow::kInitialBytes);
+}
+
+void CompleteFetch(FetchWindow& window, Duration round_trip_time, MonotonicTime end_time) {
+  const MonotonicTime start_time = end_time - round_trip_time;
+  const FetchWindow::Fetch fetch = window.RecordStart(kSize, start_time, start_time);
+  window.RecordDelivery(fetch, kSize, round_trip_time, end_time);
+  window.RecordFinish(fetch);
+}
+
+TEST(FetchWindowTest, PacesHintsButNotASingleDemand) {
+  FetchWindow window;
+  const MonotonicTime now = GetMonotonicTime();
+  CompleteFetch(window, milliseconds(100), now);
+  window.RecordStart(kSize, now, now);
+  EXPECT_GT(window.GetEarliestStartTime(MissPriority::kHint, now), now);
+  EXPECT_LT(window.GetEarliestStartTime(MissPriority::kHint, now), now + milliseconds(20));
+  EXPECT_LE(window.GetEarliestStartTime(MissPriority::kDemand, now), now);
+}
+
+TEST(FetchWindowTest, StalledFetchesDelayDemandByFourRoundTrips) {
+  FetchWindow window;
+  MonotonicTime now = GetMonotonicTime();
+  CompleteFetch(window, milliseconds(100), now);
+  for (int index = 0; index < 20; ++index) window.RecordStart(kSize, now, now);
+  now += milliseconds(1000);
+  EXPECT_EQ(window.GetEarliestStartTime(MissPriority::kDemand, now), now + milliseconds(400));
+  EXPECT_EQ(window.GetEarliestStartTime(MissPriority::kHint, now), MonotonicTime::max());
+}
+
+TEST(FetchWindowTest, RecoversFromAnOverestimatedRoundTrip) {
+  FetchWindow window;
+  MonotonicTime now = GetMonotonicTime() + milliseconds(9000);
+  CompleteFetch(window, milliseconds(9000), now);
+  now += milliseconds(10);
+  CompleteFetch(window, milliseconds(10), now);
+  EXPECT_LE(window.GetEarliestStartTime(MissPriority::kHint, now), now + milliseconds(10));
 }
 
 }  // namespace

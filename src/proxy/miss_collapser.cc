@@ -16,6 +16,7 @@ using std::chrono::seconds;
 constexpr uint64_t kDemandRank = 0;
 // Hints are dropped beyond this. Requests are bounded by the server's connections.
 constexpr size_t kMaxPendingObjects = 32768;
+constexpr uint64_t kTypicalMetadataBytes = 32 * kKiB;
 constexpr size_t kMaxIdleSources = 64;
 // An attempt no longer holds back those for other routes once it has received less than
 // kMinProgressBytes in one kProgressInterval.
@@ -58,29 +59,38 @@ Status VerifyResult(const Hash& hash, const FetchRoute& route,
 struct MissCollapser::Attempt {
   enum class State { kDeferred, kQueued, kRunning, kStalled, kEnded };
 
-  const std::string& GetSourceUrl() const {
-    return route.sibling_url.empty() ? route.upstream_url : route.sibling_url;
+  SourceKey GetSourceKey() const {
+    return {route.sibling_url.empty() ? route.upstream_url : route.sibling_url, object_class};
   }
 
   Hash hash;
   FetchRoute route;
   uint64_t rank = kDemandRank;
+  ObjectClass object_class = ObjectClass::kPack;
   State state = State::kDeferred;
   std::vector<Callback> callbacks;
   std::shared_ptr<HttpCall> call;  // Set while bytes are expected.
+  MonotonicTime queue_time;        // When it got its present rank.
   FetchWindow::Fetch fetch;
   uint64_t watched_bytes = 0;
+  MonotonicTime creation_time = GetMonotonicTime();
 };
 
-MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client)
+MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* pack_client,
+                             HttpClient* metadata_client)
     : cache_(*cache),
-      client_(*client),
+      pack_client_(*pack_client),
+      metadata_client_(*metadata_client),
       pool_("proxy-store", std::max(4, GetCoreCount()), SIZE_MAX) {}
 
-void MissCollapser::Fetch(const Hash& hash, const FetchRoute& route, Callback callback) {
+void MissCollapser::Fetch(const Hash& hash, ObjectClass object_class, const FetchRoute& route,
+                          Callback callback) {
   const std::lock_guard lock(mutex_);
-  if (!pending_objects_.contains(hash) && cache_.Contains(hash)) {
-    pending_objects_[hash].is_loading = true;
+  const auto [object, is_new] = pending_objects_.try_emplace(hash, PendingObject{object_class});
+  if (is_new && object_class == ObjectClass::kMetadata)
+    object->second.expected_size = kTypicalMetadataBytes;
+  if (is_new && cache_.Contains(hash)) {
+    object->second.is_loading = true;
     pool_.Submit([this, hash] { LoadFromDisk(hash); });
   }
   JoinAttempt(hash, route, kDemandRank)->callbacks.push_back(std::move(callback));
@@ -93,7 +103,7 @@ void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const Ob
   std::erase_if(absent_objects, is_cached);  // In a storm that is usually all of them.
   if (absent_objects.empty()) return;
   const std::lock_guard lock(mutex_);
-  uint64_t rank = sources_[upstream_url].current_rank;
+  uint64_t rank = sources_[{upstream_url, ObjectClass::kPack}].current_rank;
   for (const ObjectRef& object : absent_objects) {
     if (pending_objects_.contains(object.hash) || is_cached(object)) continue;
     if (pending_objects_.size() < kMaxPendingObjects) {
@@ -113,10 +123,11 @@ void MissCollapser::Stop() {
 
 MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const FetchRoute& route,
                                                          uint64_t rank) {
-  std::vector<AttemptPointer>& attempts = pending_objects_[hash].attempts;
+  PendingObject& object = pending_objects_.at(hash);
+  std::vector<AttemptPointer>& attempts = object.attempts;
   const auto found = std::ranges::find(attempts, route, &Attempt::route);
   if (found == attempts.end()) {
-    attempts.push_back(std::make_shared<Attempt>(Attempt{hash, route, rank}));
+    attempts.push_back(std::make_shared<Attempt>(Attempt{hash, route, rank, object.object_class}));
     Enqueue(attempts.back());
     return attempts.back();
   }
@@ -134,7 +145,8 @@ void MissCollapser::Enqueue(const AttemptPointer& attempt) {
     return;
   }
   attempt->state = Attempt::State::kQueued;
-  sources_[attempt->GetSourceUrl()].queue.emplace(attempt->rank, attempt);
+  attempt->queue_time = GetMonotonicTime();
+  sources_[attempt->GetSourceKey()].queue.emplace(attempt->rank, attempt);
 }
 
 void MissCollapser::ResumeDeferredAttempts(const PendingObject& object) {
@@ -155,21 +167,40 @@ bool MissCollapser::MustDefer(const Attempt& attempt) const {
 
 void MissCollapser::StartQueuedAttempts() {
   if (is_stopped_) return;
-  for (auto& [url, source] : sources_) {
-    while (!source.queue.empty()) {
-      const uint64_t rank = source.queue.begin()->first;
-      if (!source.window.HasCapacity(rank == kDemandRank ? MissPriority::kDemand
-                                                         : MissPriority::kHint))
-        break;
-      const AttemptPointer attempt = source.queue.extract(source.queue.begin()).mapped().lock();
-      source.current_rank = std::max(source.current_rank, rank);
-      if (attempt && attempt->state == Attempt::State::kQueued) StartAttempt(attempt, source);
-    }
+  MonotonicTime wakeup_time = MonotonicTime::max();
+  for (auto& [key, source] : sources_)
+    wakeup_time = std::min(wakeup_time, StartDueAttempts(source));
+  if (wakeup_time < wakeup_time_) {
+    wakeup_time_ = wakeup_time;
+    pack_client_.Schedule(std::chrono::ceil<milliseconds>(wakeup_time - GetMonotonicTime()),
+                          [this, wakeup_time] {
+                            const std::lock_guard lock(mutex_);
+                            if (wakeup_time_ != wakeup_time)
+                              return;  // An earlier timer has replaced this one.
+                            wakeup_time_ = MonotonicTime::max();
+                            StartQueuedAttempts();
+                          });
   }
   if (sources_.size() > kMaxIdleSources) {
-    std::erase_if(sources_, [](const auto& item) { return item.second.window.IsIdle(); });
+    std::erase_if(sources_, [](const auto& item) {
+      return item.second.queue.empty() && item.second.window.IsIdle();
+    });
   }
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
+}
+
+MonotonicTime MissCollapser::StartDueAttempts(Source& source) {
+  for (; !source.queue.empty(); source.queue.erase(source.queue.begin())) {
+    const auto& [rank, weak_attempt] = *source.queue.begin();
+    const AttemptPointer attempt = weak_attempt.lock();
+    if (!attempt || attempt->state != Attempt::State::kQueued) continue;
+    const MonotonicTime start_time = source.window.GetEarliestStartTime(
+        rank == kDemandRank ? MissPriority::kDemand : MissPriority::kHint, attempt->queue_time);
+    if (start_time > GetMonotonicTime()) return start_time;
+    source.current_rank = std::max(source.current_rank, rank);
+    StartAttempt(attempt, source);
+  }
+  return MonotonicTime::max();
 }
 
 void MissCollapser::StartAttempt(const AttemptPointer& attempt, Source& source) {
@@ -181,17 +212,19 @@ void MissCollapser::StartAttempt(const AttemptPointer& attempt, Source& source) 
   (attempt->route.sibling_url.empty() ? metrics.upstream_fetches : metrics.sibling_fetches)
       .Increment();
   attempt->fetch = source.window.RecordStart(pending_objects_.at(attempt->hash).expected_size,
-                                             GetMonotonicTime());
+                                             attempt->queue_time, GetMonotonicTime());
   attempt->state = Attempt::State::kRunning;
+  HttpClient& client =
+      attempt->object_class == ObjectClass::kPack ? pack_client_ : metadata_client_;
   attempt->call =
-      client_.Start(MakeObjectRequest(attempt->hash, attempt->route),
-                    [this, attempt](StatusOr<HttpClientResponse> result) {
-                      pool_.Submit([this, attempt, result = std::move(result)]() mutable {
-                        FinishAttempt(attempt, std::move(result));
-                      });
-                    });
-  client_.Schedule(kProgressInterval,
-                   [this, weak = std::weak_ptr(attempt)] { WatchAttempt(weak); });
+      client.Start(MakeObjectRequest(attempt->hash, attempt->route),
+                   [this, attempt](StatusOr<HttpClientResponse> result) {
+                     pool_.Submit([this, attempt, result = std::move(result)]() mutable {
+                       FinishAttempt(attempt, std::move(result));
+                     });
+                   });
+  pack_client_.Schedule(kProgressInterval,
+                        [this, weak = std::weak_ptr(attempt)] { WatchAttempt(weak); });
 }
 
 void MissCollapser::LoadFromDisk(const Hash& hash) {
@@ -211,12 +244,18 @@ void MissCollapser::FinishAttempt(const AttemptPointer& attempt,
   const uint64_t size = result.ok() ? result->body.size() : 0;
   const Status status = VerifyResult(attempt->hash, attempt->route, result);
   if (status.ok()) {
+    LogDebug(
+        "fetched {} of {} bytes: queued {:.3f} s, connect {:.3f} s, first byte {:.3f} s, total "
+        "{:.3f} s",
+        attempt->hash, size, ToSeconds(attempt->fetch.start_time - attempt->creation_time),
+        ToSeconds(result->connect_time), ToSeconds(result->time_to_first_byte),
+        ToSeconds(result->total_time));
     DeliverObject(attempt->hash, cache_.Store(attempt->hash, std::move(result->body)), false);
   } else {
     FailAttempt(attempt, status);
   }
   const std::lock_guard lock(mutex_);
-  FetchWindow& window = sources_.at(attempt->GetSourceUrl()).window;
+  FetchWindow& window = sources_.at(attempt->GetSourceKey()).window;
   if (status.ok())
     window.RecordDelivery(attempt->fetch, size, result->time_to_first_byte, end_time);
   window.RecordFinish(attempt->fetch);
@@ -267,8 +306,8 @@ void MissCollapser::WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt) {
   if (!attempt || attempt->state != Attempt::State::kRunning) return;
   const uint64_t received_bytes = attempt->call->GetReceivedBytes();
   if (received_bytes - std::exchange(attempt->watched_bytes, received_bytes) >= kMinProgressBytes) {
-    return client_.Schedule(kProgressInterval,
-                            [this, weak_attempt] { WatchAttempt(weak_attempt); });
+    return pack_client_.Schedule(kProgressInterval,
+                                 [this, weak_attempt] { WatchAttempt(weak_attempt); });
   }
   attempt->state = Attempt::State::kStalled;
   ResumeDeferredAttempts(pending_objects_.at(attempt->hash));

@@ -29,6 +29,10 @@ struct FetchRoute {
   bool operator==(const FetchRoute&) const = default;
 };
 
+// Each class has its own connections and its own window. A burst of catalogs would otherwise occupy
+// the connections whose congestion windows fit a pack. A wrong class only costs time.
+enum class ObjectClass { kPack, kMetadata };
+
 // Requests for one object are grouped by route into attempts, of which one runs at a time. Its
 // success answers them all. Its failure answers only its own, since another replica may have the
 // object, and the next attempt starts. It also starts if the running one stalls.
@@ -36,16 +40,17 @@ struct FetchRoute {
 // An attempt at an upstream never waits for an attempt at a sibling, and a request to a sibling
 // names no further sibling. So proxies cannot wait for each other in a cycle.
 //
-// Thread-safe. Call Stop, then stop `client`, before destroying it.
+// Thread-safe. Call Stop, then stop both clients, before destroying it.
 class MissCollapser {
  public:
   // `is_hit` is true if the object was on disk after all. Must not block.
   using Callback = std::function<void(const StatusOr<HttpBody>& object, bool is_hit)>;
 
-  MissCollapser(ProxyCache* cache, HttpClient* client);
+  MissCollapser(ProxyCache* cache, HttpClient* pack_client, HttpClient* metadata_client);
 
   // Verifies the cached copy if there is one, and fetches the object otherwise. Never blocks.
-  void Fetch(const Hash& hash, const FetchRoute& route, Callback callback);
+  void Fetch(const Hash& hash, ObjectClass object_class, const FetchRoute& route,
+             Callback callback);
 
   // Queues the objects that are not cached, until the queue is full. Never blocks.
   void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects);
@@ -55,8 +60,10 @@ class MissCollapser {
  private:
   struct Attempt;
   using AttemptPointer = std::shared_ptr<Attempt>;
+  using SourceKey = std::pair<std::string, ObjectClass>;
 
   struct PendingObject {
+    ObjectClass object_class = ObjectClass::kPack;
     uint64_t expected_size = FetchWindow::kTypicalObjectBytes;
     bool is_loading = false;  // From the disk; attempts wait for the result.
     std::vector<AttemptPointer> attempts;
@@ -77,6 +84,8 @@ class MissCollapser {
   void ResumeDeferredAttempts(const PendingObject& object);
   bool MustDefer(const Attempt& attempt) const;
   void StartQueuedAttempts();
+  // Returns when the next queued attempt is due.
+  MonotonicTime StartDueAttempts(Source& source);
   void StartAttempt(const AttemptPointer& attempt, Source& source);
 
   void LoadFromDisk(const Hash& hash);
@@ -86,11 +95,13 @@ class MissCollapser {
   void WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt);
 
   ProxyCache& cache_;
-  HttpClient& client_;
+  HttpClient& pack_client_;
+  HttpClient& metadata_client_;
 
   std::mutex mutex_;  // Guards the members below, except for `pool_`, and every Attempt.
   absl::flat_hash_map<Hash, PendingObject> pending_objects_;
-  std::map<std::string, Source> sources_;
+  std::map<SourceKey, Source> sources_;
+  MonotonicTime wakeup_time_ = MonotonicTime::max();  // Of the timer for StartQueuedAttempts.
   MonotonicTime last_warning_time_;
   bool is_stopped_ = false;
 

@@ -17,7 +17,10 @@
 namespace zenith {
 namespace {
 
-constexpr int kWarmConnectionCount = 12;
+// As many as demand may use under the initial FetchWindow.
+constexpr int kPackConnectionCount = 12;
+constexpr int kMetadataConnectionCount = 32;
+constexpr uint64_t kMetadataPaddingBytes = 48 * kKiB;
 constexpr uint64_t kMinSpreadBytes = 64 * kKiB;  // Less is not worth a second request.
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
@@ -25,17 +28,22 @@ constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 class SiteProxy final : public Proxy {
  public:
   SiteProxy(const ProxyOptions& options, std::unique_ptr<DiskCache> disk_cache,
-            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> object_client)
+            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> pack_client,
+            std::unique_ptr<HttpClient> metadata_client)
       : allow_list_(options.allowed_upstreams),
         hot_objects_(options.hot_bytes_per_second),
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
-        object_client_(std::move(object_client)) {
+        pack_client_(std::move(pack_client)),
+        metadata_client_(std::move(metadata_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     for (const Url& upstream : options.allowed_upstreams) {
       KeepConnectionsOpen(*client_, {upstream.ToString()});
-      KeepConnectionsOpen(*object_client_, {upstream.ToString(), kWarmConnectionCount,
-                                            options.warms_up_connections});
+      const bool warms_up = options.warms_up_connections;
+      KeepConnectionsOpen(
+          *pack_client_, {upstream.ToString(), kPackConnectionCount, warms_up ? kPaddingBytes : 0});
+      KeepConnectionsOpen(*metadata_client_, {upstream.ToString(), kMetadataConnectionCount,
+                                              warms_up ? kMetadataPaddingBytes : 0});
     }
     ReportCacheMetrics({});
   }
@@ -45,7 +53,8 @@ class SiteProxy final : public Proxy {
     manifests_.Stop();
     misses_.Stop();
     client_->Stop();
-    object_client_->Stop();
+    pack_client_->Stop();
+    metadata_client_->Stop();
   }
 
   Status Listen(const ProxyOptions& options) {
@@ -138,7 +147,10 @@ class SiteProxy final : public Proxy {
     FetchRoute route{std::move(upstream_url), "", bypasses_caches};
     const auto owner = std::ranges::find(sibling_urls_, request.headers.Get(kOwnerHeader));
     if (owner != sibling_urls_.end() && !bypasses_caches) route.sibling_url = *owner;
-    misses_.Fetch(hash, route,
+    // Workers request ranges of packs, and all other objects whole.
+    const ObjectClass object_class =
+        request.headers.Contains("Range") ? ObjectClass::kPack : ObjectClass::kMetadata;
+    misses_.Fetch(hash, object_class, route,
                   [this, hash, headers = request.headers, responder](
                       const StatusOr<HttpBody>& object, bool is_hit) {
                     if (!object.ok()) metrics_.errors.Increment();
@@ -204,10 +216,11 @@ class SiteProxy final : public Proxy {
   std::atomic<int> status_request_count_{0};
   ProxyCache cache_;
   const std::unique_ptr<HttpClient> client_;
-  // A pool of its own, so that no long poll occupies a connection that has left slow start.
-  const std::unique_ptr<HttpClient> object_client_;
+  // Separate pools, so that no long poll occupies a connection that has left slow start.
+  const std::unique_ptr<HttpClient> pack_client_;
+  const std::unique_ptr<HttpClient> metadata_client_;
   ManifestCache manifests_{client_.get()};
-  MissCollapser misses_{&cache_, object_client_.get()};
+  MissCollapser misses_{&cache_, pack_client_.get(), metadata_client_.get()};
   AnnouncementHandler announcements_{&cache_, &misses_};
   std::unique_ptr<HttpServer> server_;
 };
@@ -220,9 +233,10 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
                                                        .max_entries = 14'000'000}));
   const HttpClientOptions client_options{.max_idle_connections = 1024, .ca_file = options.ca_file};
   ZENITH_ASSIGN_OR_RETURN(auto client, HttpClient::Create(client_options));
-  ZENITH_ASSIGN_OR_RETURN(auto object_client, HttpClient::Create(client_options));
+  ZENITH_ASSIGN_OR_RETURN(auto pack_client, HttpClient::Create(client_options));
+  ZENITH_ASSIGN_OR_RETURN(auto metadata_client, HttpClient::Create(client_options));
   auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client),
-                                           std::move(object_client));
+                                           std::move(pack_client), std::move(metadata_client));
   ZENITH_RETURN_IF_ERROR(proxy->Listen(options));
   return proxy;
 }

@@ -146,7 +146,7 @@ TEST_F(ProxyTest, DemandOvertakesQueuedHintsWhichAreAllFetchedOnce) {
   hints.push_back(MakeObjectRef(content_));
   EXPECT_EQ(SendHints(first_, hints), 202);
   EXPECT_EQ(SendHints(first_, hints), 202);
-  EXPECT_TRUE(Get(first_.url() + path_).body == content_);
+  EXPECT_EQ(StartRequest({.url = first_.url() + path_, .range = {{2, 3}}}).get().body, "234");
   EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(hints[FetchWindow::kMaxFetches].hash)), 0);
 
   for (size_t index = 0; index + 1 < hints.size(); ++index) first_.AddObject(std::to_string(index));
@@ -156,6 +156,21 @@ TEST_F(ProxyTest, DemandOvertakesQueuedHintsWhichAreAllFetchedOnce) {
   }));
   for (const PrefetchHint& hint : hints)
     EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(hint.hash)), 1);
+}
+
+TEST_F(ProxyTest, PendingCatalogsDoNotBlockAPack) {
+  std::vector<std::future<HttpClientResponse>> responses;
+  std::vector<std::string> paths;
+  for (int index = 0; index < 100; ++index) {
+    paths.push_back(MakeObjectUrlPath(ComputeHash(std::to_string(index))));
+    first_.HoldRequests(paths.back());
+    responses.push_back(StartRequest({.url = first_.url() + paths.back()}));
+  }
+  const auto is_held = [&](const std::string& path) { return first_.CountHeldRequests(path) > 0; };
+  EXPECT_TRUE(WaitUntil([&] { return std::ranges::count_if(paths, is_held) >= 80; }));
+  EXPECT_EQ(StartRequest({.url = first_.url() + path_, .range = {{2, 3}}}).get().body, "234");
+  for (int index = 0; index < 100; ++index) first_.AddObject(std::to_string(index));
+  for (auto& response : responses) EXPECT_EQ(response.get().status, 200);
 }
 
 TEST_F(ProxyTest, FillsAHotObjectFromAListedOwnerAndFallsBackToTheUpstream) {
