@@ -19,10 +19,8 @@ std::string EncodeCatalog(const Listing& listing);
 // Returns the top listing, which is not empty.
 StatusOr<ListingPtr> DecodeCatalog(std::string_view bytes);
 
-// A root catalog holds one entry of any type, renamed to kRootEntryName. The root of a revision is
-// a directory.
-std::string EncodeRootCatalog(Entry root);
-// Returns that entry, or kDataLoss if `top_listing` is not that of a root catalog.
+// A root catalog holds one entry of any type, named kRootEntryName; that of a revision is a
+// directory. Returns that entry, or kDataLoss if `top_listing` is not that of a root catalog.
 StatusOr<EntryPtr> GetRootEntry(const ListingPtr& top_listing);
 
 std::string EncodeExtentPage(std::span<const Extent> extents);

@@ -139,11 +139,6 @@ std::string EncodeCatalog(const Listing& listing) {
   return encoder.Finish(kCatalogMagic);
 }
 
-std::string EncodeRootCatalog(Entry root) {
-  root.name = kRootEntryName;
-  return EncodeCatalog(*Listing::FromEntries({std::move(root)}));
-}
-
 std::string EncodeExtentPage(std::span<const Extent> extents) {
   CatalogEncoder encoder;
   encoder.WriteExtentPage(extents);

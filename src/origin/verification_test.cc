@@ -24,9 +24,9 @@ class VerificationTest : public OriginTest {
   }
 
   ObjectRef AddUncheckedRoot(ListingPtr listing) {
-    Entry root = MakeDirectoryEntry("root");
+    Entry root = MakeDirectoryEntry(std::string(kRootEntryName));
     root.listing = std::move(listing);
-    return upload_.AddCatalog(EncodeRootCatalog(root));
+    return upload_.AddCatalog(EncodeCatalog(*Listing::FromEntries({root})));
   }
 
   Shard AddShard(std::vector<Entry> entries) {

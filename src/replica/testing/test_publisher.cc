@@ -1,5 +1,6 @@
 #include "replica/testing/test_publisher.h"
 
+#include "catalog/listing_builder.h"
 #include "format/catalog_codec.h"
 #include "replica/integrity_check.h"
 
@@ -44,7 +45,7 @@ std::string TestPublisher::Publish(const std::map<std::string, int>& releases, b
   Manifest manifest;
   manifest.repository_name = "test";
   manifest.revision = next_revision_++;
-  manifest.root = WriteObject(writer, EncodeRootCatalog(root)).value();
+  manifest.root = WriteRootCatalog(writer, root).value();
   manifest.key_list = key_list_;
   if (!keep_history) index_ = RevisionIndex::CreateEmpty(reader_);
   ZENITH_CHECK(index_.AddRevision(writer, {manifest.revision, manifest.root}).ok());
