@@ -175,7 +175,12 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
     return std::vector<Reference>();
   }
   ZENITH_RETURN_IF_ERROR(bytes.status());
-  return ListReferences(reference.kind, *bytes);
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Reference> children, ListReferences(reference.kind, *bytes));
+  // The walker starts a thread per child, which costs far more than finding that a pack is present.
+  std::erase_if(children, [this](const Reference& child) {
+    return child.kind == ObjectKind::kPack && objects_->Contains(child.object).value_or(false);
+  });
+  return children;
 }
 
 Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
