@@ -1,11 +1,33 @@
 #include "catalog/tree_diff.h"
 
+#include <optional>
+
 #include "catalog/listing_cursor.h"
+#include "catalog/shard_prefetcher.h"
 
 namespace zenith {
 namespace {
 
 ListingPtr GetListing(const Entry* entry) { return entry == nullptr ? nullptr : entry->listing; }
+
+// The prefetchers of the two trees. A tree without a root listing has none.
+struct Prefetchers {
+  void Start(const TreeReader& reader, const ListingPtr& old_root, const ListingPtr& new_root) {
+    if (old_root != nullptr) old_tree.emplace(reader, *old_root);
+    if (new_root != nullptr) new_tree.emplace(reader, *new_root);
+    if (!old_tree || !new_tree) return;
+    old_tree->ExcludeShardsOf(*new_tree);
+    new_tree->ExcludeShardsOf(*old_tree);
+  }
+
+  std::optional<ShardPrefetcher> old_tree;
+  std::optional<ShardPrefetcher> new_tree;
+};
+
+Status EnterShard(ListingCursor& cursor, std::optional<ShardPrefetcher>& prefetcher) {
+  if (prefetcher) ZENITH_RETURN_IF_ERROR(prefetcher->PrepareShard(*cursor.GetShard()));
+  return cursor.EnterShard();
+}
 
 // Yields the differing children of two directories.
 class ListingDiff {
@@ -17,8 +39,11 @@ class ListingDiff {
     bool IsEnd() const { return old_entry == nullptr && new_entry == nullptr; }
   };
 
-  ListingDiff(const TreeReader& reader, const Entry* old_directory, const Entry* new_directory)
-      : old_(reader, GetListing(old_directory)), new_(reader, GetListing(new_directory)) {}
+  ListingDiff(const TreeReader& reader, Prefetchers& prefetchers, const Entry* old_directory,
+              const Entry* new_directory)
+      : prefetchers_(prefetchers),
+        old_(reader, GetListing(old_directory)),
+        new_(reader, GetListing(new_directory)) {}
 
   // The entries stay valid until the next call.
   StatusOr<Difference> FindNext() {
@@ -54,13 +79,14 @@ class ListingDiff {
         new_.Advance();
       } else if (new_shard == nullptr ||
                  (old_shard != nullptr && old_shard->level >= new_shard->level)) {
-        ZENITH_RETURN_IF_ERROR(old_.EnterShard());
+        ZENITH_RETURN_IF_ERROR(EnterShard(old_, prefetchers_.old_tree));
       } else {
-        ZENITH_RETURN_IF_ERROR(new_.EnterShard());
+        ZENITH_RETURN_IF_ERROR(EnterShard(new_, prefetchers_.new_tree));
       }
     }
   }
 
+  Prefetchers& prefetchers_;
   ListingCursor old_;
   ListingCursor new_;
   Difference current_;
@@ -69,8 +95,12 @@ class ListingDiff {
 }  // namespace
 
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
-                 DiffVisitor visit) {
+                 DiffVisitor visit, CatalogLoading loading) {
   if (old_root == new_root || (old_root && new_root && *old_root == *new_root)) return OkStatus();
+  Prefetchers prefetchers;
+  if (loading == CatalogLoading::kParallel) {
+    prefetchers.Start(reader, GetListing(old_root), GetListing(new_root));
+  }
   TreePath path;
   std::vector<ListingDiff> stack;  // One level for each directory of `path`, and one for the root.
   for (ListingDiff::Difference difference{old_root, new_root};;) {
@@ -80,7 +110,7 @@ Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* n
       const auto [old_entry, new_entry] = difference;
       if (!stack.empty()) path.push_back((old_entry != nullptr ? old_entry : new_entry)->name);
       ZENITH_ASSIGN_OR_RETURN(const bool descends, visit(path, old_entry, new_entry));
-      if (descends) stack.emplace_back(reader, old_entry, new_entry);
+      if (descends) stack.emplace_back(reader, prefetchers, old_entry, new_entry);
     }
     if (stack.empty()) return OkStatus();
     path.resize(stack.size() - 1);

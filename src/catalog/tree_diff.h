@@ -10,11 +10,14 @@ namespace zenith {
 using DiffVisitor = absl::FunctionRef<StatusOr<bool>(const TreePath& path, const Entry* old_entry,
                                                      const Entry* new_entry)>;
 
+// kParallel loads the differing catalogs ahead of the visitor, and suits one that always descends.
+enum class CatalogLoading { kOnDemand, kParallel };
+
 // Visits, parents first, every path whose entries are not equal, starting with the empty path.
 // That includes directories that differ only below, and files whose content only moved to other
 // blocks; HaveSameAttributesAndContent tells those apart. With a null `old_root` it walks the whole
 // of `new_root`. The cost follows the difference.
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
-                 DiffVisitor visit);
+                 DiffVisitor visit, CatalogLoading loading = CatalogLoading::kOnDemand);
 
 }  // namespace zenith

@@ -1,5 +1,6 @@
 // Checks the builder, reader, editor and diff against a model: a map from path to entry.
 #include <map>
+#include <thread>
 
 #include "base/testing/status_matchers.h"
 #include "catalog/testing/memory_object_store.h"
@@ -79,14 +80,16 @@ class TreeTest : public ::testing::Test {
 
   void ExpectDiffTransforms(const Entry& old_root, Model model, const Entry& new_root,
                             const Model& expected) {
-    EXPECT_OK(DiffTrees(reader_, &old_root, &new_root,
-                        [&](const TreePath& path, const Entry*, const Entry* entry) {
-                          model.erase(path);
-                          if (entry == nullptr) return true;
-                          model[path] = *entry;
-                          if (entry->is_directory()) model[path].listing = Listing::FromEntries({});
-                          return true;
-                        }));
+    EXPECT_OK(DiffTrees(
+        reader_, &old_root, &new_root,
+        [&](const TreePath& path, const Entry*, const Entry* entry) {
+          model.erase(path);
+          if (entry == nullptr) return true;
+          model[path] = *entry;
+          if (entry->is_directory()) model[path].listing = Listing::FromEntries({});
+          return true;
+        },
+        CatalogLoading::kParallel));
     EXPECT_TRUE(model == expected);
   }
 
@@ -163,6 +166,29 @@ TEST_F(TreeTest, HugeDirectoryIsSplitAndCheapToSearchEditAndCompare) {
   EXPECT_EQ(difference_count, 1);
   EXPECT_LT(store_.loaded_bytes(), 400 * kKiB);
   EXPECT_TRUE(*editor_.Remove(edited, TreePath{"0123457"}) == root);
+}
+
+TEST_F(TreeTest, ParallelDiffLoadsTheSameCatalogsAsSerialDiffOnOtherThreads) {
+  const Entry root = BuildFlatDirectory(200'000);
+  Entry edited = root;
+  for (const char* name : {"0000001", "0123457", "0200001", "0399997"}) {
+    ASSERT_OK_AND_ASSIGN(edited, editor_.Put(edited, TreePath{name}, Entry()));
+  }
+  const std::thread::id caller_id = std::this_thread::get_id();
+  const auto measure_loaded_bytes = [&](const Entry* old_root, CatalogLoading loading) {
+    const TreeReader reader([&](const ObjectRef& object) {
+      EXPECT_EQ(std::this_thread::get_id() == caller_id, loading == CatalogLoading::kOnDemand);
+      return store_.GetLoader()(object);
+    });
+    const uint64_t initial_bytes = store_.loaded_bytes();
+    const auto descend = [](const TreePath&, const Entry*, const Entry*) { return true; };
+    EXPECT_OK(DiffTrees(reader, old_root, &edited, descend, loading));
+    return store_.loaded_bytes() - initial_bytes;
+  };
+  for (const Entry* old_root : std::vector<const Entry*>{nullptr, &root}) {
+    EXPECT_EQ(measure_loaded_bytes(old_root, CatalogLoading::kParallel),
+              measure_loaded_bytes(old_root, CatalogLoading::kOnDemand));
+  }
 }
 
 TEST_F(TreeTest, ShrunkenDirectoryIsInlinedAgain) {

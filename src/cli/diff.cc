@@ -90,7 +90,8 @@ Status RunDiff(const DiffOptions& options) {
         ZENITH_RETURN_IF_ERROR(PrintChange(path, old_entry, new_entry, options.json, printer));
         return !options.is_brief ||
                (old_entry != nullptr && new_entry != nullptr && old_entry->type == new_entry->type);
-      }));
+      },
+      options.is_brief ? CatalogLoading::kOnDemand : CatalogLoading::kParallel));
   return printer.Finish();
 }
 

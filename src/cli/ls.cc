@@ -64,7 +64,8 @@ Status RunList(const ListOptions& options) {
         const std::string name = path.empty() ? entry->name : FormatTreePath(path).substr(1);
         ZENITH_RETURN_IF_ERROR(PrintEntry(options, name, *entry, printer));
         return options.is_recursive;
-      }));
+      },
+      options.is_recursive ? CatalogLoading::kParallel : CatalogLoading::kOnDemand));
   return printer.Finish();
 }
 

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "catalog/listing_cursor.h"
+#include "catalog/shard_prefetcher.h"
 #include "publish/publish_stats.h"
-#include "publish/shard_prefetcher.h"
 #include "publish/source.h"
 
 namespace zenith {

@@ -1,4 +1,4 @@
-#include "publish/shard_prefetcher.h"
+#include "catalog/shard_prefetcher.h"
 
 #include <algorithm>
 #include <memory>
@@ -21,27 +21,32 @@ Status ShardPrefetcher::PrepareShard(const Shard& shard) {
   }
   if (!upcoming_shards_.empty()) {
     StartLoads();
-    upcoming_shards_.front().loaded.wait();
+    if (const auto& loaded = upcoming_shards_.front().loaded; loaded.valid()) loaded.wait();
     upcoming_shards_.pop_front();
   }
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, reader_.LoadShard(shard));
   AddShards(*listing);
-  StartLoads();
+  // The common shards are known only after the other tree has entered its corresponding shard.
+  if (other_tree_ == nullptr) StartLoads();
   return OkStatus();
 }
 
 void ShardPrefetcher::AddShards(const Listing& listing) {
-  std::for_each(listing.shards().rbegin(), listing.shards().rend(),
-                [this](const Shard& shard) { upcoming_shards_.push_front({.shard = shard}); });
+  std::for_each(listing.shards().rbegin(), listing.shards().rend(), [this](const Shard& shard) {
+    upcoming_shards_.push_front({.shard = shard});
+    found_catalogs_.insert(shard.catalog.hash);
+  });
   std::for_each(listing.entries().rbegin(), listing.entries().rend(), [this](const Entry& entry) {
     if (entry.is_directory()) AddShards(*entry.listing);
   });
 }
 
 void ShardPrefetcher::StartLoads() {
-  const size_t count = std::min<size_t>(upcoming_shards_.size(), kPrefetchCount);
-  for (size_t index = 0; index < count; ++index) {
-    UpcomingShard& upcoming = upcoming_shards_[index];
+  int load_count = 0;
+  for (UpcomingShard& upcoming : upcoming_shards_) {
+    const Hash& hash = upcoming.shard.catalog.hash;
+    if (other_tree_ != nullptr && other_tree_->found_catalogs_.contains(hash)) continue;
+    if (++load_count > kPrefetchCount) return;
     if (upcoming.loaded.valid()) continue;
     auto loaded = std::make_shared<std::promise<void>>();
     upcoming.loaded = loaded->get_future();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <future>
 
@@ -14,6 +16,10 @@ class ShardPrefetcher {
  public:
   // The walk starts in `listing`.
   ShardPrefetcher(const TreeReader& reader, const Listing& listing);
+
+  // For a comparison of two trees, which skips their common shards: loads none that `other`, the
+  // prefetcher of the other tree, has found too. `other` must outlive the calls of PrepareShard.
+  void ExcludeShardsOf(const ShardPrefetcher& other) { other_tree_ = &other; }
 
   // Call it before the walk enters `shard`. The shards that the walk has skipped are forgotten.
   Status PrepareShard(const Shard& shard);
@@ -30,6 +36,8 @@ class ShardPrefetcher {
 
   const TreeReader& reader_;
   std::deque<UpcomingShard> upcoming_shards_;
+  absl::flat_hash_set<Hash> found_catalogs_;
+  const ShardPrefetcher* other_tree_ = nullptr;
   ThreadPool pool_;
 };
 
