@@ -9,6 +9,7 @@ import pytest
 
 from harness import Cluster
 from harness.browsing import run_reader_command
+from harness.counting_server import CountingServer
 from harness.processes import run_zenith
 from harness.trees import write_tree
 
@@ -73,6 +74,28 @@ def test_ls_lists_directories_files_and_symlinks(cluster):
 def test_cat_reads_any_revision_and_follows_symlinks(cluster):
     assert read_lines(cluster, "cat", "sw/edited", "/sw/retyped/a\nb") == ["2n"]
     assert read_lines(cluster, "cat", "sw/edited", "--tag", "first") == ["1"]
+
+
+@pytest.mark.sanitizers
+def test_cat_fetches_a_pack_once_for_all_its_files(cluster):
+    contents = {f"file{index}": str(index) * index for index in reversed(range(200))}
+    cluster.publish(contents, "small")
+    paths = [f"small/{name}" for name in contents]
+    with CountingServer(cluster.origin.directory) as server:
+        output = run_zenith("cat", server.url, *paths, "--trust", cluster.trust_key).stdout
+        # A slow response may cause a hedged request.
+        assert sum(server.get_object_request_counts().values()) < 20
+    assert output == "".join(contents.values())
+
+
+@pytest.mark.sanitizers
+def test_cat_keeps_the_order_across_windows_up_to_an_absent_file(cluster):
+    content = random.Random(3).randbytes(70 << 20)
+    cluster.publish({"data": content}, "large")
+    paths = ["sw/same", "large/data", "sw/edited", "sw/absent", "sw/same"]
+    result = run_reader_command(cluster, "cat", *paths, text=False, expected_exit_code=1)
+    assert result.stdout == b"s" + content + b"2"
+    assert b'"sw/absent": no such file' in result.stderr
 
 
 def test_errors_name_their_cause(cluster):

@@ -14,12 +14,7 @@ Status RunCat(const CatOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
                                                                       options.browse.trusted_root));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, LoadSelectedRoot(*browser, options.browse));
-  for (const std::string& path : options.paths) {
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr file,
-                            browser->ResolvePath(root, path, /*follow_last=*/true));
-    if (!file->is_file()) return InvalidArgumentError("{} is a directory", Quote(path));
-    ZENITH_RETURN_IF_ERROR(AddContext(browser->ReadContent(*file, WriteOutput), Quote(path)));
-  }
+  ZENITH_RETURN_IF_ERROR(browser->ReadFiles(root, options.paths, WriteOutput));
   return FlushOutput();
 }
 

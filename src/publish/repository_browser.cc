@@ -1,62 +1,14 @@
 #include "publish/repository_browser.h"
 
-#include <algorithm>
-#include <future>
-#include <map>
 #include <vector>
 
 #include "fetch/latest_manifest.h"
+#include "publish/content_streamer.h"
 
 namespace zenith {
 namespace {
 
 constexpr int kMaxSymlinkCount = 40;
-constexpr uint64_t kReadWindowBytes = 32 * kMiB;
-
-using BlockFetches = std::map<BlockRef, std::shared_future<StatusOr<FetchedBytes>>>;
-
-// Starts one fetch for each run of adjacent blocks that `extents` use.
-BlockFetches StartBlockFetches(Fetcher& fetcher, const std::vector<FileExtent>& extents) {
-  BlockFetches fetches;
-  for (const auto& [file_offset, extent] : extents) {
-    if (extent.block) fetches.try_emplace(*extent.block);
-  }
-  for (auto next = fetches.begin(); next != fetches.end();) {
-    auto promise = std::make_shared<std::promise<StatusOr<FetchedBytes>>>();
-    const auto result = promise->get_future().share();
-    const ObjectRef pack = next->first.pack;
-    std::vector<BlockRange> run;
-    for (uint64_t offset = next->first.pack_offset;
-         next != fetches.end() && next->first.pack == pack && next->first.pack_offset == offset;
-         ++next) {
-      run.push_back({offset, next->first.stored_size, next->first.hash});
-      offset += next->first.stored_size;
-      next->second = result;
-    }
-    fetcher.FetchBlocks(
-        pack, std::move(run), FetchPriority::kDemand,
-        [promise](const StatusOr<FetchedBytes>& bytes) { promise->set_value(bytes); });
-  }
-  return fetches;
-}
-
-Status WriteExtent(const Extent& extent, const BlockFetches& fetches,
-                   absl::FunctionRef<Status(std::string_view)> write) {
-  if (!extent.block) {
-    const std::string zeros(std::min(extent.length, kMiB), '\0');
-    for (uint64_t offset = 0; offset < extent.length; offset += zeros.size()) {
-      ZENITH_RETURN_IF_ERROR(write(std::string_view(zeros).substr(0, extent.length - offset)));
-    }
-    return OkStatus();
-  }
-  const BlockRef& block = *extent.block;
-  ZENITH_ASSIGN_OR_RETURN(const FetchedBytes fetched, StatusOr(fetches.at(block).get()));
-  const std::string_view stored =
-      std::string_view(*fetched.bytes)
-          .substr(block.pack_offset - fetched.offset, block.stored_size);
-  ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
-  return write(std::string_view(content).substr(extent.block_offset, extent.length));
-}
 
 // Adds the components of `path` to `names`, whose last element is the next to look up.
 void PushComponents(std::string_view path, std::vector<std::string>& names) {
@@ -138,18 +90,20 @@ StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::str
   return ancestors.back();
 }
 
-Status RepositoryBrowser::ReadContent(const Entry& file,
-                                      absl::FunctionRef<Status(std::string_view)> write) const {
-  for (uint64_t offset = 0; offset < file.size;) {
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
-                            reader_.GetExtents(file, offset, kReadWindowBytes));
-    const BlockFetches fetches = StartBlockFetches(*fetcher_, extents);
-    for (const auto& [file_offset, extent] : extents) {
-      ZENITH_RETURN_IF_ERROR(WriteExtent(extent, fetches, write));
-      offset += extent.length;
+Status RepositoryBrowser::ReadFiles(const EntryPtr& root, std::span<const std::string> paths,
+                                    absl::FunctionRef<Status(std::string_view)> write) const {
+  std::vector<StreamedFile> files;
+  const auto resolve_paths = [&]() -> Status {
+    for (const std::string& path : paths) {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, ResolvePath(root, path, /*follow_last=*/true));
+      if (!file->is_file()) return InvalidArgumentError("{} is a directory", Quote(path));
+      files.push_back({path, *file});
     }
-  }
-  return OkStatus();
+    return OkStatus();
+  };
+  Status resolution_status = resolve_paths();
+  ZENITH_RETURN_IF_ERROR(StreamContent(*fetcher_, reader_, files, write));
+  return resolution_status;
 }
 
 }  // namespace zenith

@@ -34,8 +34,9 @@ class RepositoryBrowser {
   StatusOr<EntryPtr> ResolvePath(const EntryPtr& root, std::string_view path,
                                  bool follow_last) const;
 
-  // Passes the content of `file` to `write`, in order. It fetches up to 32 MiB at once.
-  Status ReadContent(const Entry& file, absl::FunctionRef<Status(std::string_view)> write) const;
+  // Passes the content of the files at `paths` to `write`, in order, up to the first error.
+  Status ReadFiles(const EntryPtr& root, std::span<const std::string> paths,
+                   absl::FunctionRef<Status(std::string_view)> write) const;
 
  private:
   RepositoryBrowser(std::unique_ptr<Fetcher> fetcher, Manifest manifest);

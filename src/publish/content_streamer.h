@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "catalog/tree_reader.h"
+#include "fetch/fetcher.h"
+
+namespace zenith {
+
+struct StreamedFile {
+  std::string path;  // For error messages.
+  Entry entry;
+};
+
+// Passes the verified content of `files` to `write`, in order and on the calling thread, up to the
+// first error. Blocks are fetched and decompressed in parallel, across file boundaries, in two
+// windows of about 64 MiB of packs and content.
+Status StreamContent(Fetcher& fetcher, const TreeReader& reader,
+                     std::span<const StreamedFile> files,
+                     absl::FunctionRef<Status(std::string_view)> write);
+
+}  // namespace zenith
