@@ -60,7 +60,8 @@ class PeerFetcher final : public Fetcher {
                      FetchPriority priority, BytesCallback callback) {
     ++transfer_count_;
     std::make_shared<PeerTransfer>(
-        PeerContext{*fallback_, *http_, *server_, health_}, object, std::move(blocks), priority,
+        PeerContext{*fallback_, *http_, *server_, health_, affinity_}, object, std::move(blocks),
+        priority,
         [this, callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
           --transfer_count_;
           callback(result);
@@ -69,6 +70,7 @@ class PeerFetcher final : public Fetcher {
   }
 
   PeerHealth health_;
+  PeerAffinity affinity_;
   std::atomic<int> transfer_count_{0};
   const std::unique_ptr<PeerServer> server_;
   const std::unique_ptr<HttpClient> http_;

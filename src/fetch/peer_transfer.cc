@@ -45,6 +45,15 @@ PeerTransfer::PeerTransfer(PeerContext context, const ObjectRef& object,
 
 void PeerTransfer::Start() {
   download_ = context_.server.BeginDownload(blocks_);
+  const MonotonicTime now = GetMonotonicTime();
+  std::optional<std::string> address = context_.affinity.FindPeer(object_.hash, now);
+  if (!address || context_.health.IsAvoided(*address, now)) return StartAnnouncing();
+  peer_addresses_.push_back(*std::move(address));
+  SendPeerRequest(kSilenceTimeout);
+}
+
+void PeerTransfer::StartAnnouncing() {
+  is_announced_ = true;
   deadline_ = GetMonotonicTime() + kMaxAnnounceTime;
   Announce();
 }
@@ -83,7 +92,7 @@ void PeerTransfer::HandleAnnouncement(const StatusOr<HttpClientResponse>& respon
       peer_addresses_.push_back(address->ToString());
     }
   }
-  deadline_ = GetMonotonicTime() + kMaxPeerTime;
+  deadline_ = GetMonotonicTime() + remaining_peer_time_;
   RequestFromNextPeer();
 }
 
@@ -99,6 +108,11 @@ void PeerTransfer::RequestFromNextPeer() {
       context_.health.RecordFailure(address, false, now);
     return FetchRemainder();
   }
+  SendPeerRequest(deadline_ - now);
+}
+
+void PeerTransfer::SendPeerRequest(Duration timeout) {
+  const MonotonicTime now = GetMonotonicTime();
   std::vector<ObjectRef> blocks;
   for (const BlockRange& block : missing_blocks_) blocks.push_back({block.hash, block.size});
   HttpClientRequest request{
@@ -107,7 +121,7 @@ void PeerTransfer::RequestFromNextPeer() {
       .body = EncodePrefetchHints(blocks),
       .max_response_bytes = range_.size + kMaxControlResponseBytes,
       .stall_timeout = kSilenceTimeout,
-      .total_timeout = ceil<milliseconds>(deadline_ - now)};
+      .total_timeout = ceil<milliseconds>(timeout)};
   request.headers.Add(kSequenceHeader, std::to_string(sequence_number_));
   context_.http.Start(std::move(request),
                       [self = shared_from_this(), now](StatusOr<HttpClientResponse> response) {
@@ -119,7 +133,7 @@ void PeerTransfer::HandlePeerResponse(StatusOr<HttpClientResponse> response, Dur
   if (absl::IsCancelled(response.status())) return Finish(response.status());
   const int http_status = response.ok() ? response->status : 0;
   // An honest peer holds a request for kMaxPeerHoldTime first.
-  if (http_status == kStillWaitingStatus && elapsed > kMaxPeerHoldTime / 2) {
+  if (is_announced_ && http_status == kStillWaitingStatus && elapsed > kMaxPeerHoldTime / 2) {
     std::rotate(peer_addresses_.begin(), peer_addresses_.begin() + 1, peer_addresses_.end());
     return RequestFromNextPeer();
   }
@@ -135,9 +149,13 @@ void PeerTransfer::HandlePeerResponse(StatusOr<HttpClientResponse> response, Dur
   } else if (missing_blocks_.empty()) {
     context_.health.RecordSuccess();
   }
+  context_.affinity.RecordResponse(object_.hash, peer_addresses_.front(), missing_blocks_.empty(),
+                                   elapsed, GetMonotonicTime());
   if (missing_blocks_.empty()) return FinishWithCollectedBytes();
   peer_addresses_.pop_front();
-  RequestFromNextPeer();
+  if (is_announced_) return RequestFromNextPeer();
+  remaining_peer_time_ -= elapsed;
+  StartAnnouncing();
 }
 
 Status PeerTransfer::AcceptBlocks(HttpClientResponse response) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fetch/fetcher.h"
+#include "fetch/peer_affinity.h"
 #include "fetch/peer_health.h"
 #include "fetch/peer_server.h"
 #include "http/client.h"
@@ -18,11 +19,13 @@ struct PeerContext {
   HttpClient& http;
   PeerServer& server;
   PeerHealth& health;
+  PeerAffinity& affinity;
 };
 
-// Announces the run to the proxy that owns its pack, asks the peers named in the answer one after
-// another, verifies every block, and gets whatever is still missing from the fallback. Peers cost
-// it at most kMaxPeerTime. Keeps itself alive until its callback has run; its steps never overlap.
+// Asks the peer that PeerAffinity remembers, if any. While blocks are missing, it then announces
+// the run to the proxy that owns its pack, asks the peers named in the answer one after another,
+// and finally uses the fallback. Every block is verified, and peers cost it at most kMaxPeerTime.
+// Keeps itself alive until its callback has run; its steps never overlap.
 class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
  public:
   static constexpr std::chrono::milliseconds kMaxPeerTime{5'000};
@@ -33,9 +36,11 @@ class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
   void Start();
 
  private:
+  void StartAnnouncing();
   void Announce();
   void HandleAnnouncement(const StatusOr<HttpClientResponse>& response);
   void RequestFromNextPeer();
+  void SendPeerRequest(Duration timeout);
   void HandlePeerResponse(StatusOr<HttpClientResponse> response, Duration elapsed);
   Status AcceptBlocks(HttpClientResponse response);
   void FetchRemainder();
@@ -51,8 +56,10 @@ class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
   const Fetcher::BytesCallback callback_;
 
   std::shared_ptr<PeerServer::Download> download_;
-  MonotonicTime deadline_;  // Of the announcement, and then of the peers.
-  uint64_t sequence_number_ = 0;
+  MonotonicTime deadline_;                       // Of the announcement, and then of the peers.
+  Duration remaining_peer_time_ = kMaxPeerTime;  // For the peers that the proxy names.
+  bool is_announced_ = false;
+  uint64_t sequence_number_ = 0;  // With 0, a peer waits for none of its downloads.
   std::deque<std::string> peer_addresses_;
   std::vector<BlockRange> missing_blocks_;
   std::string bytes_;  // Of `range_`, once any block has arrived.

@@ -81,6 +81,40 @@ TEST_F(PeerExchangeTest, CombinesSeveralPeersAndTakesTheRestFromTheProxy) {
   EXPECT_EQ(CountProxyResponses() - initial_response_count_, 3);
 }
 
+TEST_F(PeerExchangeTest, AnnouncesOnlyIfThePreviousPeerLacksABlock) {
+  const Counter& announcements = ProxyMetrics::Get().peer_announcements;
+  ASSERT_OK(FetchBlocks(AddWorker(), 0, 8));
+  ASSERT_OK(FetchBlocks(AddWorker(), 8, 4));
+  Worker& worker = AddWorker();
+  // A slow response is not remembered, so this may take several fetches on a loaded machine.
+  EXPECT_TRUE(WaitUntil([&] {
+    const double announcement_count = announcements.Value();
+    EXPECT_OK(FetchBlocks(worker, 0, 1));
+    return announcements.Value() == announcement_count;
+  }));
+  ASSERT_OK(FetchBlocks(worker, 6, 4));
+  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 2);
+  ASSERT_OK(FetchBlocks(worker, 10, 4));
+  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 3);
+}
+
+TEST_F(PeerExchangeTest, SurvivesAPeerThatFailsAfterItsFirstResponse) {
+  for (const bool is_silent : {false, true}) {
+    RestartProxy();
+    std::atomic<int> request_count{0};
+    const auto peer = AddFakePeer([&](const HttpRequest&, const HttpResponder& responder) {
+      if (++request_count > 1 && is_silent) {
+        return responder.CallAfter(std::chrono::hours(1), [responder] {});
+      }
+      responder.Send({200, MakeHeaders(kIncludedBlocksHeader, "1"),
+                      HttpBody::FromString(content_.substr(0, kBlockSize))});
+    });
+    Worker& worker = AddWorker();
+    for (uint64_t block = 0; block < 4; ++block) ASSERT_OK(FetchBlocks(worker, block, 1));
+    EXPECT_LE(request_count, 2);
+  }
+}
+
 TEST_F(PeerExchangeTest, ExchangesWholeObjects) {
   for (int index = 0; index < 3; ++index) {
     EXPECT_TRUE(AddWorker().fetcher->GetObject(pack_).value() == content_);
