@@ -22,6 +22,7 @@ ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, Error
     : fetcher_(fetcher),
       tracker_(tracker),
       errors_(errors),
+      scheduled_polls_(fetcher.sources().replica_count()),
       pool_("manifest", fetcher.sources().replica_count() + 1) {}
 
 void ManifestPoller::Start() {
@@ -40,18 +41,36 @@ Duration ManifestPoller::GetLifetime() const {
 }
 
 void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache) {
-  fetcher_.Schedule(delay, [this, replica, bypass_cache] {
-    Poll({.replica = replica, .bypass_cache = bypass_cache}, [=, this](const Outcome& outcome) {
-      const Duration lifetime = GetLifetime();
-      const Duration max_age = lifetime * 3 / 4;
-      const Duration next_delay =
-          outcome.is_trusted ? std::min(lifetime / kPollsPerLifetime, max_age - outcome.age)
-                             : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
-      // A cache that serves an older manifest, or a damaged one, is made to refetch.
-      ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
-                          outcome.was_rejected || outcome.age >= max_age);
-    });
+  const auto poll = std::make_shared<ScheduledPoll>();
+  poll->request = {.replica = replica, .bypass_cache = bypass_cache};
+  {
+    const std::lock_guard lock(mutex_);
+    scheduled_polls_[replica] = poll;
+  }
+  fetcher_.Schedule(delay, [this, poll] { StartReplicaPoll(*poll); });
+}
+
+void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
+  if (poll.is_started.exchange(true)) return;
+  Poll(poll.request, [this, replica = poll.request.replica](const Outcome& outcome) {
+    const Duration lifetime = GetLifetime();
+    const Duration max_age = lifetime * 3 / 4;
+    const Duration next_delay = outcome.is_trusted
+                                    ? std::min(lifetime / kPollsPerLifetime, max_age - outcome.age)
+                                    : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
+    // A cache that serves an older manifest, or a damaged one, is made to refetch.
+    ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
+                        outcome.was_rejected || outcome.age >= max_age);
   });
+}
+
+void ManifestPoller::PollOtherReplicas(int watched_replica) {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::shared_ptr<ScheduledPoll>> polls = scheduled_polls_;
+  lock.unlock();
+  for (const auto& poll : polls) {
+    if (poll->request.replica != watched_replica) StartReplicaPoll(*poll);
+  }
 }
 
 void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
@@ -70,8 +89,13 @@ void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
       request.long_poll = {revision, std::min(kLongPollWait, half_lifetime)};
     }
     Poll(request, [=, this, start_time = GetMonotonicTime()](const Outcome& outcome) {
-      const Duration remaining = start_time + kWatchInterval - GetMonotonicTime();
+      const Duration elapsed = GetMonotonicTime() - start_time;
+      const Duration remaining = kWatchInterval - elapsed;
       const bool has_advanced = tracker_.GetRevision().number != revision;
+      // Without a proxy, an early answer only means that the replica is a static server.
+      const bool was_released = request.long_poll && elapsed < request.long_poll->wait &&
+                                fetcher_.sources().proxy_count() > 0;
+      if (was_released && outcome.is_trusted && !has_advanced) PollOtherReplicas(request.replica);
       ScheduleWatch(has_advanced ? Duration(0) : std::max(remaining, Duration(0)),
                     outcome.was_rejected && !bypass_cache);
     });

@@ -17,9 +17,12 @@ using std::chrono::seconds;
 
 constexpr size_t kMaxUpstreams = 1024;
 constexpr seconds kFetchTimeout{5};
-// An upstream that is cut off sends no reset, so workers keep preferring it, and miss publishes,
-// until a poll times out: for up to kMaxPollWait + kFetchTimeout. See journal/grid-scale.md.
+// An upstream that is cut off sends no reset, so workers may keep preferring it until a poll times
+// out: for up to kMaxPollWait + kFetchTimeout. See journal/grid-scale.md.
 constexpr seconds kMaxPollWait{2};
+// An upstream counts as silent if a probe takes this much longer than two round trips, of which one
+// may open a connection.
+constexpr milliseconds kProbeMargin{200};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
 constexpr seconds kMinPollingPeriod{120};  // Polling lasts this long after a worker's request.
 
@@ -27,6 +30,7 @@ struct ManifestCopy {
   Duration GetAge() const { return GetMonotonicTime() - receive_time + initial_age; }
 
   HttpBody body;
+  std::string repository_name;
   std::optional<uint64_t> revision;  // Unset if the manifest is damaged or of a newer format.
   seconds lifetime = kMinPollInterval;
   seconds initial_age{0};
@@ -38,6 +42,7 @@ ManifestCopy MakeCopy(HttpClientResponse response) {
   if (const StatusOr<Manifest> manifest = DecodeManifest(response.body); manifest.ok()) {
     const std::optional<uint64_t> max_age =
         ParseUint64(response.headers.GetCacheDirective("max-age").value_or(""));
+    copy.repository_name = manifest->repository_name;
     copy.revision = manifest->revision;
     copy.lifetime = seconds(std::min(manifest->lifetime_seconds, max_age.value_or(UINT64_MAX)));
   }
@@ -77,6 +82,7 @@ struct ManifestCache::Upstream {
   Status last_result = UnavailableError("the manifest has not been fetched yet");
   std::optional<Duration> latency;
   MonotonicTime last_request_time;
+  uint64_t missed_revision = 0;  // The highest that other upstreams got while this one was silent.
 
   bool is_fetching = false;
   std::vector<Waiter> fetch_waiters;
@@ -102,6 +108,10 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   }
   if (!poll || (upstream->IsFresh() && upstream->copy->revision > poll->after_revision)) {
     return ServeWaiter(upstream, std::move(waiter));
+  }
+  if (upstream->missed_revision > poll->after_revision) {
+    upstream->Respond(waiter);
+    return StartFetch(upstream);
   }
   const uint64_t number = ++long_poll_count_;
   waiter.after_revision = poll->after_revision;
@@ -216,7 +226,11 @@ void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime 
     if (is_older && is_overtaken && upstream->last_result.ok()) return;
     // The poll in progress waits for a revision that this upstream no longer has.
     if (is_older && upstream->poll_call) upstream->poll_call->Cancel();
-    upstream->copy = std::move(copy);
+    const bool is_newer =
+        copy.revision > (upstream->copy ? upstream->copy->revision : std::nullopt);
+    upstream->copy = copy;
+    upstream->missed_revision = 0;
+    if (is_newer) ProbeLaggingUpstreams(copy.repository_name, *copy.revision);
   } else {
     ProxyMetrics::Get().fetch_failures.Increment();
     if (upstream->last_result.code() != status.code() || !upstream->copy) LogWarning("{}", status);
@@ -226,11 +240,29 @@ void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime 
   ReleaseLongPolls(upstream);
 }
 
+void ManifestCache::ProbeLaggingUpstreams(const std::string& repository_name, uint64_t revision) {
+  for (const auto& item : upstreams_) {
+    const UpstreamPointer& upstream = item.second;
+    const std::optional<ManifestCopy>& copy = upstream->copy;
+    if (!copy || copy->repository_name != repository_name || copy->revision >= revision) continue;
+    StartFetch(upstream);
+    const Duration timeout = 2 * upstream->latency.value_or(Duration(0)) + kProbeMargin;
+    client_.Schedule(ceil<milliseconds>(timeout),
+                     [this, upstream, revision, receive_time = copy->receive_time] {
+                       const std::lock_guard lock(mutex_);
+                       if (is_stopped_ || upstream->copy->receive_time != receive_time) return;
+                       upstream->missed_revision = std::max(upstream->missed_revision, revision);
+                       ReleaseLongPolls(upstream);
+                     });
+  }
+}
+
 void ManifestCache::ReleaseLongPolls(const UpstreamPointer& upstream) {
   std::erase_if(upstream->long_polls, [&](const auto& item) {
     const Waiter& waiter = item.second;
     const bool keeps_waiting = upstream->last_result.ok() && upstream->copy->revision &&
-                               upstream->copy->revision <= waiter.after_revision;
+                               upstream->copy->revision <= waiter.after_revision &&
+                               upstream->missed_revision <= waiter.after_revision;
     if (!keeps_waiting) upstream->Respond(waiter);
     return !keeps_waiting;
   });

@@ -21,6 +21,10 @@ namespace zenith {
 // served with its Age until its lifetime ends or a poll fails. It is not authenticated here:
 // workers do that.
 //
+// While an upstream is silent and another has a newer revision of a repository with the same name,
+// long polls of the silent one are answered at once, which makes workers ask their other replicas.
+// A response never holds another upstream's manifest.
+//
 // Thread-safe. Call Stop, then stop `client`, before destroying it.
 class ManifestCache {
  public:
@@ -51,6 +55,7 @@ class ManifestCache {
   void StartPoll(const UpstreamPointer& upstream);
   void RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
                     StatusOr<HttpClientResponse> result);
+  void ProbeLaggingUpstreams(const std::string& repository_name, uint64_t revision);
   void ReleaseLongPolls(const UpstreamPointer& upstream);
 
   HttpClient& client_;

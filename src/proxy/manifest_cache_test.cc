@@ -8,9 +8,9 @@ class ManifestCacheTest : public ProxyFixture {
  protected:
   static constexpr uint64_t kLifetimeSeconds = 3600;
 
-  std::string MakeManifest(uint64_t revision) const {
+  std::string MakeManifest(uint64_t revision, const std::string& name = "test") const {
     const ObjectRef object = MakeObjectRef("object");
-    return EncodeManifest({"test", revision, object, 0, kLifetimeSeconds, object, 1, object}, key_);
+    return EncodeManifest({name, revision, object, 0, kLifetimeSeconds, object, 1, object}, key_);
   }
 
   void Publish(uint64_t revision, uint64_t age_seconds = 0) {
@@ -22,6 +22,11 @@ class ManifestCacheTest : public ProxyFixture {
     Publish(revision);
     ASSERT_EQ(Get(url_).body, MakeManifest(revision));
     ASSERT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path_) == 1; }));
+  }
+
+  void FetchFromSecondUpstream(const std::string& manifest) {
+    second_.SetResponse(path_, {200, {}, HttpBody::FromString(manifest)});
+    ASSERT_EQ(Get(second_.url() + path_).body, manifest);
   }
 
   const PrivateKey key_ = PrivateKey::Generate();
@@ -73,7 +78,17 @@ TEST_F(ManifestCacheTest, ReportsAFailedUpstreamUnlessStaleIsAcceptedAndThenReco
 TEST_F(ManifestCacheTest, FailsAWorkersLongPollIfTheUpstreamIsSilent) {
   StartPolling(1);
   first_.HoldRequests(path_);
+  FetchFromSecondUpstream(MakeManifest(2, "unrelated"));
   EXPECT_EQ(Get(url_ + "?after=1&wait=20").status, 504);
+}
+
+TEST_F(ManifestCacheTest, ReleasesLongPollsOfASilentUpstreamIfAnotherHasANewerRevision) {
+  StartPolling(1);
+  first_.HoldRequests(path_);
+  auto waiting = StartRequest({.url = url_ + "?after=1&wait=60"});
+  FetchFromSecondUpstream(MakeManifest(2));
+  EXPECT_EQ(waiting.get().body, MakeManifest(1));
+  EXPECT_EQ(Get(url_ + "?after=1&wait=60").body, MakeManifest(1));
 }
 
 TEST_F(ManifestCacheTest, PassesOnAManifestThatItCannotDecodeButDoesNotKeepIt) {
