@@ -144,7 +144,11 @@ void ManifestSearch::HandleReply(Reply reply) {
 }
 
 Status ManifestSearch::VerifyReply(int replica, const std::string& text) {
-  if (options_.on_unverified_manifest) {
+  // Revision 0 ranks above an unknown one, so the key list and root catalog come from `replica`. A
+  // proxy's copy of another replica's manifest does not show that the other still answers.
+  SourceSelector& sources = fetcher_.sources();
+  if (!sources.GetReplicaStatuses()[replica].revision) sources.ReportReplicaRevision(replica, 0);
+  if (options_.on_unverified_manifest && !newest_) {
     if (const auto manifest = DecodeManifest(text); manifest.ok()) {
       options_.on_unverified_manifest(*manifest);
     }

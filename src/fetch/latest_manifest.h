@@ -14,8 +14,8 @@ struct LatestManifestOptions {
   bool bypass_cache = false;
   // For how long to wait and retry while no replica answers.
   Duration timeout = std::chrono::seconds(10);
-  // Called with each manifest before its key list is fetched, and so before it is trusted. It lets
-  // the caller fetch the root catalog in the same round trip.
+  // Until one is trusted, called with each manifest before its key list is fetched. It lets the
+  // caller fetch the root catalog in the same round trip.
   std::function<void(const Manifest&)> on_unverified_manifest;
 };
 
