@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.browsing import run_reader_command
+from harness.repositories import list_objects
 
 
 @pytest.fixture
@@ -43,6 +44,15 @@ def test_rm_removes_all_paths_or_none(repository):
     assert "absent" in get_refusal(repository, "rm", "/app/file", "/app/absent")
     assert commit(repository, "rm", "app//file", "/app/link/", "./app/file") == 3
     assert run_reader(repository, "ls", "/app") == ""
+
+
+def test_rm_of_many_paths_stores_no_intermediate_catalogs(repository):
+    repository.publish({str(index): str(index) for index in range(3000)}, "/large")
+    object_count = len(list_objects(repository.origin.directory))
+    commit(repository, "rm", *(f"/large/{index}" for index in range(0, 3000, 10)))
+    assert len(list_objects(repository.origin.directory)) - object_count < 30
+    names = run_reader(repository, "ls", "/large").split()
+    assert names == sorted(str(index) for index in range(3000) if index % 10 != 0)
 
 
 @pytest.mark.parametrize("path", ["/", "", "."])

@@ -35,7 +35,25 @@ Status CopyItemsBefore(const Entry* change, const Listing& old_listing, ListingC
   return OkStatus();
 }
 
+Status MakeNotDirectoryError(std::span<const std::string> path, const Entry& entry) {
+  return FailedPreconditionError("{} is a {}, not a directory", Quote(FormatTreePath(path)),
+                                 entry.is_symlink() ? "symlink" : "file");
+}
+
 }  // namespace
+
+bool EditBatch::CanAdd(const TreePath& path) const {
+  constexpr size_t kMaxBatchedPathDepth = 256;  // EditDirectory recurses once per level.
+  if (path.empty() || path.size() > kMaxBatchedPathDepth) return false;
+  const auto next = edits_.lower_bound(path);
+  return (next == edits_.end() || !HasPathPrefix(next->first, path)) &&
+         (next == edits_.begin() || !HasPathPrefix(path, std::prev(next)->first));
+}
+
+void EditBatch::AddEdit(const TreePath& path, std::optional<Entry> entry) {
+  ZENITH_CHECK(CanAdd(path));
+  edits_.emplace(path, std::move(entry));
+}
 
 StatusOr<Entry> TreeEditor::Put(const Entry& root, std::span<const std::string> path,
                                 const Entry& entry) {
@@ -55,12 +73,15 @@ StatusOr<Entry> TreeEditor::Remove(const Entry& root, std::span<const std::strin
     emptied.listing = Listing::FromEntries({});
     return emptied;
   }
+  ZENITH_RETURN_IF_ERROR(CheckPathExists(root, path));
+  return RemoveChildren(root, path.first(path.size() - 1), {path.back()});
+}
+
+Status TreeEditor::CheckPathExists(const Entry& root, std::span<const std::string> path) const {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           reader_.LookUpPath(std::make_shared<Entry>(root), path));
-  if (entry == nullptr) {
-    return FailedPreconditionError("{} does not exist", Quote(FormatTreePath(path)));
-  }
-  return RemoveChildren(root, path.first(path.size() - 1), {path.back()});
+  if (entry != nullptr) return OkStatus();
+  return FailedPreconditionError("{} does not exist", Quote(FormatTreePath(path)));
 }
 
 StatusOr<Entry> TreeEditor::RemoveChildren(const Entry& root, std::span<const std::string> path,
@@ -81,6 +102,40 @@ StatusOr<Entry> TreeEditor::RemoveChildren(const Entry& root, std::span<const st
   });
 }
 
+StatusOr<Entry> TreeEditor::ApplyBatch(const Entry& root, const EditBatch& batch) {
+  if (batch.edits().empty()) return root;
+  return EditDirectory(&root, batch.edits().begin(), batch.edits().end(), /*depth=*/0);
+}
+
+StatusOr<Entry> TreeEditor::EditDirectory(const Entry* old_entry, EditIterator begin,
+                                          EditIterator end, size_t depth) {
+  Entry directory =
+      old_entry != nullptr ? *old_entry : MakeDirectoryEntry("", new_directory_mtime_);
+  if (!directory.is_directory()) {
+    return MakeNotDirectoryError(std::span(begin->first).first(depth), directory);
+  }
+  std::vector<Entry> changes;
+  for (auto edit = begin; edit != end; ++edit) {
+    const std::string& name = edit->first[depth];
+    if (changes.empty() || changes.back().name != name) changes.push_back({.name = name});
+  }
+  const auto edit_child = [&](const Entry* old_child,
+                              const Entry& change) -> StatusOr<std::optional<Entry>> {
+    const auto first = begin;
+    while (begin != end && begin->first[depth] == change.name) ++begin;
+    std::optional<Entry> child = first->second;
+    if (first->first.size() > depth + 1) {
+      ZENITH_ASSIGN_OR_RETURN(child, EditDirectory(old_child, first, begin, depth + 1));
+    }
+    if (child) child->name = change.name;
+    return child;
+  };
+  ZENITH_ASSIGN_OR_RETURN(
+      directory.listing,
+      MergeListings(directory.listing, Listing::FromEntries(std::move(changes)), edit_child));
+  return directory;
+}
+
 StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::string> path,
                                        Update update) {
   // old_entries[i] is the entry at the first i names, or null.
@@ -89,9 +144,7 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
     if (old_entries[i] == nullptr) {
       old_entries[i] = std::make_shared<Entry>(MakeDirectoryEntry("", new_directory_mtime_));
     } else if (!old_entries[i]->is_directory()) {
-      return FailedPreconditionError("{} is a {}, not a directory",
-                                     Quote(FormatTreePath(path.first(i))),
-                                     old_entries[i]->is_symlink() ? "symlink" : "file");
+      return MakeNotDirectoryError(path.first(i), *old_entries[i]);
     }
     ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader_.LookUp(*old_entries[i], path[i]));
     old_entries.push_back(std::move(child));

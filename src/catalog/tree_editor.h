@@ -2,12 +2,29 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <span>
 
 #include "catalog/tree_reader.h"
 
 namespace zenith {
+
+// Replacements and removals of disjoint paths, whose order therefore does not matter.
+class EditBatch {
+ public:
+  using Edits = std::map<TreePath, std::optional<Entry>>;
+
+  // False for the root, for a very deep path, and for a path at, above or below one of this batch.
+  bool CanAdd(const TreePath& path) const;
+  // An `entry` of nullopt removes `path`, which must exist. CanAdd(path) must be true.
+  void AddEdit(const TreePath& path, std::optional<Entry> entry);
+
+  const Edits& edits() const { return edits_; }
+
+ private:
+  Edits edits_;
+};
 
 // Derives new trees from old ones, rewriting only the catalogs on the changed paths. Each method
 // returns the new root entry; WriteRootCatalog (catalog/listing_builder.h) stores it. The result
@@ -31,8 +48,13 @@ class TreeEditor {
   // Removes the children `names` of the directory at `path` in one pass. Ignores absent names.
   StatusOr<Entry> RemoveChildren(const Entry& root, std::span<const std::string> path,
                                  std::vector<std::string> names);
+  // Has the result of one Put or Remove per edit, but writes each changed catalog only once.
+  StatusOr<Entry> ApplyBatch(const Entry& root, const EditBatch& batch);
+  // Returns the error of Remove if `path` does not exist.
+  Status CheckPathExists(const Entry& root, std::span<const std::string> path) const;
 
  private:
+  using EditIterator = EditBatch::Edits::const_iterator;
   // Maps the old entry (null if absent) to the new one.
   using Update = absl::FunctionRef<StatusOr<Entry>(const Entry* old_entry)>;
   // Maps the old entry (null if absent) and a change of the same name to the new entry, if any.
@@ -40,6 +62,9 @@ class TreeEditor {
                                                                    const Entry& change)>;
 
   StatusOr<Entry> UpdatePath(const Entry& root, std::span<const std::string> path, Update update);
+  // Applies the edits [begin, end), whose first `depth` names lead to `old_entry` (null if absent).
+  StatusOr<Entry> EditDirectory(const Entry* old_entry, EditIterator begin, EditIterator end,
+                                size_t depth);
   StatusOr<Entry> OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth);
   StatusOr<ListingPtr> MergeListings(const ListingPtr& old_listing, const ListingPtr& changes,
                                      Combine combine);

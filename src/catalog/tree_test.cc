@@ -141,6 +141,42 @@ TEST_F(TreeTest, RandomEditsMatchModelAndFreshBuild) {
   }
 }
 
+TEST_F(TreeTest, BatchGivesTheSameTreeAsSingleEdits) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    EntryGenerator generator(seed);
+    const Model model = GenerateModel(generator, 3000);
+    const Entry root = BuildTree(model);
+    Entry expected = root;
+    EditBatch batch;
+    for (int step = 0; step < 40; ++step) {
+      TreePath path = std::next(model.begin(), generator.GenerateNumber(model.size() - 1))->first;
+      if (step % 4 == 1 && !path.empty()) {
+        path.back() = "new";
+        path = JoinPaths(path, {"implied", std::to_string(step)});
+      }
+      if (!batch.CanAdd(path)) continue;
+      std::optional<Entry> entry;
+      if (step % 2 == 1) entry = BuildTree(GenerateModel(generator, step));
+      batch.AddEdit(path, entry);
+      ASSERT_OK_AND_ASSIGN(
+          expected, entry ? editor_.Put(expected, path, *entry) : editor_.Remove(expected, path));
+    }
+    EXPECT_TRUE(editor_.ApplyBatch(root, batch).value() == expected) << "seed " << seed;
+  }
+}
+
+TEST(EditBatchTest, AcceptsOnlyDisjointPaths) {
+  EditBatch batch;
+  batch.AddEdit({"a", "b"}, std::nullopt);
+  for (const char* path : {"/", "a", "a/b", "a/b/c"}) {
+    EXPECT_FALSE(batch.CanAdd(*ParseTreePath(path))) << path;
+  }
+  for (const char* path : {"a/a", "a/bb", "b"}) {
+    EXPECT_TRUE(batch.CanAdd(*ParseTreePath(path))) << path;
+  }
+  EXPECT_FALSE(batch.CanAdd(TreePath(kMaxPathDepth, "z")));
+}
+
 TEST_F(TreeTest, HugeDirectoryIsSplitAndCheapToSearchEditAndCompare) {
   const Entry root = BuildFlatDirectory(200'000);
   ASSERT_EQ(root.listing->shards().front().level, 1);

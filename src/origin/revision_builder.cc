@@ -31,8 +31,9 @@ class RevisionBuilder {
     root_ = *root;
     const std::vector<Operation>& operations = request_.change_set.operations;
     for (const Operation& operation : operations) {
-      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(EditTree(operation));
+      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(BatchOrEditTree(operation));
     }
+    ZENITH_RETURN_IF_ERROR(FlushBatch());
     ZENITH_RETURN_IF_ERROR(AddRevisionRecord());
     // These do not depend on the tree, and a tag may name the new revision.
     for (const Operation& operation : operations) {
@@ -51,6 +52,28 @@ class RevisionBuilder {
 
   Status KeepObject(const ObjectRef& object, std::string bytes) {
     draft_.new_objects.try_emplace(object, std::move(bytes));
+    return OkStatus();
+  }
+
+  // Alone, each operation would rewrite and store every catalog above its path.
+  Status BatchOrEditTree(const Operation& operation) {
+    const bool is_batchable = operation.type == Type::kPut || operation.type == Type::kRemove;
+    if (!is_batchable || !batch_.CanAdd(operation.path)) {
+      ZENITH_RETURN_IF_ERROR(FlushBatch());
+      return EditTree(operation);
+    }
+    if (operation.type == Type::kRemove) {
+      ZENITH_RETURN_IF_ERROR(editor_.CheckPathExists(root_, operation.path));
+      batch_.AddEdit(operation.path, std::nullopt);
+    } else {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadUploadedRoot(operation));
+      batch_.AddEdit(operation.path, *entry);
+    }
+    return OkStatus();
+  }
+
+  Status FlushBatch() {
+    ZENITH_ASSIGN_OR_RETURN(root_, editor_.ApplyBatch(root_, std::exchange(batch_, {})));
     return OkStatus();
   }
 
@@ -192,6 +215,7 @@ class RevisionBuilder {
   TreeEditor editor_;
   RevisionIndex index_;
   Entry root_;
+  EditBatch batch_;  // Not yet applied to root_.
 };
 
 }  // namespace
