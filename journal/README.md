@@ -7,7 +7,7 @@ Figures here are as they were measured at the time; [docs/performance.md](../doc
 |---|---|
 | Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline](baseline.md) |
 | Format | [Object layout](object-layout.md), [catalog format](catalog-format.md) |
-| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md) |
+| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md) |
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md) |
 | Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md) |
 | Fetching | [Failover and freshness](failover.md), [speculation](speculation.md), [access profiles](access-profiles.md), [miss latency](miss-latency.md) |
