@@ -65,6 +65,21 @@ def test_no_prefetch_fetches_only_what_is_read(running_cluster, release, tmp_pat
     assert status["hinted_bytes"] == 0 and status["bytes"] < 2.2 * FILE_SIZE
 
 
+def test_only_executing_a_program_prefetches_its_catalogs(running_cluster, tmp_path):
+    files = {f"share/{index}": str(index) for index in range(2000)}
+    files["bin/job"] = "#!/bin/sh\nexit\n" + "#" * 5000
+    source = write_tree(tmp_path / "source", files)
+    (source / "bin/job").chmod(0o755)
+    running_cluster.publish(source, "/app")
+    _, reading_mount = start_cold_site(running_cluster)
+    _, executing_mount = start_cold_site(running_cluster)
+    (reading_mount.path / "app/bin/job").read_bytes()
+    subprocess.run([executing_mount.path / "app/bin/job"], check=True)
+    min_catalog_bytes = 32 * 2000  # One content hash per file.
+    wait_until(lambda: executing_mount.get_status()["fetch"]["bytes"] > min_catalog_bytes)
+    assert reading_mount.get_status()["fetch"]["bytes"] < min_catalog_bytes
+
+
 def test_record_writes_no_profile_for_a_failed_job(running_cluster, release, tmp_path):
     mount = running_cluster.start_mount()
     options = ["profile", "record", "--release", mount.path / "app/1", "-o", tmp_path / "output"]

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "client/small_file_prefetch.h"
 #include "client/speculation_budget.h"
 #include "client/speculation_context.h"
 
@@ -12,7 +13,8 @@ namespace zenith {
 // level, all of them take three or four. Thread-safe; never blocks.
 class CatalogPrefetch {
  public:
-  explicit CatalogPrefetch(const SpeculationContext& context);
+  // `small_files` is shown every listing of a prefetched subtree.
+  CatalogPrefetch(const SpeculationContext& context, SmallFilePrefetch& small_files);
 
   void HandleRead(const ReadEvent& event);
   // A program such as `find` lists `path`, and has listed other directories that share its first
@@ -23,12 +25,17 @@ class CatalogPrefetch {
  private:
   void PrefetchSubtree(const ObjectRef& root, const TreePath& path, size_t min_depth);
   void PrefetchOwnShards(const Listing& listing);
+  void HintNestedCatalogs(const Listing& listing);
+  // Requires mutex_.
+  void CollectHints(const Listing& listing, std::vector<ObjectRef>& hints);
   void PrefetchListing(const Listing& listing);
   void PrefetchObject(const ObjectRef& object, std::function<void()> on_cached);
 
   const SpeculationContext& context_;
+  SmallFilePrefetch& small_files_;
   std::mutex mutex_;  // Guards every member below.
   SpeculationBudget budget_;
+  SpeculationBudget hint_budget_;
   RecentSet<Hash> requested_{8192};
   RecentSet<std::pair<Hash, TreePath>> directories_{1024};  // By root catalog and path.
 };

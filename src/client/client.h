@@ -24,8 +24,9 @@ struct Revision {
 
 // Where an entry was found. It steers speculation and never affects a result.
 struct AccessContext {
-  ObjectRef root;         // The root catalog of the revision.
-  std::string_view path;  // From the root, with no leading slash.
+  ObjectRef root;            // The root catalog of the revision.
+  std::string_view path;     // From the root, with no leading slash.
+  bool is_executed = false;  // The file was opened by execve.
 };
 
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error

@@ -7,8 +7,8 @@ namespace {
 
 constexpr SpeculationBudget::Limits kBudget{
     .initial_bytes = 192 * kMiB, .waste_ratio = 0.5, .max_credit_bytes = 512 * kMiB};
-// This much of each end is requested a round trip before the header shows what matters. The dynamic
-// section is usually near the end.
+// This much of the end, and twice as much of the start, is requested a round trip before the header
+// shows what matters. The dynamic section is usually near the end.
 constexpr uint64_t kEndBytes = 3 * kMiB;
 constexpr uint64_t kMaxSegmentBytes = kGiB;
 constexpr size_t kMaxSearchDirectories = 16;
@@ -53,8 +53,9 @@ void LibraryPrefetch::Visit(const Library& library) {
     return context_.files.ReadRange(context_.blocking_reader, file, offset, size).value_or("");
   };
   const uint64_t size = std::min(file.size, kEndBytes);
-  PrefetchSegments(file,
-                   {{{.offset = 0, .size = size}, {.offset = file.size - size, .size = size}}});
+  PrefetchSegments(file, {{{.offset = 0, .size = size},
+                           {.offset = file.size - size, .size = size},
+                           {.offset = size, .size = size}}});
   const std::optional<ElfLayout> layout = ReadElfLayout(read);
   if (!layout) return;
   PrefetchSegments(file, layout->loaded_segments);

@@ -16,7 +16,7 @@ bool MayBeElfFile(const Entry& file);
 // The dynamic linker opens libraries one at a time, and then faults their pages in one at a time,
 // and a library's neighbours in its directory say nothing about the next one. This reads the
 // headers of all needed libraries at once, which the linker would read anyway, and moves their
-// packs to the site. Thread-safe; never blocks.
+// packs to the site. Thread-safe.
 class LibraryPrefetch {
  public:
   explicit LibraryPrefetch(const SpeculationContext& context);
@@ -24,7 +24,6 @@ class LibraryPrefetch {
   void HandleRead(const ReadEvent& event);
   void Reset();
 
- private:
   struct Library {
     ObjectRef root;
     ResolvedEntry file;
@@ -34,9 +33,12 @@ class LibraryPrefetch {
   };
 
   void Submit(const Library& library);
+  // Blocks.
+  void PrefetchSegments(const Entry& file, std::span<const ElfSegment> segments);
+
+ private:
   // These block.
   void Visit(const Library& library);
-  void PrefetchSegments(const Entry& file, std::span<const ElfSegment> segments);
   void SubmitDependencies(const Library& library, const ElfDependencies& dependencies);
 
   const SpeculationContext& context_;

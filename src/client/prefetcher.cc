@@ -66,7 +66,7 @@ void Prefetcher::HintPacks(std::span<const ObjectRef> packs) {
     if (prefetched_packs_.Insert(pack.hash)) hints.push_back(pack);
   }
   if (!hints.empty()) LogDebug("hinting {} packs", hints.size());
-  fetcher_.SendHints(hints);
+  fetcher_.SendHints(hints, HintPriority::kNormal);
 }
 
 bool Prefetcher::WasPackRead(const Hash& pack) const {

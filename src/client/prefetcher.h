@@ -31,6 +31,10 @@ class Prefetcher {
   void PrefetchPacks(std::span<const ObjectRef> packs);
   // Like PrefetchPacks, but does nothing without a Zenith proxy.
   void HintPacks(std::span<const ObjectRef> packs);
+  // Hints that wait until the WAN is idle. They do not make a pack known.
+  void HintInBackground(std::span<const ObjectRef> objects) {
+    fetcher_.SendHints(objects, HintPriority::kBackground);
+  }
 
   enum class PackUse { kRepeated, kFirstAfterPrefetch, kFirstUnpredicted };
   PackUse RecordPackUse(const Hash& pack);

@@ -21,6 +21,7 @@ struct ReadEvent {
   std::vector<ObjectRef> new_packs;
   bool is_unpredicted = false;  // One of `new_packs` was not prefetched.
   bool is_first_read = false;   // Of this file.
+  bool is_executed = false;     // The file was opened by execve.
   // A job is running: another file was read shortly before. Until then, nothing but the file itself
   // may be fetched.
   bool is_in_job = false;

@@ -151,6 +151,21 @@ TEST_F(SpeculationTest, FetchesTheCatalogsOfTheJobsSubtreeOnly) {
   EXPECT_FALSE(is_cached({"other"}));
 }
 
+TEST_F(SpeculationTest, OnlyHintsTheCatalogsBelowALargeDirectory) {
+  for (int index = 0; index < 101'000; ++index) {
+    files_[fmt::format("app/{:03}/{}", index / 1000, index)] = kSymlinkPrefix + "target";
+  }
+  files_["app/000/file"] = "first";
+  files_["app/100/file"] = "second";
+  Start();
+  ExpectContent("app/000/file");
+  ExpectContent("app/100/file");
+  ASSERT_OK_AND_ASSIGN(const EntryPtr directory, LookUp("app/050"));
+  const ObjectRef catalog = directory->listing->shards().at(0).catalog;
+  EXPECT_TRUE(WaitUntil([&] { return WasHinted(catalog); }));
+  EXPECT_EQ(proxy_.CountRequests(catalog.hash), 0);
+}
+
 TEST_F(SpeculationTest, FollowsLibraryDependenciesThroughSymlinksAndCycles) {
   files_ = {{"app/config", "settings"},
             {"app/plugins/main.so", MakeLibrary({"libc.so.6", "liba.so"}, "$ORIGIN/../lib")},
@@ -165,6 +180,58 @@ TEST_F(SpeculationTest, FollowsLibraryDependenciesThroughSymlinksAndCycles) {
   const std::vector<BlockRef> blocks = GetBlocks("base/lib/libb.so");
   EXPECT_TRUE(WaitUntil([&] { return WasRequested(blocks[0]) && WasHinted(blocks[10].pack); }));
   EXPECT_FALSE(WasRequested(GetBlocks("base/lib/unused.so").front()));
+}
+
+TEST_F(SpeculationTest, FollowsTheDependenciesOfALoneFileOnlyIfItIsExecuted) {
+  files_ = {{"app/bin/main.so", MakeLibrary({"liba.so"}, "$ORIGIN/../lib")},
+            {"app/lib/liba.so", MakeLibrary({}, "")}};
+  Start();
+  ASSERT_OK(ReadFile("app/bin/main.so", 0, 100));
+  GetSettledFetchedBytes();
+  const BlockRef header = GetBlocks("app/lib/liba.so").front();
+  EXPECT_FALSE(WasRequested(header));
+
+  ASSERT_OK_AND_ASSIGN(const EntryPtr program, LookUp("app/bin/main.so"));
+  const AccessContext access{
+      .root = client_->GetAdoptedRevision().root, .path = "app/bin/main.so", .is_executed = true};
+  std::string buffer(100, '\0');
+  ASSERT_OK(client_->Read(*program, 100'000, buffer, access, FetchMode::kBlocking));
+  EXPECT_TRUE(WaitUntil([&] { return WasRequested(header); }));
+}
+
+TEST_F(SpeculationTest, PrefetchesTheModulesOfAnEnteredPackageAndTheirLibraries) {
+  files_ = {{"app/first.so", MakeLibrary({}, "")},
+            {"app/lib/liba.so.1", MakeLibrary({}, "")},
+            {"app/other/core/module.so", MakeLibrary({}, "")},
+            {"app/package/core/module.so", MakeLibrary({"liba.so.1"}, "$ORIGIN/../../lib")},
+            {"app/package/scripts/main.script", "load"},
+            {"app/package/sysroot/libc.so", MakeLibrary({}, "")},
+            {"app/package/sysroot/libc.so.6", "versioned"}};
+  AddFiles("app/share", 100, 16'000);  // Too much for directory read-ahead.
+  Start();
+  ExpectContent("app/first.so");
+  ExpectContent("app/package/scripts/main.script");
+  EXPECT_TRUE(WaitUntil([&] {
+    return WasHinted(GetBlocks("app/package/core/module.so")[10].pack) &&
+           WasHinted(GetBlocks("app/lib/liba.so.1")[10].pack);
+  }));
+  EXPECT_FALSE(WasHinted(GetBlocks("app/other/core/module.so")[10].pack));
+  EXPECT_FALSE(WasHinted(GetBlocks("app/package/sysroot/libc.so")[10].pack));
+}
+
+TEST_F(SpeculationTest, HintsDistantSmallFilesOnceTheJobHasEarnedTheCredit) {
+  files_ = {{"app/data", GenerateRandomBytes(12 * kMiB)}, {"app/config", "settings"}};
+  AddFiles("app/share", 200, 16'000, ".conf");
+  AddFiles("other", 40, 100, ".conf");
+  Start();
+  ExpectContent("app/config");
+  ASSERT_OK(ReadFile("app/data", 0, 100));
+  GetSettledFetchedBytes();
+  const ObjectRef pack = GetBlocks("app/share/0190.conf")[0].pack;
+  EXPECT_FALSE(WasHinted(pack));
+  ExpectContent("app/data");
+  EXPECT_TRUE(WaitUntil([&] { return WasHinted(pack); }));
+  EXPECT_FALSE(WasHinted(GetBlocks("other/0020.conf")[0].pack));
 }
 
 TEST_F(SpeculationTest, ReadsAheadWhileAJobReadsWholeDirectoriesInAnyOrder) {

@@ -12,8 +12,6 @@ namespace {
 
 // After this long without a read, the next one belongs to a new job.
 constexpr std::chrono::seconds kIdlePeriod{15};
-// Read-ahead by the kernel stays closer than this to a sequential reader.
-constexpr uint64_t kMinJumpBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -43,6 +41,8 @@ void Speculator::ResetIfIdle() {
   catalog_prefetch_.Reset();
   widening_.Reset();
   library_prefetch_.Reset();
+  package_prefetch_.Reset();
+  small_file_prefetch_.Reset();
   profile_finder_.Reset();
 }
 
@@ -58,7 +58,7 @@ void Speculator::ObserveListing(const AccessContext& access) {
 
 void Speculator::ObserveRead(const AccessContext& access, const Entry& file, uint64_t offset,
                              std::span<const FileExtent> extents) {
-  ReadEvent event{.root = access.root, .offset = offset};
+  ReadEvent event{.root = access.root, .offset = offset, .is_executed = access.is_executed};
   const std::lock_guard lock(mutex_);
   ResetIfIdle();
   for (const auto& [file_offset, extent] : extents) {
@@ -91,10 +91,7 @@ void Speculator::HandleRead(ReadEvent event) {
   Dispatch(event);
   if (!event.is_in_job) {
     if (event.is_first_read) lone_read_ = event;
-    if (!lone_read_ || (event.file->mode & 0111) == 0) return;
-    // A program that is read out of order is being executed.
-    if (event.offset < std::exchange(lone_read_->end_offset, event.end_offset) + kMinJumpBytes)
-      return;
+    if (!event.is_executed) return;
   }
   if (auto first = std::exchange(lone_read_, std::nullopt)) {
     // The job's first file is usually its program, in a subdirectory of its release.
@@ -115,6 +112,8 @@ void Speculator::Dispatch(const ReadEvent& event) {
   read_ahead_.HandleRead(event);
   library_prefetch_.HandleRead(event);
   widening_.HandleRead(event);
+  package_prefetch_.HandleRead(event);
+  small_file_prefetch_.HandleRead(event);
 }
 
 }  // namespace zenith

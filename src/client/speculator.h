@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "client/directory_read_ahead.h"
 #include "client/library_prefetch.h"
+#include "client/package_prefetch.h"
 #include "client/profile_finder.h"
 #include "client/read_ahead.h"
 #include "client/widening.h"
@@ -59,9 +60,11 @@ class Speculator {
   std::optional<ReadEvent> lone_read_;  // The first read after an idle period, until a job shows.
   ReadAhead read_ahead_{context_};
   DirectoryReadAhead directory_read_ahead_{context_};
-  CatalogPrefetch catalog_prefetch_{context_};
+  SmallFilePrefetch small_file_prefetch_{context_};
+  CatalogPrefetch catalog_prefetch_{context_, small_file_prefetch_};
   Widening widening_{context_};
   LibraryPrefetch library_prefetch_{context_};
+  PackagePrefetch package_prefetch_{context_, library_prefetch_};
   ProfileFinder profile_finder_{context_};
 };
 

@@ -30,6 +30,9 @@ std::string_view GetFileExtension(const std::string& name) {
   return std::string_view(name).substr(std::min(name.rfind('.'), name.size()));
 }
 
+// A large library fills packs of its own, and its name says nothing about who loads it.
+bool IsLargeElfFile(const Entry& file) { return MayBeElfFile(file) && !file.extent_pages.empty(); }
+
 }  // namespace
 
 Widening::Widening(const SpeculationContext& context)
@@ -51,8 +54,9 @@ void Widening::HandleRead(const ReadEvent& event) {
       has_unread_part &&
       (MayBeElfFile(*event.file) ? event.is_unpredicted && !event.is_first_read
                                  : event.is_first_read || !event.new_packs.empty());
-  const bool widens_to_neighbours =
-      event.is_in_job && event.is_first_read && !event.new_packs.empty();
+  const bool widens_to_neighbours = event.is_in_job && event.is_first_read &&
+                                    !event.new_packs.empty() && !IsLargeElfFile(*event.file) &&
+                                    !event.is_executed;
   if ((!widens_in_file && !widens_to_neighbours) || !context_.prefetcher.IsSiteCold()) return;
   context_.pool.TrySubmit([=, this] {
     if (widens_in_file) WidenInFile(event);
@@ -77,7 +81,7 @@ std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
   absl::flat_hash_set<Hash> passed_packs;
   uint64_t passed_bytes = 0;
   const auto visit = [&](const Entry& file) {
-    const bool is_same_kind = GetFileExtension(file.name) == kind;
+    const bool is_same_kind = GetFileExtension(file.name) == kind && !IsLargeElfFile(file);
     std::vector<FileExtent> extents;
     if (file.extent_pages.empty() || is_same_kind) {
       extents = context_.blocking_reader.GetExtents(file, 0, kBackwardFileWindowBytes)

@@ -78,7 +78,9 @@ class FetcherImpl final : public Fetcher {
   std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& pack,
                                                  std::span<const BlockRange> blocks) override;
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override;
-  void SendHints(std::span<const ObjectRef> objects) override { hint_sender_.Send(objects); }
+  void SendHints(std::span<const ObjectRef> objects, HintPriority priority) override {
+    hint_sender_.Send(objects, priority);
+  }
   void Schedule(Duration delay, std::function<void()> task) override {
     http_->Schedule(std::chrono::ceil<std::chrono::milliseconds>(delay), std::move(task));
   }

@@ -106,7 +106,7 @@ class Fetcher {
 
   // Asks the Zenith proxies that own `objects` to pull them over the WAN, in order. Best effort;
   // does nothing for objects that another kind of source would serve.
-  virtual void SendHints(std::span<const ObjectRef> objects) = 0;
+  virtual void SendHints(std::span<const ObjectRef> objects, HintPriority priority) = 0;
 
   // Runs `task` on the network thread after `delay`, unless Stop() comes first.
   virtual void Schedule(Duration delay, std::function<void()> task) = 0;

@@ -243,7 +243,7 @@ TEST_F(FetcherTest, SpreadsAHotObjectAndNamesItsOwner) {
 
 TEST_F(FetcherTest, SendsEachHintToTheOwningProxy) {
   CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
-  fetcher_->SendHints({&object_, 1});
+  fetcher_->SendHints({&object_, 1}, HintPriority::kNormal);
   FakeServer* owner = RankProxies().first;
   ASSERT_TRUE(WaitUntil([&] { return !owner->GetHints().empty(); }));
   EXPECT_EQ(owner->GetHints(), (std::vector<PrefetchHint>{{object_.hash, object_.size}}));

@@ -18,10 +18,10 @@ class HintSender {
   HintSender(HttpClient& http, const SourceSelector& selector, FetchCounters& counters)
       : http_(http), selector_(selector), counters_(counters) {}
 
-  void Send(std::span<const ObjectRef> objects);
+  void Send(std::span<const ObjectRef> objects, HintPriority priority);
 
  private:
-  void SendToProxy(int proxy, std::span<const PrefetchHint> hints);
+  void SendToProxy(int proxy, std::span<const PrefetchHint> hints, HintPriority priority);
 
   HttpClient& http_;
   const SourceSelector& selector_;

@@ -33,7 +33,9 @@ class PeerFetcher final : public Fetcher {
     fallback_->FetchManifest(request, std::move(callback));
   }
 
-  void SendHints(std::span<const ObjectRef> objects) override { fallback_->SendHints(objects); }
+  void SendHints(std::span<const ObjectRef> objects, HintPriority priority) override {
+    fallback_->SendHints(objects, priority);
+  }
 
   void Schedule(Duration delay, std::function<void()> task) override {
     fallback_->Schedule(delay, std::move(task));

@@ -56,6 +56,8 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
   static Counter& read_bytes =
       GetCounter("zenith_mount_read_bytes_total", "File content passed to the kernel.");
   const auto argument = request.GetArgument<fuse_read_in>();
+  constexpr uint32_t kExecOpenFlag = 0x20;  // __FMODE_EXEC, which no user-space header defines.
+  const bool is_executed = (argument.flags & kExecOpenFlag) != 0;
   return UseFileEntry(
       context, node, mode, [&](const Entry& file, const Revision& revision) -> Status {
         const uint64_t offset = std::min<uint64_t>(argument.offset, file.size);
@@ -67,7 +69,7 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
         const auto buffer = std::make_unique_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
         ZENITH_ASSIGN_OR_RETURN(const size_t read_size,
                                 context.client.Read(file, offset, {buffer.get(), size},
-                                                    {revision.root, node.path}, mode));
+                                                    {revision.root, node.path, is_executed}, mode));
         // The kernel would take a short reply for the end of the file.
         if (read_size != size)
           return DataLossError("read {} of {} bytes at offset {}", read_size, size, offset);

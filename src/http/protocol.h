@@ -25,6 +25,9 @@ inline constexpr uint64_t kPaddingBytes = kMiB;
 // POST, through a Zenith proxy only, with a body from EncodePrefetchHints. The proxy answers 202 at
 // once and fetches the objects from that base URL, in order, after all demand.
 inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";
+// "1" on a prefetch request with HintPriority::kBackground: all other hints go first.
+inline constexpr std::string_view kBackgroundHeader = "Zenith-Background";
+enum class HintPriority { kNormal, kBackground };
 
 // "1" on every response of a Zenith proxy. With it, 502 and 504 mean that the upstream failed, 404
 // that the upstream lacks the object, 403 that the upstream is not allowed, and 503 that the proxy

@@ -11,10 +11,11 @@ constexpr double kMinGain = 1.25;
 // The starts of one window are spread over this many round trips.
 constexpr double kPacingRoundTrips = 1.25;
 // Even a tiny object takes a connection.
-constexpr uint64_t kMinReservedBytes = 768 * kKiB;
-// Beyond 1.5 windows, a fetch is likely to need a new connection, and then nine round trips. So
-// demand first waits this many for a used one.
+constexpr uint64_t kMinReservedBytes = 512 * kKiB;
+// A pack takes nine round trips on a new connection, so a fetch first waits for a used one.
 constexpr int kMaxDemandWaitRoundTrips = 4;
+constexpr int kMaxHintWaitRoundTrips = 9;
+constexpr int kDemandConnectionCount = 2;  // Of the used ones; hints leave these idle.
 constexpr uint64_t kMinDemandBytes = 32 * FetchWindow::kTypicalObjectBytes;
 constexpr std::chrono::minutes kRoundTripLifetime{10};
 // Shorter delays are noise of the two hosts rather than a queue on the path.
@@ -25,15 +26,19 @@ constexpr std::chrono::milliseconds kMinQueueDelay{5};
 MonotonicTime FetchWindow::GetEarliestStartTime(MissPriority priority,
                                                 MonotonicTime queue_time) const {
   if (priority == MissPriority::kHint) {
-    const bool has_capacity = reserved_bytes_ < window_bytes_ && fetch_count_ < kMaxFetches * 3 / 4;
-    return has_capacity ? next_paced_start_time_ - kMinQueueDelay : MonotonicTime::max();
+    if (reserved_bytes_ >= window_bytes_ || fetch_count_ >= kMaxFetches * 3 / 4)
+      return MonotonicTime::max();
+    const MonotonicTime paced_time = next_paced_start_time_ - kMinQueueDelay;
+    if (fetch_count_ + kDemandConnectionCount < connection_count_) return paced_time;
+    return std::max(paced_time, queue_time + kMaxHintWaitRoundTrips * round_trip_time_);
   }
   if (reserved_bytes_ >= std::max(2 * window_bytes_, kMinDemandBytes) ||
       fetch_count_ >= kMaxFetches) {
     return MonotonicTime::max();
   }
   const MonotonicTime paced_time = next_paced_start_time_ - kMinQueueDelay - round_trip_time_ / 2;
-  if (reserved_bytes_ + kMinReservedBytes <= window_bytes_ * 3 / 2) return paced_time;
+  if (fetch_count_ < connection_count_ && reserved_bytes_ < window_bytes_ * 3 / 2)
+    return paced_time;
   return std::max(paced_time, queue_time + kMaxDemandWaitRoundTrips * round_trip_time_);
 }
 
@@ -46,7 +51,7 @@ FetchWindow::Fetch FetchWindow::RecordStart(uint64_t expected_size, MonotonicTim
       std::max(next_paced_start_time_, now) +
       std::chrono::duration_cast<Duration>(window_share * kPacingRoundTrips * round_trip_time_);
   reserved_bytes_ += fetch.reserved_bytes;
-  ++fetch_count_;
+  connection_count_ = std::max(connection_count_, ++fetch_count_);
   return fetch;
 }
 

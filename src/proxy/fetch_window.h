@@ -29,6 +29,9 @@ class FetchWindow {
     Duration wait_time{0};  // In the queue. The window grows only under a backlog.
   };
 
+  // `connection_count` connections are open and have left TCP slow start.
+  explicit FetchWindow(int connection_count) : connection_count_(connection_count) {}
+
   // For a fetch that has been queued since `queue_time`. MonotonicTime::max() means that another
   // fetch must finish first.
   MonotonicTime GetEarliestStartTime(MissPriority priority, MonotonicTime queue_time) const;
@@ -48,6 +51,7 @@ class FetchWindow {
   uint64_t window_bytes_ = kInitialBytes;
   uint64_t reserved_bytes_ = 0;
   int fetch_count_ = 0;
+  int connection_count_;  // Rises with `fetch_count_`.
   uint64_t delivered_bytes_ = 0;
   Duration round_trip_time_{0};  // The shortest recent time to a first byte.
   MonotonicTime round_trip_expiry_;

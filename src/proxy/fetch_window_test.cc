@@ -19,7 +19,7 @@ double SimulateLink(double bytes_per_second) {
     MonotonicTime first_byte_time;
   };
   const auto transfer_time = Duration(static_cast<int64_t>(kSize * 1e9 / bytes_per_second));
-  FetchWindow window;
+  FetchWindow window(12);
   std::deque<Transfer> transfers;
   MonotonicTime now = GetMonotonicTime();
   MonotonicTime link_idle_time = now;
@@ -31,7 +31,6 @@ double SimulateLink(double bytes_per_second) {
       transfers.push_back(
           {window.RecordStart(kSize, {}, now), std::max(link_idle_time, now + milliseconds(100))});
       link_idle_time = transfers.back().first_byte_time + transfer_time;
-      EXPECT_LE(window.GetEarliestStartTime(MissPriority::kDemand, now), now);
       continue;
     }
     const auto [fetch, first_byte_time] = transfers.front();
@@ -39,6 +38,8 @@ double SimulateLink(double bytes_per_second) {
     now = first_byte_time + transfer_time;
     window.RecordDelivery(fetch, kSize, first_byte_time - fetch.start_time, now);
     window.RecordFinish(fetch);
+    // Demand waits at most until a connection becomes idle.
+    EXPECT_LE(window.GetEarliestStartTime(MissPriority::kDemand, now), now);
   }
   return static_cast<double>(window.window_bytes()) / (bytes_per_second / 10);
 }
@@ -51,7 +52,7 @@ TEST(FetchWindowTest, FillsTheLinkWithAShortQueue) {
 }
 
 TEST(FetchWindowTest, ASlowFetchOnAnEmptyPathDoesNotShrinkIt) {
-  FetchWindow window;
+  FetchWindow window(12);
   const MonotonicTime now = GetMonotonicTime();
   window.RecordDelivery(window.RecordStart(kSize, {}, now), kSize, milliseconds(100),
                         now + milliseconds(900));
@@ -66,7 +67,7 @@ void CompleteFetch(FetchWindow& window, Duration round_trip_time, MonotonicTime 
 }
 
 TEST(FetchWindowTest, PacesHintsButNotASingleDemand) {
-  FetchWindow window;
+  FetchWindow window(12);
   const MonotonicTime now = GetMonotonicTime();
   CompleteFetch(window, milliseconds(100), now);
   window.RecordStart(kSize, now, now);
@@ -76,7 +77,7 @@ TEST(FetchWindowTest, PacesHintsButNotASingleDemand) {
 }
 
 TEST(FetchWindowTest, StalledFetchesDelayDemandByFourRoundTrips) {
-  FetchWindow window;
+  FetchWindow window(12);
   MonotonicTime now = GetMonotonicTime();
   CompleteFetch(window, milliseconds(100), now);
   for (int index = 0; index < 20; ++index) window.RecordStart(kSize, now, now);
@@ -86,7 +87,7 @@ TEST(FetchWindowTest, StalledFetchesDelayDemandByFourRoundTrips) {
 }
 
 TEST(FetchWindowTest, RecoversFromAnOverestimatedRoundTrip) {
-  FetchWindow window;
+  FetchWindow window(12);
   MonotonicTime now = GetMonotonicTime() + milliseconds(9000);
   CompleteFetch(window, milliseconds(9000), now);
   now += milliseconds(10);

@@ -14,9 +14,12 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr uint64_t kDemandRank = 0;
+constexpr uint64_t kBackgroundRank = UINT64_MAX;
 // Hints are dropped beyond this. Requests are bounded by the server's connections.
 constexpr size_t kMaxPendingObjects = 32768;
+constexpr size_t kMaxQueueSizeForBackground = 1024;
 constexpr uint64_t kTypicalMetadataBytes = 32 * kKiB;
+constexpr uint64_t kMaxMetadataHintBytes = 128 * kKiB;
 constexpr size_t kMaxIdleSources = 64;
 // An attempt no longer holds back those for other routes once it has received less than
 // kMinProgressBytes in one kProgressInterval.
@@ -97,18 +100,29 @@ void MissCollapser::Fetch(const Hash& hash, ObjectClass object_class, const Fetc
   StartQueuedAttempts();
 }
 
-void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects) {
+void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
+                             HintPriority priority) {
   std::vector<ObjectRef> absent_objects(objects.begin(), objects.end());
   const auto is_cached = [this](const ObjectRef& object) { return cache_.Contains(object.hash); };
   std::erase_if(absent_objects, is_cached);  // In a storm that is usually all of them.
   if (absent_objects.empty()) return;
   const std::lock_guard lock(mutex_);
-  uint64_t rank = sources_[{upstream_url, ObjectClass::kPack}].current_rank;
+  const bool is_background = priority == HintPriority::kBackground;
+  const bool is_metadata =
+      std::ranges::max(absent_objects, {}, &ObjectRef::size).size <= kMaxMetadataHintBytes;
+  const ObjectClass object_class = is_metadata ? ObjectClass::kMetadata : ObjectClass::kPack;
+  const Source& source = FindOrAddSource({upstream_url, object_class});
+  if (is_background && source.queue.size() >= kMaxQueueSizeForBackground) return;
+  uint64_t rank = source.current_rank;
   for (const ObjectRef& object : absent_objects) {
-    if (pending_objects_.contains(object.hash) || is_cached(object)) continue;
-    if (pending_objects_.size() < kMaxPendingObjects) {
-      pending_objects_[object.hash].expected_size = object.size;
-      JoinAttempt(object.hash, {upstream_url}, ++rank);
+    if (is_cached(object)) continue;
+    if (const auto found = pending_objects_.find(object.hash); found != pending_objects_.end()) {
+      for (const AttemptPointer& attempt : found->second.attempts) {
+        if (!is_background && attempt->rank == kBackgroundRank) PromoteAttempt(attempt, ++rank);
+      }
+    } else if (pending_objects_.size() < kMaxPendingObjects) {
+      pending_objects_[object.hash] = {object_class, object.size};
+      JoinAttempt(object.hash, {upstream_url}, is_background ? kBackgroundRank : ++rank);
     } else {
       ProxyMetrics::Get().dropped_hints.Increment();
     }
@@ -121,6 +135,12 @@ void MissCollapser::Stop() {
   is_stopped_ = true;
 }
 
+MissCollapser::Source& MissCollapser::FindOrAddSource(const SourceKey& key) {
+  return sources_
+      .try_emplace(key, Source{.window = FetchWindow(GetWarmConnectionCount(key.second))})
+      .first->second;
+}
+
 MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const FetchRoute& route,
                                                          uint64_t rank) {
   PendingObject& object = pending_objects_.at(hash);
@@ -131,12 +151,14 @@ MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const
     Enqueue(attempts.back());
     return attempts.back();
   }
-  if (rank < (*found)->rank) {
-    (*found)->rank = rank;
-    // Whichever of its queue entries is reached first starts it.
-    if ((*found)->state == Attempt::State::kQueued) Enqueue(*found);
-  }
+  if (rank < (*found)->rank) PromoteAttempt(*found, rank);
   return *found;
+}
+
+void MissCollapser::PromoteAttempt(const AttemptPointer& attempt, uint64_t rank) {
+  attempt->rank = rank;
+  // Whichever of its queue entries is reached first starts it.
+  if (attempt->state == Attempt::State::kQueued) Enqueue(attempt);
 }
 
 void MissCollapser::Enqueue(const AttemptPointer& attempt) {
@@ -146,7 +168,7 @@ void MissCollapser::Enqueue(const AttemptPointer& attempt) {
   }
   attempt->state = Attempt::State::kQueued;
   attempt->queue_time = GetMonotonicTime();
-  sources_[attempt->GetSourceKey()].queue.emplace(attempt->rank, attempt);
+  FindOrAddSource(attempt->GetSourceKey()).queue.emplace(attempt->rank, attempt);
 }
 
 void MissCollapser::ResumeDeferredAttempts(const PendingObject& object) {
@@ -197,7 +219,7 @@ MonotonicTime MissCollapser::StartDueAttempts(Source& source) {
     const MonotonicTime start_time = source.window.GetEarliestStartTime(
         rank == kDemandRank ? MissPriority::kDemand : MissPriority::kHint, attempt->queue_time);
     if (start_time > GetMonotonicTime()) return start_time;
-    source.current_rank = std::max(source.current_rank, rank);
+    if (rank != kBackgroundRank) source.current_rank = std::max(source.current_rank, rank);
     StartAttempt(attempt, source);
   }
   return MonotonicTime::max();

@@ -15,6 +15,7 @@
 #include "base/thread_pool.h"
 #include "format/object_ref.h"
 #include "http/client.h"
+#include "http/protocol.h"
 #include "proxy/fetch_window.h"
 #include "proxy/proxy_cache.h"
 
@@ -32,6 +33,11 @@ struct FetchRoute {
 // Each class has its own connections and its own window. A burst of catalogs would otherwise occupy
 // the connections whose congestion windows fit a pack. A wrong class only costs time.
 enum class ObjectClass { kPack, kMetadata };
+
+// The number of connections that the proxy keeps open to each distant upstream.
+constexpr int GetWarmConnectionCount(ObjectClass object_class) {
+  return object_class == ObjectClass::kPack ? 12 : 32;
+}
 
 // Requests for one object are grouped by route into attempts, of which one runs at a time. Its
 // success answers them all. Its failure answers only its own, since another replica may have the
@@ -53,7 +59,8 @@ class MissCollapser {
              Callback callback);
 
   // Queues the objects that are not cached, until the queue is full. Never blocks.
-  void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects);
+  void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
+                HintPriority priority);
 
   void Stop();
 
@@ -72,14 +79,17 @@ class MissCollapser {
   // The attempts at one upstream or sibling. A failing source cannot use up another's window.
   struct Source {
     // By rank. Demand has rank 0. The hints of one request are numbered on from `current_rank`, so
-    // they keep their order and take turns with those of other requests.
+    // they keep their order and take turns with those of other requests. Background hints come
+    // last.
     std::multimap<uint64_t, std::weak_ptr<Attempt>> queue;
     uint64_t current_rank = 0;
     FetchWindow window;
   };
 
   // These require `mutex_`.
+  Source& FindOrAddSource(const SourceKey& key);
   AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, uint64_t rank);
+  void PromoteAttempt(const AttemptPointer& attempt, uint64_t rank);
   void Enqueue(const AttemptPointer& attempt);
   void ResumeDeferredAttempts(const PendingObject& object);
   bool MustDefer(const Attempt& attempt) const;

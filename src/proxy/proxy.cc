@@ -17,10 +17,7 @@
 namespace zenith {
 namespace {
 
-// As many as demand may use under the initial FetchWindow.
-constexpr int kPackConnectionCount = 12;
-constexpr int kMetadataConnectionCount = 32;
-constexpr uint64_t kMetadataPaddingBytes = 48 * kKiB;
+constexpr uint64_t kMetadataPaddingBytes = 64 * kKiB;
 constexpr uint64_t kMinSpreadBytes = 64 * kKiB;  // Less is not worth a second request.
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
@@ -40,10 +37,12 @@ class SiteProxy final : public Proxy {
     for (const Url& upstream : options.allowed_upstreams) {
       KeepConnectionsOpen(*client_, {upstream.ToString()});
       const bool warms_up = options.warms_up_connections;
-      KeepConnectionsOpen(
-          *pack_client_, {upstream.ToString(), kPackConnectionCount, warms_up ? kPaddingBytes : 0});
-      KeepConnectionsOpen(*metadata_client_, {upstream.ToString(), kMetadataConnectionCount,
-                                              warms_up ? kMetadataPaddingBytes : 0});
+      KeepConnectionsOpen(*pack_client_,
+                          {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kPack),
+                           warms_up ? kPaddingBytes : 0});
+      KeepConnectionsOpen(*metadata_client_,
+                          {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kMetadata),
+                           warms_up ? kMetadataPaddingBytes : 0});
     }
     ReportCacheMetrics({});
   }
@@ -132,7 +131,9 @@ class SiteProxy final : public Proxy {
   HttpResponse AcceptHints(const std::string& upstream_url, const HttpRequest& request) {
     const StatusOr<std::vector<PrefetchHint>> hints = DecodePrefetchHints(request.body);
     if (!hints.ok()) return MakeErrorResponse(hints.status());
-    misses_.Prefetch(upstream_url, *hints);
+    misses_.Prefetch(upstream_url, *hints,
+                     request.headers.Contains(kBackgroundHeader) ? HintPriority::kBackground
+                                                                 : HintPriority::kNormal);
     return MakeTextResponse(202, "accepted");
   }
 

@@ -11,9 +11,11 @@ using testing::HasSubstr;
 
 class ProxyTest : public ProxyFixture {
  protected:
-  int SendHints(const FakeUpstream& upstream, const std::vector<PrefetchHint>& hints) {
+  int SendHints(const FakeUpstream& upstream, const std::vector<PrefetchHint>& hints,
+                HttpHeaders headers = {}) {
     return StartRequest({.method = "POST",
                          .url = upstream.url() + std::string(kPrefetchUrlPath),
+                         .headers = std::move(headers),
                          .body = EncodePrefetchHints(hints)})
         .get()
         .status;
@@ -156,6 +158,22 @@ TEST_F(ProxyTest, DemandOvertakesQueuedHintsWhichAreAllFetchedOnce) {
   }));
   for (const PrefetchHint& hint : hints)
     EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(hint.hash)), 1);
+}
+
+TEST_F(ProxyTest, HintsOvertakeAndPromoteBackgroundHints) {
+  std::vector<PrefetchHint> hints;
+  for (int index = 0; index < 40; ++index) {
+    hints.push_back({ComputeHash(std::to_string(index)), 2 * kMiB});
+    first_.HoldRequests(MakeObjectUrlPath(hints.back().hash));
+  }
+  EXPECT_EQ(SendHints(first_, hints, MakeHeaders(kBackgroundHeader, "1")), 202);
+  EXPECT_EQ(SendHints(first_, {hints[38], hints[39]}), 202);
+  const auto count_requests = [&](int index) {
+    return first_.CountRequests(MakeObjectUrlPath(hints[index].hash));
+  };
+  for (int index = 0; index < 8; ++index) first_.AddObject(std::to_string(index));
+  EXPECT_TRUE(WaitUntil([&] { return count_requests(38) == 1 && count_requests(39) == 1; }));
+  EXPECT_EQ(count_requests(37), 0);
 }
 
 TEST_F(ProxyTest, PendingCatalogsDoNotBlockAPack) {
