@@ -21,7 +21,8 @@ constexpr uint64_t kBackwardFileWindowBytes = 32 * kMiB;
 
 // In bytes of packs on each side. The window grows by each pack in reach that the job has read.
 constexpr uint64_t kMinNeighbourWindowBytes = 4 * kMiB;
-constexpr uint64_t kNeighbourReachBytes = 24 * kMiB;
+constexpr uint64_t kNearReachBytes = 24 * kMiB;
+constexpr uint64_t kFarReachBytes = 96 * kMiB;
 constexpr uint64_t kTypicalCompressionRatio = 3;
 constexpr size_t kMaxVisitedEntries = 20'000;
 
@@ -60,7 +61,10 @@ void Widening::HandleRead(const ReadEvent& event) {
   if ((!widens_in_file && !widens_to_neighbours) || !context_.prefetcher.IsSiteCold()) return;
   context_.pool.TrySubmit([=, this] {
     if (widens_in_file) WidenInFile(event);
-    if (widens_to_neighbours) WidenToNeighbours(event);
+    if (!widens_to_neighbours) return;
+    // The longer walk may wait for catalogs, which must not delay the nearest packs.
+    WidenToNeighbours(event, kNearReachBytes);
+    WidenToNeighbours(event, kFarReachBytes);
   });
 }
 
@@ -74,8 +78,8 @@ void Widening::WidenInFile(const ReadEvent& event) {
   prefetch(event.offset - backward_size, backward_size);
 }
 
-std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
-                                               WalkDirection direction) const {
+std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event, WalkDirection direction,
+                                               uint64_t reach_bytes) const {
   const std::string_view kind = GetFileExtension(event.file->name);
   std::vector<BlockRef> blocks;
   absl::flat_hash_set<Hash> passed_packs;
@@ -96,16 +100,16 @@ std::vector<BlockRef> Widening::ListNeighbours(const ReadEvent& event,
         blocks.push_back(block);
       }
     }
-    return passed_bytes < kNeighbourReachBytes;
+    return passed_bytes < reach_bytes;
   };
   VisitNeighbours(context_.blocking_reader, event.root, event.path, event.job_depth, direction,
                   kMaxVisitedEntries, visit);
   return blocks;
 }
 
-void Widening::WidenToNeighbours(const ReadEvent& event) {
-  const std::array sides = {ListNeighbours(event, WalkDirection::kForward),
-                            ListNeighbours(event, WalkDirection::kBackward)};
+void Widening::WidenToNeighbours(const ReadEvent& event, uint64_t reach_bytes) {
+  const std::array sides = {ListNeighbours(event, WalkDirection::kForward, reach_bytes),
+                            ListNeighbours(event, WalkDirection::kBackward, reach_bytes)};
   uint64_t window_bytes = kMinNeighbourWindowBytes;
   std::multimap<uint64_t, BlockRef> blocks_by_distance;
   for (const std::vector<BlockRef>& side : sides) {

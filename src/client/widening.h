@@ -18,9 +18,10 @@ class Widening {
  private:
   // These block.
   void WidenInFile(const ReadEvent& event);
-  void WidenToNeighbours(const ReadEvent& event);
+  void WidenToNeighbours(const ReadEvent& event, uint64_t reach_bytes);
   // Returns one block from each nearby pack that holds a file of the same kind, nearest first.
-  std::vector<BlockRef> ListNeighbours(const ReadEvent& event, WalkDirection direction) const;
+  std::vector<BlockRef> ListNeighbours(const ReadEvent& event, WalkDirection direction,
+                                       uint64_t reach_bytes) const;
 
   const SpeculationContext& context_;
   PackBudget file_budget_;
