@@ -44,6 +44,17 @@ class LruCache {
     while (total_cost_ > capacity_ && items_.size() > 1) Unlink(items_.back().key, removed);
   }
 
+  // Takes effect at the next Insert.
+  void SetCapacity(uint64_t capacity) {
+    const std::lock_guard lock(mutex_);
+    capacity_ = capacity;
+  }
+
+  uint64_t GetTotalCost() const {
+    const std::lock_guard lock(mutex_);
+    return total_cost_;
+  }
+
   void Erase(const Key& key) {
     ItemList removed;
     const std::lock_guard lock(mutex_);
@@ -75,10 +86,10 @@ class LruCache {
     index_.erase(found);
   }
 
-  const uint64_t capacity_;
   mutable std::mutex mutex_;  // Guards every member below.
   ItemList items_;            // Most recently used first.
   absl::flat_hash_map<Key, typename ItemList::iterator> index_;
+  uint64_t capacity_;
   uint64_t total_cost_ = 0;
 };
 

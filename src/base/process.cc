@@ -61,7 +61,7 @@ bool WaitForSuccessfulExit(pid_t pid) {
   return wait_status.ok() && *wait_status == 0;
 }
 
-Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function) {
+StatusOr<pid_t> StartChildProcess(int descriptor, absl::FunctionRef<int()> function) {
   const pid_t parent_pid = getpid();
   const pid_t child_pid = fork();
   if (child_pid < 0) return ErrnoError(errno, "cannot fork");
@@ -73,6 +73,11 @@ Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function) {
     close_range(descriptor + 1, ~0U, 0);
     _exit(function());
   }
+  return child_pid;
+}
+
+Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function) {
+  ZENITH_ASSIGN_OR_RETURN(const pid_t child_pid, StartChildProcess(descriptor, function));
   ZENITH_ASSIGN_OR_RETURN(const int wait_status, WaitForProcess(child_pid));
   if (WIFSIGNALED(wait_status)) {
     return AbortedError("process {} received signal {}", child_pid, WTERMSIG(wait_status));

@@ -7,7 +7,8 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kDecodedCacheBytes = 56 * kMiB;
+constexpr uint64_t kSharedBudgetBytes = 96 * kMiB;
+constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
 constexpr uint64_t kEntryOverheadBytes = 256;
 constexpr int kMaxDecoderThreads = 8;
 constexpr size_t kBlocksPerTask = 6;
@@ -15,9 +16,10 @@ constexpr size_t kMaxQueuedTasks = 128;
 
 }  // namespace
 
-BlockCache::BlockCache(BlockFetcher& fetcher)
+BlockCache::BlockCache(BlockFetcher& fetcher, const CatalogCache& catalogs)
     : fetcher_(fetcher),
-      decoded_(kDecodedCacheBytes),
+      catalogs_(catalogs),
+      decoded_(kMinCapacityBytes),
       decoder_pool_("decoder", std::min(GetCoreCount(), kMaxDecoderThreads), kMaxQueuedTasks) {}
 
 StatusOr<DecodedBlockPtr> BlockCache::Load(const BlockRef& block, FetchMode mode) {
@@ -52,6 +54,8 @@ StatusOr<DecodedBlockPtr> BlockCache::DecodeOnce(const BlockRef& block,
   decoded->content = std::make_unique_for_overwrite<char[]>(block.content_size);
   ZENITH_RETURN_IF_ERROR(
       DecompressBlock(block, stored->bytes, {decoded->content.get(), block.content_size}));
+  decoded_.SetCapacity(kSharedBudgetBytes -
+                       std::min(catalogs_.GetTotalCost(), kSharedBudgetBytes - kMinCapacityBytes));
   decoded_.Insert(key, decoded, block.content_size + kEntryOverheadBytes);
   return decoded;
 }

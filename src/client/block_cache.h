@@ -24,7 +24,8 @@ using DecodedBlockPtr = std::shared_ptr<DecodedBlock>;
 // decompressing a block until all its files and pages have been read. Thread-safe.
 class BlockCache {
  public:
-  explicit BlockCache(BlockFetcher& fetcher);
+  // The cache shares a memory budget with `catalogs`, and uses what those leave.
+  BlockCache(BlockFetcher& fetcher, const CatalogCache& catalogs);
 
   // Returns null unless `block` is in memory.
   DecodedBlockPtr Find(const BlockRef& block) {
@@ -51,6 +52,7 @@ class BlockCache {
   StatusOr<DecodedBlockPtr> DecodeOnce(const BlockRef& block, std::optional<StoredBlock> fetched);
 
   BlockFetcher& fetcher_;
+  const CatalogCache& catalogs_;
   LruCache<Key, DecodedBlockPtr> decoded_;
 
   std::mutex mutex_;  // Guards the two sets.

@@ -149,6 +149,7 @@ void BlockFetcher::FinishRun(std::vector<BlockRef> run, const StatusOr<FetchedBy
                                            ? StatusOr<StoredBlock>(SliceBlock(run[index], *fetched))
                                            : ConvertFetchError(fetched.status()));
   }
+  if (fetched.ok()) on_arrival_();
   if (!is_range) return;
   const auto write = [this, run, range = *fetched] {
     for (const BlockRef& block : run) {

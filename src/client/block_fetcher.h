@@ -27,7 +27,9 @@ std::vector<std::span<const BlockRef>> SplitIntoRuns(std::span<const BlockRef> b
 class BlockFetcher {
  public:
   // Stop `fetcher` and wait for the writes of `objects` before destroying this object.
-  BlockFetcher(Fetcher& fetcher, ObjectCache& objects) : fetcher_(fetcher), objects_(objects) {}
+  // `on_arrival` runs, on any thread, when blocks have become local. It must not block.
+  BlockFetcher(Fetcher& fetcher, ObjectCache& objects, std::function<void()> on_arrival)
+      : fetcher_(fetcher), objects_(objects), on_arrival_(std::move(on_arrival)) {}
 
   enum class Location { kAbsent, kInFlight, kLocal };
   // Does no I/O. A local block may still turn out to be damaged or evicted.
@@ -68,6 +70,7 @@ class BlockFetcher {
 
   Fetcher& fetcher_;
   ObjectCache& objects_;
+  const std::function<void()> on_arrival_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<Hash, PendingBlockPtr> pending_;  // Guarded by mutex_.
 };

@@ -76,6 +76,9 @@ class ClientImpl final : public Client {
   }
   StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
                         const AccessContext& context, FetchMode mode) override;
+  void SetPreloadHandler(PreloadHandler handler) override {
+    preloads_.SetHandler(std::move(handler));
+  }
   void ObserveListing(const AccessContext& context) override {
     if (options_.enable_speculation) speculator_.ObserveListing(context);
   }
@@ -109,8 +112,9 @@ class ClientImpl final : public Client {
   const std::shared_ptr<CatalogCache> catalog_cache_ =
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
   ObjectCache objects_{*fetcher_, *disk_, *catalog_cache_, *errors_};
-  BlockFetcher block_fetcher_{*fetcher_, objects_};
-  BlockCache block_cache_{block_fetcher_};
+  BlockFetcher block_fetcher_{*fetcher_, objects_, [this] { preloads_.ReleaseReadyLists(); }};
+  PreloadQueue preloads_{block_fetcher_};
+  BlockCache block_cache_{block_fetcher_, *catalog_cache_};
   FileReader files_{block_fetcher_, block_cache_};
   const TreeReader blocking_reader_ = MakeTreeReader(FetchMode::kBlocking);
   const TreeReader non_blocking_reader_ = MakeTreeReader(FetchMode::kNonBlocking);
@@ -123,6 +127,7 @@ class ClientImpl final : public Client {
                           .blocks = block_fetcher_,
                           .block_cache = block_cache_,
                           .prefetcher = prefetcher_,
+                          .preloads = preloads_,
                           .errors = *errors_,
                           .pool = prefetch_pool_,
                           .max_lookahead_bytes = options_.cache_bytes / 4}};
@@ -159,7 +164,9 @@ StatusOr<size_t> ClientImpl::Read(const Entry& file, uint64_t offset, std::span<
   output = output.first(std::min<uint64_t>(output.size(), file.size - offset));
   ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
                           GetTreeReader(mode).GetExtents(file, offset, output.size()));
-  if (options_.enable_speculation) speculator_.ObserveRead(context, file, offset, extents);
+  if (options_.enable_speculation && !context.is_preload) {
+    speculator_.ObserveRead(context, file, offset, extents);
+  }
   const MonotonicTime start_time = GetMonotonicTime();
   ZENITH_RETURN_IF_ERROR(files_.StartLoading(extents, mode));
   ZENITH_RETURN_IF_ERROR(files_.CopyExtents(extents, offset, output, mode));

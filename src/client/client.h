@@ -11,6 +11,7 @@
 #include "catalog/tree_reader.h"
 #include "client/client_options.h"
 #include "client/fetch_mode.h"
+#include "client/preload_list.h"
 
 namespace zenith {
 
@@ -27,6 +28,7 @@ struct AccessContext {
   ObjectRef root;            // The root catalog of the revision.
   std::string_view path;     // From the root, with no leading slash.
   bool is_executed = false;  // The file was opened by execve.
+  bool is_preload = false;   // The read comes from a PreloadList, not from a job.
 };
 
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
@@ -67,6 +69,10 @@ class Client {
   // output.size() only at the end of the file.
   virtual StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
                                 const AccessContext& context, FetchMode mode) = 0;
+
+  // `handler` receives the ranges that a job will probably read and whose blocks are local. It may
+  // be empty. Replacing it waits for a running call.
+  virtual void SetPreloadHandler(PreloadHandler handler) = 0;
 
   // Tells speculation that a program lists the directory at `context`. Never blocks.
   virtual void ObserveListing(const AccessContext& context) = 0;

@@ -1,6 +1,7 @@
 // Fetches and decompresses the other files of the directories that a job reads.
 #pragma once
 
+#include "client/preload_sampler.h"
 #include "client/speculation_budget.h"
 #include "client/speculation_context.h"
 
@@ -12,7 +13,7 @@ namespace zenith {
 // scattered reads. Not thread-safe; never blocks.
 class DirectoryReadAhead {
  public:
-  explicit DirectoryReadAhead(const SpeculationContext& context);
+  DirectoryReadAhead(const SpeculationContext& context, PreloadSampler& sampler);
 
   void HandleRead(const ReadEvent& event);
   void Reset();
@@ -23,12 +24,12 @@ class DirectoryReadAhead {
     bool is_subtree_requested = false;
   };
 
-  // Returns false, and requests nothing, if the credit is too low or a catalog is not cached.
-  bool TryPrefetch(const Listing& listing, bool is_recursive);
-  bool CollectBlocks(const Listing& listing, bool is_recursive,
-                     std::vector<BlockRef>& blocks) const;
+  // Requests the files of the ancestor of event.file that has `depth` names. Returns false, and
+  // requests nothing, if the credit is too low or a catalog is not cached.
+  bool TryPrefetch(const ReadEvent& event, size_t depth, bool is_recursive);
 
   const SpeculationContext& context_;
+  PreloadSampler& sampler_;
   SpeculationBudget budget_;
   RecentMap<size_t, DirectoryState> directories_{8192};  // By a hash of the root and the path.
   RecentSet<Hash> blocks_{16384};                        // Requested or read.

@@ -17,6 +17,11 @@ constexpr uint64_t kMinBatchBytes = 2 * kMiB;
 constexpr size_t kMaxBlockCount = 131072;
 // The catalogs of this many ranges are fetched at once. They must fit the catalog cache.
 constexpr size_t kResolutionWindow = 16384;
+constexpr size_t kMaxPieceExtents = 8;
+// Only a run of zeros is longer.
+constexpr uint64_t kMaxPieceBytes = kMaxPieceExtents * kMaxBlockContentBytes;
+// Pieces are appended in batches, so that adjacent blocks can share a request.
+constexpr size_t kPieceBatchSize = 1024;
 constexpr int kMaxCatalogDepth = 64;
 constexpr size_t kMaxUnorderedPackCount = 32;
 
@@ -60,17 +65,25 @@ bool ProfileReplay::Matches(std::span<const std::string> recent_paths) const {
 
 size_t ProfileReplay::CountItems() const {
   const std::lock_guard lock(mutex_);
-  return path_hashes_.size() / 8 + blocks_.size();
+  return path_hashes_.size() / 8 + segments_.range_count() / 4 + blocks_.size();
 }
 
 Status ProfileReplay::ResolveRange(ProfileResolver& resolver, const TreeReader& reader,
-                                   const ProfileRange& range, std::vector<BlockRef>& blocks) const {
+                                   const ProfileRange& range, std::vector<Piece>& pieces) const {
   ZENITH_ASSIGN_OR_RETURN(const auto resolved, resolver.Resolve(reader, range));
   if (!resolved) return OkStatus();
   const uint64_t length = std::min(resolved->length, 16 * kGiB);
   ZENITH_ASSIGN_OR_RETURN(const auto extents,
                           reader.GetExtents(*resolved->file, resolved->offset, length));
-  std::ranges::copy(ListBlocks(extents), std::back_inserter(blocks));
+  for (size_t index = 0; index < extents.size(); index += kMaxPieceExtents) {
+    const auto part =
+        std::span(extents).subspan(index, std::min(kMaxPieceExtents, extents.size() - index));
+    const uint64_t begin = std::max(resolved->offset, part.front().file_offset);
+    const uint64_t end =
+        std::min(resolved->offset + length, part.back().file_offset + part.back().extent.length);
+    pieces.push_back(
+        {resolved->path, begin, std::min(end - begin, kMaxPieceBytes), ListBlocks(part)});
+  }
   return OkStatus();
 }
 
@@ -83,16 +96,18 @@ void ProfileReplay::LookAhead(ProfileResolver& resolver, const Profile& profile,
   while (lookahead.end_index < std::min(profile.size(), index + kResolutionWindow)) {
     lookahead.blocked_indexes.push_back(lookahead.end_index++);
   }
-  std::vector<BlockRef> blocks;
+  std::vector<Piece> pieces;
   std::erase_if(lookahead.blocked_indexes, [&](size_t later) {
-    if (blocks.size() > kResolutionWindow) blocks.resize(kResolutionWindow);
+    if (pieces.size() > kResolutionWindow) pieces.resize(kResolutionWindow);
     return later <= index || !IsWouldBlock(ResolveRange(resolver, context_.non_blocking_reader,
-                                                        profile[later], blocks));
+                                                        profile[later], pieces));
   });
   const std::lock_guard lock(mutex_);
-  for (const BlockRef& block : blocks) {
-    if (packs_.size() >= kMaxUnorderedPackCount) break;
-    if (context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent) AppendPack(block.pack);
+  for (const Piece& piece : pieces) {
+    for (const BlockRef& block : piece.blocks) {
+      if (packs_.size() >= kMaxUnorderedPackCount) break;
+      if (context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent) AppendPack(block.pack);
+    }
   }
   RequestDueItems();
 }
@@ -109,11 +124,11 @@ void ProfileReplay::Run(const Profile& profile) {
   set_resolving(true);
   ProfileResolver resolver(root_, release_);
   Lookahead lookahead;
-  std::vector<BlockRef> blocks;
+  std::vector<Piece> pieces;
   for (size_t index = 0; index < profile.size(); ++index) {
-    Status status = ResolveRange(resolver, context_.non_blocking_reader, profile[index], blocks);
-    if (blocks.size() >= kResolutionWindow || !status.ok()) {
-      if (!AppendBlocks(std::exchange(blocks, {}))) break;
+    Status status = ResolveRange(resolver, context_.non_blocking_reader, profile[index], pieces);
+    if (pieces.size() >= kPieceBatchSize || !status.ok()) {
+      if (!AppendPieces(std::exchange(pieces, {}))) break;
     }
     for (int depth = 0; IsWouldBlock(status) && depth < kMaxCatalogDepth; ++depth) {
       LookAhead(resolver, profile, index, lookahead);
@@ -124,23 +139,29 @@ void ProfileReplay::Run(const Profile& profile) {
             return context_.objects.Load(object, std::exchange(mode, FetchMode::kNonBlocking));
           },
           context_.blocking_reader.cache());
-      status = ResolveRange(resolver, reader, profile[index], blocks);
+      status = ResolveRange(resolver, reader, profile[index], pieces);
     }
     if (!status.ok() && !IsWouldBlock(status)) break;
   }
-  AppendBlocks(blocks);
+  AppendPieces(pieces);
   set_resolving(false);
 }
 
-bool ProfileReplay::AppendBlocks(std::span<const BlockRef> blocks) {
+bool ProfileReplay::AppendPieces(std::span<const Piece> pieces) {
   const std::lock_guard lock(mutex_);
-  for (const BlockRef& block : blocks) {
-    if (blocks_.size() == kMaxBlockCount) break;
-    const bool is_absent = context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent;
-    if (!block_sequence_.Append(block.hash, is_absent ? block.stored_size : 0)) continue;
-    blocks_.push_back(block);
-    is_decoded_.push_back(false);
-    if (is_absent) AppendPack(block.pack);
+  for (const Piece& piece : pieces) {
+    const size_t first_index = blocks_.size();
+    if (first_index >= kMaxBlockCount) break;
+    for (const BlockRef& block : piece.blocks) {
+      const bool is_absent = context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent;
+      if (!block_sequence_.Append(block.hash, is_absent ? block.stored_size : 0)) continue;
+      blocks_.push_back(block);
+      is_decoded_.push_back(false);
+      if (is_absent) AppendPack(block.pack);
+    }
+    if (context_.preloads.IsEnabled() && segments_.range_count() < kMaxProfileRanges) {
+      segments_.AppendRange(piece.path, piece.offset, piece.length, {first_index, blocks_.size()});
+    }
   }
   RequestDueItems();
   return blocks_.size() < kMaxBlockCount;
@@ -158,6 +179,7 @@ void ProfileReplay::RequestDueItems() {
     context_.prefetcher.PrefetchBlocks(std::exchange(blocks, {}), false);
   }
   context_.prefetcher.PrefetchBlocks(std::move(blocks), false);
+  segments_.SubmitDueRanges(root_, blocks_, context_.preloads);
 }
 
 void ProfileReplay::DecodeAfter(size_t block_index) {
@@ -186,20 +208,27 @@ void ProfileReplay::DecodeAfter(size_t block_index) {
   context_.block_cache.StartDecoding(blocks);
 }
 
+std::optional<size_t> ProfileReplay::RecordUse(const BlockRef& block) {
+  const std::optional<size_t> index = block_sequence_.RecordUse(block.hash);
+  if (!index) return std::nullopt;
+  pack_sequence_.RecordUse(block.pack.hash);
+  is_decoded_[*index] = true;
+  return index;
+}
+
 bool ProfileReplay::HandleRead(const ReadEvent& event) {
   const std::lock_guard lock(mutex_);
   std::optional<size_t> last_index;
   for (const BlockRef& block : event.new_blocks) {
-    const std::optional<size_t> index = block_sequence_.RecordUse(block.hash);
-    if (!index) continue;
-    pack_sequence_.RecordUse(block.pack.hash);
-    is_decoded_[*index] = true;
-    last_index = index;
+    if (const std::optional<size_t> index = RecordUse(block))
+      last_index = std::max(last_index, index);
   }
   if (!last_index) {
     return is_resolving_ && path_hashes_.contains(HashPath(FormatTreePath(event.path).substr(1)));
   }
-  DecodeAfter(*last_index);
+  const auto [begin, end] = segments_.RecordRead(*last_index);
+  for (size_t index = begin; index < end; ++index) RecordUse(blocks_[index]);
+  if (!context_.preloads.IsEnabled()) DecodeAfter(*last_index);
   RequestDueItems();
   return true;
 }

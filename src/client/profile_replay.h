@@ -7,13 +7,15 @@
 #include <mutex>
 
 #include "client/profile_resolver.h"
+#include "client/replay_segments.h"
 #include "client/replay_sequence.h"
 #include "client/speculation_context.h"
 
 namespace zenith {
 
 // Three stages run ahead of the job, each with a longer lookahead than the next: packs move to the
-// site, blocks to the disk cache, and their content into memory. Thread-safe.
+// site, blocks to the disk cache, and their content into the kernel's page cache or, without
+// preloading, into the block cache. Thread-safe.
 class ProfileReplay {
  public:
   ProfileReplay(const SpeculationContext& context, const ObjectRef& root, TreePath release);
@@ -40,15 +42,24 @@ class ProfileReplay {
     std::vector<size_t> blocked_indexes;  // Those that lacked a catalog.
   };
 
+  // A part of a profile's range, and its blocks.
+  struct Piece {
+    std::string path;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    std::vector<BlockRef> blocks;
+  };
+
   void LookAhead(ProfileResolver& resolver, const Profile& profile, size_t index,
                  Lookahead& lookahead);
   Status ResolveRange(ProfileResolver& resolver, const TreeReader& reader,
-                      const ProfileRange& range, std::vector<BlockRef>& blocks) const;
+                      const ProfileRange& range, std::vector<Piece>& pieces) const;
   // Returns false once the replay holds as many blocks as it may.
-  bool AppendBlocks(std::span<const BlockRef> blocks);
+  bool AppendPieces(std::span<const Piece> pieces);
   // These require mutex_.
   void AppendPack(const ObjectRef& pack);
   void RequestDueItems();
+  std::optional<size_t> RecordUse(const BlockRef& block);
   void DecodeAfter(size_t block_index);
 
   const SpeculationContext& context_;
@@ -65,6 +76,7 @@ class ProfileReplay {
   ReplaySequence block_sequence_;
   std::vector<ObjectRef> packs_;
   ReplaySequence pack_sequence_;
+  ReplaySegments segments_;
 };
 
 }  // namespace zenith

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxWindowBytes = 8 * kMiB;
 
 constexpr size_t kMaxVisitedEntries = 16384;
 constexpr SpeculationBudget::Limits kBudget{.initial_bytes = 3 * kMiB / 2,
-                                            .waste_ratio = 0.03,
+                                            .waste_ratio = 0.01,
                                             .trusted_hit_rate = 0.88,
                                             .max_credit_bytes = 32 * kMiB};
 
@@ -30,23 +30,31 @@ void ReadAhead::Reset() {
   unread_blocks_.Clear();
 }
 
-void ReadAhead::HandleRead(const ReadEvent& event) {
-  const uint64_t window_bytes = RecordBlocks(event);
+bool ReadAhead::HandleRead(const ReadEvent& event) {
+  const BlockRef& first = event.new_blocks.front();
+  const bool* is_neighbour_in_stream = read_block_ends_.Find({first.pack.hash, first.pack_offset});
+  const bool follows_read =
+      is_neighbour_in_stream != nullptr && (*is_neighbour_in_stream || event.offset == 0);
+  const bool is_in_window = unread_blocks_.Contains(first.hash);
+  // A library is mapped, so its stream ends after the header, unless a large one is being copied.
+  const bool is_in_stream =
+      follows_read || is_in_window ||
+      (event.offset == 0 && (!MayBeElfFile(*event.file) || event.file->size > kMaxWindowBytes));
+  uint64_t window_bytes = RecordBlocks(event, is_in_stream);
+  if (follows_read && !is_in_window) window_bytes = std::max(window_bytes, kFirstWindowBytes);
   if (event.offset == 0 && event.end_offset < event.file->size &&
       window_bytes < kFileStartWindowBytes && !MayBeElfFile(*event.file)) {
     OpenWindow(event, kFileStartWindowBytes, false);
   } else if (window_bytes > 0) {
     OpenWindow(event, window_bytes, event.is_in_job);
   }
+  return is_in_stream;
 }
 
-uint64_t ReadAhead::RecordBlocks(const ReadEvent& event) {
-  const BlockRef& first = event.new_blocks.front();
-  const bool follows_read = read_block_ends_.Contains({first.pack.hash, first.pack_offset});
-  uint64_t window_bytes =
-      follows_read && !unread_blocks_.Contains(first.hash) ? kFirstWindowBytes : 0;
-  for (const BlockRef& block : event.new_blocks) {
-    read_block_ends_.Insert({block.pack.hash, block.pack_offset + block.stored_size});
+uint64_t ReadAhead::RecordBlocks(const ReadEvent& event, bool is_in_stream) {
+  uint64_t window_bytes = 0;
+  for (const BlockRef& block : event.ListUsedBlocks()) {
+    read_block_ends_.Insert({block.pack.hash, block.pack_offset + block.stored_size}, is_in_stream);
     const std::shared_ptr<Window>* window = unread_blocks_.Find(block.hash);
     budget_.RecordUse(block.stored_size, window != nullptr);
     if (window == nullptr) continue;

@@ -36,12 +36,16 @@ void SpeculationBudget::RecordUse(uint64_t byte_count, bool was_paid_for) {
   double ratio = limits_.waste_ratio;
   if (was_paid_for) {
     hit_bytes_ = std::min(hit_bytes_ + byte_count, spent_bytes_);
-    const bool is_trusted = static_cast<double>(hit_bytes_) >=
-                            limits_.trusted_hit_rate * static_cast<double>(spent_bytes_);
-    ratio += is_trusted ? 2 : 1;
+    ratio += IsTrusted() ? 2 : 1;
   }
   const auto earned_bytes = static_cast<uint64_t>(ratio * static_cast<double>(byte_count));
   credit_bytes_ = std::min(credit_bytes_ + earned_bytes, limits_.max_credit_bytes);
+}
+
+bool SpeculationBudget::IsTrusted(uint64_t min_hit_bytes) const {
+  return hit_bytes_ >= min_hit_bytes &&
+         static_cast<double>(hit_bytes_) >=
+             limits_.trusted_hit_rate * static_cast<double>(spent_bytes_);
 }
 
 }  // namespace zenith

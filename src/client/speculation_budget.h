@@ -27,6 +27,8 @@ class SpeculationBudget {
   // Call once for each unit that a job reads.
   void RecordUse(uint64_t byte_count, bool was_paid_for);
 
+  // True if the hit rate is trusted, and measured on at least `min_hit_bytes`.
+  bool IsTrusted(uint64_t min_hit_bytes = 0) const;
   uint64_t credit_bytes() const { return credit_bytes_; }
 
  private:

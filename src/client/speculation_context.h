@@ -7,17 +7,26 @@
 #include "catalog/tree_reader.h"
 #include "client/file_reader.h"
 #include "client/prefetcher.h"
+#include "client/preload_queue.h"
 
 namespace zenith {
 
 // A read that touched blocks which no recent read had touched.
 struct ReadEvent {
+  std::vector<BlockRef> ListUsedBlocks() const {
+    std::vector<BlockRef> blocks = implied_blocks;
+    blocks.insert(blocks.end(), new_blocks.begin(), new_blocks.end());
+    return blocks;
+  }
+
   ObjectRef root;
   TreePath path;
   EntryPtr file;
   uint64_t offset = 0;
   uint64_t end_offset = 0;  // Of the last extent that the read overlaps.
   std::vector<BlockRef> new_blocks;
+  // Preloaded blocks, of any file, that count as read with `new_blocks`. See PreloadSampler.
+  std::vector<BlockRef> implied_blocks;
   std::vector<ObjectRef> new_packs;
   bool is_unpredicted = false;  // One of `new_packs` was not prefetched.
   bool is_first_read = false;   // Of this file.
@@ -38,6 +47,7 @@ struct SpeculationContext {
   BlockFetcher& blocks;
   BlockCache& block_cache;
   Prefetcher& prefetcher;
+  PreloadQueue& preloads;
   ErrorLog& errors;
   // For work that waits for the network. Use TrySubmit.
   ThreadPool& pool;

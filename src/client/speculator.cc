@@ -36,7 +36,9 @@ void Speculator::ResetIfIdle() {
   recent_directories_.Clear();
   lone_read_.reset();
   context_.prefetcher.Reset();
+  sampler_.Reset();
   read_ahead_.Reset();
+  read_around_.Reset();
   directory_read_ahead_.Reset();
   catalog_prefetch_.Reset();
   widening_.Reset();
@@ -73,6 +75,9 @@ void Speculator::ObserveRead(const AccessContext& access, const Entry& file, uin
   event.file = FindEntry(context_.non_blocking_reader, event.root, event.path);
   if (event.file == nullptr || !event.file->is_file() || event.file->size != file.size) return;
   event.is_first_read = read_files_.Insert(absl::HashOf(event.root, access.path));
+  event.implied_blocks = sampler_.RecordRead(event.new_blocks);
+  std::erase_if(event.implied_blocks,
+                [&](const BlockRef& block) { return !read_blocks_.Insert(block.hash); });
   HandleRead(std::move(event));
 }
 
@@ -109,7 +114,8 @@ void Speculator::Dispatch(const ReadEvent& event) {
   catalog_prefetch_.HandleRead(event);
   if (is_predicted) return;
   directory_read_ahead_.HandleRead(event);
-  read_ahead_.HandleRead(event);
+  const bool is_sequential = read_ahead_.HandleRead(event);
+  read_around_.HandleRead(event, !is_sequential);
   library_prefetch_.HandleRead(event);
   widening_.HandleRead(event);
   package_prefetch_.HandleRead(event);

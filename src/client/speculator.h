@@ -11,6 +11,7 @@
 #include "client/package_prefetch.h"
 #include "client/profile_finder.h"
 #include "client/read_ahead.h"
+#include "client/read_around.h"
 #include "client/widening.h"
 
 namespace zenith {
@@ -58,10 +59,12 @@ class Speculator {
   RecentPaths recent_files_;
   RecentPaths recent_directories_;
   std::optional<ReadEvent> lone_read_;  // The first read after an idle period, until a job shows.
+  PreloadSampler sampler_{context_.preloads};
   ReadAhead read_ahead_{context_};
-  DirectoryReadAhead directory_read_ahead_{context_};
   SmallFilePrefetch small_file_prefetch_{context_};
   CatalogPrefetch catalog_prefetch_{context_, small_file_prefetch_};
+  ReadAround read_around_{context_, sampler_};
+  DirectoryReadAhead directory_read_ahead_{context_, sampler_};
   Widening widening_{context_};
   LibraryPrefetch library_prefetch_{context_};
   PackagePrefetch package_prefetch_{context_, library_prefetch_};

@@ -123,7 +123,7 @@ class FetcherImpl final : public Fetcher {
   ThreadPool verification_pool_{"verify", std::min(GetCoreCount(), 8)};
   TransferContext context_{options_, *http_, selector_, verification_pool_, counters_};
   HintSender hint_sender_{*http_, selector_, counters_};
-  SynchronousHttpClient inline_http_{kMaxInlineRequests, options_.proxy_urls.size()};
+  SynchronousHttpClient inline_http_{kMaxInlineRequests, options_.max_poll_time};
   // Differs between workers, so that their polls spread over the proxies.
   const Hash manifest_key_ = Hash::FromBytes(GenerateRandomBytes(Hash::kSize));
 

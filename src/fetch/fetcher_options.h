@@ -29,6 +29,8 @@ struct FetcherOptions {
 
   // Told of every failed request, also if a later one succeeds. Runs on the network thread.
   std::function<void(const Status&)> on_request_error;
+  // How long TryGetBlocksInline may poll for its response while a core is idle.
+  Duration max_poll_time = Duration::zero();
 };
 
 }  // namespace zenith

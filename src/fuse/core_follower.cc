@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(1);
 // Between two attempts to follow. It bounds the share of time that others can lose to a follower.
 constexpr Duration kHoldOffTime = std::chrono::milliseconds(20);
+constexpr Duration kPauseTime = std::chrono::microseconds(500);
 constexpr int kMaxBusyTickCount = 4;
 constexpr int kMaxQuietTickCount = 50;
 
@@ -96,6 +97,7 @@ void CoreFollower::PrepareReply(uint32_t job_thread_id) {
     job_core_ = kNoCore;
   }
   if (!is_monitor_awake_) WakeMonitor();
+  if (GetMonotonicTime() < pause_end_time_.load()) return;
   pid_t no_follower = 0;
   if (job_core_ == kNoCore || !follower_id_.compare_exchange_strong(no_follower, GetOwnThreadId()))
     return;
@@ -110,6 +112,11 @@ void CoreFollower::PrepareReply(uint32_t job_thread_id) {
   CPU_SET(core, &cores);
   sched_setaffinity(0, sizeof(cores), &cores);
   SetPolicy(0, SCHED_IDLE);
+}
+
+void CoreFollower::Pause() {
+  pause_end_time_ = GetMonotonicTime() + kPauseTime;
+  if (const pid_t follower_id = follower_id_) RestoreThread(follower_id);
 }
 
 bool CoreFollower::IsFollowing() const { return follower_id_ == GetOwnThreadId(); }

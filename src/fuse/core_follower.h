@@ -9,6 +9,8 @@
 #include <mutex>
 #include <thread>
 
+#include "base/clock.h"
+
 namespace zenith {
 
 // Makes a lone job and the reader that answers it take turns on one core
@@ -33,6 +35,8 @@ class CoreFollower {
 
   // Called by a reader, with no lock held, just before it replies to the thread `job_thread_id`.
   void PrepareReply(uint32_t job_thread_id);
+  // Keeps the readers off the job's core for a moment, because other requests are about to come.
+  void Pause();
   // These concern the calling thread. It must stop before it handles a request.
   bool IsFollowing() const;
   void StopFollowing();
@@ -54,6 +58,7 @@ class CoreFollower {
   std::atomic<uint64_t> job_change_count_ = 0;
   std::atomic<int> job_core_ = kNoCore;  // Set by the monitor while following is allowed.
   std::atomic<pid_t> follower_id_ = 0;   // The reader that is following.
+  std::atomic<MonotonicTime> pause_end_time_ = MonotonicTime();
 
   std::mutex mutex_;  // Guards monitor_, and the changes of is_monitor_awake_.
   std::condition_variable monitor_needed_;

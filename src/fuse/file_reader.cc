@@ -55,9 +55,14 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
                        FetchMode mode) {
   static Counter& read_bytes =
       GetCounter("zenith_mount_read_bytes_total", "File content passed to the kernel.");
+  static Counter& preloaded_bytes =
+      GetCounter("zenith_mount_preloaded_bytes_total",
+                 "File content passed to the kernel before a job read it.");
   const auto argument = request.GetArgument<fuse_read_in>();
   constexpr uint32_t kExecOpenFlag = 0x20;  // __FMODE_EXEC, which no user-space header defines.
   const bool is_executed = (argument.flags & kExecOpenFlag) != 0;
+  const bool is_preload = context.preloader.IsOwnRequest(request);
+  if (!is_preload) context.preloader.ObserveRead(node);
   return UseFileEntry(
       context, node, mode, [&](const Entry& file, const Revision& revision) -> Status {
         const uint64_t offset = std::min<uint64_t>(argument.offset, file.size);
@@ -67,14 +72,16 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
           return OkStatus();
         }
         const auto buffer = std::make_unique_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
-        ZENITH_ASSIGN_OR_RETURN(const size_t read_size,
-                                context.client.Read(file, offset, {buffer.get(), size},
-                                                    {revision.root, node.path, is_executed}, mode));
+        ZENITH_ASSIGN_OR_RETURN(
+            const size_t read_size,
+            context.client.Read(file, offset, {buffer.get(), size},
+                                {revision.root, node.path, is_executed, is_preload}, mode));
         // The kernel would take a short reply for the end of the file.
         if (read_size != size)
           return DataLossError("read {} of {} bytes at offset {}", read_size, size, offset);
         context.channel.SendReply(request, {buffer.get(), size});
         read_bytes.Increment(static_cast<double>(size));
+        if (is_preload) preloaded_bytes.Increment(static_cast<double>(size));
         return OkStatus();
       });
 }

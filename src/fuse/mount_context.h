@@ -4,6 +4,7 @@
 #include "fuse/attributes.h"
 #include "fuse/channel.h"
 #include "fuse/inode_table.h"
+#include "fuse/preloader.h"
 #include "fuse/tree_view.h"
 
 namespace zenith {
@@ -28,6 +29,7 @@ struct MountContext {
   Channel channel;
   InodeTable table;
   AttributeEncoder attributes;
+  Preloader preloader;
 };
 
 inline NodeKey ComputeChildKey(const Node& parent, const Entry& entry) {

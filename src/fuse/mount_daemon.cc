@@ -47,6 +47,9 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
+  options.server.enable_preloading = options.client.enable_speculation;
+  // A LAN round trip takes several times as long as a job takes between two requests.
+  options.client.fetch.max_poll_time = 4 * options.server.scheduling.max_poll_time;
   options.client.start_from_record = is_restart;
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                           Client::Open(std::move(options.client)));

@@ -47,6 +47,12 @@ StatusOr<std::string> GetCanonicalPath(const std::string& path) {
   return canonical;
 }
 
+Status CheckMounted(const std::string& mount_point, dev_t device_number) {
+  ZENITH_ASSIGN_OR_RETURN(const dev_t current_device, GetDeviceNumber(mount_point));
+  if (current_device != device_number) return NotFoundError("{} is unmounted", Quote(mount_point));
+  return OkStatus();
+}
+
 }  // namespace
 
 StatusOr<std::string> PrepareMountPoint(const std::string& path) {
@@ -115,9 +121,16 @@ Status SetKernelReadAhead(dev_t device_number, uint64_t read_ahead_bytes) {
   return file->WriteAt(0, std::to_string(read_ahead_bytes / kKiB));
 }
 
+StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device_number) {
+  ZENITH_RETURN_IF_ERROR(CheckMounted(mount_point, device_number));
+  FileDescriptor clone(open_tree(AT_FDCWD, mount_point.c_str(),
+                                 OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_NO_AUTOMOUNT));
+  if (!clone.is_valid()) return ErrnoError(errno, "cannot clone the mount " + Quote(mount_point));
+  return clone;
+}
+
 Status DropUnusedInodes(const std::string& mount_point, dev_t device_number) {
-  ZENITH_ASSIGN_OR_RETURN(const dev_t current_device, GetDeviceNumber(mount_point));
-  if (current_device != device_number) return NotFoundError("{} is unmounted", Quote(mount_point));
+  ZENITH_RETURN_IF_ERROR(CheckMounted(mount_point, device_number));
   // Every reconfiguration prunes the unused dentries, even one that changes no option. Unlike an
   // invalidation, it leaves working directories and nested mounts alone.
   const FileDescriptor context(fspick(AT_FDCWD, mount_point.c_str(), FSPICK_CLOEXEC));

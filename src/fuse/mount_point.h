@@ -32,4 +32,8 @@ Status DropUnusedInodes(const std::string& mount_point, dev_t device_number);
 // Detaches the mount at `mount_point` even if it is in use, provided it is device `device_number`.
 Status UnmountFileSystem(const std::string& mount_point, dev_t device_number);
 
+// Returns the root of a detached copy of the mount. It keeps the file system alive while it is
+// open, but not `mount_point` busy. Sends no request. Needs CAP_SYS_ADMIN.
+StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device_number);
+
 }  // namespace zenith

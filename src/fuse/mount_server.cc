@@ -18,16 +18,19 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                          SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
       device_number_(state->device_number),
-      context_{*client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}},
+      context_{
+          *client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}, {}},
       gate_(options_.mount_point, options_.drain_time),
       switcher_(&context_, &gate_),
       reaper_(&context_, state->device_number, options_.min_tree_idle_time),
       control_(&context_, &switcher_, &reaper_, options_.hooks),
       dispatcher_(&context_, &gate_, &reaper_, &control_),
-      loop_(context_.channel, &state->journal, options_.scheduling,
+      loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling,
             std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
+  // On one core, preloading only adds context switches.
+  if (options_.enable_preloading && GetCoreCount() > 1) StartPreloading();
   loop_.Start(context_.table, options_.fail_pending_requests);
   client->SetAdoptionCallback([this](const Revision&) {
     if (options_.switch_automatically) ScheduleBackgroundWork();
@@ -37,7 +40,16 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
 
 MountServer::~MountServer() {
   context_.client.SetAdoptionCallback([](const Revision&) {});
+  context_.client.SetPreloadHandler(nullptr);
   context_.client.Stop();
+}
+
+void MountServer::StartPreloading() {
+  const Status status = context_.preloader.Start(options_.mount_point, device_number_,
+                                                 [this] { loop_.PauseFollowing(); });
+  if (!status.ok()) return LogInfo("preloading is off: {}", status);
+  context_.client.SetPreloadHandler(
+      std::bind_front(&Preloader::PreloadRanges, &context_.preloader));
 }
 
 void MountServer::RunMaintenance() {

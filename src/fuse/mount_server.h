@@ -14,6 +14,7 @@ namespace zenith {
 struct MountServerOptions {
   std::string mount_point;  // Canonical.
   bool switch_automatically = true;
+  bool enable_preloading = false;  // See Preloader.
   SchedulingOptions scheduling;
   Duration drain_time = std::chrono::milliseconds(20);     // See LinkGate.
   Duration min_tree_idle_time = std::chrono::seconds(10);  // See RevisionReaper.
@@ -44,6 +45,7 @@ class MountServer {
   const InodeTable& table() const { return context_.table; }
 
  private:
+  void StartPreloading();
   void ScheduleBackgroundWork();
   bool HasExcessInodes() const;
   void DropExcessInodes();

@@ -67,8 +67,10 @@ bool RequestDispatcher::HandleRequest(const Request& request, bool may_block) {
   if (status.ok()) return true;
   if (!may_block) return false;
   const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
-  context_.client.ReportIoError(
-      "/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status);
+  if (!context_.preloader.IsOwnRequest(request)) {
+    context_.client.ReportIoError(
+        "/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status);
+  }
   context_.channel.SendError(request, EIO);
   return true;
 }
@@ -164,6 +166,10 @@ Status RequestDispatcher::LookUp(const Request& request, Node parent, FetchMode 
       return OkStatus();
     }
     ZENITH_ASSIGN_OR_RETURN(entry, tree.FindChild(parent.path, directory, name));
+    if (entry != nullptr) {
+      context_.preloader.ObserveLookup(parent, *directory->listing,
+                                       context_.client.GetTreeReader(mode));
+    }
     if (entry == nullptr || !entry->is_symlink() || !parent.is_live()) break;
     if (PassLinkGate(parent, *entry)) break;
     if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();

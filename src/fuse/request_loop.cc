@@ -32,10 +32,11 @@ bool ContinuesLargeRead(const Request& request, uint64_t& end_offset) {
 
 }  // namespace
 
-RequestLoop::RequestLoop(const Channel& channel, JournalStorage* journal,
-                         const SchedulingOptions& options, RequestHandler handler,
-                         std::function<void()> on_disconnect)
+RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
+                         JournalStorage* journal, const SchedulingOptions& options,
+                         RequestHandler handler, std::function<void()> on_disconnect)
     : channel_(channel),
+      preloader_(preloader),
       journal_(journal),
       handler_(std::move(handler)),
       on_disconnect_(std::move(on_disconnect)),
@@ -100,8 +101,11 @@ void RequestLoop::RunReader(size_t reader_index) {
     if (size == 0) continue;
     // The job keeps running during the kernel's read-ahead, so that is better done on another core.
     const bool is_read_ahead = ContinuesLargeRead(Request(buffer.first(size)), read_end_offset);
-    const Request request(buffer.first(size), is_read_ahead ? nullptr : &follower_);
-    if (std::exchange(last_thread_id, request.header().pid) != request.header().pid)
+    const bool is_preload = preloader_.IsOwnRequest(Request(buffer.first(size)));
+    if (is_preload) follower_.Pause();
+    const Request request(buffer.first(size), is_read_ahead || is_preload ? nullptr : &follower_);
+    if (std::exchange(last_thread_id, request.header().pid) != request.header().pid ||
+        (is_preload && request.header().opcode == FUSE_READ))
       ++backlog_count;
     if (backlog_count >= kBacklogRequestCount) {
       backlog_count = 0;
@@ -127,14 +131,8 @@ size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
 
 size_t RequestLoop::PollForRequest(std::span<char> buffer) {
   if (has_poller_.exchange(true)) return 0;
-  const MonotonicTime start_time = GetMonotonicTime();
-  const Duration poll_time = poll_policy_.GetPollTime(start_time);
   size_t size = 0;
-  if (poll_time > Duration::zero()) {
-    while (size == 0 && !is_stopping_ && GetMonotonicTime() - start_time < poll_time)
-      size = TryReadRequest(buffer);
-    poll_policy_.RecordPoll(size > 0);
-  }
+  poll_policy_.PollUntil([&] { return (size = TryReadRequest(buffer)) > 0 || is_stopping_; });
   has_poller_ = false;
   return size;
 }

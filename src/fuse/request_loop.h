@@ -10,11 +10,12 @@
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
+#include "base/poll_policy.h"
 #include "base/thread_pool.h"
 #include "fuse/channel.h"
 #include "fuse/core_follower.h"
 #include "fuse/inode_table.h"
-#include "fuse/poll_policy.h"
+#include "fuse/preloader.h"
 #include "fuse/request_journal.h"
 
 namespace zenith {
@@ -39,14 +40,18 @@ struct SchedulingOptions {
 class RequestLoop {
  public:
   // `on_disconnect` is called, on a reader thread, when the file system has been unmounted.
-  RequestLoop(const Channel& channel, JournalStorage* journal, const SchedulingOptions& options,
-              RequestHandler handler, std::function<void()> on_disconnect);
+  RequestLoop(const Channel& channel, const Preloader& preloader, JournalStorage* journal,
+              const SchedulingOptions& options, RequestHandler handler,
+              std::function<void()> on_disconnect);
   // Waits for the handlers that are running or queued.
   ~RequestLoop();
 
   // Answers the requests that the previous worker left unanswered, with EIO if
   // `fail_pending_requests` is set, and starts to read new ones. `table` must outlive the loop.
   void Start(InodeTable& table, bool fail_pending_requests);
+
+  // See CoreFollower::Pause.
+  void PauseFollowing() { follower_.Pause(); }
 
  private:
   void RunReader(size_t reader_index);
@@ -63,6 +68,7 @@ class RequestLoop {
   void SubmitSlot(size_t slot_index, std::function<void()> on_handled = nullptr);
 
   const Channel& channel_;
+  const Preloader& preloader_;
   RequestJournal journal_;
   const RequestHandler handler_;
   const std::function<void()> on_disconnect_;

@@ -29,7 +29,8 @@ class RequestReplayTest : public testing::Test {
       on_request();
       return true;
     };
-    RequestLoop loop(channel, &state_file_.state().journal, {}, handler, [] {});
+    const Preloader preloader;
+    RequestLoop loop(channel, preloader, &state_file_.state().journal, {}, handler, [] {});
     loop.Start(table_, /*fail_pending_requests=*/false);
   }
 

@@ -1,37 +1,38 @@
 #include "http/synchronous_client.h"
 
-#include "http/curl_transfer.h"
+#include <absl/cleanup/cleanup.h>
+
+#include "http/synchronous_connection.h"
 
 namespace zenith {
 
-SynchronousHttpClient::~SynchronousHttpClient() {
-  for (CURL* handle : idle_handles_) curl_easy_cleanup(handle);
-}
+SynchronousHttpClient::SynchronousHttpClient(size_t max_concurrent_requests, Duration max_poll_time)
+    : max_concurrent_requests_(max_concurrent_requests), max_poll_time_(max_poll_time) {}
 
-void* SynchronousHttpClient::TakeHandle() {
-  const std::lock_guard lock(mutex_);
-  if (idle_handles_.empty()) {
-    if (unopened_count_ == 0) return nullptr;
-    --unopened_count_;
-    return curl_easy_init();
+SynchronousHttpClient::~SynchronousHttpClient() = default;
+
+absl::StatusOr<HttpClientResponse> SynchronousHttpClient::Send(const HttpClientRequest& request) {
+  const absl::Cleanup end_request = [this] { --request_count_; };
+  if (++request_count_ > max_concurrent_requests_) {
+    return ResourceExhaustedError("{} synchronous requests are in progress",
+                                  max_concurrent_requests_);
   }
-  CURL* handle = idle_handles_.back();
-  idle_handles_.pop_back();
-  return handle;
-}
-
-absl::StatusOr<HttpClientResponse> SynchronousHttpClient::Send(HttpClientRequest request) {
-  CURL* handle = TakeHandle();
-  if (handle == nullptr) return absl::ResourceExhaustedError("too many synchronous requests");
-  CurlTransfer transfer(std::move(request), nullptr, std::make_shared<CurlProgress>());
-  const absl::Status status = transfer.Configure(handle, {});
-  curl_easy_setopt(handle, CURLOPT_MAXCONNECTS, static_cast<long>(server_count_ + 1));
-  absl::StatusOr<HttpClientResponse> result =
-      status.ok() ? transfer.TakeResult(curl_easy_perform(handle)) : status;
-  curl_easy_reset(handle);
-  const std::lock_guard lock(mutex_);
-  idle_handles_.push_back(handle);
-  return result;
+  std::unique_lock lock(mutex_);
+  const auto idle = idle_connections_.extract(request.proxy_url);
+  lock.unlock();
+  std::unique_ptr<SynchronousConnection> connection;
+  if (idle && idle.mapped()->IsReusable()) {
+    connection = std::move(idle.mapped());
+  } else {
+    connection = std::make_unique<SynchronousConnection>(max_poll_time_);
+    ZENITH_RETURN_IF_ERROR(connection->Connect(request));
+  }
+  ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, connection->Send(request));
+  lock.lock();
+  // The connection used last is used first, because its congestion window is open.
+  idle_connections_.emplace_hint(idle_connections_.lower_bound(request.proxy_url),
+                                 request.proxy_url, std::move(connection));
+  return response;
 }
 
 }  // namespace zenith

@@ -44,6 +44,7 @@ class FakeClient : public Client {
   }
   StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
                         const AccessContext& context, FetchMode mode) override;
+  void SetPreloadHandler(PreloadHandler /*handler*/) override {}
   void ObserveListing(const AccessContext& /*context*/) override {}
   void ReportIoError(std::string_view path, const Status& error) override;
   nlohmann::json GetStatus() const override;

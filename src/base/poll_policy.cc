@@ -1,4 +1,4 @@
-#include "fuse/poll_policy.h"
+#include "base/poll_policy.h"
 
 #include <fcntl.h>
 
@@ -41,6 +41,15 @@ void PollPolicy::RecordPoll(bool has_found_request) {
   miss_count_ =
       has_found_request ? 0 : std::min(miss_count_ + 1, kToleratedMissCount + kMaxSkipCountLog2);
   if (miss_count_ > kToleratedMissCount) skip_count_ = 1 << (miss_count_ - kToleratedMissCount);
+}
+
+void PollPolicy::PollUntil(absl::FunctionRef<bool()> is_ready) {
+  const MonotonicTime start_time = GetMonotonicTime();
+  const Duration poll_time = GetPollTime(start_time);
+  if (poll_time == Duration::zero()) return;
+  bool has_succeeded = is_ready();
+  while (!has_succeeded && GetMonotonicTime() - start_time < poll_time) has_succeeded = is_ready();
+  RecordPoll(has_succeeded);
 }
 
 bool HasIdleCore(uint64_t ignored_thread_count) {

@@ -1,4 +1,4 @@
-#include "fuse/poll_policy.h"
+#include "base/poll_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 
@@ -20,6 +22,9 @@ class PollPolicy {
   Duration GetPollTime(MonotonicTime now);
   // Call after each poll of non-zero length.
   void RecordPoll(bool has_found_request);
+
+  // Calls `is_ready` until it returns true, for at most GetPollTime(), and records the outcome.
+  void PollUntil(absl::FunctionRef<bool()> is_ready);
 
  private:
   const Duration max_poll_time_;

@@ -1,0 +1,90 @@
+"""The process that fills the kernel's caches ahead of a job."""
+
+import os
+import random
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import run_zenith, wait_until, write_tree
+from harness.cluster import sum_metric
+
+FILE_COUNT = 1500
+FILE_SIZE = 8000
+FILES = {f"lib/{index % 7}/{index}": random.Random(index).randbytes(FILE_SIZE)
+         for index in range(FILE_COUNT)}
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) == 1,
+                                reason="preloading needs root and two cores")
+
+
+@pytest.fixture
+def mount(running_cluster, tmp_path):
+    """A cold mount of a release whose profile lists all of FILES."""
+    profile = "zenith-profile 1\n" + "".join(f"0 {FILE_SIZE} {FILE_SIZE} {name}\n"
+                                             for name in FILES)
+    source = write_tree(tmp_path / "source", {**FILES, ".zenith-profiles/job": profile})
+    running_cluster.publish(source, "/app")
+    return running_cluster.start_mount()
+
+
+def get_metric(mount, name):
+    return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
+
+
+def check_files(release, file_count=FILE_COUNT):
+    for name in list(FILES)[:file_count]:
+        assert (release / name).read_bytes() == FILES[name]
+
+
+def find_preload_pid(worker_pid):
+    return int(Path(f"/proc/{worker_pid}/task/{worker_pid}/children").read_text())
+
+
+def has_exited(pid):
+    try:
+        return ") Z " in Path(f"/proc/{pid}/stat").read_text()
+    except OSError:
+        return True
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_preloaded_files_are_not_requested_again(mount, is_pinned):
+    tree = mount.path / (f".zenith/revisions/{mount.get_revision()}" if is_pinned else "")
+    check_files(tree / "app", 2)
+    total_size = FILE_COUNT * FILE_SIZE
+    wait_until(lambda: get_metric(mount, "zenith_mount_preloaded_bytes_total") > 0)
+    check_files(tree / "app")
+    # The kernel may drop a clean page at any time and request it again.
+    assert get_metric(mount, "zenith_mount_read_bytes_total") < 1.05 * total_size
+
+
+@pytest.mark.sanitizers
+def test_unmount_during_preloading_ends_every_process(mount):
+    status = mount.get_status()
+    pids = [status["supervisor_pid"], status["worker_pid"], find_preload_pid(status["worker_pid"])]
+    check_files(mount.path / "app", 2)
+    subprocess.run(["umount", mount.path], check=True, timeout=60)
+    wait_until(lambda: all(map(has_exited, pids)), f"the exit of {pids}")
+
+
+def test_worker_is_replaced_when_killed_during_preloading(mount):
+    for round_index in range(1, 10):
+        worker_pid = mount.get_status()["worker_pid"]
+        preload_pid = find_preload_pid(worker_pid)
+        check_files(mount.path / "app", 150 * round_index)
+        os.kill(worker_pid, signal.SIGKILL)
+        wait_until(lambda: has_exited(preload_pid), "the exit of the preload process")
+    check_files(mount.path / "app")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_reads_do_not_depend_on_the_preload_process(mount, signal_number):
+    preload_pid = find_preload_pid(mount.get_status()["worker_pid"])
+    os.kill(preload_pid, signal_number)
+    check_files(mount.path / "app")
+    os.kill(preload_pid, signal.SIGCONT)
+    assert mount.get_status()["restart_count"] == 0
