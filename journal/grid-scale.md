@@ -53,7 +53,9 @@ and p99 was 1.65 s. A nearly equal rise appears late in the storm of 108 mounts,
 
 ## Runs at one site
 
-[The table](../docs/performance.md#storms-on-separate-machines) has all of them. Those with 108 and 1,008 mounts ran at the same time,
+[The table](../docs/performance.md#storms-on-separate-machines) has those without peers. With peer exchange, p50, p99 and the maximum were
+0.96, 2.10 and 2.49 s for 1,008 mounts on one proxy, 1.02, 5.22 and 6.73 s with its link capped, and 0.96, 2.09 and 4.49 s for 5,130 on eight.
+Those with 108 and 1,008 mounts ran at the same time,
 on separate machines. The one with 5,130 mounts and no fault precedes fix 1. The larger job and the largest peer exchange ran on the final
 sources; the others have fix 1 only. With a single replica, fixes 2 and 3 change no choice.
 
@@ -71,3 +73,30 @@ it, for 588,000 announcements. These are not spread like hot packs: one proxy go
 - The network drops a path that is idle for 30 s and is slow to restore it, so each machine sent its peers an empty datagram every 8 s.
 - `history check` scanned all reads once per mount. It now groups them first, and checks 5,130 mounts in about a minute.
 - The WAN figures leave out the padding with which a starting proxy warms its connections: 12 MiB per replica.
+
+## Adoption while a replica is silent
+
+Runs 3 to 5 still took up to 6 s to adopt a revision after the cut, although each proxy already had it from another replica.
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts | Under 2 s, a congested WAN would count as a failure. Not built. |
+| Workers long-poll every replica | Two more held connections per mount, and three times the polls, at all times. Not built. |
+| The proxy answers with the other replica's manifest | The worker would blame a forgery on the wrong replica, and ask the silent one for the catalogs. Not built. |
+| Release long polls whenever another replica is ahead | A near replica that is still syncing a large release would lose its site to a distant one, just before the storm. Not built. |
+| **Probe the lagging replica, and release its long polls only if it is silent** | One request per proxy, publish and lagging replica. The worker then runs its ordinary polls early, so no check changes. |
+
+On one machine: replicas at 20, 90 and 160 ms, two proxies and eight mounts. The nearest replica is paused just before a publish.
+Seconds from the confirmation to the last mount, three runs each:
+
+| | No other mounts | Ten new mounts per second |
+|---|---|---|
+| Before | 5.53, 5.52, 5.55 | 5.45, 5.43, 5.42 |
+| Released long polls | 0.40, 0.47, 0.41 | 0.35, **1.74, 1.74** |
+| And a new mount asks the replica that named the root catalog | 0.41, 0.41, 0.41 | 0.32, 0.34, 0.33 |
+
+The second step closes a gap in fix 3. The proxy answers for the silent replica from its copy, so to a new mount that replica "has
+answered" and is the nearest. The mount asked it for another replica's root catalog, and the proxy deferred everybody else by 1.5 s.
+
+Still slow: a replica that is cut off between its manifest and its catalogs costs the hedge delay of 3 s, and a mount without a Zenith
+proxy waits for its own timeout.

@@ -28,4 +28,5 @@ Servers now close idle connections from three quarters of the limit, before acce
 Neither of these last two fixes was measured by itself, and the connection limit is a correlation, not a proven cause.
 
 With peer exchange, 200 workers took 41 MB from the proxies instead of 6,262, but 5,000 workers on two proxies failed: the
-tunnels could not carry the requests. [grid-scale.md](grid-scale.md) has later runs with both fixes, other jobs and no late tail.
+tunnels could not carry the requests. [grid-scale.md](grid-scale.md) has later runs with both fixes, other jobs and no late tail,
+and [peer-exchange.md](peer-exchange.md#two-proxies-again) repeats the case of two proxies.
