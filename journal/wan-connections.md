@@ -30,6 +30,8 @@ Raw sockets over the delay line, one run per column, milliseconds for 2 MiB. The
 
 ## What the proxy does
 
+[cold-start.md](cold-start.md) later revised steps 1, 2 and 4.
+
 1. **A window for hints that follows the path.** It starts at 8 packs, grows while the time to a first byte shows no
    queue, shrinks while it shows one, and stays within 1.5 to 3 bandwidth-delay products. Demand may exceed it.
 2. **A pool of its own for objects.** libcurl reuses the first idle connection, which is the warmest, and the manifest

@@ -13,7 +13,7 @@ enum class MissPriority { kDemand, kHint };
 // Holds the queue on the path near a quarter of a round trip. A longer one gains no throughput,
 // delays demand behind hints, and loses packets, which costs a pack up to 15 round trips. For the
 // same reasons, fetches are paced: a window's worth starts over a round trip, not at once. Demand
-// may exceed both the window and the pacing rate. See journal/wan-connections.md. Not thread-safe.
+// may exceed both the window and the pacing rate. See journal/cold-start.md. Not thread-safe.
 class FetchWindow {
  public:
   static constexpr uint64_t kTypicalObjectBytes = 2 * kMiB;
