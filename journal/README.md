@@ -11,7 +11,7 @@ Figures here are as they were measured at the time; [docs/performance.md](../doc
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md) |
 | Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md) |
 | Fetching | [Failover and freshness](failover.md), [speculation](speculation.md), [cold start](cold-start.md), [access profiles](access-profiles.md), [miss latency](miss-latency.md) |
-| The mount | [Revision switch](revision-switch.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md) |
+| The mount | [Revision switch](revision-switch.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [preloading](preloading.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md) |
 | Checks | [History checker](history-checker.md), [assumptions](assumption-review.md), [the guides](user-review.md) |
 

@@ -106,7 +106,7 @@ A kernel read-ahead of 1 MiB left `large` within noise (0.39 s against 0.46), an
 same for the synthetic jobs. The same setting is the size that a page fault reads, which costs LAN bytes,
 the scarce resource of a storm. It stays at 128 KiB; `--kernel-read-ahead` changes it.
 
-## Filling the page cache ahead of the job: not adopted
+## Filling the page cache ahead of the job: a first trial
 
 A single-threaded job that reads gigabytes spends most of its time allocating pages, which only the
 kernel's read-ahead can move to another thread.
@@ -130,3 +130,4 @@ files that the job skips, and it hides the job's own reads from the predictors, 
 tell a good guess from a bad one. A safe version also needs a helper process with its own clone of the
 mount: a thread that waits for its own file system keeps a killed worker from exiting, and makes
 `umount` fail. With an exact access profile these objections weaken, so that is the place to try it.
+[preloading.md](preloading.md) continues from here.

@@ -3,7 +3,7 @@
 **Problem.** With a warm proxy and a cold worker, the `root` job takes 9.6 s against 3.9 s on local disk. That suggested
 1.6 ms per request to the proxy, where a round trip, SHA-256 and zstd of one block should take 0.4 ms.
 
-**Result.** No single wait explains it, and no change was adopted. The estimate was wrong in two ways: a miss
+**Result.** No single wait explains it, and the first attempt adopted no change; [the second](#second-attempt) did. The estimate was wrong in two ways: a miss
 decompresses about 190 KB, because a page fault's 128 KiB are not aligned to blocks, and the job also makes 7,400 reads and
 4,000 lookups that do not miss.
 
@@ -65,8 +65,49 @@ compiles to a loop over single bytes. With `memcpy`, in two rounds of four concu
 the medians were 11.2 s against 11.5 and 12.4 s against 13.0, with 2% less client CPU time. The ranges overlap, so the gain
 is not established.
 
+## Second attempt
+
+`perf record --switch-events` on the job showed that misses, not the many cheap requests, are most of its waiting: about 1.4 ms
+each. Medians of a miss of root on the loaded machine, in us: finding the entry 20, predictors and their wake-ups 110, activating
+another reader 25, **HTTP 570**, SHA-256 65, zstd 220 for each of 1.6 blocks, the reply 90. Everything runs with cold CPU caches:
+the same range request takes 40 us in a loop.
+
+Times below are medians of three alternating runs on an idle VM. [Preloading](preloading.md) is off in all of them.
+
+| Seconds | scipy | torch | root |
+|---|---|---|---|
+| Before | 4.8 | 3.3 | 7.6 |
+| Own socket and shared memory budget (not timed apart) | 4.6 | 3.3 | 6.8 |
+| With read-around too, at 30% waste in all files | 4.5 | 3.1 | 6.5 |
+
+**A socket instead of libcurl.** With 3 ms between requests, 50 KB took 340 us on a plain socket and 170 us if the caller polled,
+against about 600 through `curl_easy_perform`. Polling inside libcurl saved only 60. A reader's own request now uses a socket and
+Beast's parser, and polls for 400 us while a core is idle. The polling's effect on whole jobs is within the noise.
+
+**One budget** of 96 MiB covers decoded blocks and catalogs, so a job with few files gets the larger cache measured above.
+
+**Read-around.** Faults in mapped files are not sequential, but they cluster. Policies replayed on recorded reads, as misses (MB):
+
+| Fetch with each read | scipy | torch | root | gcc | Sparse mmap |
+|---|---|---|---|---|---|
+| Nothing | 1,567 (81) | 1,179 (64) | 3,556 (277) | 515 (22) | 3,338 (238) |
+| The whole file | 1,040 (126) | 398 (210) | 267 (360) | 360 (28) | 10 (419) |
+| 4 blocks each way | 1,108 (93) | 528 (87) | 633 (302) | 387 (26) | 1,076 (410) |
+| 16 blocks each way if 40% of them were read | 1,298 (92) | 791 (83) | 1,466 (299) | 444 (25) | 2,249 (405) |
+
+Waiting for evidence of density saves few bytes and loses many hits, so a window opens at once and a budget bounds it. With one
+budget of 30%, root had 1,000 misses instead of 2,100, but scipy fetched 98 to 103 MB, over its limit of 96. At 10%, root had 1,590.
+The waste is in libraries, so those get 12% and other files 30%, and sequential read-ahead went from 3% to 1%. Root then has about
+1,300 misses and fetches 12 MB less than before. Sparse mmap fetches more, up to the budget.
+
+No gain on the loaded machine, two runs each: a `--kernel-read-ahead` of 64 or 32 KiB beside read-around, and huge pages for malloc.
+
+**One core.** Nothing overlaps there, so the time is the job's CPU time plus the client's: for root about 3.5 s plus 2.5 s, much of
+it zstd and SHA-256, which `baseline` pays too. Prefetching can only merge requests, and pays for that with its waste. Root went from
+6.5 and 6.6 s to 5.8 and 6.0; scipy stayed at 3.7 to 4.2.
+
 ## Not tried
 
-- One memory budget for decoded blocks, catalogs and inodes. A job with few files, such as root, would get the larger cache.
-- Handling a miss without first activating another reader, which costs a wake-up per miss.
+- Running the predictors, and activating another reader, after the request is sent: about 130 us per miss.
+- Replying straight from the decoded blocks: the copy is 2 to 3% of the client's CPU time.
 - A comparison with the tag `baseline`, which took 8.3 s in the series that gave 9.6 s. That difference is unexplained.

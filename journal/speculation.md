@@ -109,6 +109,6 @@ would no longer fit.
 
 - **Pushing predicted pages into the kernel** (`NOTIFY_STORE`) is the only way to remove those upcalls. Two obstacles:
   reads that never reach the daemon cannot refund credit or advance a profile, and a thread that waits for a page lock
-  inside the notification could keep a killed daemon from exiting.
+  inside the notification could keep a killed daemon from exiting. [preloading.md](preloading.md) later solved both.
 - **Learning profiles at the proxy** from the first worker of a storm would give later workers a profile for free. It
   needs a way to tell concurrent jobs apart, or it spends LAN bytes, the storm's scarcest resource.

@@ -88,3 +88,12 @@ def test_reads_do_not_depend_on_the_preload_process(mount, signal_number):
     check_files(mount.path / "app")
     os.kill(preload_pid, signal.SIGCONT)
     assert mount.get_status()["restart_count"] == 0
+
+
+@pytest.mark.sanitizers
+def test_tree_walk_sees_every_entry_once(running_cluster, tmp_path):
+    files = {f"{index % 10}/{index % 100}/{index}/file": "" for index in range(1000)}
+    running_cluster.publish(write_tree(tmp_path / "source", files), "/app")
+    tree = running_cluster.start_mount().path / "app"
+    output = subprocess.check_output(["find", tree, "-type", "f", "-printf", "%P\n"], text=True)
+    assert sorted(output.splitlines()) == sorted(files)

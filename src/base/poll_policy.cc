@@ -20,6 +20,7 @@ constexpr int kMaxBusyScore = 32;
 // Beyond this many misses in a row, each one doubles the number of polls that are skipped.
 constexpr int kToleratedMissCount = 3;
 constexpr int kMaxSkipCountLog2 = 6;
+constexpr int kMaxThreadsOfLoneJob = 16;
 
 }  // namespace
 
@@ -64,6 +65,11 @@ bool HasIdleCore(uint64_t ignored_thread_count) {
   runnable = runnable.substr(0, runnable.find('/'));
   return ParseUint64(runnable.substr(runnable.rfind(' ') + 1)).value_or(UINT64_MAX) <=
          kMachineCoreCount + ignored_thread_count;
+}
+
+bool IsMachineFull() {
+  static const int64_t kIgnoredThreadCount = kMaxThreadsOfLoneJob - sysconf(_SC_NPROCESSORS_ONLN);
+  return !HasIdleCore(std::max<int64_t>(kIgnoredThreadCount, 0));
 }
 
 }  // namespace zenith

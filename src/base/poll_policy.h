@@ -39,4 +39,8 @@ class PollPolicy {
 // but `ignored_thread_count`.
 bool HasIdleCore(uint64_t ignored_thread_count);
 
+// Returns true if more threads are runnable than the machine has cores, and than one job and its
+// mount can account for.
+bool IsMachineFull();
+
 }  // namespace zenith

@@ -24,17 +24,23 @@ struct PreloadRecord {
 // Encodes ranges, in order, as a message for another process. Not thread-safe.
 class PreloadList {
  public:
+  // `is_guess` is set unless the ranges come from a profile.
+  explicit PreloadList(bool is_guess) : is_guess_(is_guess) {}
+  PreloadList() = default;
+
   // Paths start at the root and have no leading slash.
   void AddListing(std::string_view path, uint64_t entry_count);
   void AddRange(std::string_view path, uint64_t offset, uint64_t length);
 
   const std::string& bytes() const { return bytes_; }
+  bool is_guess() const { return is_guess_; }
   size_t range_count() const { return range_count_; }
   uint64_t content_bytes() const { return content_bytes_; }
 
  private:
   void AddRecord(std::string_view name, uint64_t offset, uint64_t length);
 
+  bool is_guess_ = false;
   std::string bytes_;
   std::optional<std::string> directory_path_;
   size_t range_count_ = 0;

@@ -50,7 +50,7 @@ void PreloadSampler::AddExtent(std::string_view path, const Entry& file, const F
 }
 
 void PreloadSampler::Submit(const ObjectRef& root) {
-  PreloadList list;
+  PreloadList list(/*is_guess=*/true);
   std::vector<BlockRef> blocks;
   for (const Range& range : std::exchange(unsubmitted_ranges_, {})) {
     // A page that extends beyond the range needs another block.
@@ -61,7 +61,8 @@ void PreloadSampler::Submit(const ObjectRef& root) {
     list.AddRange(range.path, begin, end - begin);
     blocks.insert(blocks.end(), range.blocks.begin(), range.blocks.end());
     if (list.range_count() >= kMaxRangesPerList || list.content_bytes() >= kMaxBytesPerList) {
-      queue_.Submit(root, std::exchange(list, {}), std::exchange(blocks, {}));
+      queue_.Submit(root, std::exchange(list, PreloadList(/*is_guess=*/true)),
+                    std::exchange(blocks, {}));
     }
   }
   queue_.Submit(root, std::move(list), std::move(blocks));

@@ -155,6 +155,10 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node, 
     if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
     context_.channel.InvalidateInode(node.id);
   }
+  if (reply.bytes().empty()) {
+    context_.preloader.ObserveListing(request, node, *directory->listing,
+                                      context_.client.GetTreeReader(FetchMode::kNonBlocking));
+  }
   context_.channel.SendReply(request, reply.bytes());
   return OkStatus();
 }

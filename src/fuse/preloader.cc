@@ -3,6 +3,9 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+#include <ranges>
+
+#include "base/poll_policy.h"
 #include "base/process.h"
 #include "fuse/mount_point.h"
 #include "fuse/preload_process.h"
@@ -16,9 +19,30 @@ constexpr uint64_t kMinLookupCount = 2;
 // A listing of this many entries costs about as much as one lookup.
 constexpr uint64_t kEntriesPerLookup = 32;
 constexpr uint64_t kMaxListedEntries = 8192;
+constexpr uint64_t kMinListingsOfTreeWalk = 16;
+constexpr uint64_t kCreditPerListing = 4;
+constexpr uint64_t kMaxListingCredit = 1024;
 
 std::optional<uint64_t> GetPinnedNumber(const Node& node) {
   return node.is_live() ? std::nullopt : std::optional(node.revision.number);
+}
+
+// Adds the subdirectories in the cached shards of `listing`, one per unit of `credit`. They are in
+// reverse order, so that the job and the process do not wait for the same request.
+void AddSubdirectories(std::string_view path, const Listing& listing, const TreeReader& reader,
+                       uint64_t& credit, PreloadList& list) {
+  for (const Shard& shard : std::views::reverse(listing.shards())) {
+    if (!reader.IsCached(shard.catalog)) continue;
+    const StatusOr<ListingPtr> child = reader.LoadShard(shard);
+    if (child.ok()) AddSubdirectories(path, **child, reader, credit, list);
+  }
+  for (const Entry& entry : std::views::reverse(listing.entries())) {
+    if (credit == 0) return;
+    if (!entry.is_directory() || entry.listing->name_count() > kMaxListedEntries) continue;
+    --credit;
+    // The kernel caches a listing only once a reader has reached its end.
+    list.AddListing(JoinPath(path, entry.name), entry.listing->name_count() + 1);
+  }
 }
 
 }  // namespace
@@ -57,6 +81,7 @@ Status Preloader::Start(std::string mount_point, dev_t device_number,
 void Preloader::ObserveRead(const Node& file) {
   if (process_id_ == 0) return;
   const std::lock_guard lock(mutex_);
+  listings_since_read_ = 0;
   pinned_numbers_by_root_.InsertOrAssign(file.revision.root.hash, GetPinnedNumber(file));
 }
 
@@ -75,9 +100,23 @@ void Preloader::ObserveLookup(const Node& directory, const Listing& listing,
   };
   if (++lookup_count != min_lookup_count || !std::ranges::all_of(listing.shards(), is_cached))
     return;
-  PreloadList list;
+  PreloadList list(/*is_guess=*/true);
   list.AddListing(directory.path, listing.name_count());
   SendList(GetPinnedNumber(directory), list);
+}
+
+void Preloader::ObserveListing(const Request& request, const Node& directory,
+                               const Listing& listing, const TreeReader& reader) {
+  if (process_id_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  if (!IsOwnRequest(request)) {
+    ++listings_since_read_;
+    listing_credit_ = std::min(listing_credit_ + kCreditPerListing, kMaxListingCredit);
+  }
+  if (listings_since_read_ < kMinListingsOfTreeWalk) listing_credit_ = 0;
+  PreloadList list(/*is_guess=*/true);
+  AddSubdirectories(directory.path, listing, reader, listing_credit_, list);
+  if (!list.bytes().empty()) SendList(GetPinnedNumber(directory), list);
 }
 
 void Preloader::PreloadRanges(const ObjectRef& root, const PreloadList& list) {
@@ -88,6 +127,8 @@ void Preloader::PreloadRanges(const ObjectRef& root, const PreloadList& list) {
 }
 
 void Preloader::SendList(std::optional<uint64_t> pinned_number, const PreloadList& list) {
+  // The CPU time of a wrong guess would be taken from other jobs.
+  if (list.is_guess() && IsMachineFull()) return;
   PreloadHeader header{.send_time = GetMonotonicTime()};
   const std::string tree_path =
       pinned_number ? fmt::format("{}/{}", kRevisionsDirectoryPath, *pinned_number) : ".";

@@ -41,6 +41,10 @@ class Preloader {
   // Call for each successful LOOKUP in `directory`. Once those have cost as much as a listing
   // would, it is listed, which makes the kernel cache all its entries.
   void ObserveLookup(const Node& directory, const Listing& listing, const TreeReader& reader);
+  // Call at the end of each listing, with a non-blocking `reader`. While a job such as `find` only
+  // lists directories, their subdirectories are listed too.
+  void ObserveListing(const Request& request, const Node& directory, const Listing& listing,
+                      const TreeReader& reader);
   // A PreloadHandler.
   void PreloadRanges(const ObjectRef& root, const PreloadList& list);
 
@@ -56,6 +60,8 @@ class Preloader {
 
   std::mutex mutex_;  // Guards every member below.
   MonotonicTime last_send_time_;
+  uint64_t listings_since_read_ = 0;
+  uint64_t listing_credit_ = 0;  // The number of subdirectories that may still be listed.
   RecentMap<Hash, std::optional<uint64_t>> pinned_numbers_by_root_{64};
   RecentMap<uint64_t, uint64_t> lookup_counts_by_inode_{4096};
 };
