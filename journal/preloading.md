@@ -71,3 +71,9 @@ most, can fill four cores with the mount's own threads. Machines with fewer than
 | Decoder threads ahead of a preloaded profile | `large` 5.5 s against 4.8, and 15.3 CPU s against 11.9 |
 | Larger malloc thresholds | `large` 6.2 s against 6.7 without a profile; no change with one, or on any other job |
 | Listing a directory again after further lookups | The first version did so by mistake: 12,000 READDIRPLUS requests for `small` against 9,300 |
+
+## Memory
+
+A job of 190,000 files with a profile peaked at 286 MB, and at 279 before this work, against a limit of 256. The worker now calls
+`malloc_trim` once a second while its heap exceeds 144 MiB. That job then peaked at 216 MB at a warm proxy and 236 at a cold one,
+and without a profile at 202 instead of 222, at the same speed (single runs).

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <fstream>
 
 #include "base/logging.h"
 #include "base/metrics.h"
@@ -12,6 +13,16 @@
 
 namespace zenith {
 namespace {
+
+// Memory that one arena has freed, such as a large profile's, is of no use to the others.
+void TrimLargeHeap() {
+  constexpr uint64_t kMaxUntrimmedBytes = 144 * kMiB;
+  uint64_t total_pages = 0;
+  uint64_t resident_pages = 0;
+  uint64_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages >> shared_pages;
+  if ((resident_pages - shared_pages) * getpagesize() > kMaxUntrimmedBytes) malloc_trim(0);
+}
 
 StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address) {
   if (address.empty()) return nullptr;
@@ -71,6 +82,7 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
           Quote(process.mount_point()));
   process.WaitForUnmount([&] {
     server.RunMaintenance();
+    TrimLargeHeap();
     RotateLogFile(options.launch.log_path);
   });
   LogInfo("{} is unmounted", Quote(process.mount_point()));
