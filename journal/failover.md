@@ -76,3 +76,7 @@ Reading that code showed a second way to lose the root. A decoded catalog is use
 and evicted it, which left every cached block unreachable after an offline restart. Catalogs in memory now count as used, up to an
 eighth of the cache. Both cases have a unit test that fails without the change. Cache writes are still not synced, so a power
 loss can lose recent catalogs.
+
+A third way came with preloading, which keeps a daemon alive for about a second after `umount`. An immediate new mount found the
+cache locked, took an empty subdirectory, and served nothing offline. A longer wait for the lock would not cover a container that
+holds the old mount for days. A mount now also reads the other subdirectories, which needs no lock because every entry is verified.

@@ -10,6 +10,7 @@
 #include "client/profile_recorder.h"
 #include "client/revision_tracker.h"
 #include "client/speculator.h"
+#include "client/worker_cache.h"
 #include "fetch/peer_fetcher.h"
 
 namespace zenith {
@@ -19,24 +20,6 @@ constexpr uint64_t kCatalogCacheBytes = 48 * kMiB;
 constexpr std::chrono::milliseconds kSlowReadTime{20};
 constexpr int kMaxPrefetchThreads = 16;
 constexpr size_t kMaxQueuedPrefetchTasks = 4096;
-constexpr int kMaxCacheUsers = 16;
-// Long enough for the daemon of a mount that was just unmounted to exit.
-constexpr std::chrono::milliseconds kCacheLockTimeout{1000};
-
-// A process that finds the cache in use, for example by a detached mount that a container keeps
-// alive, gets a subdirectory of its own.
-StatusOr<std::unique_ptr<DiskCache>> OpenDiskCache(const ClientOptions& options) {
-  for (int index = 0;; ++index) {
-    DiskCacheOptions disk_options{
-        .directory = fmt::format("{}/data-{}", options.cache_directory, index),
-        .max_bytes = options.cache_bytes,
-        .lock_timeout = index == 0 ? kCacheLockTimeout : std::chrono::milliseconds(0)};
-    auto disk = DiskCache::Open(disk_options);
-    if (!absl::IsFailedPrecondition(disk.status()) || index + 1 == kMaxCacheUsers) return disk;
-    LogWarning("another process uses {}; trying the next directory, which has its own size limit",
-               Quote(disk_options.directory));
-  }
-}
 
 class ClientImpl final : public Client {
  public:
@@ -189,7 +172,7 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
     log->AddWarning(std::string(GetMessage(error)));
   };
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
-  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenDiskCache(options));
+  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes));
   ZENITH_ASSIGN_OR_RETURN(fetcher, AddPeerExchange(std::move(fetcher), options.peers, disk.get()));
   auto client = std::make_unique<ClientImpl>(std::move(options), std::move(errors),
                                              std::move(fetcher), std::move(disk));

@@ -13,7 +13,7 @@
 namespace zenith {
 
 // Two kinds of polling run side by side:
-// - Every replica is polled at least twice per manifest lifetime, less the age of a cached answer.
+// - Every replica is polled three times per manifest lifetime, or more if a cached answer is old.
 //   That alone bounds staleness, whichever replicas are frozen and whatever caches lie between.
 // - The preferred replica is watched with long polls, which bring a publish in one round trip.
 //   Where the server or proxy cannot hold a request, it is polled every second instead. A Zenith

@@ -54,14 +54,17 @@ class SegmentedCache final : public DiskCache {
   explicit SegmentedCache(DiskCacheOptions options) : options_(std::move(options)) {}
 
   Status Load() {
-    ZENITH_RETURN_IF_ERROR(LockDirectory());
+    if (!options_.is_read_only) ZENITH_RETURN_IF_ERROR(LockDirectory());
     ZENITH_ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers,
                             CacheSegment::ListNumbers(*options_.file_system, options_.directory));
     const std::lock_guard write_lock(write_mutex_);
     for (const uint32_t number : numbers) {
-      ZENITH_RETURN_IF_ERROR(OpenSegment(number));
+      // The writer of a directory that is opened read-only may just have evicted the segment.
+      if (Status status = OpenSegment(number); !status.ok() && !options_.is_read_only)
+        return status;
       while (GetStatistics().entry_count > options_.max_entries) EvictOldestSegment();
     }
+    if (options_.is_read_only) return OkStatus();
     UpdateCapacity();
     EnsureFreeSpace(0).IgnoreError();
     return OkStatus();
@@ -185,6 +188,8 @@ class SegmentedCache final : public DiskCache {
   }
 
   Status Store(const CacheKey& key, std::string_view bytes) {
+    if (options_.is_read_only)
+      return FailedPreconditionError("cache {} is read-only", options_.directory);
     const std::lock_guard write_lock(write_mutex_);
     if (const auto existing = Find(key); existing && IsReadyToSend(*existing)) {
       return OkStatus();
@@ -241,7 +246,8 @@ class SegmentedCache final : public DiskCache {
   Status OpenSegment(uint32_t number) {
     const auto segment =
         std::make_shared<CacheSegment>(*options_.file_system, options_.directory, number);
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<CacheRecord> records, segment->Open());
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<CacheRecord> records,
+                            segment->Open(options_.is_read_only));
     if (!segments_.empty()) segments_.rbegin()->second.segment->Seal();
     last_segment_number_ = number;
     const std::lock_guard lock(index_mutex_);
@@ -283,7 +289,7 @@ class SegmentedCache final : public DiskCache {
   bool EvictOldestSegment() {
     if (segments_.empty()) return false;
     const std::shared_ptr<CacheSegment> segment = segments_.begin()->second.segment;
-    segment->RemoveFiles();
+    if (!options_.is_read_only) segment->RemoveFiles();
     const std::lock_guard lock(index_mutex_);
     absl::erase_if(index_, [number = segment->number()](const auto& item) {
       return item.second.segment_number == number;

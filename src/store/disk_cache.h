@@ -23,6 +23,8 @@ struct DiskCacheOptions {
   uint64_t max_entries = 1'750'000;
   // How long Open waits for another process, such as one that is exiting, to release the directory.
   std::chrono::milliseconds lock_timeout{5'000};
+  // Opens the entries that exist now, without the lock, and changes no file.
+  bool is_read_only = false;
   FileSystem* file_system = &GetRealFileSystem();
 };
 
@@ -48,7 +50,7 @@ struct DiskCacheStatistics {
 // none. The oldest segment is evicted whole; an entry that is read shortly before is copied to the
 // newest. Nothing is synced: a crash may lose or damage entries, which verification then drops.
 //
-// Thread-safe. One process uses a directory at a time.
+// Thread-safe. One process writes to a directory at a time.
 class DiskCache {
  public:
   // Returns FailedPrecondition if another process keeps the directory locked.

@@ -37,11 +37,12 @@ CacheSegment::CacheSegment(FileSystem& file_system, const std::string& directory
       path_prefix_(fmt::format("{}/{:010}", directory, number)),
       number_(number) {}
 
-StatusOr<std::vector<CacheRecord>> CacheSegment::Open() {
+StatusOr<std::vector<CacheRecord>> CacheSegment::Open(bool is_read_only) {
   const StatusOr<std::string> index =
       ReadFile(file_system_, path_prefix_ + kIndexSuffix, kMaxIndexBytes);
   const bool has_index = index.ok() && index->starts_with(kIndexHeader);
-  const OpenMode mode = has_index ? OpenMode::kReadWrite : OpenMode::kTruncate;
+  const OpenMode write_mode = has_index ? OpenMode::kReadWrite : OpenMode::kTruncate;
+  const OpenMode mode = is_read_only ? OpenMode::kRead : write_mode;
   ZENITH_ASSIGN_OR_RETURN(index_, file_system_.OpenFile(path_prefix_ + kIndexSuffix, mode, 0600));
   ZENITH_ASSIGN_OR_RETURN(data_, file_system_.OpenFile(path_prefix_ + kDataSuffix, mode, 0600));
   ZENITH_ASSIGN_OR_RETURN(data_bytes_, data_->GetSize());

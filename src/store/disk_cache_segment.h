@@ -39,7 +39,7 @@ class CacheSegment {
   CacheSegment(FileSystem& file_system, const std::string& directory, uint32_t number);
 
   // Returns the entries. Files that are missing, or of another version, give an empty segment.
-  StatusOr<std::vector<CacheRecord>> Open();
+  StatusOr<std::vector<CacheRecord>> Open(bool is_read_only);
 
   StatusOr<CacheRecord> Append(const CacheKey& key, std::string_view bytes);
 

@@ -1,0 +1,18 @@
+// Opens the disk cache of a worker, whose directory several processes may use at once.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "store/disk_cache.h"
+
+namespace zenith {
+
+// Each process writes to a subdirectory of its own, of at most `max_bytes`. It also reads what the
+// other subdirectories held when it started, so that it can mount offline while an earlier mount is
+// still exiting, or is kept alive by a container.
+StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
+                                                     uint64_t max_bytes);
+
+}  // namespace zenith
