@@ -98,7 +98,8 @@ Beast's parser, and polls for 400 us while a core is idle. The polling's effect 
 Waiting for evidence of density saves few bytes and loses many hits, so a window opens at once and a budget bounds it. With one
 budget of 30%, root had 1,000 misses instead of 2,100, but scipy fetched 98 to 103 MB, over its limit of 96. At 10%, root had 1,590.
 The waste is in libraries, so those get 12% and other files 30%, and sequential read-ahead went from 3% to 1%. Root then has about
-1,300 misses and fetches 12 MB less than before. Sparse mmap fetches more, up to the budget.
+1,300 misses and fetches 12 MB less than before. Sparse mmap fetches more, up to the budget. Together with later
+predictors, scipy reached 97 MB on one core, so libraries now get 5%: 92 to 93 MB. The idle VM's times predate that.
 
 No gain on the loaded machine, two runs each: a `--kernel-read-ahead` of 64 or 32 KiB beside read-around, and huge pages for malloc.
 

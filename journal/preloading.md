@@ -59,6 +59,8 @@ Over three environments, `find` takes 0.98 s against 1.65, and `du` 1.44 against
 
 So guesses are dropped while the machine is full. That needs more than 16 runnable threads, because a lone `small` job, which gains
 most, can fill four cores with the mount's own threads. Machines with fewer than 16 cores were not measured.
+The first version dropped a list after its checkpoints were chosen. Those then stood for blocks that the job had not read, and scipy
+fetched 102 MB. Ignoring groups with visible reads fixed that, but cost `small` 60% more LAN requests. The decision now comes first.
 
 **An open problem.** At a load average of 20 to 30, 190,000 files without a profile gained nothing: 30.7 s against 29.5, and later
 48.0 against 47.2, with 45% more client CPU time. The job sleeps half as often, but core sharing pauses during preloading, and the

@@ -24,31 +24,30 @@ struct PreloadRecord {
 // Encodes ranges, in order, as a message for another process. Not thread-safe.
 class PreloadList {
  public:
-  // `is_guess` is set unless the ranges come from a profile.
-  explicit PreloadList(bool is_guess) : is_guess_(is_guess) {}
-  PreloadList() = default;
-
   // Paths start at the root and have no leading slash.
   void AddListing(std::string_view path, uint64_t entry_count);
   void AddRange(std::string_view path, uint64_t offset, uint64_t length);
 
   const std::string& bytes() const { return bytes_; }
-  bool is_guess() const { return is_guess_; }
   size_t range_count() const { return range_count_; }
   uint64_t content_bytes() const { return content_bytes_; }
 
  private:
   void AddRecord(std::string_view name, uint64_t offset, uint64_t length);
 
-  bool is_guess_ = false;
   std::string bytes_;
   std::optional<std::string> directory_path_;
   size_t range_count_ = 0;
   uint64_t content_bytes_ = 0;
 };
 
-// Receives a list whose paths start at the root catalog `root`. Must not block.
-using PreloadHandler = std::function<void(const ObjectRef& root, const PreloadList& list)>;
+// Neither function may block.
+struct PreloadHandler {
+  // Receives a list whose paths start at the root catalog `root`.
+  std::function<void(const ObjectRef& root, const PreloadList& list)> preload_ranges;
+  // Returns false while only the ranges of profiles are to be preloaded.
+  std::function<bool()> accepts_guesses = [] { return true; };
+};
 
 // Removes the first record from `bytes`, the rest of an encoded list, and returns it. Returns
 // std::nullopt if no complete record remains. Async-signal-safe.

@@ -20,6 +20,7 @@ class PreloadQueue {
   // `handler` may be empty. Waits for a running call of the previous one.
   void SetHandler(PreloadHandler handler);
   bool IsEnabled() const { return is_enabled_; }
+  bool AcceptsGuesses();
 
   // Passes `list`, whose paths start at `root`, to the handler once all of `blocks` are local.
   void Submit(const ObjectRef& root, PreloadList list, std::vector<BlockRef> blocks);

@@ -27,7 +27,8 @@ bool PreloadSampler::TryHideBlock(const BlockRef& block) {
 
 void PreloadSampler::AddExtent(std::string_view path, const Entry& file, const FileExtent& extent) {
   const std::optional<BlockRef>& block = extent.extent.block;
-  if (!queue_.IsEnabled() || !block) return;
+  if (!should_preload_) should_preload_ = queue_.AcceptsGuesses();
+  if (!*should_preload_ || !block) return;
   if (unsubmitted_ranges_.empty() || unsubmitted_ranges_.back().end_offset != extent.file_offset ||
       unsubmitted_ranges_.back().path != path) {
     unsubmitted_ranges_.push_back({std::string(path), file.size, extent.file_offset});
@@ -50,7 +51,8 @@ void PreloadSampler::AddExtent(std::string_view path, const Entry& file, const F
 }
 
 void PreloadSampler::Submit(const ObjectRef& root) {
-  PreloadList list(/*is_guess=*/true);
+  should_preload_.reset();
+  PreloadList list;
   std::vector<BlockRef> blocks;
   for (const Range& range : std::exchange(unsubmitted_ranges_, {})) {
     // A page that extends beyond the range needs another block.
@@ -61,8 +63,7 @@ void PreloadSampler::Submit(const ObjectRef& root) {
     list.AddRange(range.path, begin, end - begin);
     blocks.insert(blocks.end(), range.blocks.begin(), range.blocks.end());
     if (list.range_count() >= kMaxRangesPerList || list.content_bytes() >= kMaxBytesPerList) {
-      queue_.Submit(root, std::exchange(list, PreloadList(/*is_guess=*/true)),
-                    std::exchange(blocks, {}));
+      queue_.Submit(root, std::exchange(list, {}), std::exchange(blocks, {}));
     }
   }
   queue_.Submit(root, std::move(list), std::move(blocks));

@@ -36,6 +36,9 @@ class PreloadSampler {
   bool TryHideBlock(const BlockRef& block);
 
   PreloadQueue& queue_;
+  // Decided once per Submit, before sampling: checkpoints for blocks that are not preloaded would
+  // overstate the hit rate.
+  std::optional<bool> should_preload_;
   std::vector<Range> unsubmitted_ranges_;
   RecentSet<Hash> known_blocks_{16384};
   RecentMap<Hash, std::vector<BlockRef>> groups_by_checkpoint_{1024};

@@ -34,14 +34,14 @@ class PreloadTest : public ClientFixture {
     Publish(files);
     UseProxy();
     ASSERT_OK(OpenClient());
-    client_->SetPreloadHandler([this](const ObjectRef&, const PreloadList& list) {
+    client_->SetPreloadHandler({[this](const ObjectRef&, const PreloadList& list) {
       const std::lock_guard lock(mutex_);
       std::string_view bytes = list.bytes();
       while (const std::optional<PreloadRecord> record = TakePreloadRecord(bytes)) {
         if (record->name == std::string("data"))
           ranges_.emplace_back(record->offset, record->length);
       }
-    });
+    }});
   }
 
   bool IsPreloaded(uint64_t offset) {

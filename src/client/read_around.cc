@@ -14,7 +14,7 @@ constexpr uint64_t kMaxWindowBytes = 4 * kMiB;
 constexpr uint64_t kMinDataFileBytes = kMiB;
 
 constexpr SpeculationBudget::Limits kLibraryBudget{
-    .initial_bytes = kMiB, .waste_ratio = 0.12, .max_credit_bytes = 32 * kMiB};
+    .initial_bytes = kMiB / 2, .waste_ratio = 0.05, .max_credit_bytes = 32 * kMiB};
 constexpr SpeculationBudget::Limits kDataBudget{
     .initial_bytes = kMiB, .waste_ratio = 0.3, .max_credit_bytes = 32 * kMiB};
 

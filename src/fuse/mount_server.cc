@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/poll_policy.h"
 #include "fuse/mount_point.h"
 
 namespace zenith {
@@ -40,7 +41,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
 
 MountServer::~MountServer() {
   context_.client.SetAdoptionCallback([](const Revision&) {});
-  context_.client.SetPreloadHandler(nullptr);
+  context_.client.SetPreloadHandler({});
   context_.client.Stop();
 }
 
@@ -49,7 +50,8 @@ void MountServer::StartPreloading() {
                                                  [this] { loop_.PauseFollowing(); });
   if (!status.ok()) return LogInfo("preloading is off: {}", status);
   context_.client.SetPreloadHandler(
-      std::bind_front(&Preloader::PreloadRanges, &context_.preloader));
+      {.preload_ranges = std::bind_front(&Preloader::PreloadRanges, &context_.preloader),
+       .accepts_guesses = [] { return !IsMachineFull(); }});
 }
 
 void MountServer::RunMaintenance() {

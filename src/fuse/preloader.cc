@@ -3,8 +3,6 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
-#include <ranges>
-
 #include "base/poll_policy.h"
 #include "base/process.h"
 #include "fuse/mount_point.h"
@@ -31,12 +29,14 @@ std::optional<uint64_t> GetPinnedNumber(const Node& node) {
 // reverse order, so that the job and the process do not wait for the same request.
 void AddSubdirectories(std::string_view path, const Listing& listing, const TreeReader& reader,
                        uint64_t& credit, PreloadList& list) {
-  for (const Shard& shard : std::views::reverse(listing.shards())) {
+  for (size_t index = listing.shards().size(); index-- > 0;) {
+    const Shard& shard = listing.shards()[index];
     if (!reader.IsCached(shard.catalog)) continue;
     const StatusOr<ListingPtr> child = reader.LoadShard(shard);
     if (child.ok()) AddSubdirectories(path, **child, reader, credit, list);
   }
-  for (const Entry& entry : std::views::reverse(listing.entries())) {
+  for (size_t index = listing.entries().size(); index-- > 0;) {
+    const Entry& entry = listing.entries()[index];
     if (credit == 0) return;
     if (!entry.is_directory() || entry.listing->name_count() > kMaxListedEntries) continue;
     --credit;
@@ -100,9 +100,9 @@ void Preloader::ObserveLookup(const Node& directory, const Listing& listing,
   };
   if (++lookup_count != min_lookup_count || !std::ranges::all_of(listing.shards(), is_cached))
     return;
-  PreloadList list(/*is_guess=*/true);
+  PreloadList list;
   list.AddListing(directory.path, listing.name_count());
-  SendList(GetPinnedNumber(directory), list);
+  if (!IsMachineFull()) SendList(GetPinnedNumber(directory), list);
 }
 
 void Preloader::ObserveListing(const Request& request, const Node& directory,
@@ -114,9 +114,9 @@ void Preloader::ObserveListing(const Request& request, const Node& directory,
     listing_credit_ = std::min(listing_credit_ + kCreditPerListing, kMaxListingCredit);
   }
   if (listings_since_read_ < kMinListingsOfTreeWalk) listing_credit_ = 0;
-  PreloadList list(/*is_guess=*/true);
+  PreloadList list;
   AddSubdirectories(directory.path, listing, reader, listing_credit_, list);
-  if (!list.bytes().empty()) SendList(GetPinnedNumber(directory), list);
+  if (!list.bytes().empty() && !IsMachineFull()) SendList(GetPinnedNumber(directory), list);
 }
 
 void Preloader::PreloadRanges(const ObjectRef& root, const PreloadList& list) {
@@ -127,8 +127,6 @@ void Preloader::PreloadRanges(const ObjectRef& root, const PreloadList& list) {
 }
 
 void Preloader::SendList(std::optional<uint64_t> pinned_number, const PreloadList& list) {
-  // The CPU time of a wrong guess would be taken from other jobs.
-  if (list.is_guess() && IsMachineFull()) return;
   PreloadHeader header{.send_time = GetMonotonicTime()};
   const std::string tree_path =
       pinned_number ? fmt::format("{}/{}", kRevisionsDirectoryPath, *pinned_number) : ".";
