@@ -39,6 +39,8 @@ The seed fixes the faults but not the thread interleaving, so most findings got 
 | The origin lacked objects of two manifests that it had served 0.7 s and 5 s earlier, with `--grace 10s`. | Seed 200 | Both times a `gc` overlapped a clock step of +30 s, which cancelled the grace period. That now runs on the monotonic clock. The checker is unchanged. | `test_clock_step_does_not_shorten_the_grace_period` |
 | An origin that restarted took a revision forged with a stolen signing key from its replicas, and `key rotate` then signed that tree with the new key. | A test of the documented procedure, with three replicas | Recovery trusts every manifest of a listed key. Not fixed: the thief could sign epochs too. The procedure now says to rotate before any restart. | None |
 | A manual mount moved forward while no `zenith switch` ran. | Long run, seed 206 | Its worker was killed just after it had answered a switch, and the successor replayed the request. Control requests are no longer replayed; the command sends them again. | `test_successor_of_a_killed_worker_does_not_repeat_an_answered_switch`, in which a real-time command preempts the worker. Without that priority it missed the window. |
+| A mount took 6.2 s to adopt a revision while one replica stalled, against a bound of 6 s. | Long run, seed 307 | It saw the manifest after 2.5 s, and then waited over 3 s for the root catalog from the stalling replica. Since 36e2584, that wait scales with the lifetime; see [failover.md](failover.md). | `test_bound_holds_if_only_a_demoted_replica_delivers` |
+| An offline mount that started right after `umount` answered `EIO` for `/`. | The first black-box test of preloading, on c4f8239 | The preload process kept the previous mount alive for up to 1.8 s, where it used to exit in 0.03 s. The new mount waited 1 s for the cache lock, and then took an empty directory. Since a5aa430, it reads the other directories too. | `test_cache_stays_readable_offline_across_overlapping_mount_processes`, which pauses the preload process |
 | Both processes of a mount leaked 50 bytes and exited with 1 under ASan. | Short run under ASan | The mount point string that libfuse keeps in `fuse_session_mount`; now exempt from the leak check. | `test_faults.py` with ASan |
 | TSan reported races on `absl::Status`. | Short run under TSan | Not a race: Debian's Abseil is not instrumented, so its reference count is invisible. Now suppressed. | `test_faults.py` with TSan |
 
@@ -64,6 +66,10 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
   recorder now fails the history.
 - In the first run on separate machines, the start script took a dying process for a live one and left half of the mounts
   down after a power loss. The checker reported that they ran no job.
+- Seed 501 gave 25 reports, all for reads of revision 1002, "which no server stored". A disk fault had destroyed the only copy
+  of one of its packs before the auditor decoded it, and a replay fault delivered its signed manifest to a mount. The origin
+  then abandoned it, unconfirmed. With that revision's versions taken from the publishers' records, the history has no
+  violation. The checker is unchanged, so this coincidence would be reported again.
 
 ## Review of those changes
 
@@ -74,6 +80,20 @@ A second checker, who had written neither the product nor the changes and did no
 | `ESTALE` as a straddling walk | The reason holds, but the code was wider than it: any straddling listing of either changing directory could return `ESTALE`, also one that is only ever removed. The checker now requires that a file or link replaced the directory within the probe's revisions. |
 | The retried start of a mount | Also wider than its reason: any exit code 1 after a loss of the cache was retried, even with healthy sources, which would hide a mount that trips over its damaged cache once. A retry now needs a fault on every proxy of the mount, or on every replica, in that round. A link fault on one proxy counts for all: the first version of this rule overlooked that a site's proxies share their WAN relays, and stopped seed 214 when a mount with an empty cache refused corrupt manifests. A separate test has one corrupt proxy beside a healthy one. |
 | Recording revisions before `gc` | Sound. It only adds observations, which get the same checks. But the 16 reports had been the only symptom of early expiry, since `EIO` is permitted during faults, so retention now has its own tests. |
+
+A third checker, under the same conditions, reviewed the changes to fault tests after 4829f02.
+
+| Change | Verdict |
+|---|---|
+| `collect_garbage` in `test_retention.py` runs `gc` on the origin's clock | As strict. `gc` now takes the earliest clock, so a correct clock of the command would prevent any expiry: two of the six old cases fail for that reason. With one clock for both, the decision again rests on the origin's alone. No assertion changed, and the new cases also pass on 4829f02. Three replicas with one correct clock had no test, and got one. |
+| A `lifetime_s` parameter in `assert_freshness_bound` | The existing tests keep their bound. The new one has a tighter bound, and fails on 4829f02. |
+
+## Preloading
+
+The workload has no profile and no file of 1 MiB, so `zenith_mount_preloaded_bytes_total` was 0 in all 55 samples of a short run.
+Adding a profile would have changed the workload of seed 307, which had to be repeated. So `test_preloading.py` checks it separately,
+and the runs marked "with a profile" below used a copy of the model in which each area has a profile of its changing files.
+Of 492 unmounts at random moments just after a job, a worker kill or a reload, none failed, and the slowest took 0.12 s.
 
 ## Slow machines
 
@@ -101,14 +121,9 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | ece5aec | Seeds 201 to 212, six at a time on 32 shared cores | 2,234 | 13,566 | 43 million | 5,226 | 5,431 (2) | The repeated switch |
 | 6606207 | Seeds 206, 213 and 214, after that fix; the retry rule above stopped 214 after 75 faults | 363 | 2,788 | 6.9 million | 752 | 1,268 (0) | None |
 | 6606207 | Seed 214 with the corrected rule; the refused start did not recur | 142 | 1,132 | 3.4 million | 366 | 537 (0) | None |
-| 6606207 | Seeds 301 to 312, six at a time on 32 cores, at first beside the whole test suite | 2,070 | 13,690 | 35 million | 4,584 | 5,573 (3) | Freshness; open |
-
-The open finding is from seed 307. `replica-0` stalled its responses for 9 s from the moment at which the others began to serve
-revision 1003, and `replica-2` had sent a manifest with a wrong key 2.5 s earlier. `mount-a0` adopted nothing for 6.2 s. It then
-adopted revision 1014, which had been current from 2.3 to 2.6 s, just after logging a 2.5 s timeout on the stalled replica. So it
-seems to have seen a manifest in time, and to have spent over 3 s fetching the root catalog from the stalled replica. That is inferred
-from the logs, and machine load may have added to it. The fix to try is to fetch the objects of an adoption from the replica that
-sent the manifest. The run was not repeated.
+| 6606207 | Seeds 301 to 312, six at a time on 32 cores, at first beside the whole test suite | 2,070 | 13,690 | 35 million | 4,584 | 5,573 (3) | Freshness, in seed 307 |
+| acea05b | Seeds 301 to 312, three at a time on 32 cores at a load of about 28; run by the author of that fix | 2,064 | 13,716 | 40 million | 4,848 | 5,782 (3) | None |
+| c4f8239 | Seeds 501 and 502, with a profile | 358 | 2,343 | 7.1 million | 869 | 1,021 (1) | None; the 25 reports above |
 
 On separate machines, a power loss counts once for each mount on the machine. Time from the confirmation to the last mount,
 without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
@@ -117,6 +132,7 @@ without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36
 
 - The runs never kill the supervisor of a mount alone, revoke a stolen key, or put Squid in front of the mounts; other
   tests do.
+- The fault runs preload no content. No metric counts preloaded names, so no test proves that it exercised them.
 - The relays do not sit between peers, so peers suffer process and disk faults only.
 - An old disk is a restored copy, which a server can detect. A rollback of the block device is not simulated.
 - Power loss needs separate machines; the local run's SIGKILL keeps unsynced writes.

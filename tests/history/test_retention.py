@@ -1,5 +1,6 @@
 """`gc` keeps what jobs may still need, also when the origin's clock steps."""
 
+import functools
 import json
 import os
 import struct
@@ -15,6 +16,11 @@ from .scenario import assert_files_match, generate_files, load_stored_manifest
 DAY_S = 86_400
 
 
+def set_clock_offset(clock_path, offset_days):
+    with clock_path.open("r+b", buffering=0) as file:
+        file.write(struct.pack("q", offset_days * DAY_S))
+
+
 @pytest.fixture
 def set_origin_clock(cluster, tmp_path):
     """Starts the origin. Returns a function that sets the offset of its clock, in days."""
@@ -23,12 +29,7 @@ def set_origin_clock(cluster, tmp_path):
     origin = cluster.start_origin()
     origin.environment = make_clock_environment(build_clock_library(tmp_path), clock_path)
     origin.restart()
-
-    def set_offset(offset_days):
-        with clock_path.open("r+b", buffering=0) as file:
-            file.write(struct.pack("q", offset_days * DAY_S))
-
-    return set_offset
+    return functools.partial(set_clock_offset, clock_path)
 
 
 def generate_release(seed):
@@ -92,3 +93,20 @@ def test_gc_keeps_a_long_lived_revision_whose_successor_is_backdated(cluster, se
     cluster.publish(generate_release(1), "release")
     set_origin_clock(100)
     assert collect_garbage(cluster, "--grace", "0") == [0]
+
+
+@pytest.mark.parametrize("correct_index", range(4))
+def test_one_correct_server_clock_prevents_early_expiry(cluster, tmp_path, correct_index):
+    cluster.start_origin(replica_count=3)
+    clock_path = tmp_path / "clock"
+    clock_path.write_bytes(bytes(8))
+    environment = make_clock_environment(build_clock_library(tmp_path), clock_path)
+    for index, server in enumerate([*cluster.replicas, cluster.origin]):
+        if index != correct_index:
+            server.environment = environment
+            server.restart()
+    for seed in range(2):
+        cluster.publish(generate_release(seed), "release")
+    set_clock_offset(clock_path, 400)
+    result = cluster.run_publisher_command("gc", "--json", env={**os.environ, **environment})
+    assert json.loads(result.stdout)["expired_revisions"] == []
