@@ -13,8 +13,11 @@
 | 3 | With fixes 1 to 3 | 41 | 1.15, 2.79, 5.97 | 1.1, 1.7 | 5.0 | 0 |
 | 4 | 941cf75 | 22 | 0.82, 2.11, 2.80 | 1.1, 1.6 | 6.0 | 0 |
 | 5 | ece5aec, the same sources | 25 | 0.80, 1.69, 2.78 | 0.2, 0.3 | 2.7 | 0 |
+| 6 | 1d5bfb5 | 40 | 1.41, 3.38, 5.20 | All sites: max 0.7 | 1.1 | 0 |
+| 7 | 1d5bfb5 | 21 | 0.95, 2.15, 3.17 | All sites: max 1.1 | 1.0 | 0 |
+| 8 | 1d5bfb5 | 24 | 0.88, 1.92, 3.16 | All sites: max 0.5 | 1.0 | 0 |
 
-The documentation calls runs 3 to 5 runs 1 to 3. No job or read failed in any. Old and new code did not alternate, the releases
+The documentation calls runs 6 to 8 runs 1 to 3. No job or read failed in any. Old and new code did not alternate, the releases
 differ in size, and other changes landed in between, so the medians say nothing about the fixes. The columns that they aim at do.
 
 The trial only measured its workers' two saturated cores. I halved the arrival rate, shrank the job, and touched each new
@@ -100,3 +103,16 @@ answered" and is the nearest. The mount asked it for another replica's root cata
 
 Still slow: a replica that is cut off between its manifest and its catalogs costs the hedge delay of 3 s, and a mount without a Zenith
 proxy waits for its own timeout.
+
+## Runs 6 to 8
+
+They ran back to back on a new set of machines, after two rehearsals with 36 mounts that also had no violation. No mount adopted
+any publish later than 1.75 s after its confirmation. With 12 mounts at three sites, commit f7d028c had needed 0.66 s at most (median 0.26 s).
+
+**Starts were slower than in runs 3 to 5,** with releases of the same sizes: p50 by 10 to 23%, and p99 by 2 to 21%. The machines differ,
+and had up to 31% steal time. To separate that from the code, I alternated 4829f02 and 1d5bfb5 five times on four cores of a busy machine, with
+eight mounts, run 6's job and a warm proxy. The medians were 0.49 and 0.50 s for p50, and 0.75 and 0.70 s for p99. But the clients used 3.34 and
+3.76 CPU s, and the new code used more in four pairs of five. On machines with 18 mounts on 2 vCPUs that may explain a part. I did not find
+which change costs it.
+
+A small publish took 0.4 s to confirm in run 6 and 0.8 s in runs 7 and 8, with no fault active. I did not find the cause.
