@@ -124,9 +124,21 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | 6606207 | Seeds 301 to 312, six at a time on 32 cores, at first beside the whole test suite | 2,070 | 13,690 | 35 million | 4,584 | 5,573 (3) | Freshness, in seed 307 |
 | acea05b | Seeds 301 to 312, three at a time on 32 cores at a load of about 28; run by the author of that fix | 2,064 | 13,716 | 40 million | 4,848 | 5,782 (3) | None |
 | c4f8239 | Seeds 501 and 502, with a profile | 358 | 2,343 | 7.1 million | 869 | 1,021 (1) | None; the 25 reports above |
+| 1d5bfb5 | Seeds 307 and 401 to 411, four at a time on 32 cores at a load of 12 to 89 | 2,601 | 13,586 | 47 million | 6,183 | 5,033 (0) | None |
+| 1d5bfb5 | Seeds 501 and 502, with a profile | 315 | 2,249 | 7.8 million | 921 | 918 (0) | None |
+| 1d5bfb5 | 14 machines, 12 mounts | 46 | 22,448 | 23 million | 5,756 | 5,436 (0) | None |
 
 On separate machines, a power loss counts once for each mount on the machine. Time from the confirmation to the last mount,
-without faults, was 0.26 s at the median in both runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
+without faults, was 0.26 s at the median in the first two runs, with maxima of 0.29 s (36 publishes) and 0.66 s (34 publishes).
+
+On 1d5bfb5 it was 0.50 s at the median and 0.54 s at most (34 publishes), or 0.95 and 1.02 s from the start of the publish. By the
+logs, the last mount adopted a revision after 0.12 s and had switched after 0.41 s. The increase is unexplained. It does not seem to
+come from the changes after 4829f02: on one machine with the same delays, the medians from the start of a publish were 0.76 to
+0.78 s for that commit and 0.66 to 0.75 s for 1d5bfb5, in three concurrent runs each.
+
+In that third run, the lifetime was 5 s until the origin was replaced and 60 s afterwards, with a sync interval of 10 s. Once, the origin
+and all replicas lost power together. The new origin recovered 101 MiB in 11 s, and the publishers' next confirmation came 11 s later.
+No read failed in the whole run; a power loss also kills the readers of that machine.
 
 ## Not covered
 
