@@ -6,7 +6,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kBlocksPerCheckpoint = 8;
-// Several processes share the lists of one large guess.
+// A large guess is split, because a list is released only once all its blocks are local.
 constexpr size_t kMaxRangesPerList = 64;
 constexpr uint64_t kMaxBytesPerList = 4 * kMiB;
 

@@ -29,15 +29,14 @@ std::optional<uint64_t> GetPinnedNumber(const Node& node) {
 // reverse order, so that the job and the process do not wait for the same request.
 void AddSubdirectories(std::string_view path, const Listing& listing, const TreeReader& reader,
                        uint64_t& credit, PreloadList& list) {
-  for (size_t index = listing.shards().size(); index-- > 0;) {
+  for (size_t index = listing.shards().size(); credit > 0 && index-- > 0;) {
     const Shard& shard = listing.shards()[index];
     if (!reader.IsCached(shard.catalog)) continue;
     const StatusOr<ListingPtr> child = reader.LoadShard(shard);
     if (child.ok()) AddSubdirectories(path, **child, reader, credit, list);
   }
-  for (size_t index = listing.entries().size(); index-- > 0;) {
+  for (size_t index = listing.entries().size(); credit > 0 && index-- > 0;) {
     const Entry& entry = listing.entries()[index];
-    if (credit == 0) return;
     if (!entry.is_directory() || entry.listing->name_count() > kMaxListedEntries) continue;
     --credit;
     // The kernel caches a listing only once a reader has reached its end.

@@ -25,8 +25,8 @@ struct GcResult {
   uint64_t revision = 0;  // The node's revision afterwards.
   std::vector<uint64_t> expired_revisions;
   bool is_confirmed = true;  // False if too few replicas serve the revision that expired them.
-  std::string
-      clock_warning;  // Why fewer revisions may have expired than the origin's clock implies.
+  // Why fewer revisions may have expired than the origin's clock implies.
+  std::string clock_warning;
   CollectReport report;
 };
 
