@@ -31,16 +31,15 @@ zenith_add_library(fetch LAYERS store http)
 zenith_add_library(publish LAYERS catalog fetch PUBLIC LibArchive::LibArchive PkgConfig::sqlite3 ZLIB::ZLIB)
 zenith_add_library(replica LAYERS catalog fetch)
 zenith_add_library(proxy LAYERS catalog fetch)
-zenith_add_library(client LAYERS catalog fetch)
+zenith_add_library(worker LAYERS catalog fetch PUBLIC PkgConfig::fuse3)
 zenith_add_library(cluster LAYERS http)
 zenith_add_library(origin LAYERS publish replica)
-zenith_add_library(fuse LAYERS client PUBLIC PkgConfig::fuse3)
 
 # Subcommands register themselves, so their objects go straight into the executable.
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(zenith ${cli_sources})
 target_compile_definitions(zenith PRIVATE ZENITH_VERSION="${PROJECT_VERSION}")
-target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_fuse zenith_proxy CLI11::CLI11
+target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_worker zenith_proxy CLI11::CLI11
                       tomlplusplus::tomlplusplus)
 
 if(ZENITH_BUILD_TESTS)

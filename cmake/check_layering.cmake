@@ -2,8 +2,8 @@
 
 cmake_minimum_required(VERSION 3.25)
 string(REPLACE "," ";" allowed_libraries "${ALLOWED}")
-file(GLOB files ${DIRECTORY}/*.cc ${DIRECTORY}/*.h)
-list(FILTER files EXCLUDE REGEX "_test\\.cc$")
+file(GLOB_RECURSE files ${DIRECTORY}/*.cc ${DIRECTORY}/*.h)
+list(FILTER files EXCLUDE REGEX "_test\\.cc$|/testing/[^/]+$")
 foreach(file IN LISTS files)
   file(STRINGS ${file} includes REGEX "^#include \"")
   foreach(include IN LISTS includes)

@@ -1,8 +1,8 @@
 // Feeds the two parsers that speculation applies to file content: access profiles and ELF headers.
 #include <algorithm>
 
-#include "client/elf_dependencies.h"
 #include "format/profile.h"
+#include "worker/prefetch/heuristics/elf_dependencies.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   const std::string_view input(data, size);

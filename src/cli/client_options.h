@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "client/client_options.h"
+#include "worker/client_options.h"
 
 namespace zenith {
 

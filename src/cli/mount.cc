@@ -2,7 +2,7 @@
 
 #include "cli/client_options.h"
 #include "cli/command.h"
-#include "fuse/mount_daemon.h"
+#include "worker/daemon/mount_daemon.h"
 
 namespace zenith {
 namespace {

@@ -5,9 +5,9 @@
 #include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
-#include "client/cache_warmer.h"
 #include "fetch/latest_manifest.h"
-#include "fuse/mounted_path.h"
+#include "worker/job/cache_warmer.h"
+#include "worker/job/mounted_path.h"
 
 namespace zenith {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/probe.h"
+#include "worker/job/probe.h"
 
 #include <memory>
 

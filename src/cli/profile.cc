@@ -4,7 +4,7 @@
 
 #include "base/file_system.h"
 #include "cli/command.h"
-#include "fuse/recorded_job.h"
+#include "worker/job/recorded_job.h"
 
 namespace zenith {
 namespace {

@@ -1,7 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "fuse/control_client.h"
+#include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {

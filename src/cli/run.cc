@@ -7,7 +7,7 @@
 #include "base/process.h"
 #include "base/text.h"
 #include "cli/command.h"
-#include "fuse/pinned_mount.h"
+#include "worker/job/pinned_mount.h"
 
 namespace zenith {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/repository_options.h"
 #include "fetch/server_status.h"
-#include "fuse/control_client.h"
+#include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
-#include "fuse/control_client.h"
+#include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {

@@ -1,0 +1,92 @@
+// A worker's view of a repository: its revisions, trees and file content, all verified.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string_view>
+
+#include "catalog/tree_reader.h"
+#include "worker/client_options.h"
+#include "worker/content/fetch_mode.h"
+#include "worker/prefetch/preload_list.h"
+
+namespace zenith {
+
+struct Revision {
+  uint64_t number = 0;
+  ObjectRef root;  // The root catalog.
+  int64_t publish_unix_seconds = 0;
+
+  friend bool operator==(const Revision&, const Revision&) = default;
+};
+
+// Where an entry was found. It steers speculation and never affects a result.
+struct AccessContext {
+  ObjectRef root;            // The root catalog of the revision.
+  std::string_view path;     // From the root, with no leading slash.
+  bool is_executed = false;  // The file was opened by execve.
+  bool is_preload = false;   // The read comes from a PreloadList, not from a job.
+};
+
+// Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
+// is cached.
+class Client {
+ public:
+  // Returns once a revision is adopted: the newest that the replicas offer or, if none answers, the
+  // one recorded in the cache directory. No thread exists before this call.
+  static StatusOr<std::unique_ptr<Client>> Open(ClientOptions options);
+
+  // Calls Stop().
+  virtual ~Client() = default;
+
+  // The newest revision that is verified and durably recorded. Its number decreases only when a key
+  // revocation voids the previous one.
+  virtual Revision GetAdoptedRevision() const = 0;
+
+  // `callback` runs after each adoption, in order, and must not block or call Refresh. Replacing it
+  // waits for a running call.
+  virtual void SetAdoptionCallback(std::function<void(const Revision&)> callback) = 0;
+
+  // True if this client adopted `revision` and a key revocation has since voided it. A mount that
+  // shows it must not switch, and has to be mounted again.
+  virtual bool IsRevisionVoided(const Revision& revision) const = 0;
+
+  // Asks the replicas now, bypassing caches, and returns the adopted revision. Fails if none
+  // answers.
+  virtual StatusOr<Revision> Refresh() = 0;
+
+  // Both block, refresh once if needed, and return kNotFound if there is no such revision or tag.
+  virtual StatusOr<Revision> FindRevision(uint64_t number) = 0;
+  virtual StatusOr<Revision> FindTag(std::string_view name) = 0;
+
+  // The two readers share one cache.
+  virtual const TreeReader& GetTreeReader(FetchMode mode) const = 0;
+
+  // Copies the bytes of `file` at `offset` to `output`. Returns their number, which is less than
+  // output.size() only at the end of the file.
+  virtual StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
+                                const AccessContext& context, FetchMode mode) = 0;
+
+  // `handler` receives the ranges that a job will probably read and whose blocks are local. It may
+  // be empty. Replacing it waits for a running call.
+  virtual void SetPreloadHandler(PreloadHandler handler) = 0;
+
+  // Tells speculation that a program lists the directory at `context`. Never blocks.
+  virtual void ObserveListing(const AccessContext& context) = 0;
+
+  // Call for every error that is returned to a program. Logs it, counts it, and keeps it for
+  // GetStatus.
+  virtual void ReportIoError(std::string_view path, const Status& error) = 0;
+
+  // An object with the repository name, "adopted_revision", ages, sources, cache and transfer
+  // counts, and recent errors. docs/workers.md lists the fields. Never waits for the network.
+  virtual nlohmann::json GetStatus() const = 0;
+
+  // Makes blocked and later calls that need the network fail with kCancelled. Idempotent.
+  virtual void Stop() = 0;
+};
+
+}  // namespace zenith

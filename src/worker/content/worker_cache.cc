@@ -1,0 +1,82 @@
+#include "worker/content/worker_cache.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/logging.h"
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxSubdirectoryCount = 16;
+// Usually long enough for the daemon of a mount that was just unmounted to exit.
+constexpr std::chrono::milliseconds kLockTimeout{1000};
+
+// Only the first layer is writable. Get copies an entry of another layer into it.
+class LayeredCache final : public DiskCache {
+ public:
+  explicit LayeredCache(std::vector<std::unique_ptr<DiskCache>> layers)
+      : layers_(std::move(layers)) {}
+
+  Status Put(const Hash& hash, std::string_view bytes) override {
+    return layers_.front()->Put(hash, bytes);
+  }
+
+  std::optional<std::string> Get(const Hash& hash) override {
+    for (const auto& layer : layers_) {
+      std::optional<std::string> bytes = layer->Get(hash);
+      if (!bytes) continue;
+      if (layer != layers_.front()) Put(hash, *bytes).IgnoreError();
+      return bytes;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset, uint64_t size) override {
+    for (const auto& layer : layers_) {
+      if (auto bytes = layer->ReadRange(hash, offset, size)) return bytes;
+    }
+    return std::nullopt;
+  }
+
+  bool Contains(const Hash& hash) const override {
+    return std::ranges::any_of(layers_, [&](const auto& layer) { return layer->Contains(hash); });
+  }
+
+  std::optional<CacheExtent> FindVerified(const Hash& hash) override {
+    return layers_.front()->FindVerified(hash);
+  }
+
+  DiskCacheStatistics GetStatistics() const override { return layers_.front()->GetStatistics(); }
+
+ private:
+  const std::vector<std::unique_ptr<DiskCache>> layers_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
+                                                     uint64_t max_bytes) {
+  const auto get_path = [&](int index) { return fmt::format("{}/data-{}", directory, index); };
+  int own_index = 0;
+  auto own = DiskCache::Open(
+      {.directory = get_path(0), .max_bytes = max_bytes, .lock_timeout = kLockTimeout});
+  while (absl::IsFailedPrecondition(own.status()) && own_index + 1 < kMaxSubdirectoryCount) {
+    LogWarning("another process uses {}; trying the next directory, which has its own size limit",
+               Quote(get_path(own_index)));
+    own = DiskCache::Open(
+        {.directory = get_path(++own_index), .max_bytes = max_bytes, .lock_timeout = {}});
+  }
+  ZENITH_RETURN_IF_ERROR(own.status());
+  std::vector<std::unique_ptr<DiskCache>> layers;
+  layers.push_back(*std::move(own));
+  for (int index = 0; index < kMaxSubdirectoryCount; ++index) {
+    if (index == own_index) continue;
+    auto other = DiskCache::Open({.directory = get_path(index), .is_read_only = true});
+    if (other.ok()) layers.push_back(*std::move(other));
+  }
+  return std::make_unique<LayeredCache>(std::move(layers));
+}
+
+}  // namespace zenith

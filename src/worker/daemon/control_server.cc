@@ -1,0 +1,127 @@
+#include "worker/daemon/control_server.h"
+
+#include <unistd.h>
+
+#include "base/metrics.h"
+#include "worker/daemon/control_message.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMaxLongReplyBytes = 4 * kMiB;
+
+std::string GetStringField(const nlohmann::json& object, const char* key) {
+  const auto found = object.find(key);
+  return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
+}  // namespace
+
+// Reply IDs start at the monotonic time, so that those of an earlier worker are not found.
+ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher,
+                             RevisionReaper* reaper, ControlHooks hooks)
+    : context_(*context),
+      switcher_(*switcher),
+      reaper_(*reaper),
+      hooks_(std::move(hooks)),
+      next_reply_id_(GetMonotonicTime().time_since_epoch().count()),
+      long_replies_(kMaxLongReplyBytes) {}
+
+void ControlServer::HandleRequest(const Request& request, const Node& node) {
+  auto message = request.GetArgument<ControlMessage>(sizeof(fuse_ioctl_in));
+  const uint32_t user_id = request.header().uid;
+  std::shared_ptr<const std::string> reply;
+  if (message.reply_id == 0) {
+    const std::string_view text(message.data.data(),
+                                std::min<size_t>(message.total_size, message.data.size()));
+    const StatusOr<nlohmann::json> result =
+        RunCommand(nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false), node, user_id);
+    reply = std::make_shared<const std::string>(SerializeJson(
+        result.ok() ? *result : nlohmann::json{{"error", GetMessage(result.status())}}));
+    message.reply_id = next_reply_id_++;
+    if (reply->size() > message.data.size())
+      long_replies_.Insert({message.reply_id, user_id}, reply, reply->size());
+  } else {
+    reply = long_replies_.Find({message.reply_id, user_id}).value_or(nullptr);
+  }
+  if (reply == nullptr || message.offset > reply->size()) {
+    context_.channel.SendError(request, ESTALE);
+    return;
+  }
+  message.total_size = reply->size();
+  reply->copy(message.data.data(), message.data.size(), message.offset);
+  context_.channel.SendReply(
+      request, std::string(GetStructureBytes(fuse_ioctl_out{})).append(GetStructureBytes(message)));
+}
+
+StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command, const Node& node,
+                                                   uint32_t user_id) {
+  const std::string name = GetStringField(command, "command");
+  if (name == "status") return GetStatus(node);
+  if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
+  if (name == "pin") return PinRevision(command, node);
+  if (name != "switch" && (name != "reload" || !hooks_.request_reload)) {
+    return InvalidArgumentError("unknown control command {}", Quote(name));
+  }
+  if (user_id != 0 && user_id != geteuid()) {
+    return PermissionDeniedError("permission denied: user {} may not {} a mount of user {}",
+                                 user_id, name, geteuid());
+  }
+  if (name == "switch") return SwitchRevision(node);
+  nlohmann::json status = GetStatus(node);
+  hooks_.request_reload();
+  return status;
+}
+
+nlohmann::json ControlServer::GetStatus(const Node& node) const {
+  nlohmann::json status = context_.client.GetStatus();
+  status["revision"] = node.revision.number;
+  status["publish_time"] = FormatUnixTime(node.revision.publish_unix_seconds);
+  status["pinned"] = !node.is_live();
+  status["voided"] = context_.client.IsRevisionVoided(node.revision);
+  status["switch_count"] = node.sequence;
+  status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
+  status["inode_count"] = context_.table.GetNodeCount();
+  if (hooks_.add_status) hooks_.add_status(status);
+  return status;
+}
+
+StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& command,
+                                                    const Node& node) {
+  Revision revision = node.revision;
+  const std::string tag = GetStringField(command, "tag");
+  if (const auto number = command.find("revision");
+      number != command.end() && number->is_number_unsigned()) {
+    if (*number != revision.number) {
+      ZENITH_ASSIGN_OR_RETURN(revision, context_.client.FindRevision(number->get<uint64_t>()));
+    }
+  } else if (!tag.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(revision, context_.client.FindTag(tag));
+  } else if (node.is_live()) {
+    revision =
+        std::ranges::max(revision, context_.client.GetAdoptedRevision(), {}, &Revision::number);
+  }
+  if (context_.client.IsRevisionVoided(revision)) {
+    return FailedPreconditionError(
+        "a key revocation has voided revision {}; unmount and mount again", revision.number);
+  }
+  if (!node.is_live() && revision != node.revision) {
+    return FailedPreconditionError(
+        "this mount is pinned to revision {} and cannot show revision {}", node.revision.number,
+        revision.number);
+  }
+  reaper_.ReserveTree(revision.number);
+  return nlohmann::json{{"revision", revision.number}, {"pinned", !node.is_live()}};
+}
+
+StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {
+  if (!node.is_live())
+    return FailedPreconditionError("this mount is pinned to revision {}", node.revision.number);
+  const Status refresh_status = context_.client.Refresh().status();
+  ZENITH_RETURN_IF_ERROR(switcher_.SwitchTo(context_.client.GetAdoptedRevision()));
+  return nlohmann::json{{"previous_revision", node.revision.number},
+                        {"revision", context_.table.GetLiveRevision().number},
+                        {"refresh_error", GetMessage(refresh_status)}};
+}
+
+}  // namespace zenith

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/json.h"
+#include "base/lru_cache.h"
+#include "worker/vfs/mount_context.h"
+#include "worker/vfs/revision_reaper.h"
+#include "worker/vfs/revision_switcher.h"
+
+namespace zenith {
+
+// What the process around a mount adds to the control channel. Either function may be empty.
+struct ControlHooks {
+  std::function<void(nlohmann::json& status)> add_status;
+  std::function<void()> request_reload;
+};
+
+// Answers the control channel (see control_message.h). Any user who can open the mount may send
+// "status", "metrics" and "pin"; only root and the mounting user may send "switch" and "reload".
+// Thread-safe.
+class ControlServer {
+ public:
+  ControlServer(MountContext* context, RevisionSwitcher* switcher, RevisionReaper* reaper,
+                ControlHooks hooks);
+
+  // Answers an IOCTL request for kControlIoctl. Blocks.
+  void HandleRequest(const Request& request, const Node& node);
+
+ private:
+  StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node,
+                                      uint32_t user_id);
+  nlohmann::json GetStatus(const Node& node) const;
+  StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node);
+  StatusOr<nlohmann::json> SwitchRevision(const Node& node);
+
+  MountContext& context_;
+  RevisionSwitcher& switcher_;
+  RevisionReaper& reaper_;
+  const ControlHooks hooks_;
+  std::atomic<uint64_t> next_reply_id_;
+  // Replies that need more than one message, by reply ID and user ID.
+  LruCache<std::pair<uint64_t, uint32_t>, std::shared_ptr<const std::string>> long_replies_;
+};
+
+}  // namespace zenith

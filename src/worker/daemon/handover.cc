@@ -1,0 +1,67 @@
+#include "worker/daemon/handover.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "base/file_system.h"
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+constexpr const char* kVariableName = "ZENITH_MOUNT_HANDOVER";
+constexpr size_t kFieldCount = 7;
+
+}  // namespace
+
+// NOLINTBEGIN(concurrency-mt-unsafe): called before any thread starts.
+std::optional<Handover> TakeHandover() {
+  const char* variable = std::getenv(kVariableName);
+  if (variable == nullptr) return std::nullopt;
+  const std::string text = variable;
+  unsetenv(kVariableName);
+  // NOLINTEND(concurrency-mt-unsafe)
+  const std::vector<std::string_view> fields = SplitText(text, ' ');
+  if (fields.size() < kFieldCount) return std::nullopt;
+  const auto get_number = [&](size_t index) {
+    return static_cast<int>(ParseUint64(fields[index]).value_or(0));
+  };
+  const auto get_path = [&](size_t index) { return PercentDecode(fields[index]).value_or(""); };
+  Handover handover = {get_number(0), get_number(1), get_number(2), get_number(3) != 0,
+                       get_path(4),   get_path(5),   get_path(6)};
+  fcntl(handover.device_descriptor, F_SETFD, FD_CLOEXEC);
+  fcntl(handover.state_descriptor, F_SETFD, FD_CLOEXEC);
+  return handover;
+}
+
+Status ExecuteWithHandover(const std::string& program, const Handover& handover) {
+  ZENITH_ASSIGN_OR_RETURN(std::string command_line,
+                          ReadFile(GetRealFileSystem(), "/proc/self/cmdline", kMiB));
+  std::vector<char*> arguments;
+  for (size_t start = 0; start < command_line.size(); start = command_line.find('\0', start) + 1) {
+    arguments.push_back(&command_line[start]);
+  }
+  arguments.push_back(nullptr);
+  std::string variable =
+      fmt::format("{}={} {} {} {:d} {} {} {}", kVariableName, handover.device_descriptor,
+                  handover.state_descriptor, handover.worker_pid, handover.is_trial,
+                  PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
+                  PercentEncode(handover.start_directory));
+  std::vector<char*> environment = {variable.data()};
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
+  environment.push_back(nullptr);
+
+  // A start directory that is gone matters only to relative paths, which then fail by themselves.
+  std::ignore = chdir(handover.start_directory.c_str());
+  // libcurl opens its sockets without SOCK_CLOEXEC.
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  fcntl(handover.device_descriptor, F_SETFD, 0);
+  fcntl(handover.state_descriptor, F_SETFD, 0);
+  execve(program.c_str(), arguments.data(), environment.data());
+  return ErrnoError(errno, fmt::format("execute {}", Quote(program)));
+}
+
+}  // namespace zenith

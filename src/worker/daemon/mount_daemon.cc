@@ -1,0 +1,108 @@
+#include "worker/daemon/mount_daemon.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "http/server.h"
+
+namespace zenith {
+namespace {
+
+// Memory that one arena has freed, such as a large profile's, is of no use to the others.
+void TrimLargeHeap() {
+  constexpr uint64_t kMaxUntrimmedBytes = 144 * kMiB;
+  uint64_t total_pages = 0;
+  uint64_t resident_pages = 0;
+  uint64_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages >> shared_pages;
+  if ((resident_pages - shared_pages) * getpagesize() > kMaxUntrimmedBytes) malloc_trim(0);
+}
+
+StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address) {
+  if (address.empty()) return nullptr;
+  HttpServerOptions options;
+  ZENITH_ASSIGN_OR_RETURN(options.listen_address, ParseHostPort(address));
+  options.thread_count = 1;
+  options.max_connections = 64;
+  return HttpServer::Start(
+      std::move(options), [](const HttpRequest&, const HttpResponder& responder) {
+        responder.Send(MakeTextResponse(404, "a mount serves only /metrics and /health"));
+      });
+}
+
+ControlHooks MakeControlHooks(const WorkerProcess& process, bool switch_automatically,
+                              std::string metrics_url) {
+  const auto add_status = [&process, switch_automatically,
+                           metrics_url = std::move(metrics_url)](nlohmann::json& status) {
+    status["mount_point"] = process.mount_point();
+    status["switch_mode"] = switch_automatically ? "auto" : "manual";
+    status["supervisor_pid"] = process.supervisor_pid();
+    status["worker_pid"] = getpid();
+    status["restart_count"] = process.state().restart_count;
+    status["failed_reload_count"] = std::atomic_ref(process.state().failed_reload_count).load();
+    if (!metrics_url.empty()) status["metrics_url"] = metrics_url;
+  };
+  return {add_status, [&process] { process.RequestReload(); }};
+}
+
+Status RunWorker(MountOptions options, const WorkerProcess& process) {
+  // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
+  // held. See journal/speculation.md.
+  mallopt(M_ARENA_MAX, 6);
+  const bool is_restart = process.state().has_started;
+  GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
+      .Increment(static_cast<double>(process.state().restart_count));
+  options.server.enable_preloading = options.client.enable_speculation;
+  // A LAN round trip takes several times as long as a job takes between two requests.
+  options.client.fetch.max_poll_time = 4 * options.server.scheduling.max_poll_time;
+  options.client.start_from_record = is_restart;
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
+                          Client::Open(std::move(options.client)));
+  const StatusOr<std::unique_ptr<HttpServer>> metrics_server =
+      StartMetricsServer(options.metrics_address);
+  if (!metrics_server.ok() && !is_restart)
+    return AddContext(metrics_server.status(), "--metrics-listen");
+  if (!metrics_server.ok()) LogError("no metrics are served: {}", metrics_server.status());
+
+  options.server.mount_point = process.mount_point();
+  options.server.fail_pending_requests = process.is_crash_looping();
+  options.server.on_unmount = &WorkerProcess::ReportUnmount;
+  options.server.hooks =
+      MakeControlHooks(process, options.server.switch_automatically,
+                       metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
+  MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(),
+                     &process.state(), std::move(options.server));
+  LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
+          Quote(process.mount_point()));
+  process.WaitForUnmount([&] {
+    server.RunMaintenance();
+    TrimLargeHeap();
+    RotateLogFile(options.launch.log_path);
+  });
+  LogInfo("{} is unmounted", Quote(process.mount_point()));
+  return OkStatus();
+}
+
+}  // namespace
+
+Status RunMountDaemon(MountOptions options) {
+  std::string& log_path = options.launch.log_path;
+  std::error_code error;
+  log_path = log_path.empty() ? options.client.cache_directory + "/mount.log"
+                              : std::filesystem::absolute(log_path, error).string();
+  if (options.launch.mount_point.empty()) return InvalidArgumentError("the mount point is empty");
+  options.launch.cache_directory = options.client.cache_directory;
+  options.launch.source = options.client.fetch.replica_urls.empty()
+                              ? "zenith"
+                              : options.client.fetch.replica_urls.front();
+  return LaunchMount(options.launch,
+                     [&](const WorkerProcess& process) { return RunWorker(options, process); });
+}
+
+}  // namespace zenith

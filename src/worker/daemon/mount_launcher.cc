@@ -1,0 +1,165 @@
+#include "worker/daemon/mount_launcher.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+
+#include "base/file_system.h"
+#include "base/logging.h"
+#include "base/process.h"
+#include "worker/daemon/self_access.h"
+#include "worker/fuse/mount_point.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMaxLogBytes = 16 * kMiB;
+// What the background process sends to its parent in place of an error message.
+constexpr std::string_view kReadyMessage = "\n";
+
+Status SuperviseMount(const Handover& handover, SharedState& state, const WorkerMain& worker_main,
+                      std::function<void()> on_ready) {
+  if (chdir("/") != 0) return ErrnoError(errno, "change the working directory to /");
+  return Supervisor(handover, &state, worker_main, std::move(on_ready)).Run();
+}
+
+Status PreventSelfAccess(const LaunchOptions& options, const std::string& mount_point) {
+  RemoveMountFromEnvironment(mount_point);
+  ZENITH_RETURN_IF_ERROR(CheckOutsideMount(options.cache_directory, mount_point));
+  return CheckOutsideMount(options.log_path, mount_point);
+}
+
+Status ResumeMount(const LaunchOptions& options, const Handover& handover,
+                   const WorkerMain& worker_main) {
+  ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
+  ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
+                          SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
+  if (handover.is_trial) return OkStatus();
+  Supervisor::BlockSignals();
+  return SuperviseMount(handover, state_file.state(), worker_main, nullptr);
+}
+
+StatusOr<FileDescriptor> OpenLogFile(const std::string& path) {
+  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().CreateDirectories(GetParentPath(path)));
+  FileDescriptor log_file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, 0640));
+  if (!log_file.is_valid()) return ErrnoError(errno, fmt::format("log file {}", Quote(path)));
+  return log_file;
+}
+
+void DetachFromTerminal(FileDescriptor log_file) {
+  setsid();
+  const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  dup2(null_device.get(), STDIN_FILENO);
+  dup2(null_device.get(), STDOUT_FILENO);
+  dup2(log_file.get(), STDERR_FILENO);
+}
+
+// Runs in the parent. The workers inherit the pipe, so this reads one message and not to the end.
+// SIGINT and SIGTERM, which must be blocked, cancel the mount: it would otherwise appear later.
+Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
+  const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM});
+  const FileDescriptor signal_descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+  std::array<pollfd, 2> events = {
+      {{pipe_descriptor, POLLIN, 0}, {signal_descriptor.get(), POLLIN, 0}}};
+  if (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0 && events[0].revents == 0) {
+    kill(supervisor_pid, SIGTERM);
+    TEMP_FAILURE_RETRY(waitpid(supervisor_pid, nullptr, 0));
+    return CancelledError("interrupted before the mount was usable; nothing is mounted");
+  }
+  std::array<char, PIPE_BUF> buffer{};
+  const ssize_t size = TEMP_FAILURE_RETRY(read(pipe_descriptor, buffer.data(), buffer.size()));
+  if (size <= 0) return AbortedError("the mount's processes ended before the mount was usable");
+  const std::string_view message(buffer.data(), size);
+  return message == kReadyMessage ? OkStatus() : UnavailableError("{}", message);
+}
+
+Status SuperviseInBackground(const Handover& handover, SharedState& state,
+                             const WorkerMain& worker_main, FileDescriptor log_file) {
+  std::array<int, 2> pipe_ends{};
+  const pid_t pid = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
+  if (pid < 0) {
+    Status status = ErrnoError(errno, "start the background process");
+    status.Update(UnmountFileSystem(handover.mount_point, state.device_number));
+    return status;
+  }
+  FileDescriptor reader(pipe_ends[0]);
+  FileDescriptor writer(pipe_ends[1]);
+  if (pid > 0) {
+    writer.Reset();
+    UnblockSignals({SIGHUP});
+    return WaitForBackgroundMount(reader.get(), pid);
+  }
+  reader.Reset();
+  DetachFromTerminal(std::move(log_file));
+  const auto send_message = [&writer](std::string_view message) {
+    if (writer.is_valid())
+      std::ignore = write(writer.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF));
+    writer.Reset();
+  };
+  Status status =
+      SuperviseMount(handover, state, worker_main, [&] { send_message(kReadyMessage); });
+  send_message(GetMessage(status));
+  return status;
+}
+
+}  // namespace
+
+Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) {
+  if (const std::optional<Handover> inherited = TakeHandover())
+    return ResumeMount(options, *inherited, worker_main);
+
+  Handover handover;
+  std::error_code error;
+  handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
+  handover.start_directory = std::filesystem::current_path(error);
+  ZENITH_ASSIGN_OR_RETURN(handover.mount_point, PrepareMountPoint(options.mount_point));
+  ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
+  FileDescriptor log_file;
+  if (!options.stay_in_foreground) {
+    // The caller may be waiting for the end of a pipe that it passed on.
+    close_range(STDERR_FILENO + 1, ~0U, 0);
+    ZENITH_ASSIGN_OR_RETURN(log_file, OpenLogFile(options.log_path));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file, SharedStateFile::Create());
+  Supervisor::BlockSignals();
+  ZENITH_ASSIGN_OR_RETURN(
+      const FileDescriptor device,
+      MountFileSystem(options.source, handover.mount_point, options.allow_other_users));
+  handover.device_descriptor = device.get();
+  handover.state_descriptor = state_file.descriptor();
+  SharedState& state = state_file.state();
+  ZENITH_ASSIGN_OR_RETURN(state.device_number, GetDeviceNumber(handover.mount_point));
+  if (const Status status =
+          SetKernelReadAhead(state.device_number, options.kernel_read_ahead_bytes);
+      !status.ok()) {
+    LogDebug("the kernel's default read-ahead stays: {}", status);
+  }
+  if (!options.stay_in_foreground)
+    return SuperviseInBackground(handover, state, worker_main, std::move(log_file));
+  return SuperviseMount(handover, state, worker_main, [&] {
+    fmt::print("mounted on {}\n", handover.mount_point);
+    std::fflush(stdout);
+  });
+}
+
+void RotateLogFile(const std::string& log_path) {
+  struct stat attributes = {};
+  if (fstat(STDERR_FILENO, &attributes) != 0 ||
+      static_cast<uint64_t>(attributes.st_size) < kMaxLogBytes)
+    return;
+  std::error_code error;
+  if (!std::filesystem::equivalent("/proc/self/fd/2", log_path, error)) return;
+  // A rename would not move the supervisor's standard error to the new file.
+  std::filesystem::copy_file(log_path, log_path + ".old",
+                             std::filesystem::copy_options::overwrite_existing, error);
+  std::ignore = ftruncate(STDERR_FILENO, 0);
+}
+
+}  // namespace zenith

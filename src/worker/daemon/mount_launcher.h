@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "base/text.h"
+#include "worker/daemon/supervisor.h"
+
+namespace zenith {
+
+struct LaunchOptions {
+  std::string source;  // What `df` and `mount` show.
+  std::string mount_point;
+  std::string cache_directory;  // Like `log_path`, it is refused if it is under the mount point.
+  bool stay_in_foreground = false;
+  bool allow_other_users = false;
+  std::string log_path;  // Replaces standard error in the background.
+  // A larger window gained nothing measurable, and makes each page fault fetch more
+  // (journal/fuse-requests.md). Raise it for jobs that stream large files through mmap.
+  uint64_t kernel_read_ahead_bytes = 128 * kKiB;
+};
+
+// Mounts and supervises a file system that `worker_main` serves; in a process that was executed
+// with a Handover, takes that mount over instead. In the foreground it returns after the unmount.
+// Otherwise it returns once the mount is usable, and a new session carries on. The process must
+// have one thread. `worker_main` runs with the working directory "/".
+Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main);
+
+// If standard error is the file `log_path` and is large, moves its content to `log_path`.old.
+void RotateLogFile(const std::string& log_path);
+
+}  // namespace zenith

@@ -1,0 +1,94 @@
+#include "worker/daemon/mount_server.h"
+
+#include <functional>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "base/poll_policy.h"
+#include "worker/fuse/mount_point.h"
+
+namespace zenith {
+namespace {
+
+// The inodes may be in use, or their FORGET requests still queued.
+constexpr Duration kMinInodeDropInterval = std::chrono::seconds(30);
+
+}  // namespace
+
+MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor,
+                         SharedState* state, MountServerOptions options)
+    : options_(std::move(options)),
+      device_number_(state->device_number),
+      context_{
+          *client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}, {}},
+      gate_(options_.mount_point, options_.drain_time),
+      switcher_(&context_, &gate_),
+      reaper_(&context_, state->device_number, options_.min_tree_idle_time),
+      control_(&context_, &switcher_, &reaper_, options_.hooks),
+      dispatcher_(&context_, &gate_, &reaper_, &control_),
+      loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling,
+            std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
+      background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
+      inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
+  // On one core, preloading only adds context switches.
+  if (options_.enable_preloading && GetCoreCount() > 1) StartPreloading();
+  loop_.Start(context_.table, options_.fail_pending_requests);
+  client->SetAdoptionCallback([this](const Revision&) {
+    if (options_.switch_automatically) ScheduleBackgroundWork();
+  });
+  RunMaintenance();
+}
+
+MountServer::~MountServer() {
+  context_.client.SetAdoptionCallback([](const Revision&) {});
+  context_.client.SetPreloadHandler({});
+  context_.client.Stop();
+}
+
+void MountServer::StartPreloading() {
+  const Status status = context_.preloader.Start(options_.mount_point, device_number_,
+                                                 [this] { loop_.PauseFollowing(); });
+  if (!status.ok()) return LogInfo("preloading is off: {}", status);
+  context_.client.SetPreloadHandler(
+      {.preload_ranges = std::bind_front(&Preloader::PreloadRanges, &context_.preloader),
+       .accepts_guesses = [] { return !IsMachineFull(); }});
+}
+
+void MountServer::RunMaintenance() {
+  static Gauge& revision =
+      GetGauge("zenith_mount_revision", "The revision that the live tree shows.");
+  static Gauge& inode_count =
+      GetGauge("zenith_mount_inodes", "Inodes and absent names that the kernel knows.");
+  const Revision live = context_.table.GetLiveRevision();
+  revision.Set(static_cast<double>(live.number));
+  inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
+  const bool is_behind =
+      options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
+  if (is_behind || reaper_.HasExcessTrees()) ScheduleBackgroundWork();
+  if (HasExcessInodes()) inode_thread_.TrySubmit([this] { DropExcessInodes(); });
+}
+
+bool MountServer::HasExcessInodes() const {
+  return context_.table.GetNodeCount() > options_.max_inode_count &&
+         GetMonotonicTime() >= next_inode_drop_time_.load();
+}
+
+void MountServer::DropExcessInodes() {
+  if (!HasExcessInodes()) return;  // The task was queued during the previous drop.
+  const size_t inode_count = context_.table.GetNodeCount();
+  const Status status = DropUnusedInodes(options_.mount_point, device_number_);
+  if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
+  next_inode_drop_time_ = GetMonotonicTime() + kMinInodeDropInterval;
+}
+
+void MountServer::ScheduleBackgroundWork() {
+  // If the queue is full, the task in it does this work.
+  background_thread_.TrySubmit([this] {
+    // The switcher logs a failure, and RunMaintenance retries.
+    if (options_.switch_automatically)
+      switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
+    if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
+  });
+}
+
+}  // namespace zenith

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/thread_pool.h"
+#include "worker/daemon/shared_state.h"
+#include "worker/fuse/request_dispatcher.h"
+#include "worker/fuse/request_loop.h"
+
+namespace zenith {
+
+struct MountServerOptions {
+  std::string mount_point;  // Canonical.
+  bool switch_automatically = true;
+  bool enable_preloading = false;  // See Preloader.
+  SchedulingOptions scheduling;
+  Duration drain_time = std::chrono::milliseconds(20);     // See LinkGate.
+  Duration min_tree_idle_time = std::chrono::seconds(10);  // See RevisionReaper.
+  bool fail_pending_requests = false;                      // See RequestLoop::Start.
+  // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when memory is
+  // short, which on a large machine is after the inode table is full (13 million longest names).
+  size_t max_inode_count = 8'000'000;
+  ControlHooks hooks;
+  std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
+};
+
+// Serves a mounted FUSE connection from a Client, from construction until destruction. It carries
+// on where the last server of `state` stopped or was killed. Thread-safe.
+class MountServer {
+ public:
+  // `first_revision` is shown if `state` has not been served before. `client` and `state` must
+  // outlive the server.
+  MountServer(Client* client, const Revision& first_revision, int device_descriptor,
+              SharedState* state, MountServerOptions options);
+  // Stops `client`, so that the requests in progress end.
+  ~MountServer();
+
+  // Call about once a second. Retries a failed switch, drops unused pinned trees and inodes, and
+  // updates the metrics. Never blocks.
+  void RunMaintenance();
+
+  RevisionSwitcher& switcher() { return switcher_; }
+  const InodeTable& table() const { return context_.table; }
+
+ private:
+  void StartPreloading();
+  void ScheduleBackgroundWork();
+  bool HasExcessInodes() const;
+  void DropExcessInodes();
+
+  const MountServerOptions options_;
+  const dev_t device_number_;
+  std::atomic<MonotonicTime> next_inode_drop_time_ = MonotonicTime();
+  MountContext context_;
+  LinkGate gate_;
+  RevisionSwitcher switcher_;
+  RevisionReaper reaper_;
+  ControlServer control_;
+  RequestDispatcher dispatcher_;
+  RequestLoop loop_;
+  // After loop_, because a switch in progress needs the requests in flight to be answered.
+  ThreadPool background_thread_;
+  ThreadPool inode_thread_;  // Separate, because a drop takes half a minute and switches go on.
+};
+
+}  // namespace zenith

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "worker/fuse/request_journal.h"
+#include "worker/vfs/node_storage.h"
+
+namespace zenith {
+
+// Versions the layout below, the node keys and the listing cookies. A running mount can be handed
+// only to a program with the same version.
+inline constexpr uint64_t kSharedStateVersion = 2;
+
+// The state of a mount that outlives its worker processes. It starts as all zeros.
+struct SharedState {
+  uint64_t version;
+  uint64_t device_number;  // The st_dev of the mount.
+  uint64_t restart_count;  // Workers that replaced another.
+  uint64_t failed_reload_count;
+  bool has_started;                    // A worker has served the mount.
+  std::array<char, 2048> start_error;  // Why the last worker did not start; NUL-terminated.
+  JournalStorage journal;
+  NodeStorage nodes;
+};
+
+// A SharedState mapped from an anonymous, sparse memory file: only the pages in use cost memory.
+class SharedStateFile {
+ public:
+  static StatusOr<SharedStateFile> Create();
+  // Fails if `descriptor` holds a state of another version.
+  static StatusOr<SharedStateFile> Open(FileDescriptor descriptor);
+
+  SharedState& state() const { return *state_; }
+  int descriptor() const { return descriptor_.get(); }
+
+ private:
+  struct Unmapper {
+    void operator()(SharedState* state) const;
+  };
+
+  SharedStateFile(FileDescriptor descriptor, SharedState* state)
+      : descriptor_(std::move(descriptor)), state_(state) {}
+
+  FileDescriptor descriptor_;
+  std::unique_ptr<SharedState, Unmapper> state_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,146 @@
+#include "worker/daemon/supervisor.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <cstdlib>
+#include <thread>
+
+#include "base/logging.h"
+#include "base/process.h"
+#include "base/text.h"
+#include "worker/fuse/mount_point.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxFailedStartCount = 60;
+constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
+constexpr Duration kEarlyCrashTime = std::chrono::seconds(2);
+constexpr int kCrashLoopCount = 4;
+constexpr timespec kWorkerExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
+
+}  // namespace
+
+Supervisor::Supervisor(Handover handover, SharedState* state, WorkerMain worker_main,
+                       std::function<void()> on_ready)
+    : handover_(std::move(handover)),
+      state_(*state),
+      worker_main_(std::move(worker_main)),
+      on_ready_(std::move(on_ready)) {}
+
+void Supervisor::BlockSignals() {
+  // An ignored SIGCHLD, which is inherited, would discard the wait statuses.
+  std::signal(SIGCHLD, SIG_DFL);
+  zenith::BlockSignals({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2});
+}
+
+Status Supervisor::Run() {
+  prctl(PR_SET_NAME, "zenith");
+  prctl(PR_SET_PDEATHSIG, 0);
+  KillWorker();
+  Status status = StartWorker();
+  const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1});
+  while (status.ok()) {
+    const int signal_number = sigwaitinfo(&signals, nullptr);
+    if (signal_number == SIGTERM || signal_number == SIGINT) break;
+    if (on_ready_ && std::atomic_ref(state_.has_started).load())
+      std::exchange(on_ready_, nullptr)();
+    if (signal_number == SIGHUP && !on_ready_) {
+      LogError("reload failed, and the running program stays: {}", Reload());
+      ++std::atomic_ref(state_.failed_reload_count);
+    }
+    const std::optional<int> wait_status = ReapWorker();
+    if (wait_status == 0) return OkStatus();
+    if (wait_status) status = ReplaceWorker(*wait_status);
+  }
+  status.Update(Unmount());
+  return status;
+}
+
+Status Supervisor::StartWorker() {
+  if (state_.has_started) ++state_.restart_count;
+  const pid_t supervisor_pid = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) return ErrnoError(errno, "fork a worker");
+  if (pid > 0) {
+    handover_.worker_pid = pid;
+    worker_start_time_ = GetMonotonicTime();
+    return OkStatus();
+  }
+  const Status status = worker_main_(
+      WorkerProcess(handover_, &state_, supervisor_pid, early_crash_count_ >= kCrashLoopCount));
+  state_.start_error.fill(0);
+  GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
+  std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
+}
+
+void Supervisor::KillWorker() {
+  if (handover_.worker_pid == 0) return;
+  kill(handover_.worker_pid, SIGKILL);
+  WaitForProcess(handover_.worker_pid).IgnoreError();
+  handover_.worker_pid = 0;
+}
+
+std::optional<int> Supervisor::ReapWorker() {
+  int wait_status = 0;
+  // A supervisor that was a worker may have other children.
+  for (pid_t pid = 0; (pid = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
+    if (pid != handover_.worker_pid) continue;
+    handover_.worker_pid = 0;
+    return wait_status;
+  }
+  return std::nullopt;
+}
+
+Status Supervisor::ReplaceWorker(int wait_status) {
+  if (WIFEXITED(wait_status)) {
+    const Status error = UnavailableError(
+        "{}", state_.start_error[0] != 0 ? state_.start_error.data() : "the worker failed");
+    if (!state_.has_started || ++failed_start_count_ >= kMaxFailedStartCount) return error;
+    LogError("the worker exited with status {}: {}", WEXITSTATUS(wait_status), error);
+    std::this_thread::sleep_for(kRestartDelay);
+    return StartWorker();
+  }
+  const int signal_number = WTERMSIG(wait_status);
+  if (!state_.has_started)
+    return AbortedError("the worker received signal {} while it started", signal_number);
+  LogWarning("the worker received signal {}; starting another", signal_number);
+  const bool has_crashed = signal_number != SIGKILL && signal_number != SIGTERM;
+  const bool is_early = GetMonotonicTime() - worker_start_time_ < kEarlyCrashTime;
+  failed_start_count_ = 0;
+  early_crash_count_ = has_crashed && is_early ? early_crash_count_ + 1 : 0;
+  if (early_crash_count_ >= kCrashLoopCount) std::this_thread::sleep_for(kRestartDelay);
+  return StartWorker();
+}
+
+Status Supervisor::Reload() {
+  LogInfo("reloading from {}", Quote(handover_.program_path));
+  const pid_t trial_pid = fork();
+  if (trial_pid < 0) return ErrnoError(errno, "fork");
+  if (trial_pid == 0) {
+    handover_.is_trial = true;
+    LogError("{}", ExecuteWithHandover(handover_.program_path, handover_));
+    _exit(EXIT_FAILURE);
+  }
+  if (!WaitForSuccessfulExit(trial_pid)) {
+    return FailedPreconditionError("{} cannot take over the mount", Quote(handover_.program_path));
+  }
+  return ExecuteWithHandover(handover_.program_path, handover_);
+}
+
+Status Supervisor::Unmount() {
+  Status status = UnmountFileSystem(handover_.mount_point, state_.device_number);
+  const sigset_t signals = MakeSignalSet({SIGCHLD});
+  // The worker exits by itself unless the detached mount is still in use, or it is still starting.
+  while (state_.has_started && handover_.worker_pid != 0 && !ReapWorker()) {
+    if (sigtimedwait(&signals, nullptr, &kWorkerExitTimeout) < 0) break;
+  }
+  KillWorker();
+  return status;
+}
+
+}  // namespace zenith

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <functional>
+#include <string>
+
+#include "worker/daemon/handover.h"
+#include "worker/daemon/shared_state.h"
+
+namespace zenith {
+
+// A worker's view of the mount and of its supervisor, which is its parent process.
+class WorkerProcess {
+ public:
+  // Call in the new process, before it starts any thread. `is_crash_looping` means that the last
+  // workers crashed as soon as they started.
+  WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid, bool is_crash_looping);
+
+  int device_descriptor() const { return handover_.device_descriptor; }
+  const std::string& mount_point() const { return handover_.mount_point; }
+  SharedState& state() const { return state_; }
+  pid_t supervisor_pid() const { return supervisor_pid_; }
+  bool is_crash_looping() const { return is_crash_looping_; }
+
+  // Tells the supervisor that the mount is usable, then calls `run_maintenance` every second until
+  // ReportUnmount. If the supervisor dies, this process executes the program again to replace it.
+  void WaitForUnmount(const std::function<void()>& run_maintenance) const;
+
+  // Thread-safe.
+  static void ReportUnmount();
+  // Asks the supervisor to execute the installed program and replace this worker. Thread-safe.
+  void RequestReload() const;
+
+ private:
+  Handover handover_;
+  SharedState& state_;
+  pid_t supervisor_pid_;
+  bool is_crash_looping_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,91 @@
+#include "worker/fuse/channel.h"
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/logging.h"
+#include "base/process.h"
+#include "worker/fuse/core_follower.h"
+
+namespace zenith {
+namespace {
+
+// No dentry has this name, because the VFS resolves it without a lookup.
+constexpr std::string_view kBarrierName = "..";
+
+std::string EncodeNotification(fuse_notify_code code, std::string_view payload) {
+  const fuse_out_header header = {
+      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + payload.size()),
+      .error = code,
+      .unique = 0};
+  return std::string(GetStructureBytes(header)).append(payload);
+}
+
+std::string EncodeInodeInvalidation(uint64_t node_id) {
+  const fuse_notify_inval_inode_out argument = {.ino = node_id, .off = 0, .len = 0};
+  return EncodeNotification(FUSE_NOTIFY_INVAL_INODE, GetStructureBytes(argument));
+}
+
+// Returns 0 or an errno. ENOENT means that the kernel has nothing to invalidate.
+int WriteNotification(int descriptor, const std::string& message) {
+  return write(descriptor, message.data(), message.size()) >= 0 || errno == ENOENT ? 0 : errno;
+}
+
+}  // namespace
+
+void InvalidationBatch::AddEntry(uint64_t parent_id, std::string_view name) {
+  fuse_notify_inval_entry_out argument = {};
+  argument.parent = parent_id;
+  argument.namelen = static_cast<uint32_t>(name.size());
+  std::string payload(GetStructureBytes(argument));
+  payload.append(name).push_back('\0');
+  messages_.push_back(EncodeNotification(FUSE_NOTIFY_INVAL_ENTRY, payload));
+}
+
+void InvalidationBatch::AddBarrier(uint64_t directory_id) { AddEntry(directory_id, kBarrierName); }
+
+void InvalidationBatch::AddInode(uint64_t node_id) {
+  messages_.push_back(EncodeInodeInvalidation(node_id));
+}
+
+void Channel::SendReply(const Request& request, std::string_view payload) const {
+  WriteReply(request, 0, payload);
+}
+
+void Channel::SendError(const Request& request, int error_number) const {
+  WriteReply(request, error_number, {});
+}
+
+void Channel::WriteReply(const Request& request, int error_number, std::string_view payload) const {
+  fuse_out_header header = {.len = static_cast<uint32_t>(sizeof(fuse_out_header) + payload.size()),
+                            .error = -error_number,
+                            .unique = request.header().unique};
+  const std::array<iovec, 2> vectors = {
+      {{&header, sizeof(header)}, {const_cast<char*>(payload.data()), payload.size()}}};
+  if (request.follower() != nullptr) request.follower()->PrepareReply(request.header().pid);
+  if (writev(descriptor_, vectors.data(), payload.empty() ? 1 : 2) < 0 && errno != ENOENT &&
+      errno != ENODEV) {
+    LogError("{}",
+             ErrnoError(errno, fmt::format("reply to FUSE opcode {}", request.header().opcode)));
+  }
+}
+
+void Channel::InvalidateInode(uint64_t node_id) const {
+  WriteNotification(descriptor_, EncodeInodeInvalidation(node_id));
+}
+
+Status Channel::ApplyInvalidations(const InvalidationBatch& batch) const {
+  if (batch.messages().empty()) return OkStatus();
+  const Status status = RunInChildProcess(descriptor_, [&] {
+    for (const std::string& message : batch.messages()) {
+      if (const int error_number = WriteNotification(descriptor_, message)) return error_number;
+    }
+    return 0;
+  });
+  return AddContext(status, "cannot invalidate kernel caches");
+}
+
+}  // namespace zenith

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "worker/fuse/request.h"
+
+namespace zenith {
+
+// Kernel cache invalidations, in the order in which they are to be applied.
+class InvalidationBatch {
+ public:
+  // Drops the positive or negative dentry `name` of directory `parent_id`.
+  void AddEntry(uint64_t parent_id, std::string_view name);
+
+  // Waits for the lookups and listings that hold the lock of `directory_id`, so
+  // that their replies reach the kernel's caches before later invalidations.
+  void AddBarrier(uint64_t directory_id);
+
+  // Drops the attributes and the cached listing of `node_id`.
+  void AddInode(uint64_t node_id);
+
+  const std::vector<std::string>& messages() const { return messages_; }
+
+ private:
+  std::vector<std::string> messages_;
+};
+
+// Writes replies and notifications to a /dev/fuse descriptor that it does not
+// own. Thread-safe.
+class Channel {
+ public:
+  explicit Channel(int descriptor) : descriptor_(descriptor) {}
+
+  int descriptor() const { return descriptor_; }
+
+  // A reply to a request that was aborted or already answered is dropped.
+  void SendReply(const Request& request, std::string_view payload) const;
+  void SendError(const Request& request, int error_number) const;
+
+  // Drops the attributes and cached pages of `node_id`. Takes no directory lock.
+  void InvalidateInode(uint64_t node_id) const;
+
+  // Applies `batch` and returns once the kernel has done so. This waits for
+  // requests in flight, so the caller must not be serving one of them.
+  //
+  // The writes are made by a child process. They sleep uninterruptibly on
+  // directory locks that unanswered requests hold, so a thread that made them
+  // would keep a killed worker from exiting, and hence from being replaced.
+  Status ApplyInvalidations(const InvalidationBatch& batch) const;
+
+ private:
+  void WriteReply(const Request& request, int error_number, std::string_view payload) const;
+
+  int descriptor_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,154 @@
+#include "worker/fuse/mount_point.h"
+
+#define FUSE_USE_VERSION 34
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <fuse_lowlevel.h>
+#include <linux/magic.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
+#include "base/file_system.h"
+#include "base/logging.h"
+#include "base/process.h"
+#include "base/text.h"
+#include "worker/fuse/mount_table.h"
+
+namespace zenith {
+namespace {
+
+Status RunFusermountUnmount(const std::string& mount_point) {
+  ZENITH_ASSIGN_OR_RETURN(const pid_t pid,
+                          SpawnProcess({"fusermount3", "-u", "-z", "--", mount_point}));
+  if (!WaitForSuccessfulExit(pid)) {
+    return PermissionDeniedError("fusermount3 could not unmount {}", Quote(mount_point));
+  }
+  return OkStatus();
+}
+
+// Unlike realpath, this needs no attributes of the directory, which a dead mount cannot supply.
+StatusOr<std::string> GetCanonicalPath(const std::string& path) {
+  const FileDescriptor directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_valid()) return ErrnoError(errno, fmt::format("mount point {}", Quote(path)));
+  std::error_code error;
+  std::string canonical =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  if (error) return ErrnoError(error.value(), "read /proc/self/fd");
+  return canonical;
+}
+
+Status CheckMounted(const std::string& mount_point, dev_t device_number) {
+  ZENITH_ASSIGN_OR_RETURN(const dev_t current_device, GetDeviceNumber(mount_point));
+  if (current_device != device_number) return NotFoundError("{} is unmounted", Quote(mount_point));
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::string> PrepareMountPoint(const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(std::string mount_point, GetCanonicalPath(path));
+  struct statfs statistics = {};
+  const bool is_connected = statfs(mount_point.c_str(), &statistics) == 0;
+  if (is_connected && statistics.f_type != FUSE_SUPER_MAGIC) return mount_point;
+  const int error_number = errno;
+  const StatusOr<MountInfo> mount = FindMount(mount_point);
+  if (is_connected) {
+    if (mount.ok()) return AlreadyExistsError("{} is already mounted", Quote(mount_point));
+    return mount_point;
+  }
+  if (!mount.ok() || (error_number != ENOTCONN && error_number != ECONNABORTED)) {
+    return ErrnoError(error_number, fmt::format("mount point {}", Quote(mount_point)));
+  }
+  LogWarning("unmounting {}, whose processes are gone", Quote(mount_point));
+  ZENITH_RETURN_IF_ERROR(UnmountFileSystem(mount_point, mount->device_number));
+  return mount_point;
+}
+
+StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::string& mount_point,
+                                         bool allow_other_users) {
+  std::string options =
+      fmt::format("-oro,nosuid,nodev,default_permissions,subtype=zenith,fsname={}",
+                  absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));
+  if (allow_other_users || geteuid() == 0) options += ",allow_other";
+  std::string program_name = "zenith";
+  std::array<char*, 2> argument_values = {program_name.data(), options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
+  const fuse_lowlevel_ops no_operations = {};
+  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session(
+      fuse_session_new(&arguments, &no_operations, sizeof(no_operations), nullptr),
+      fuse_session_destroy);
+  fuse_opt_free_args(&arguments);
+#ifdef __SANITIZE_ADDRESS__
+  // libfuse frees its copy of `mount_point` only when it unmounts, and this mount outlives
+  // `session`.
+  const __lsan::ScopedDisabler ignore_leaks;
+#endif
+  // libfuse has written the cause to standard error.
+  if (session == nullptr || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
+    return PermissionDeniedError(
+        "cannot mount {} for the reason above; an ordinary user needs access to /dev/fuse, and "
+        "either a user namespace or fusermount3 and a mount point of their own",
+        Quote(mount_point));
+  }
+  FileDescriptor device(fcntl(fuse_session_fd(session.get()), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+  if (!device.is_valid()) return ErrnoError(errno, "duplicate the /dev/fuse descriptor");
+  return device;
+}
+
+StatusOr<dev_t> GetDeviceNumber(const std::string& path) {
+  struct statx attributes = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &attributes) != 0) {
+    return ErrnoError(errno, Quote(path));
+  }
+  return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+}
+
+Status SetKernelReadAhead(dev_t device_number, uint64_t read_ahead_bytes) {
+  const std::string path =
+      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number));
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                          GetRealFileSystem().OpenFile(path, OpenMode::kReadWrite));
+  return file->WriteAt(0, std::to_string(read_ahead_bytes / kKiB));
+}
+
+StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device_number) {
+  ZENITH_RETURN_IF_ERROR(CheckMounted(mount_point, device_number));
+  FileDescriptor clone(open_tree(AT_FDCWD, mount_point.c_str(),
+                                 OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_NO_AUTOMOUNT));
+  if (!clone.is_valid()) return ErrnoError(errno, "cannot clone the mount " + Quote(mount_point));
+  return clone;
+}
+
+Status DropUnusedInodes(const std::string& mount_point, dev_t device_number) {
+  ZENITH_RETURN_IF_ERROR(CheckMounted(mount_point, device_number));
+  // Every reconfiguration prunes the unused dentries, even one that changes no option. Unlike an
+  // invalidation, it leaves working directories and nested mounts alone.
+  const FileDescriptor context(fspick(AT_FDCWD, mount_point.c_str(), FSPICK_CLOEXEC));
+  if (!context.is_valid()) return ErrnoError(errno, "cannot reconfigure " + Quote(mount_point));
+  return RunInChildProcess(context.get(), [&] {
+    return fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) == 0 ? 0 : errno;
+  });
+}
+
+Status UnmountFileSystem(const std::string& mount_point, dev_t device_number) {
+  const StatusOr<dev_t> current_device = GetDeviceNumber(mount_point);
+  if (!current_device.ok() || *current_device != device_number) return OkStatus();
+  // MNT_FORCE aborts the connection, which releases the processes that wait for replies.
+  for (const int flags : {MNT_DETACH | MNT_FORCE, int{MNT_DETACH}}) {
+    if (umount2(mount_point.c_str(), flags | UMOUNT_NOFOLLOW) == 0) return OkStatus();
+    if (errno != EPERM) return ErrnoError(errno, fmt::format("unmount {}", Quote(mount_point)));
+  }
+  return RunFusermountUnmount(mount_point);
+}
+
+}  // namespace zenith

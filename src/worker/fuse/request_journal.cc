@@ -1,0 +1,88 @@
+#include "worker/fuse/request_journal.h"
+
+#include <atomic>
+#include <cstring>
+
+namespace zenith {
+namespace {
+
+// The store is one instruction and is ordered after the stores before it, so a
+// kill leaves either a whole request or none.
+void StoreUnique(std::span<char> buffer, uint64_t unique) {
+  std::atomic_ref(reinterpret_cast<fuse_in_header*>(buffer.data())->unique)
+      .store(unique, std::memory_order_release);
+}
+
+Request ParseRequest(std::span<const char> buffer) {
+  const size_t size = Request(buffer).header().len;
+  return Request(buffer.first(std::clamp(size, sizeof(fuse_in_header), buffer.size())));
+}
+
+// FORGET has no reply, and applying it twice would free an inode that is in use.
+// Dropping it leaks only the inodes that it names.
+bool NeedsReplay(const fuse_in_header& header) {
+  return header.unique != 0 && header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET;
+}
+
+}  // namespace
+
+std::vector<size_t> RequestJournal::RecoverRequests() {
+  std::vector<size_t> pending_slots;
+  for (size_t index = 0; index < storage_.used_slot_count; ++index) {
+    (NeedsReplay(GetRequest(index).header()) ? pending_slots : free_slots_).push_back(index);
+  }
+  for (size_t index = 0; index < storage_.used_reader_count; ++index) {
+    const Request request = ParseRequest(storage_.receive_buffers[index]);
+    if (NeedsReplay(request.header())) {
+      if (const std::optional<size_t> slot = StoreInSlot(request, storage_.slots.size()))
+        pending_slots.push_back(*slot);
+    }
+    ClearBuffer(storage_.receive_buffers[index]);
+  }
+  return pending_slots;
+}
+
+std::span<char> RequestJournal::PrepareReceiveBuffer(size_t reader_index) {
+  const std::lock_guard lock(mutex_);
+  storage_.used_reader_count = std::max<uint64_t>(storage_.used_reader_count, reader_index + 1);
+  storage_.receive_buffers[reader_index].fill(0);
+  return storage_.receive_buffers[reader_index];
+}
+
+void RequestJournal::ClearBuffer(std::span<char> buffer) { StoreUnique(buffer, 0); }
+
+std::optional<size_t> RequestJournal::StoreRequest(const Request& request) {
+  return StoreInSlot(request, kMaxDeferredRequestCount);
+}
+
+std::optional<size_t> RequestJournal::StoreInSlot(const Request& request, size_t max_slot_count) {
+  const std::lock_guard lock(mutex_);
+  const std::span<const char> bytes = request.bytes();
+  if (bytes.size() > sizeof(JournalStorage::Slot)) return std::nullopt;
+  if (free_slots_.empty()) {
+    if (storage_.used_slot_count >= max_slot_count) return std::nullopt;
+    free_slots_.push_back(storage_.used_slot_count++);
+  }
+  const size_t slot_index = free_slots_.back();
+  free_slots_.pop_back();
+  JournalStorage::Slot& slot = storage_.slots[slot_index];
+  fuse_in_header header = request.header();
+  header.unique = 0;
+  std::memcpy(slot.data(), &header, sizeof(header));
+  std::memcpy(slot.data() + sizeof(header), bytes.data() + sizeof(header),
+              bytes.size() - sizeof(header));
+  StoreUnique(slot, request.header().unique);
+  return slot_index;
+}
+
+Request RequestJournal::GetRequest(size_t slot_index) const {
+  return ParseRequest(storage_.slots[slot_index]);
+}
+
+void RequestJournal::ReleaseSlot(size_t slot_index) {
+  ClearBuffer(storage_.slots[slot_index]);
+  const std::lock_guard lock(mutex_);
+  free_slots_.push_back(slot_index);
+}
+
+}  // namespace zenith

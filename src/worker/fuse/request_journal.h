@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "worker/fuse/request.h"
+
+namespace zenith {
+
+inline constexpr size_t kMaxReaderCount = 32;
+inline constexpr size_t kMaxDeferredRequestCount = 16384;
+
+// The journal's part of the shared state. A buffer holds an unanswered request
+// if the `unique` field of its header is not zero.
+struct JournalStorage {
+  using ReceiveBuffer = std::array<char, FUSE_MIN_READ_BUFFER>;
+  using Slot = std::array<char, 4096>;
+
+  uint64_t used_reader_count;
+  uint64_t used_slot_count;
+  alignas(4096) std::array<ReceiveBuffer, kMaxReaderCount> receive_buffers;
+  // The slots past kMaxDeferredRequestCount take the receive buffers at recovery.
+  std::array<Slot, kMaxDeferredRequestCount + 16 * kMaxReaderCount> slots;
+};
+
+// Keeps every unanswered request in shared memory, so that the next worker can
+// answer those of a killed one. The kernel copies a request straight into a
+// receive buffer, so there is no moment at which it could be lost. A request may
+// be answered twice; the kernel drops the second reply. Thread-safe.
+class RequestJournal {
+ public:
+  explicit RequestJournal(JournalStorage* storage) : storage_(*storage) {}
+
+  // Returns the slots of the requests that the previous worker left unanswered.
+  // Call once, before any other method.
+  std::vector<size_t> RecoverRequests();
+
+  // Returns the empty receive buffer of a reader thread, with its pages mapped:
+  // the kernel fails a request if it has to fault a page in for a killed thread.
+  std::span<char> PrepareReceiveBuffer(size_t reader_index);
+
+  // Marks the request at the start of `buffer` as answered.
+  static void ClearBuffer(std::span<char> buffer);
+
+  // Copies `request` to a slot, or returns nullopt if none is free or it does not fit.
+  std::optional<size_t> StoreRequest(const Request& request);
+  Request GetRequest(size_t slot_index) const;
+  void ReleaseSlot(size_t slot_index);
+
+ private:
+  std::optional<size_t> StoreInSlot(const Request& request, size_t max_slot_count);
+
+  JournalStorage& storage_;
+  std::mutex mutex_;
+  std::vector<size_t> free_slots_;  // Guarded by mutex_, like the counts in storage_.
+};
+
+}  // namespace zenith

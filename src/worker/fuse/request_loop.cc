@@ -1,0 +1,231 @@
+#include "worker/fuse/request_loop.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/logging.h"
+#include "worker/daemon/control_message.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxBlockedReaderCount = 16;
+constexpr int kMaxBlockedRequestsPerPool = 1024;
+constexpr int kMaxBlockedControlRequests = 32;
+constexpr uint32_t kLargeReadBytes = 128 * 1024;
+// A reader that finds another thread's request queued this many times in a row cannot keep up
+// alone.
+constexpr int kBacklogRequestCount = 4;
+
+// Returns true if `request` is a large READ at `end_offset`, which every READ moves to its own end.
+bool ContinuesLargeRead(const Request& request, uint64_t& end_offset) {
+  if (request.header().opcode != FUSE_READ) return false;
+  const auto read = request.GetArgument<fuse_read_in>();
+  return std::exchange(end_offset, read.offset + read.size) == read.offset &&
+         read.size >= kLargeReadBytes;
+}
+
+}  // namespace
+
+RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
+                         JournalStorage* journal, const SchedulingOptions& options,
+                         RequestHandler handler, std::function<void()> on_disconnect)
+    : channel_(channel),
+      preloader_(preloader),
+      journal_(journal),
+      handler_(std::move(handler)),
+      on_disconnect_(std::move(on_disconnect)),
+      max_active_reader_count_(
+          std::min<size_t>(GetCoreCount(), kMaxReaderCount - kMaxBlockedReaderCount)),
+      poll_policy_(options.max_poll_time, [] { return HasIdleCore(0); }),
+      // The monitor and the follower are runnable, but need no core of their own.
+      follower_(channel.descriptor(), options.follow_job_core, [] { return HasIdleCore(2); }),
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
+      metadata_pool_("fuse-metadata", kMaxBlockedRequestsPerPool),
+      control_pool_("fuse-control", kMaxBlockedControlRequests) {}
+
+RequestLoop::~RequestLoop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  reader_needed_.notify_all();
+  eventfd_write(stop_event_.get(), 1);
+  for (std::thread& reader : readers_) reader.join();
+}
+
+void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
+  fcntl(channel_.descriptor(), F_SETFL, O_NONBLOCK);
+  for (const size_t slot_index : journal_.RecoverRequests()) {
+    if (!fail_pending_requests) {
+      ReplaySlot(slot_index, table);
+      continue;
+    }
+    const Request request = journal_.GetRequest(slot_index);
+    LogError(
+        "EIO for FUSE opcode {} on node {}: the worker crashed repeatedly while it was pending",
+        request.header().opcode, request.header().nodeid);
+    channel_.SendError(request, EIO);
+    journal_.ReleaseSlot(slot_index);
+  }
+  // On a new mount this is INIT, before whose reply the kernel refuses notifications.
+  const std::span<char> buffer = journal_.PrepareReceiveBuffer(0);
+  if (const size_t size = TryReadRequest(buffer); size > 0) {
+    const Request request(buffer.first(size));
+    if (!handler_(request, /*may_block=*/false)) DeferRequest(request);
+    RequestJournal::ClearBuffer(buffer);
+  }
+  ActivateReader(std::unique_lock(mutex_));
+}
+
+void RequestLoop::RunReader(size_t reader_index) {
+  pthread_setname_np(pthread_self(), "fuse-reader");
+  const std::span<char> buffer = journal_.PrepareReceiveBuffer(reader_index);
+  int backlog_count = 0;
+  uint32_t last_thread_id = 0;
+  uint64_t read_end_offset = 0;
+  bool has_replied = false;  // The job is running, so its next request may come soon.
+  while (!is_stopping_) {
+    size_t size = TryReadRequest(buffer);
+    if (size == 0) backlog_count = 0;
+    if (size == 0 && has_replied && !follower_.IsFollowing()) size = PollForRequest(buffer);
+    if (size == 0) size = SleepUntilRequest(buffer);
+    follower_.StopFollowing();
+    has_replied = size > 0;
+    if (size == 0) continue;
+    // The job keeps running during the kernel's read-ahead, so that is better done on another core.
+    const bool is_read_ahead = ContinuesLargeRead(Request(buffer.first(size)), read_end_offset);
+    const bool is_preload = preloader_.IsOwnRequest(Request(buffer.first(size)));
+    if (is_preload) follower_.Pause();
+    const Request request(buffer.first(size), is_read_ahead || is_preload ? nullptr : &follower_);
+    if (std::exchange(last_thread_id, request.header().pid) != request.header().pid ||
+        (is_preload && request.header().opcode == FUSE_READ))
+      ++backlog_count;
+    if (backlog_count >= kBacklogRequestCount) {
+      backlog_count = 0;
+      if (!has_poller_ && sleeper_count_ == 0) ActivateReader(std::unique_lock(mutex_));
+    }
+    if (!handler_(request, /*may_block=*/false)) HandleBlockingRequest(request);
+    RequestJournal::ClearBuffer(buffer);
+  }
+  follower_.StopFollowing();
+}
+
+size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
+  const ssize_t size = read(channel_.descriptor(), buffer.data(), buffer.size());
+  if (size >= static_cast<ssize_t>(sizeof(fuse_in_header))) return size;
+  if (size < 0 && (errno == ENODEV || errno == ECONNABORTED)) {
+    if (!is_stopping_.exchange(true)) on_disconnect_();
+  } else if (size >= 0 || (errno != EAGAIN && errno != EINTR && errno != ENOENT)) {
+    LogError("{}", ErrnoError(errno, "read /dev/fuse"));
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  return 0;
+}
+
+size_t RequestLoop::PollForRequest(std::span<char> buffer) {
+  if (has_poller_.exchange(true)) return 0;
+  size_t size = 0;
+  poll_policy_.PollUntil([&] { return (size = TryReadRequest(buffer)) > 0 || is_stopping_; });
+  has_poller_ = false;
+  return size;
+}
+
+size_t RequestLoop::SleepUntilRequest(std::span<char> buffer) {
+  // The kernel wakes every sleeper for each request, so there should be one only when none polls.
+  const bool is_following = follower_.IsFollowing();
+  if (!is_following && (has_poller_ || sleeper_count_ > 0) && TryParkReader()) return 0;
+  std::array<pollfd, 2> events = {
+      {{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
+  ++sleeper_count_;
+  poll(events.data(), events.size(), is_following ? CoreFollower::kMaxSleepMs : -1);
+  --sleeper_count_;
+  const size_t size = TryReadRequest(buffer);
+  if (size == 0 && !is_following) TryParkReader();
+  return size;
+}
+
+bool RequestLoop::TryParkReader() {
+  std::unique_lock lock(mutex_);
+  if (active_reader_count_ == 1) return false;
+  --active_reader_count_;
+  reader_needed_.wait(lock, [this] { return pending_wakeup_count_ > 0 || is_stopping_; });
+  if (pending_wakeup_count_ > 0) --pending_wakeup_count_;
+  return true;
+}
+
+void RequestLoop::ActivateReader(std::unique_lock<std::mutex> lock) {
+  if (is_stopping_ || active_reader_count_ >= max_active_reader_count_) return;
+  if (++active_reader_count_ + blocked_reader_count_ > readers_.size()) {
+    readers_.emplace_back(&RequestLoop::RunReader, this, readers_.size());
+    return;
+  }
+  ++pending_wakeup_count_;
+  lock.unlock();
+  reader_needed_.notify_one();
+}
+
+void RequestLoop::HandleBlockingRequest(const Request& request) {
+  std::unique_lock lock(mutex_);
+  if (blocked_reader_count_ == kMaxBlockedReaderCount) {
+    lock.unlock();
+    DeferRequest(request);
+    return;
+  }
+  ++blocked_reader_count_;
+  if (--active_reader_count_ == 0) {
+    ActivateReader(std::move(lock));
+  } else {
+    lock.unlock();
+  }
+  handler_(request, /*may_block=*/true);
+  const std::lock_guard count_lock(mutex_);
+  --blocked_reader_count_;
+  ++active_reader_count_;
+}
+
+void RequestLoop::DeferRequest(const Request& request) {
+  if (const std::optional<size_t> slot_index = journal_.StoreRequest(request)) {
+    SubmitSlot(*slot_index);
+  } else {
+    handler_(request, /*may_block=*/true);
+  }
+}
+
+// The kernel holds a request's node only until the reply, which the previous worker may have sent.
+void RequestLoop::ReplaySlot(size_t slot_index, InodeTable& table) {
+  const Request request = journal_.GetRequest(slot_index);
+  const auto node_id = static_cast<NodeId>(request.header().nodeid);
+  // A command such as "switch" must not run after its caller has returned. A caller that still
+  // waits sends it again on ESTALE.
+  const bool is_control_command = request.header().opcode == FUSE_IOCTL &&
+                                  request.GetArgument<fuse_ioctl_in>().cmd == kControlIoctl;
+  if (node_id == 0) {
+    SubmitSlot(slot_index);
+  } else if (!is_control_command && table.RetainNode(node_id)) {
+    SubmitSlot(slot_index, [&table, node_id] { table.ForgetLookups(node_id, 1); });
+  } else {
+    channel_.SendError(request, ESTALE);
+    journal_.ReleaseSlot(slot_index);
+  }
+}
+
+void RequestLoop::SubmitSlot(size_t slot_index, std::function<void()> on_handled) {
+  const uint32_t opcode = journal_.GetRequest(slot_index).header().opcode;
+  ThreadPool& pool = opcode == FUSE_READ    ? data_pool_
+                     : opcode == FUSE_IOCTL ? control_pool_
+                                            : metadata_pool_;
+  pool.Submit([this, slot_index, on_handled = std::move(on_handled)] {
+    handler_(journal_.GetRequest(slot_index), /*may_block=*/true);
+    journal_.ReleaseSlot(slot_index);
+    if (on_handled) on_handled();
+  });
+}
+
+}  // namespace zenith

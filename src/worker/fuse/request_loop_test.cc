@@ -1,0 +1,63 @@
+#include "worker/fuse/request_loop.h"
+
+#include <sys/socket.h>
+
+#include "base/testing/status_matchers.h"
+#include "worker/daemon/shared_state.h"
+
+namespace zenith {
+namespace {
+
+// The state that a worker leaves if it is killed after it has answered a request for a directory,
+// but before it has cleared the request from the journal.
+class RequestReplayTest : public testing::Test {
+ protected:
+  RequestReplayTest() {
+    const fuse_in_header header = {
+        .len = sizeof(header), .opcode = FUSE_GETATTR, .unique = 2, .nodeid = directory_id_};
+    RequestJournal(&state_file_.state().journal).StoreRequest(Request(GetStructureBytes(header)));
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, descriptors.data()), 0);
+    device_.Reset(descriptors[0]);
+    kernel_.Reset(descriptors[1]);
+  }
+
+  // Returns after the replayed request has been handled.
+  void ReplayRequests(const std::function<void()>& on_request) {
+    const Channel channel(device_.get());
+    const auto handler = [&](const Request&, bool) {
+      on_request();
+      return true;
+    };
+    const Preloader preloader;
+    RequestLoop loop(channel, preloader, &state_file_.state().journal, {}, handler, [] {});
+    loop.Start(table_, /*fail_pending_requests=*/false);
+  }
+
+  SharedStateFile state_file_ = SharedStateFile::Create().value();
+  InodeTable table_{&state_file_.state().nodes, {.number = 1, .root = MakeObjectRef("root")}};
+  const NodeId directory_id_ =
+      table_.AddLookup(table_.GetNode(kRootNodeId), "d", NodeKind::kDirectory, {7, 7}).id;
+  FileDescriptor device_;
+  FileDescriptor kernel_;
+};
+
+TEST_F(RequestReplayTest, RequestForForgottenNodeIsNotReplayed) {
+  table_.ForgetLookups(directory_id_, 1);
+  int request_count = 0;
+  ReplayRequests([&] { ++request_count; });
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(RequestReplayTest, NodeOutlivesForgetDuringItsReplay) {
+  NodeKind kind_during_replay = NodeKind::kFree;
+  ReplayRequests([&] {
+    table_.ForgetLookups(directory_id_, 1);
+    kind_during_replay = table_.GetNode(directory_id_).kind;
+  });
+  EXPECT_EQ(kind_during_replay, NodeKind::kDirectory);
+  EXPECT_EQ(table_.GetNodeCount(), 1);
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,90 @@
+#include "worker/job/cache_warmer.h"
+
+#include <atomic>
+#include <mutex>
+#include <semaphore>
+
+#include "base/file_system.h"
+#include "base/first_error.h"
+#include "base/recent_map.h"
+#include "worker/content/file_reader.h"
+
+namespace zenith {
+namespace {
+
+constexpr ptrdiff_t kMaxPacksInFlight = 64;
+constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
+
+// Returns the number of bytes read. A file that the caller may not read counts as empty.
+StatusOr<uint64_t> ReadAndDiscard(const std::string& path, uint64_t offset, uint64_t size) {
+  const auto file = GetRealFileSystem().OpenFile(path, OpenMode::kRead);
+  if (absl::IsPermissionDenied(file.status())) return 0;
+  ZENITH_RETURN_IF_ERROR(file.status());
+  std::string buffer(std::min(size, kMiB), '\0');
+  uint64_t total_count = 0;
+  while (total_count < size) {
+    const std::span part(buffer.data(), std::min<uint64_t>(buffer.size(), size - total_count));
+    ZENITH_ASSIGN_OR_RETURN(const size_t count, (*file)->ReadAt(offset + total_count, part));
+    if (count == 0) break;
+    total_count += count;
+  }
+  return total_count;
+}
+
+}  // namespace
+
+CacheWarmer::CacheWarmer(Fetcher& fetcher)
+    : fetcher_(fetcher),
+      reader_([&fetcher](const ObjectRef& object) { return fetcher.GetObject(object); }) {}
+
+Status CacheWarmer::WarmProxies(const WarmingTarget& target) {
+  std::mutex mutex;  // Guards `requested_packs` and `result_`.
+  RecentSet<Hash> requested_packs(1 << 20);
+  FirstError error;
+  // Shared, because a callback may still be inside release() when the last acquire() returns.
+  const auto free_slots = std::make_shared<std::counting_semaphore<>>(kMaxPacksInFlight);
+  const auto request_pack = [&](const BlockRef& block) {
+    {
+      const std::lock_guard lock(mutex);
+      if (!requested_packs.Insert(block.pack.hash)) return;
+      ++result_.pack_count;
+      result_.pack_bytes += block.pack.size;
+    }
+    free_slots->acquire();
+    fetcher_.FetchBlocks(block.pack, {{block.pack_offset, block.stored_size, block.hash}},
+                         FetchPriority::kDemand,
+                         [&error, free_slots](const StatusOr<FetchedBytes>& fetched) {
+                           error.Update(fetched.status());
+                           free_slots->release();
+                         });
+  };
+  error.Update(VisitTarget(
+      fetcher_, reader_, target,
+      [&](const std::string&, const Entry& file, uint64_t offset, uint64_t size) -> Status {
+        for (uint64_t done = 0; done < size && error.GetStatus().ok(); done += kExtentWindowBytes) {
+          ZENITH_ASSIGN_OR_RETURN(
+              const auto extents,
+              reader_.GetExtents(file, offset + done, std::min(size - done, kExtentWindowBytes)));
+          std::ranges::for_each(ListBlocks(extents), request_pack);
+        }
+        return error.GetStatus();
+      }));
+  for (ptrdiff_t slot = 0; slot < kMaxPacksInFlight; ++slot) free_slots->acquire();
+  return error.GetStatus();
+}
+
+Status CacheWarmer::WarmMount(const WarmingTarget& target, const std::string& mount_point) {
+  std::atomic<uint64_t> read_bytes = 0;
+  const Status status = VisitTarget(
+      fetcher_, reader_, target,
+      [&](const std::string& path, const Entry&, uint64_t offset, uint64_t size) -> Status {
+        ZENITH_ASSIGN_OR_RETURN(const uint64_t count,
+                                ReadAndDiscard(mount_point + "/" + path, offset, size));
+        read_bytes += count;
+        return OkStatus();
+      });
+  result_.read_bytes += read_bytes;
+  return status;
+}
+
+}  // namespace zenith

@@ -1,0 +1,90 @@
+#include "worker/job/probe.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <filesystem>
+
+#include "base/file_system.h"
+#include "base/text.h"
+#include "worker/job/control_client.h"
+
+namespace zenith {
+namespace {
+
+// O_DIRECT bypasses the page cache, so the worker has to produce the bytes.
+Status ReadFirstBytes(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  alignas(4096) std::array<char, 4096> buffer{};
+  if (file.is_valid() && read(file.get(), buffer.data(), buffer.size()) >= 0) return OkStatus();
+  return ErrnoError(errno, fmt::format("read {}", Quote(path)));
+}
+
+StatusOr<uint64_t> RunChecks(const ProbeOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, FetchMountStatus(options.mount_point));
+  const uint64_t revision = status.value("revision", uint64_t{0});
+  if (status.value("voided", false))
+    return FailedPreconditionError("a key revocation has voided revision {}", revision);
+  if (const std::string error = status.value("switch_error", ""); !error.empty())
+    return UnavailableError("{}", error);
+  if (options.max_age > Duration::zero()) {
+    const nlohmann::json age = status.value("manifest_age_seconds", nlohmann::json());
+    if (!age.is_number())
+      return UnavailableError("no replica has answered since the mount started");
+    if (age.get<double>() > ToSeconds(options.max_age)) {
+      return UnavailableError("no replica has answered for {:.0f} s; --max-age is {:.0f} s",
+                              age.get<double>(), ToSeconds(options.max_age));
+    }
+  }
+  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
+  std::error_code error;
+  const std::string prefix = std::filesystem::weakly_canonical(options.mount_point, error) / "";
+  for (const std::string& path : options.paths)
+    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(path.starts_with(prefix) ? path : prefix + path));
+  return revision;
+}
+
+// Writes the revision or an error message. The child may stay blocked in the kernel after its
+// parent has given up, so it must not keep the caller's pipes open.
+[[noreturn]] void RunChecksAndExit(const ProbeOptions& options, int result_descriptor) {
+  dup2(result_descriptor, STDOUT_FILENO);
+  close(STDIN_FILENO);
+  close_range(STDERR_FILENO, ~0U, 0);
+  const StatusOr<uint64_t> revision = RunChecks(options);
+  const std::string result =
+      revision.ok() ? std::to_string(*revision) : std::string(GetMessage(revision.status()));
+  _exit(write(STDOUT_FILENO, result.data(), std::min<size_t>(result.size(), PIPE_BUF)) < 0 ? 1 : 0);
+}
+
+}  // namespace
+
+StatusOr<uint64_t> ProbeMount(const ProbeOptions& options) {
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
+  const FileDescriptor reader(pipe_ends[0]);
+  FileDescriptor writer(pipe_ends[1]);
+  const pid_t pid = fork();
+  if (pid < 0) return ErrnoError(errno, "fork");
+  if (pid == 0) RunChecksAndExit(options, writer.get());
+  writer.Reset();
+
+  pollfd event = {reader.get(), POLLIN, 0};
+  const int64_t timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(options.timeout).count();
+  if (poll(&event, 1, static_cast<int>(std::min<int64_t>(timeout_ms, INT_MAX))) <= 0) {
+    kill(pid, SIGKILL);
+    return DeadlineExceededError("{} did not answer within {:g} s", Quote(options.mount_point),
+                                 ToSeconds(options.timeout));
+  }
+  std::array<char, PIPE_BUF> buffer{};
+  const std::string_view result(
+      buffer.data(), std::max<ssize_t>(read(reader.get(), buffer.data(), buffer.size()), 0));
+  waitpid(pid, nullptr, 0);
+  if (const std::optional<uint64_t> revision = ParseUint64(result)) return *revision;
+  return UnavailableError("{}", result.empty() ? "the probe process failed" : result);
+}
+
+}  // namespace zenith

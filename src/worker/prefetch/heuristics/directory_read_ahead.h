@@ -1,0 +1,38 @@
+// Fetches and decompresses the other files of the directories that a job reads.
+#pragma once
+
+#include "worker/prefetch/preload_sampler.h"
+#include "worker/prefetch/speculation_budget.h"
+#include "worker/prefetch/speculation_context.h"
+
+namespace zenith {
+
+// For jobs that read most of a package, in an order of their own. Entering a directory fetches its
+// files, and entering a second child of a directory fetches that whole subtree. Only what the
+// credit covers entirely is fetched, so the scope grows with success and shrinks to nothing on
+// scattered reads. Not thread-safe; never blocks.
+class DirectoryReadAhead {
+ public:
+  DirectoryReadAhead(const SpeculationContext& context, PreloadSampler& sampler);
+
+  void HandleRead(const ReadEvent& event);
+  void Reset();
+
+ private:
+  struct DirectoryState {
+    bool are_files_requested = false;
+    bool is_subtree_requested = false;
+  };
+
+  // Requests the files of the ancestor of event.file that has `depth` names. Returns false, and
+  // requests nothing, if the credit is too low or a catalog is not cached.
+  bool TryPrefetch(const ReadEvent& event, size_t depth, bool is_recursive);
+
+  const SpeculationContext& context_;
+  PreloadSampler& sampler_;
+  SpeculationBudget budget_;
+  RecentMap<size_t, DirectoryState> directories_{8192};  // By a hash of the root and the path.
+  RecentSet<Hash> blocks_{16384};                        // Requested or read.
+};
+
+}  // namespace zenith

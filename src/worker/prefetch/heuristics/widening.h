@@ -1,0 +1,31 @@
+// Moves the packs around a read to the site, while the site is cold.
+#pragma once
+
+#include "worker/prefetch/pack_budget.h"
+#include "worker/prefetch/tree_walk.h"
+
+namespace zenith {
+
+// Two predictors, each with its own budget: the rest of a large file, and the packs of nearby files
+// of the same kind. journal/speculation.md compares the alternatives. Thread-safe; never blocks.
+class Widening {
+ public:
+  explicit Widening(const SpeculationContext& context);
+
+  void HandleRead(const ReadEvent& event);
+  void Reset();
+
+ private:
+  // These block.
+  void WidenInFile(const ReadEvent& event);
+  void WidenToNeighbours(const ReadEvent& event, uint64_t reach_bytes);
+  // Returns one block from each nearby pack that holds a file of the same kind, nearest first.
+  std::vector<BlockRef> ListNeighbours(const ReadEvent& event, WalkDirection direction,
+                                       uint64_t reach_bytes) const;
+
+  const SpeculationContext& context_;
+  PackBudget file_budget_;
+  PackBudget neighbour_budget_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,33 @@
+#include "worker/prefetch/pack_budget.h"
+
+namespace zenith {
+
+void PackBudget::RecordUse(std::span<const ObjectRef> new_packs) {
+  const std::lock_guard lock(mutex_);
+  for (const ObjectRef& pack : new_packs) {
+    budget_.RecordUse(pack.size, paid_packs_.Contains(pack.hash));
+  }
+}
+
+void PackBudget::Prefetch(std::span<const BlockRef> blocks) {
+  std::vector<ObjectRef> packs;
+  const std::lock_guard lock(mutex_);
+  for (const BlockRef& block : blocks) {
+    if (paid_packs_.Contains(block.pack.hash) || context_.prefetcher.IsPackKnown(block.pack.hash) ||
+        context_.blocks.Locate(block) != BlockFetcher::Location::kAbsent) {
+      continue;
+    }
+    if (!budget_.TrySpend(block.pack.size)) break;
+    paid_packs_.Insert(block.pack.hash);
+    packs.push_back(block.pack);
+  }
+  context_.prefetcher.PrefetchPacks(packs);
+}
+
+void PackBudget::Reset() {
+  const std::lock_guard lock(mutex_);
+  budget_.Reset();
+  paid_packs_.Clear();
+}
+
+}  // namespace zenith

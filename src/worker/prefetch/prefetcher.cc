@@ -1,0 +1,103 @@
+#include "worker/prefetch/prefetcher.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::chrono::seconds kColdPeriod{10};
+
+// Groups `blocks` by pack, in order of first appearance, and sorts each group by offset.
+void SortForMerging(std::vector<BlockRef>& blocks) {
+  absl::flat_hash_map<Hash, size_t> pack_ranks;
+  for (const BlockRef& block : blocks) pack_ranks.try_emplace(block.pack.hash, pack_ranks.size());
+  std::ranges::sort(blocks, {}, [&](const BlockRef& block) {
+    return std::pair(pack_ranks.at(block.pack.hash), block.pack_offset);
+  });
+}
+
+}  // namespace
+
+void Prefetcher::PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode) {
+  SortForMerging(blocks);
+  for (const auto span : SplitIntoRuns(blocks)) {
+    const auto run = std::make_shared<const std::vector<BlockRef>>(span.begin(), span.end());
+    block_queue_.Enqueue([this, run, should_decode](SpeculationQueue::Done done) {
+      prefetched_bytes_.Add(blocks_.StartFetch(
+          *run, FetchPriority::kSpeculative,
+          [this, run, should_decode, done = std::move(done)](const Status& status) {
+            if (status.ok() && should_decode) cache_.StartDecoding(*run);
+            done(status);
+          }));
+    });
+  }
+}
+
+void Prefetcher::PrefetchMetadata(const ObjectRef& object, std::function<void()> on_cached) {
+  metadata_queue_.Enqueue([=, this](SpeculationQueue::Done done) {
+    if (!objects_.Contains(object.hash)) prefetched_bytes_.Add(object.size);
+    objects_.StartFetch(object, FetchPriority::kSpeculative,
+                        [on_cached, done = std::move(done)](const Status& status) {
+                          if (status.ok() && on_cached) on_cached();
+                          done(status);
+                        });
+  });
+}
+
+void Prefetcher::PrefetchPacks(std::span<const ObjectRef> packs) {
+  const SourceSelector& sources = fetcher_.sources();
+  for (const ObjectRef& pack : packs) {
+    if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) continue;
+    if (const std::lock_guard lock(mutex_); !prefetched_packs_.Insert(pack.hash)) continue;
+    pack_queue_.Enqueue([this, pack](SpeculationQueue::Done done) {
+      if (!objects_.Contains(pack.hash)) prefetched_bytes_.Add(pack.size);
+      objects_.StartFetch(pack, FetchPriority::kSpeculative, std::move(done));
+    });
+  }
+  HintPacks(packs);
+}
+
+void Prefetcher::HintPacks(std::span<const ObjectRef> packs) {
+  std::vector<ObjectRef> hints;
+  for (const ObjectRef& pack : packs) {
+    const std::lock_guard lock(mutex_);
+    if (prefetched_packs_.Insert(pack.hash)) hints.push_back(pack);
+  }
+  if (!hints.empty()) LogDebug("hinting {} packs", hints.size());
+  fetcher_.SendHints(hints, HintPriority::kNormal);
+}
+
+bool Prefetcher::WasPackRead(const Hash& pack) const {
+  const std::lock_guard lock(mutex_);
+  return read_packs_.Contains(pack);
+}
+
+bool Prefetcher::IsPackKnown(const Hash& pack) const {
+  const std::lock_guard lock(mutex_);
+  return read_packs_.Contains(pack) || prefetched_packs_.Contains(pack);
+}
+
+bool Prefetcher::IsSiteCold() const {
+  const std::lock_guard lock(mutex_);
+  const MonotonicTime last_time = std::max(fetcher_.GetLastMissTime(), last_avoided_miss_time_);
+  return last_time != MonotonicTime() && GetMonotonicTime() - last_time < kColdPeriod;
+}
+
+Prefetcher::PackUse Prefetcher::RecordPackUse(const Hash& pack) {
+  const bool is_site_cold = IsSiteCold();
+  const std::lock_guard lock(mutex_);
+  if (!read_packs_.Insert(pack)) return PackUse::kRepeated;
+  if (!prefetched_packs_.Contains(pack)) return PackUse::kFirstUnpredicted;
+  if (is_site_cold) last_avoided_miss_time_ = GetMonotonicTime();
+  return PackUse::kFirstAfterPrefetch;
+}
+
+void Prefetcher::Reset() {
+  const std::lock_guard lock(mutex_);
+  prefetched_packs_.Clear();
+  read_packs_.Clear();
+}
+
+}  // namespace zenith

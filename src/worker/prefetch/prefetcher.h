@@ -1,0 +1,71 @@
+// Carries out what the predictors decide.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+
+#include "base/recent_map.h"
+#include "fetch/fetch_counters.h"
+#include "worker/content/block_cache.h"
+#include "worker/prefetch/speculation_queue.h"
+
+namespace zenith {
+
+// No method blocks, and all are best effort. Thread-safe.
+class Prefetcher {
+ public:
+  // Stop `fetcher` before destroying this object.
+  Prefetcher(Fetcher& fetcher, ObjectCache& objects, BlockFetcher& blocks, BlockCache& cache)
+      : fetcher_(fetcher), objects_(objects), blocks_(blocks), cache_(cache) {}
+
+  // Brings `blocks` into the disk cache, and with `should_decode` also into memory.
+  void PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode);
+
+  // Brings a catalog or an extent page into the disk cache. `on_cached` must not block.
+  void PrefetchMetadata(const ObjectRef& object, std::function<void()> on_cached);
+
+  // Moves `packs` across the WAN, in order. A Zenith proxy gets hints, so the packs stop there.
+  // From any other source they are fetched into the disk cache. A pack is requested once until
+  // Reset.
+  void PrefetchPacks(std::span<const ObjectRef> packs);
+  // Like PrefetchPacks, but does nothing without a Zenith proxy.
+  void HintPacks(std::span<const ObjectRef> packs);
+  // Hints that wait until the WAN is idle. They do not make a pack known.
+  void HintInBackground(std::span<const ObjectRef> objects) {
+    fetcher_.SendHints(objects, HintPriority::kBackground);
+  }
+
+  enum class PackUse { kRepeated, kFirstAfterPrefetch, kFirstUnpredicted };
+  PackUse RecordPackUse(const Hash& pack);
+  bool WasPackRead(const Hash& pack) const;
+  // True if it was read or prefetched.
+  bool IsPackKnown(const Hash& pack) const;
+
+  // True if a request has recently waited for the WAN, or would have but for PrefetchPacks.
+  // Otherwise the site's caches hold what the job reads, and speculation that only hides WAN
+  // latency would be wasted.
+  bool IsSiteCold() const;
+
+  // Forgets which packs were requested, since caches may evict them.
+  void Reset();
+
+ private:
+  Fetcher& fetcher_;
+  ObjectCache& objects_;
+  BlockFetcher& blocks_;
+  BlockCache& cache_;
+  InstanceCounter prefetched_bytes_{
+      "zenith_client_prefetched_bytes_total",
+      "Bytes that this worker requested before any read needed them."};
+  SpeculationQueue block_queue_{12};
+  SpeculationQueue metadata_queue_{48};
+  SpeculationQueue pack_queue_{12};
+
+  mutable std::mutex mutex_;  // Guards every member below.
+  RecentSet<Hash> prefetched_packs_{16384};
+  RecentSet<Hash> read_packs_{16384};
+  MonotonicTime last_avoided_miss_time_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,125 @@
+#include "worker/prefetch/speculator.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "worker/prefetch/tree_walk.h"
+
+namespace zenith {
+namespace {
+
+// After this long without a read, the next one belongs to a new job.
+constexpr std::chrono::seconds kIdlePeriod{15};
+
+}  // namespace
+
+void RecentPaths::Add(const TreePath& path) {
+  if (std::ranges::find(paths_, path) != paths_.end()) return;
+  if (paths_.size() == kCapacity) paths_.pop_front();
+  paths_.push_back(path);
+}
+
+size_t RecentPaths::GetCommonDepth(const TreePath& path) const {
+  size_t depth = path.size();
+  for (const TreePath& other : paths_) depth = std::min(depth, zenith::GetCommonDepth(path, other));
+  return depth;
+}
+
+void Speculator::ResetIfIdle() {
+  const MonotonicTime now = GetMonotonicTime();
+  if (now - std::exchange(last_access_time_, now) < kIdlePeriod) return;
+  read_blocks_.Clear();
+  read_files_.Clear();
+  recent_files_.Clear();
+  recent_directories_.Clear();
+  lone_read_.reset();
+  context_.prefetcher.Reset();
+  sampler_.Reset();
+  read_ahead_.Reset();
+  read_around_.Reset();
+  directory_read_ahead_.Reset();
+  catalog_prefetch_.Reset();
+  widening_.Reset();
+  library_prefetch_.Reset();
+  package_prefetch_.Reset();
+  small_file_prefetch_.Reset();
+  profile_finder_.Reset();
+}
+
+void Speculator::ObserveListing(const AccessContext& access) {
+  if (!context_.prefetcher.IsSiteCold()) return;
+  const TreePath path = ParseTreePath(access.path).value_or(TreePath());
+  const std::lock_guard lock(mutex_);
+  ResetIfIdle();
+  recent_directories_.Add(path);
+  if (recent_directories_.size() < RecentPaths::kCapacity) return;
+  catalog_prefetch_.HandleTreeWalk(access.root, path, recent_directories_.GetCommonDepth(path));
+}
+
+void Speculator::ObserveRead(const AccessContext& access, const Entry& file, uint64_t offset,
+                             std::span<const FileExtent> extents) {
+  ReadEvent event{.root = access.root, .offset = offset, .is_executed = access.is_executed};
+  const std::lock_guard lock(mutex_);
+  ResetIfIdle();
+  for (const auto& [file_offset, extent] : extents) {
+    event.end_offset = file_offset + extent.length;
+    if (extent.block && read_blocks_.Insert(extent.block->hash)) {
+      event.new_blocks.push_back(*extent.block);
+    }
+  }
+  if (event.new_blocks.empty()) return;
+  // The caller's entry does not outlive the call, but the predictors' tasks do.
+  event.path = ParseTreePath(access.path).value_or(TreePath());
+  event.file = FindEntry(context_.non_blocking_reader, event.root, event.path);
+  if (event.file == nullptr || !event.file->is_file() || event.file->size != file.size) return;
+  event.is_first_read = read_files_.Insert(absl::HashOf(event.root, access.path));
+  event.implied_blocks = sampler_.RecordRead(event.new_blocks);
+  std::erase_if(event.implied_blocks,
+                [&](const BlockRef& block) { return !read_blocks_.Insert(block.hash); });
+  HandleRead(std::move(event));
+}
+
+void Speculator::HandleRead(ReadEvent event) {
+  if (event.is_first_read) recent_files_.Add(event.path);
+  event.is_in_job = recent_files_.size() > 1;
+  event.job_depth = std::min(event.path.size() - 1, recent_files_.GetCommonDepth(event.path));
+  for (const BlockRef& block : event.new_blocks) {
+    const Prefetcher::PackUse use = context_.prefetcher.RecordPackUse(block.pack.hash);
+    if (use != Prefetcher::PackUse::kRepeated) event.new_packs.push_back(block.pack);
+    event.is_unpredicted |= use == Prefetcher::PackUse::kFirstUnpredicted;
+  }
+  if (event.is_unpredicted && IsLogLevelEnabled(LogLevel::kDebug)) {
+    LogDebug("unforeseen read of {} at {}", Quote(FormatTreePath(event.path)), event.offset);
+  }
+  Dispatch(event);
+  if (!event.is_in_job) {
+    if (event.is_first_read) lone_read_ = event;
+    if (!event.is_executed) return;
+  }
+  if (auto first = std::exchange(lone_read_, std::nullopt)) {
+    // The job's first file is usually its program, in a subdirectory of its release.
+    first->is_in_job = true;
+    first->new_blocks.clear();
+    first->new_packs.clear();
+    first->job_depth = std::max<size_t>(first->path.size(), 2) - 2;
+    library_prefetch_.HandleRead(*first);
+    if (MayBeElfFile(*first->file)) catalog_prefetch_.HandleRead(*first);
+  }
+}
+
+void Speculator::Dispatch(const ReadEvent& event) {
+  const bool is_predicted = profile_finder_.HandleRead(event);
+  catalog_prefetch_.HandleRead(event);
+  if (is_predicted) return;
+  directory_read_ahead_.HandleRead(event);
+  const bool is_sequential = read_ahead_.HandleRead(event);
+  read_around_.HandleRead(event, !is_sequential);
+  library_prefetch_.HandleRead(event);
+  widening_.HandleRead(event);
+  package_prefetch_.HandleRead(event);
+  small_file_prefetch_.HandleRead(event);
+}
+
+}  // namespace zenith

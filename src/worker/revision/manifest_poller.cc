@@ -1,0 +1,124 @@
+#include "worker/revision/manifest_poller.h"
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr seconds kWatchInterval{1};
+constexpr seconds kLongPollWait{5};
+constexpr seconds kMaxDelayAfterFailure{5};
+constexpr seconds kMinTimeout{2};
+constexpr seconds kMaxTimeout{10};
+constexpr std::chrono::milliseconds kMinPollInterval{250};
+// The rest of a lifetime is for fetching the new catalogs, which may need hedged requests.
+constexpr int kPollsPerLifetime = 3;
+
+}  // namespace
+
+ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, ErrorLog& errors)
+    : fetcher_(fetcher),
+      tracker_(tracker),
+      errors_(errors),
+      scheduled_polls_(fetcher.sources().replica_count()),
+      pool_("manifest", fetcher.sources().replica_count() + 1) {}
+
+void ManifestPoller::Start() {
+  if (tracker_.GetLastContactTime()) contact_time_.Set(static_cast<double>(GetUnixSeconds()));
+  // The age of the answers that the mount saw is not known here, so the first round comes early.
+  const Duration delay =
+      std::min<Duration>(GetLifetime() / kPollsPerLifetime, kMaxDelayAfterFailure);
+  for (int replica = 0; replica < fetcher_.sources().replica_count(); ++replica) {
+    ScheduleReplicaPoll(replica, delay, false);
+  }
+  ScheduleWatch(tracker_.GetLastContactTime() ? kMinPollInterval : Duration(0), false);
+}
+
+Duration ManifestPoller::GetLifetime() const {
+  return seconds(tracker_.GetManifest()->manifest.lifetime_seconds);
+}
+
+void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache) {
+  const auto poll = std::make_shared<ScheduledPoll>();
+  poll->request = {.replica = replica, .bypass_cache = bypass_cache};
+  {
+    const std::lock_guard lock(mutex_);
+    scheduled_polls_[replica] = poll;
+  }
+  fetcher_.Schedule(delay, [this, poll] { StartReplicaPoll(*poll); });
+}
+
+void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
+  if (poll.is_started.exchange(true)) return;
+  Poll(poll.request, [this, replica = poll.request.replica](const Outcome& outcome) {
+    const Duration lifetime = GetLifetime();
+    const Duration max_age = lifetime * 3 / 4;
+    const Duration next_delay = outcome.is_trusted
+                                    ? std::min(lifetime / kPollsPerLifetime, max_age - outcome.age)
+                                    : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
+    // A cache that serves an older manifest, or a damaged one, is made to refetch.
+    ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
+                        outcome.was_rejected || outcome.age >= max_age);
+  });
+}
+
+void ManifestPoller::PollOtherReplicas(int watched_replica) {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::shared_ptr<ScheduledPoll>> polls = scheduled_polls_;
+  lock.unlock();
+  for (const auto& poll : polls) {
+    if (poll->request.replica != watched_replica) StartReplicaPoll(*poll);
+  }
+}
+
+void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
+  fetcher_.Schedule(delay, [this, bypass_cache] {
+    const SourceSelector& sources = fetcher_.sources();
+    const uint64_t revision = tracker_.GetRevision().number;
+    ManifestRequest request{.replica = sources.RankReplicas().front(),
+                            .bypass_cache = bypass_cache};
+    // Another kind of proxy would cache each query string separately, or not at all.
+    bool can_long_poll = true;
+    for (int proxy = 0; proxy < sources.proxy_count(); ++proxy) {
+      can_long_poll &= sources.IsZenithProxy(proxy) || !sources.IsProxyHealthy(proxy);
+    }
+    if (can_long_poll && !bypass_cache) {
+      const seconds half_lifetime = std::chrono::ceil<seconds>(GetLifetime() / 2);
+      request.long_poll = {revision, std::min(kLongPollWait, half_lifetime)};
+    }
+    Poll(request, [=, this, start_time = GetMonotonicTime()](const Outcome& outcome) {
+      const Duration elapsed = GetMonotonicTime() - start_time;
+      const Duration remaining = kWatchInterval - elapsed;
+      const bool has_advanced = tracker_.GetRevision().number != revision;
+      // Without a proxy, an early answer only means that the replica is a static server.
+      const bool was_released = request.long_poll && elapsed < request.long_poll->wait &&
+                                fetcher_.sources().proxy_count() > 0;
+      if (was_released && outcome.is_trusted && !has_advanced) PollOtherReplicas(request.replica);
+      ScheduleWatch(has_advanced ? Duration(0) : std::max(remaining, Duration(0)),
+                    outcome.was_rejected && !bypass_cache);
+    });
+  });
+}
+
+void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done) {
+  // A request that a partition swallowed must not hold up polling for longer than a lifetime.
+  request.timeout = std::clamp<Duration>(GetLifetime() / 2, kMinTimeout, kMaxTimeout);
+  request.max_age = std::chrono::ceil<seconds>(GetLifetime() / 2);
+  fetcher_.FetchManifest(request, [=, this](StatusOr<FetchedManifest> fetched) {
+    if (!fetched.ok()) return on_done({});
+    pool_.Submit([=, this, manifest = *std::move(fetched)] {
+      const Status status = tracker_.OfferManifest(request.replica, manifest);
+      if (status.ok()) {
+        contact_time_.Set(static_cast<double>(GetUnixSeconds()));
+      } else if (!absl::IsCancelled(status)) {
+        rejections_.Increment();
+        errors_.AddWarning(std::string(GetMessage(status)));
+      }
+      on_done({.is_trusted = status.ok(), .was_rejected = !status.ok(), .age = manifest.age});
+    });
+  });
+}
+
+}  // namespace zenith

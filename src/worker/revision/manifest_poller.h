@@ -1,0 +1,63 @@
+// Keeps a client fresh by polling the replicas for manifests.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/thread_pool.h"
+#include "worker/revision/revision_tracker.h"
+
+namespace zenith {
+
+// Two kinds of polling run side by side:
+// - Every replica is polled three times per manifest lifetime, or more if a cached answer is old.
+//   That alone bounds staleness, whichever replicas are frozen and whatever caches lie between.
+// - The preferred replica is watched with long polls, which bring a publish in one round trip.
+//   Where the server or proxy cannot hold a request, it is polled every second instead. A Zenith
+//   proxy ends a long poll early if that replica is silent and another has a newer revision; the
+//   scheduled polls then start at once.
+//
+// Stop the fetcher before destroying this object.
+class ManifestPoller {
+ public:
+  ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, ErrorLog& errors);
+
+  void Start();
+
+ private:
+  struct Outcome {
+    bool is_trusted = false;
+    bool was_rejected = false;  // A manifest arrived, but did not verify or could not be adopted.
+    Duration age{0};
+  };
+
+  struct ScheduledPoll {
+    ManifestRequest request;
+    std::atomic<bool> is_started{false};
+  };
+
+  void ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache);
+  void StartReplicaPoll(ScheduledPoll& poll);  // Does nothing if `poll` has started.
+  void PollOtherReplicas(int watched_replica);
+  void ScheduleWatch(Duration delay, bool bypass_cache);
+  void Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done);
+  Duration GetLifetime() const;
+
+  Fetcher& fetcher_;
+  RevisionTracker& tracker_;
+  ErrorLog& errors_;
+  Counter& rejections_ = GetCounter("zenith_client_rejected_manifests_total",
+                                    "Manifests that failed verification or adoption.");
+  Gauge& contact_time_ = GetGauge("zenith_client_last_contact_timestamp_seconds",
+                                  "When a replica last confirmed a trusted manifest.");
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<ScheduledPoll>> scheduled_polls_;  // By replica. Guarded by `mutex_`.
+  // Verification may fetch a key list, which must not happen on the network thread. One thread per
+  // poll keeps a replica that names unavailable objects from delaying the others.
+  ThreadPool pool_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,142 @@
+#include "worker/revision/revision_tracker.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "fetch/latest_manifest.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxRecordedAdoptions = 4096;
+constexpr std::chrono::seconds kTimeoutWithRecord{4};
+constexpr std::chrono::seconds kTimeoutWithoutRecord{10};
+
+Revision MakeRevision(const Manifest& manifest) {
+  return {manifest.revision, manifest.root, manifest.publish_unix_seconds};
+}
+
+}  // namespace
+
+RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
+                                 ObjectCache& objects, ErrorLog& errors)
+    : options_(options),
+      fetcher_(fetcher),
+      objects_(objects),
+      errors_(errors),
+      trust_store_(GetRealFileSystem(), options.cache_directory + "/trust", options.trusted_root) {}
+
+Status RevisionTracker::Start() {
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());
+  if (!record) return AdoptLatest(false);
+  Install(*std::move(record));
+  if (options_.start_from_record) return OkStatus();
+  if (const Status status = AdoptLatest(false); !status.ok()) {
+    errors_.AddWarning(
+        fmt::format("starting from the recorded revision {}: {}", GetRevision().number, status));
+  }
+  return OkStatus();
+}
+
+Status RevisionTracker::Refresh() { return AdoptLatest(true); }
+
+Status RevisionTracker::AdoptLatest(bool bypass_cache) {
+  const auto current = GetManifest();
+  const LatestManifestOptions search{
+      .previous = current.get(),
+      .bypass_cache = bypass_cache,
+      .timeout = std::min<Duration>(options_.fetch.timeout,
+                                    current ? kTimeoutWithRecord : kTimeoutWithoutRecord),
+      .on_unverified_manifest = [&](const Manifest& manifest) {
+        if (!current || manifest.revision > current->manifest.revision) {
+          objects_.StartFetch(manifest.root, FetchPriority::kDemand);
+        }
+      }};
+  ZENITH_ASSIGN_OR_RETURN(VerifiedManifest latest,
+                          FetchLatestManifest(fetcher_, options_.trusted_root, search));
+  ZENITH_RETURN_IF_ERROR(Adopt(std::move(latest)));
+  const std::lock_guard lock(mutex_);
+  last_contact_time_ = GetMonotonicTime();
+  return OkStatus();
+}
+
+Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetched) {
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer,
+                          CheckReplicaManifest(fetcher_, replica, fetched.text,
+                                               options_.trusted_root, GetManifest().get()));
+  if (newer) ZENITH_RETURN_IF_ERROR(Adopt(*std::move(newer)));
+  const std::lock_guard lock(mutex_);
+  last_contact_time_ =
+      std::max(last_contact_time_, std::optional(GetMonotonicTime() - fetched.age));
+  return OkStatus();
+}
+
+Status RevisionTracker::Adopt(VerifiedManifest candidate) {
+  if (const auto current = GetManifest(); current && current->bytes == candidate.bytes) {
+    return OkStatus();
+  }
+  const std::string context = fmt::format("cannot adopt revision {}", candidate.manifest.revision);
+  ZENITH_RETURN_IF_ERROR(
+      AddContext(objects_.Load(candidate.manifest.root, FetchMode::kBlocking).status(), context));
+
+  const std::lock_guard lock(adoption_mutex_);
+  // Another thread may have adopted a revision since `candidate` was verified.
+  if (const auto current = GetManifest()) {
+    if (candidate.key_list.number < current->key_list.number) return OkStatus();
+    const ManifestOrder order = CompareManifests(candidate, *current);
+    if (order == ManifestOrder::kVoidsCurrent) {
+      errors_.AddError(fmt::format("revision {} is void: its signing key was revoked",
+                                   current->manifest.revision));
+    } else if (order != ManifestOrder::kNewer) {
+      return OkStatus();
+    }
+  }
+  ZENITH_RETURN_IF_ERROR(AddContext(trust_store_.Save(candidate), context));
+  LogInfo("adopted revision {} of {}", candidate.manifest.revision,
+          candidate.manifest.repository_name);
+  Install(std::move(candidate));
+  if (adoption_callback_) adoption_callback_(GetRevision());
+  return OkStatus();
+}
+
+void RevisionTracker::Install(VerifiedManifest verified) {
+  static Gauge& revision = GetGauge("zenith_client_adopted_revision", "The adopted revision.");
+  revision.Set(static_cast<double>(verified.manifest.revision));
+  fetcher_.sources().ReportManifestLifetime(
+      std::chrono::seconds(verified.manifest.lifetime_seconds));
+  const std::lock_guard lock(mutex_);
+  adoptions_.push_back({MakeRevision(verified.manifest), verified.manifest.signing_key});
+  if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();
+  manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
+}
+
+std::shared_ptr<const VerifiedManifest> RevisionTracker::GetManifest() const {
+  const std::lock_guard lock(mutex_);
+  return manifest_;
+}
+
+Revision RevisionTracker::GetRevision() const { return MakeRevision(GetManifest()->manifest); }
+
+std::optional<MonotonicTime> RevisionTracker::GetLastContactTime() const {
+  const std::lock_guard lock(mutex_);
+  return last_contact_time_;
+}
+
+bool RevisionTracker::IsVoided(const Revision& revision) const {
+  const std::lock_guard lock(mutex_);
+  const auto found =
+      std::ranges::find(adoptions_.rbegin(), adoptions_.rend(), revision, &Adoption::revision);
+  if (found == adoptions_.rend()) return false;
+  return std::ranges::any_of(
+      manifest_->key_list.revoked_signing_keys, [&](const RevokedSigningKey& revoked) {
+        return revoked.key == found->signing_key && revision.number > revoked.last_valid_revision;
+      });
+}
+
+void RevisionTracker::SetAdoptionCallback(std::function<void(const Revision&)> callback) {
+  const std::lock_guard lock(adoption_mutex_);
+  adoption_callback_ = std::move(callback);
+}
+
+}  // namespace zenith

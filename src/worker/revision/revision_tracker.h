@@ -1,0 +1,63 @@
+// Adopts revisions: verifies manifests, records them, and never goes backwards.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "worker/client.h"
+#include "worker/content/object_cache.h"
+#include "worker/revision/trust_store.h"
+
+namespace zenith {
+
+// A revision is adopted only once its root catalog is cached and its manifest is durable, so a
+// worker that goes offline afterwards can mount it again. Thread-safe.
+class RevisionTracker {
+ public:
+  RevisionTracker(const ClientOptions& options, Fetcher& fetcher, ObjectCache& objects,
+                  ErrorLog& errors);
+
+  // Adopts the first revision. Call once, before the other methods.
+  Status Start();
+
+  // Asks every replica now.
+  Status Refresh();
+
+  // Adopts the manifest `text` that `replica` sent, if it is trusted and newer. May block.
+  Status OfferManifest(int replica, const FetchedManifest& fetched);
+
+  std::shared_ptr<const VerifiedManifest> GetManifest() const;
+  Revision GetRevision() const;
+  // When a replica last sent a trusted manifest; never, if the client has been offline throughout.
+  std::optional<MonotonicTime> GetLastContactTime() const;
+  bool IsVoided(const Revision& revision) const;
+  void SetAdoptionCallback(std::function<void(const Revision&)> callback);
+
+ private:
+  struct Adoption {
+    Revision revision;
+    PublicKey signing_key;
+  };
+
+  Status AdoptLatest(bool bypass_cache);
+  Status Adopt(VerifiedManifest candidate);
+  void Install(VerifiedManifest verified);
+
+  const ClientOptions& options_;
+  Fetcher& fetcher_;
+  ObjectCache& objects_;
+  ErrorLog& errors_;
+
+  std::mutex adoption_mutex_;  // Serializes adoptions, and guards the next two members.
+  TrustStore trust_store_;
+  std::function<void(const Revision&)> adoption_callback_;
+
+  mutable std::mutex mutex_;  // Guards every member below. Never held across I/O.
+  std::shared_ptr<const VerifiedManifest> manifest_;
+  std::optional<MonotonicTime> last_contact_time_;
+  std::deque<Adoption> adoptions_;  // The latest, oldest first.
+};
+
+}  // namespace zenith

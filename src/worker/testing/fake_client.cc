@@ -1,0 +1,126 @@
+#include "worker/testing/fake_client.h"
+
+#include "base/json.h"
+#include "catalog/tree_builder.h"
+
+namespace zenith {
+namespace {
+
+struct FakeDirectory {
+  std::map<std::string, FakeTree> subdirectories;
+  FakeTree files;
+};
+
+FakeDirectory SplitTree(const FakeTree& tree) {
+  FakeDirectory directory;
+  for (const auto& [path, content] : tree) {
+    const size_t slash = path.find('/');
+    if (slash != std::string::npos) {
+      directory.subdirectories[path.substr(0, slash)][path.substr(slash + 1)] = content;
+    } else if (!path.empty()) {
+      directory.files[path] = content;
+    }
+  }
+  return directory;
+}
+
+Entry MakeLeafEntry(const std::string& name, const std::string& content) {
+  if (content.starts_with("->")) return MakeSymlinkEntry(name, content.substr(2));
+  Entry file = {
+      .name = name, .mode = 0644, .size = content.size(), .content_hash = ComputeHash(content)};
+  if (!content.empty()) file.extents.push_back({.length = content.size()});
+  return file;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): test trees are shallow.
+void AddDirectory(TreeBuilder& builder, const std::string& name, const FakeTree& tree,
+                  Timestamp mtime) {
+  ZENITH_CHECK(builder.BeginDirectory(MakeDirectoryEntry(name, mtime)).ok());
+  const FakeDirectory directory = SplitTree(tree);
+  std::set<std::string> names;
+  for (const auto& [child_name, subtree] : directory.subdirectories) names.insert(child_name);
+  for (const auto& [child_name, content] : directory.files) names.insert(child_name);
+  for (const std::string& child_name : names) {
+    if (const auto file = directory.files.find(child_name); file != directory.files.end()) {
+      ZENITH_CHECK(builder.AddEntry(MakeLeafEntry(child_name, file->second)).ok());
+    } else {
+      AddDirectory(builder, child_name, directory.subdirectories.at(child_name), mtime);
+    }
+  }
+  ZENITH_CHECK(builder.EndDirectory().ok());
+}
+
+}  // namespace
+
+Revision FakeClient::Publish(const FakeTree& tree, int64_t directory_mtime_seconds) {
+  TreeBuilder builder(store_.GetWriter());
+  AddDirectory(builder, "", tree, {.seconds = directory_mtime_seconds});
+  const ObjectRef root = builder.Finish().value();
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, content] : tree) contents_[ComputeHash(content)] = content;
+  const uint64_t number = revisions_.empty() ? 1 : revisions_.rbegin()->first + 1;
+  return revisions_[number] = {.number = number, .root = root};
+}
+
+void FakeClient::ExpireRevision(uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  const ObjectRef root = revisions_.extract(number).mapped().root;
+  expired_roots_.insert(root);
+  blocking_reader_.cache()->Erase(root);
+}
+
+void FakeClient::VoidRevision(uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  voided_numbers_.insert(number);
+}
+
+void FakeClient::SetFetchHook(FetchHook hook) {
+  const std::lock_guard lock(mutex_);
+  fetch_hook_ = std::move(hook);
+}
+
+std::vector<std::string> FakeClient::GetIoErrors() const {
+  const std::lock_guard lock(mutex_);
+  return io_errors_;
+}
+
+Revision FakeClient::GetAdoptedRevision() const {
+  const std::lock_guard lock(mutex_);
+  return revisions_.rbegin()->second;
+}
+
+bool FakeClient::IsRevisionVoided(const Revision& revision) const {
+  const std::lock_guard lock(mutex_);
+  return voided_numbers_.contains(revision.number);
+}
+
+StatusOr<Revision> FakeClient::FindRevision(uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  if (!revisions_.contains(number)) return NotFoundError("no revision {}", number);
+  return revisions_.at(number);
+}
+
+StatusOr<size_t> FakeClient::Read(const Entry& file, uint64_t offset, std::span<char> output,
+                                  const AccessContext& context, FetchMode mode) {
+  if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
+  ZENITH_RETURN_IF_ERROR(Fetch(context.root, context.path));
+  const std::lock_guard lock(mutex_);
+  return contents_.at(file.content_hash).copy(output.data(), output.size(), offset);
+}
+
+void FakeClient::ReportIoError(std::string_view path, const Status& error) {
+  const std::lock_guard lock(mutex_);
+  io_errors_.push_back(fmt::format("{}: {}", path, error));
+}
+
+nlohmann::json FakeClient::GetStatus() const { return {{"recent_errors", GetIoErrors()}}; }
+
+Status FakeClient::Fetch(const ObjectRef& object, std::string_view path) {
+  std::unique_lock lock(mutex_);
+  if (expired_roots_.contains(object)) return UnavailableError("no replica has {}", object.hash);
+  const FetchHook hook = fetch_hook_;
+  lock.unlock();
+  return hook ? hook(path) : OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/testing/memory_object_store.h"
+#include "worker/client.h"
+
+namespace zenith {
+
+// Maps the paths of a tree to their content. Content that starts with "->" is the target of a
+// symbolic link, and a path that ends with "/" is an empty directory.
+using FakeTree = std::map<std::string, std::string>;
+
+// A Client whose revisions are in memory. Nothing is available without blocking until it has been
+// loaded once. Thread-safe.
+class FakeClient : public Client {
+ public:
+  // Runs before each blocking load of a catalog (with an empty path) or of file content.
+  using FetchHook = std::function<Status(std::string_view path)>;
+
+  // Adopts `tree` as the next revision. Directories get the mtime `directory_mtime_seconds`.
+  Revision Publish(const FakeTree& tree, int64_t directory_mtime_seconds = 0);
+  // Makes the catalogs and content of a revision unavailable, as garbage collection does.
+  void ExpireRevision(uint64_t number);
+  void VoidRevision(uint64_t number);
+  void SetFetchHook(FetchHook hook);
+  std::vector<std::string> GetIoErrors() const;
+
+  Revision GetAdoptedRevision() const override;
+  void SetAdoptionCallback(std::function<void(const Revision&)> /*callback*/) override {}
+  bool IsRevisionVoided(const Revision& revision) const override;
+  StatusOr<Revision> Refresh() override { return GetAdoptedRevision(); }
+  StatusOr<Revision> FindRevision(uint64_t number) override;
+  StatusOr<Revision> FindTag(std::string_view name) override {
+    return NotFoundError("no tag {}", name);
+  }
+  const TreeReader& GetTreeReader(FetchMode mode) const override {
+    return mode == FetchMode::kBlocking ? blocking_reader_ : non_blocking_reader_;
+  }
+  StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
+                        const AccessContext& context, FetchMode mode) override;
+  void SetPreloadHandler(PreloadHandler /*handler*/) override {}
+  void ObserveListing(const AccessContext& /*context*/) override {}
+  void ReportIoError(std::string_view path, const Status& error) override;
+  nlohmann::json GetStatus() const override;
+  void Stop() override {}
+
+ private:
+  Status Fetch(const ObjectRef& object, std::string_view path);
+
+  MemoryObjectStore store_;
+  const TreeReader blocking_reader_{[this](const ObjectRef& ref) -> StatusOr<std::string> {
+    ZENITH_RETURN_IF_ERROR(Fetch(ref, ""));
+    return store_.GetLoader()(ref);
+  }};
+  const TreeReader non_blocking_reader_{[](const ObjectRef&) { return MakeWouldBlockError(); },
+                                        blocking_reader_.cache()};
+
+  mutable std::mutex mutex_;  // Guards every member below.
+  std::map<uint64_t, Revision> revisions_;
+  std::set<ObjectRef> expired_roots_;
+  std::set<uint64_t> voided_numbers_;
+  std::map<Hash, std::string> contents_;
+  std::vector<std::string> io_errors_;
+  FetchHook fetch_hook_;
+};
+
+}  // namespace zenith

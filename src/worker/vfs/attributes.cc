@@ -1,0 +1,81 @@
+#include "worker/vfs/attributes.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kUnlimitedTimeoutSeconds = uint64_t{100} * 365 * 24 * 3600;
+constexpr uint32_t kBlockBytes = 4096;
+constexpr uint32_t kSectorBytes = 512;
+
+uint64_t GetTimeoutSeconds(bool may_cache) { return may_cache ? kUnlimitedTimeoutSeconds : 0; }
+
+}  // namespace
+
+AttributeEncoder::IdMap::IdMap(const std::string& map_path, uint32_t own_id) : own_id_(own_id) {
+  if (geteuid() != 0) return;
+  std::ifstream file(map_path);
+  // A kernel without user namespaces has no such file.
+  if (!file) ranges_.emplace_back(0, UINT32_MAX);
+  for (uint64_t first = 0, outer_first = 0, count = 0; file >> first >> outer_first >> count;) {
+    ranges_.emplace_back(first, first + count);
+  }
+}
+
+uint32_t AttributeEncoder::IdMap::MapId(uint32_t id) const {
+  for (const auto& [first, end] : ranges_) {
+    if (id >= first && id < end) return id;
+  }
+  return own_id_;
+}
+
+AttributeEncoder::AttributeEncoder()
+    : user_ids_("/proc/self/uid_map", geteuid()), group_ids_("/proc/self/gid_map", getegid()) {}
+
+fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, const NodeKey& key,
+                                                 bool may_cache) const {
+  fuse_attr_out reply = {};
+  reply.attr_valid = GetTimeoutSeconds(may_cache);
+  fuse_attr& attributes = reply.attr;
+  attributes.ino = key[0];
+  attributes.size = entry.is_directory() ? kBlockBytes : entry.size;
+  attributes.blocks = (attributes.size + kSectorBytes - 1) / kSectorBytes;
+  attributes.atime = attributes.mtime = attributes.ctime =
+      static_cast<uint64_t>(entry.mtime.seconds);
+  attributes.atimensec = attributes.mtimensec = attributes.ctimensec = entry.mtime.nanoseconds;
+  attributes.mode = GetFileType(entry) | entry.mode;
+  // For a directory, 1 tells `find` that the number of subdirectories is unknown.
+  attributes.nlink = 1;
+  attributes.uid = user_ids_.MapId(entry.uid);
+  attributes.gid = group_ids_.MapId(entry.gid);
+  attributes.blksize = kBlockBytes;
+  return reply;
+}
+
+fuse_entry_out AttributeEncoder::EncodeEntry(const Entry& entry, const NodeKey& key,
+                                             const LookupResult& result) const {
+  fuse_entry_out reply = {};
+  reply.nodeid = result.id;
+  reply.generation = static_cast<uint32_t>(key[1]);
+  reply.entry_valid = GetTimeoutSeconds(result.may_cache_entry);
+  reply.attr_valid = GetTimeoutSeconds(result.may_cache_attributes);
+  reply.attr = EncodeAttributes(entry, key, result.may_cache_attributes).attr;
+  return reply;
+}
+
+fuse_entry_out AttributeEncoder::EncodeAbsence(bool may_cache) {
+  fuse_entry_out reply = {};
+  reply.entry_valid = GetTimeoutSeconds(may_cache);
+  return reply;
+}
+
+uint32_t GetFileType(const Entry& entry) {
+  if (entry.is_directory()) return S_IFDIR;
+  return entry.is_symlink() ? S_IFLNK : S_IFREG;
+}
+
+}  // namespace zenith

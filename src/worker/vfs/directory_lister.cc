@@ -1,0 +1,166 @@
+#include "worker/vfs/directory_lister.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <bit>
+
+namespace zenith {
+namespace {
+
+// The offset that the kernel passes back to continue a listing. 0 starts one.
+struct Cookie {
+  uint64_t index : 27;  // Of the next entry; "." and ".." are the first two.
+  // How full the last page of the kernel's cache of this listing is, in 8-byte words.
+  uint64_t page_word_count : 13;
+  // Not 0 if the kernel must not keep the listing. The kernel caches a chain of matching cookies,
+  // so the value keeps two such listings from completing each other's chain.
+  uint64_t nonce : 7;
+  uint64_t version : 16;  // The low bits of the directory's listing version.
+  uint64_t sign : 1;
+};
+constexpr uint64_t kMaxIndex = (1 << 27) - 1;
+constexpr uint32_t kMaxNonce = (1 << 7) - 1;
+constexpr uint32_t kVersionMask = (1 << 16) - 1;
+constexpr uint64_t kDotEntryCount = 2;
+
+// A listing creates no inodes beyond this many. A lookup still does.
+constexpr size_t kMaxNodeCountForListings = 500'000;
+
+class ListingReply {
+ public:
+  ListingReply(size_t max_size, bool has_attributes, Cookie cookie)
+      : max_size_(max_size),
+        prefix_size_(has_attributes ? sizeof(fuse_entry_out) : 0),
+        cookie_(cookie) {}
+
+  bool HasCapacity(std::string_view name) const {
+    return bytes_.size() + prefix_size_ + GetDirentSize(name) <= max_size_;
+  }
+  void SkipEntry() { ++cookie_.index; }
+
+  void AddEntry(std::string_view name, uint64_t inode_number, uint32_t file_type,
+                const fuse_entry_out& lookup = {}) {
+    static const size_t kPageBytes = sysconf(_SC_PAGESIZE);
+    const size_t size = GetDirentSize(name);
+    const size_t page_size_used = cookie_.page_word_count * size_t{8} + size;
+    cookie_.page_word_count =
+        (page_size_used > kPageBytes ? size : page_size_used % kPageBytes) / 8;
+    ++cookie_.index;
+    const fuse_dirent dirent = {.ino = inode_number,
+                                .off = std::bit_cast<uint64_t>(cookie_),
+                                .namelen = static_cast<uint32_t>(name.size()),
+                                .type = file_type >> 12};
+    const size_t end = bytes_.size() + prefix_size_ + size;
+    bytes_.append(GetStructureBytes(lookup).substr(0, prefix_size_))
+        .append(GetStructureBytes(dirent))
+        .append(name);
+    bytes_.resize(end);
+  }
+
+  const Cookie& cookie() const { return cookie_; }
+  const std::string& bytes() const { return bytes_; }
+
+ private:
+  static size_t GetDirentSize(std::string_view name) {
+    return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
+  }
+
+  size_t max_size_;
+  size_t prefix_size_;
+  Cookie cookie_;
+  std::string bytes_;
+};
+
+// Returns the directory that `cookie` lists, or null if that listing is no longer known.
+StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node, Cookie cookie,
+                                       FetchMode mode) {
+  std::optional<Revision> revision = node.revision;
+  if (node.is_live() && cookie.version != (node.listing_version & kVersionMask)) {
+    revision = context.table.FindListingRevision(node.id, cookie.version, kVersionMask);
+    if (!revision) return nullptr;
+  }
+  ZENITH_ASSIGN_OR_RETURN(
+      EntryPtr entry, context.GetTreeView(*revision, node.is_live(), mode).FindEntry(node.path));
+  return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr;
+}
+
+Status AddEntries(MountContext& context, const Node& node, const Entry& directory,
+                  bool adds_lookups, FetchMode mode, ListingReply& reply) {
+  if (directory.listing->name_count() > kMaxIndex - kDotEntryCount) {
+    return ResourceExhaustedError("the directory has more than {} entries",
+                                  kMaxIndex - kDotEntryCount);
+  }
+  if (reply.cookie().index == 0) reply.AddEntry(".", node.key[0], S_IFDIR);
+  if (reply.cookie().index == 1) reply.AddEntry("..", node.parent_inode_number, S_IFDIR);
+  const uint64_t first_index = reply.cookie().index - kDotEntryCount;
+  return context.client.GetTreeReader(mode).ListDirectory(
+      directory, first_index, [&](const Entry& entry) {
+        if (!reply.HasCapacity(entry.name)) return false;
+        if (node.path.empty() && entry.name == kReservedDirectoryPath) {
+          reply.SkipEntry();
+          return true;
+        }
+        const NodeKey key = ComputeChildKey(node, entry);
+        reply.AddEntry(entry.name, key[0], GetFileType(entry),
+                       adds_lookups ? context.AddEntryLookup(node, entry, key) : fuse_entry_out{});
+        return true;
+      });
+}
+
+// The kernel marks its cache of a listing complete at the end of that listing, and discards a
+// complete cache whose pages are missing. Besides listings with a nonce, it must not keep one that
+// ends exactly at a page boundary: a reader of an older listing that searches such a cache for its
+// cookie takes the end of the search for the end of the directory.
+bool MustDiscardListing(const Node& node, Cookie end_cookie) {
+  return node.is_live() &&
+         (end_cookie.nonce != 0 || (end_cookie.page_word_count == 0 && node.listing_version > 0));
+}
+
+}  // namespace
+
+Status DirectoryLister::ListDirectory(const Request& request, const Node& node, FetchMode mode) {
+  const auto argument = request.GetArgument<fuse_read_in>();
+  auto cookie = std::bit_cast<Cookie>(argument.offset);
+  const bool is_start = cookie.index == 0;
+  const uint32_t current_version = node.listing_version & kVersionMask;
+  if (is_start) {
+    cookie = {.version = current_version};
+    context_.client.ObserveListing({node.revision.root, node.path});
+  }
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, FindListedDirectory(context_, node, cookie, mode));
+  if (is_start && directory == nullptr) {
+    // The directory was opened before a switch removed it.
+    cookie.version = node.previous_listing_version & kVersionMask;
+    ZENITH_ASSIGN_OR_RETURN(directory, FindListedDirectory(context_, node, cookie, mode));
+  }
+  if (directory == nullptr) {
+    context_.channel.SendError(request, ESTALE);
+    return OkStatus();
+  }
+  const bool is_current =
+      !node.is_live() || (!node.is_switching && cookie.version == current_version);
+  if (is_start && !is_current) cookie.nonce = 1 + next_nonce_++ % kMaxNonce;
+
+  const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
+  const bool adds_lookups =
+      has_attributes && is_current && context_.table.GetNodeCount() < kMaxNodeCountForListings;
+  ListingReply reply(argument.size, has_attributes, cookie);
+  const Status status = AddEntries(context_, node, *directory, adds_lookups, mode, reply);
+  // Entries whose lookups are counted must reach the kernel, which then asks for the rest.
+  if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))
+    return status;
+  if (!status.ok() && reply.bytes().empty()) return status;
+  if (reply.bytes().empty() && MustDiscardListing(node, cookie)) {
+    if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
+    context_.channel.InvalidateInode(node.id);
+  }
+  if (reply.bytes().empty()) {
+    context_.preloader.ObserveListing(request, node, *directory->listing,
+                                      context_.client.GetTreeReader(FetchMode::kNonBlocking));
+  }
+  context_.channel.SendReply(request, reply.bytes());
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,267 @@
+#include "worker/vfs/inode_table.h"
+
+#include <atomic>
+#include <cstring>
+
+#include "worker/fuse/request.h"
+
+namespace zenith {
+namespace {
+
+// The kernel marks an inode's attributes valid before it stores them, and stat takes no lock, so a
+// cacheable reply can expose the old attributes for an instant. Hence replies for a changed
+// directory are not cacheable until the new attributes are stored. A thread's next request proves
+// that its last reply was processed. The kernel may discard one reply in favour of a late one from
+// the old revision, so the third is the first that is safe.
+constexpr int kSettlingRequestCount = 3;
+constexpr size_t kMaxAttributeRequestCounts = 65536;
+
+}  // namespace
+
+InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision)
+    : storage_(*storage), graph_(storage) {
+  if (GetHistoryEntry(storage_.sequence).root.size == 0) storage_.history[0] = first_revision;
+}
+
+Node InodeTable::GetNode(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  const NodeRecord& record = graph_.GetRecord(id);
+  Node node;
+  node.id = id;
+  node.kind = record.kind;
+  node.key = record.key;
+  node.path = graph_.BuildPath(id);
+  node.parent_inode_number = graph_.GetRecord(record.parent_id == 0 ? id : record.parent_id).key[0];
+  node.revision_id = record.kind == NodeKind::kRevision ? id : record.revision_id;
+  node.sequence = storage_.sequence;
+  node.revision =
+      node.is_live() ? GetHistoryEntry(node.sequence) : GetStoredRevision(node.revision_id);
+  node.listing_version = record.listing_version > node.sequence ? record.previous_listing_version
+                                                                : record.listing_version;
+  node.previous_listing_version = record.previous_listing_version;
+  node.is_switching = is_caching_suspended_;
+  return node;
+}
+
+Revision InodeTable::GetLiveRevision() const {
+  const std::lock_guard lock(mutex_);
+  return GetHistoryEntry(storage_.sequence);
+}
+
+uint32_t InodeTable::GetSequence() const {
+  const std::lock_guard lock(mutex_);
+  return storage_.sequence;
+}
+
+NodeId InodeTable::FindNode(const NodeKey& key) const {
+  const std::lock_guard lock(mutex_);
+  return graph_.FindNode(key);
+}
+
+size_t InodeTable::GetNodeCount() const {
+  const std::lock_guard lock(mutex_);
+  return graph_.node_count();
+}
+
+LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind,
+                                   const NodeKey& key) {
+  const std::lock_guard lock(mutex_);
+  const bool is_cacheable = IsCacheable(parent);
+  NodeRecord initial = {};
+  initial.kind = kind;
+  initial.key = key;
+  initial.parent_id = parent.id;
+  initial.revision_id = parent.revision_id;
+  initial.listing_version = parent.is_live() ? storage_.sequence : 0;
+  const NodeId id = graph_.FindOrAddNode(initial, name);
+  if (id == 0) return {};
+  NodeRecord& record = graph_.GetRecord(id);
+  ++record.lookup_count;
+  if (parent.is_live() && is_cacheable) {
+    graph_.SetParent(id, parent.id);
+    record.is_cached = true;
+  }
+  if (kind == NodeKind::kFile) {
+    // A switch may not learn of an uncached file, so such a file cannot follow the live revision.
+    graph_.SetRevision(id, is_cacheable ? parent.revision_id : FindOrAddRevision(parent.revision));
+    return {id, is_cacheable, true};
+  }
+  if (!is_cacheable) {
+    record.is_settling = true;
+    // The plan of the running switch may predate the node, so assume that the directory changes.
+    if (is_caching_suspended_ && !record.is_cached) MarkDirectoryChanged(id);
+  }
+  return {id, is_cacheable, !record.is_settling};
+}
+
+NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
+  const std::lock_guard lock(mutex_);
+  const NodeId id = FindOrAddRevision(revision);
+  if (id != 0) ++graph_.GetRecord(id).lookup_count;
+  return id;
+}
+
+bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key) {
+  if (!parent.is_live()) return true;
+  const std::lock_guard lock(mutex_);
+  if (!IsCacheable(parent) || graph_.negative_count() >= kMaxNegativeCount) return false;
+  NodeRecord initial = {};
+  initial.kind = NodeKind::kNegative;
+  initial.key = key;
+  initial.parent_id = parent.id;
+  const NodeId id = graph_.FindOrAddNode(initial, name);
+  if (id != 0) graph_.GetRecord(id).is_cached = true;
+  return id != 0;
+}
+
+bool InodeTable::RetainNode(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  NodeRecord& record = graph_.GetRecord(id);
+  if (record.kind == NodeKind::kFree || record.lookup_count == 0) return false;
+  ++record.lookup_count;
+  return true;
+}
+
+void InodeTable::ForgetLookups(NodeId id, uint64_t lookup_count) {
+  const std::lock_guard lock(mutex_);
+  NodeRecord& record = graph_.GetRecord(id);
+  record.lookup_count -= std::min(lookup_count, record.lookup_count);
+  if (record.lookup_count > 0) return;
+  // The dentries of the inode and of its children are gone with it.
+  record.is_cached = false;
+  for (const NodeId child_id : graph_.ListChildren(id)) {
+    if (graph_.GetRecord(child_id).kind != NodeKind::kNegative) continue;
+    graph_.GetRecord(child_id).is_cached = false;
+    graph_.FreeIfUnused(child_id);
+  }
+  graph_.FreeIfUnused(id);
+}
+
+bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
+  if (node.kind == NodeKind::kFile || !node.is_live()) return true;
+  const std::lock_guard lock(mutex_);
+  if (!IsCacheable(node)) return false;
+  NodeRecord& record = graph_.GetRecord(node.id);
+  if (!record.is_settling) return true;
+  if (attribute_request_counts_.size() >= kMaxAttributeRequestCounts)
+    attribute_request_counts_.clear();
+  record.is_settling = ++attribute_request_counts_[{node.id, thread_id}] < kSettlingRequestCount;
+  return !record.is_settling;
+}
+
+std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t version,
+                                                        uint32_t version_mask) const {
+  const std::lock_guard lock(mutex_);
+  const NodeRecord& record = graph_.GetRecord(id);
+  uint32_t age = (storage_.sequence - version) & version_mask;
+  if (version == (record.listing_version & version_mask)) {
+    age = 0;
+  } else if (version == (record.previous_listing_version & version_mask)) {
+    age = storage_.sequence - (record.listing_version - 1);
+  }
+  // The oldest entry of the history is the one that the next switch overwrites.
+  if (age >= NodeStorage::kHistorySize - 1 || age > storage_.sequence) return std::nullopt;
+  return GetHistoryEntry(storage_.sequence - age);
+}
+
+std::vector<Revision> InodeTable::ListRevisions() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Revision> revisions;
+  for (const NodeId id : graph_.ListNodes(NodeKind::kRevision))
+    revisions.push_back(GetStoredRevision(id));
+  return revisions;
+}
+
+void InodeTable::SetFileRevision(NodeId id, const Revision& revision) {
+  const std::lock_guard lock(mutex_);
+  if (const NodeId revision_id = FindOrAddRevision(revision)) graph_.SetRevision(id, revision_id);
+}
+
+void InodeTable::BeginSwitch() {
+  const std::lock_guard lock(mutex_);
+  graph_.SetFreesDeferred(true);
+}
+
+std::vector<KnownChild> InodeTable::ListChildren(NodeId directory_id) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<KnownChild> children;
+  for (const NodeId id : graph_.ListChildren(directory_id)) children.push_back(GetKnownChild(id));
+  return children;
+}
+
+std::vector<std::pair<NodeId, KnownChild>> InodeTable::ListExcessNegatives() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::pair<NodeId, KnownChild>> negatives;
+  if (graph_.negative_count() < kMaxNegativeCount / 2) return negatives;
+  for (const NodeId id : graph_.ListNodes(NodeKind::kNegative)) {
+    negatives.emplace_back(graph_.GetRecord(id).parent_id, GetKnownChild(id));
+  }
+  return negatives;
+}
+
+void InodeTable::SuspendCaching() {
+  const std::lock_guard lock(mutex_);
+  is_caching_suspended_ = true;
+}
+
+void InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
+                              std::span<const NodeId> changed_directory_ids) {
+  const std::lock_guard lock(mutex_);
+  const NodeId old_revision_id = FindOrAddRevision(GetHistoryEntry(storage_.sequence));
+  for (const NodeId id : invalidated_ids) {
+    NodeRecord& record = graph_.GetRecord(id);
+    if (record.kind == NodeKind::kFile && record.revision_id == 0)
+      graph_.SetRevision(id, old_revision_id);
+    std::atomic_ref(record.is_cached).store(false, std::memory_order_release);
+    graph_.FreeIfUnused(id);
+  }
+  graph_.FreeIfUnused(old_revision_id);
+  for (const NodeId id : changed_directory_ids) MarkDirectoryChanged(id);
+  attribute_request_counts_.clear();
+  const uint32_t next_sequence = storage_.sequence + 1;
+  storage_.history[next_sequence % NodeStorage::kHistorySize] = next;
+  std::atomic_ref(storage_.sequence).store(next_sequence, std::memory_order_release);
+  is_caching_suspended_ = false;
+}
+
+void InodeTable::EndSwitch() {
+  const std::lock_guard lock(mutex_);
+  is_caching_suspended_ = false;
+  graph_.SetFreesDeferred(false);
+}
+
+const Revision& InodeTable::GetHistoryEntry(uint32_t sequence) const {
+  return storage_.history[sequence % NodeStorage::kHistorySize];
+}
+
+Revision InodeTable::GetStoredRevision(NodeId revision_id) const {
+  Revision revision;
+  std::memcpy(&revision, graph_.GetRecord(revision_id).name().data(), sizeof(revision));
+  return revision;
+}
+
+NodeId InodeTable::FindOrAddRevision(const Revision& revision) {
+  NodeRecord initial = {};
+  initial.kind = NodeKind::kRevision;
+  initial.key = {MixBits(revision.number + 1), revision.root.hash.GetPrefix()};
+  return graph_.FindOrAddNode(initial, GetStructureBytes(revision));
+}
+
+bool InodeTable::IsCacheable(const Node& node) const {
+  return !node.is_live() || (!is_caching_suspended_ && node.sequence == storage_.sequence);
+}
+
+KnownChild InodeTable::GetKnownChild(NodeId id) const {
+  const NodeRecord& record = graph_.GetRecord(id);
+  return {id, record.kind, record.key, std::string(record.name()), record.is_cached};
+}
+
+void InodeTable::MarkDirectoryChanged(NodeId id) {
+  NodeRecord& record = graph_.GetRecord(id);
+  record.is_settling = true;
+  if (record.listing_version > storage_.sequence) return;
+  record.previous_listing_version = record.listing_version;
+  std::atomic_ref(record.listing_version).store(storage_.sequence + 1, std::memory_order_release);
+}
+
+}  // namespace zenith

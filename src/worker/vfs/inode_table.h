@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "worker/vfs/node_graph.h"
+
+namespace zenith {
+
+// The state of a node at one instant, which is the instant that a request's answer describes.
+struct Node {
+  NodeId id = 0;
+  NodeKind kind = NodeKind::kFree;
+  NodeKey key = {};
+  std::string path;  // From the root of its tree, without a leading slash.
+  uint64_t parent_inode_number = 0;
+  Revision revision;       // The revision to read it from.
+  NodeId revision_id = 0;  // 0 if it follows the live revision.
+  uint32_t sequence = 0;   // The number of switches so far.
+  uint32_t listing_version = 0;
+  uint32_t previous_listing_version = 0;
+  bool is_switching = false;
+
+  bool is_live() const { return revision_id == 0; }
+};
+
+// A name in a live directory that the kernel may know.
+struct KnownChild {
+  NodeId id;
+  NodeKind kind;
+  NodeKey key;
+  std::string name;
+  bool is_cached;
+};
+
+// The outcome of a lookup: its node, and which parts of the reply the kernel may keep for good.
+struct LookupResult {
+  NodeId id = 0;
+  bool may_cache_entry = false;
+  bool may_cache_attributes = false;
+};
+
+// Records what the kernel knows of the mount: every inode, and every name that it caches as absent
+// from the live tree. Because a reply may be cached only after it is recorded here, a switch can
+// find all that it has to invalidate. The records are in shared memory and survive the process.
+// Thread-safe. Node IDs must be ones that the kernel or a running switch still holds.
+class InodeTable {
+ public:
+  // Beyond this many recorded absent names, further ones are not cached.
+  static constexpr size_t kMaxNegativeCount = 1 << 18;
+
+  // `first_revision` becomes the live one if `storage` is empty.
+  InodeTable(NodeStorage* storage, const Revision& first_revision);
+
+  Node GetNode(NodeId id) const;
+  Revision GetLiveRevision() const;
+  uint32_t GetSequence() const;
+  // Returns 0 if there is no such node.
+  NodeId FindNode(const NodeKey& key) const;
+  size_t GetNodeCount() const;
+
+  // Counts one lookup of the child `name`. The ID is 0 if the table is full.
+  LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
+                         const NodeKey& key);
+  // Counts one lookup of the root of a pinned tree.
+  NodeId AddRevisionLookup(const Revision& revision);
+  // Returns true if the kernel may cache the absence of the child `name`.
+  bool AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key);
+  // Counts one more lookup of `id`, which may be free. Returns false if the kernel holds none.
+  bool RetainNode(NodeId id);
+  void ForgetLookups(NodeId id, uint64_t lookup_count);
+
+  // Returns true if the kernel may cache the attributes of `node` that are sent to `thread_id`.
+  bool RecordAttributeRequest(const Node& node, uint32_t thread_id);
+
+  // Returns the revision in which live directory `id` had the listing of version `version`,
+  // compared under `version_mask`, or nullopt if that is too many switches ago.
+  std::optional<Revision> FindListingRevision(NodeId id, uint32_t version,
+                                              uint32_t version_mask) const;
+
+  // Returns the revisions that nodes are read from, other than the live one.
+  std::vector<Revision> ListRevisions() const;
+  // Makes file `id` read from `revision`, which must hold the same file.
+  void SetFileRevision(NodeId id, const Revision& revision);
+
+  // The steps of a switch, in order; one switch at a time. EndSwitch may follow any step.
+  //
+  // From BeginSwitch on, no node ID is reused.
+  void BeginSwitch();
+  std::vector<KnownChild> ListChildren(NodeId directory_id) const;
+  // Returns the parent and the child for all absent names if the table is half full of them.
+  std::vector<std::pair<NodeId, KnownChild>> ListExcessNegatives() const;
+  // From here on, no reply about the live tree may be cached.
+  void SuspendCaching();
+  // Makes `next` the live revision. The kernel must have dropped the dentries of
+  // `invalidated_ids`, and the attributes and listings of `changed_directory_ids`.
+  void CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
+                    std::span<const NodeId> changed_directory_ids);
+  void EndSwitch();
+
+ private:
+  // These require mutex_.
+  const Revision& GetHistoryEntry(uint32_t sequence) const;
+  Revision GetStoredRevision(NodeId revision_id) const;
+  NodeId FindOrAddRevision(const Revision& revision);
+  bool IsCacheable(const Node& node) const;
+  KnownChild GetKnownChild(NodeId id) const;
+  void MarkDirectoryChanged(NodeId id);
+
+  mutable std::mutex mutex_;  // Guards every member below.
+  NodeStorage& storage_;
+  NodeGraph graph_;
+  bool is_caching_suspended_ = false;
+  // By directory and thread, the GETATTR requests for settling directories since the last switch.
+  absl::flat_hash_map<std::pair<NodeId, uint32_t>, int> attribute_request_counts_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,149 @@
+#include "worker/vfs/inode_table.h"
+
+#include <sys/wait.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "base/testing/status_matchers.h"
+#include "worker/daemon/shared_state.h"
+#include "worker/vfs/tree_view.h"
+
+namespace zenith {
+namespace {
+
+Revision MakeRevision(uint64_t number) {
+  return {.number = number, .root = MakeObjectRef(std::to_string(number))};
+}
+
+LookupResult AddChild(InodeTable& table, NodeId parent_id, const std::string& name, NodeKind kind) {
+  const Node parent = table.GetNode(parent_id);
+  return table.AddLookup(parent, name, kind,
+                         ComputeDirectoryKey(JoinPath(parent.path, name), {}, /*is_live=*/true));
+}
+
+void RunSwitch(InodeTable& table, const std::vector<NodeId>& invalidated_ids,
+               const std::vector<NodeId>& directory_ids) {
+  table.BeginSwitch();
+  table.SuspendCaching();
+  table.CommitSwitch(MakeRevision(table.GetLiveRevision().number + 1), invalidated_ids,
+                     directory_ids);
+  table.EndSwitch();
+}
+
+class InodeTableTest : public testing::Test {
+ protected:
+  InodeTable OpenTable() { return {&state_file_.state().nodes, MakeRevision(1)}; }
+
+  SharedStateFile state_file_ = SharedStateFile::Create().value();
+};
+
+TEST_F(InodeTableTest, NodeLivesUntilItsLookupsAndChildrenAreForgotten) {
+  InodeTable table = OpenTable();
+  const NodeId directory_id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;
+  const NodeId file_id = AddChild(table, directory_id, "f", NodeKind::kFile).id;
+  EXPECT_EQ(AddChild(table, directory_id, "f", NodeKind::kFile).id, file_id);
+  EXPECT_TRUE(table.AddNegativeLookup(table.GetNode(directory_id), "absent",
+                                      ComputeNegativeKey("d/absent")));
+  EXPECT_EQ(table.GetNodeCount(), 4);
+  table.ForgetLookups(directory_id, 1);
+  table.ForgetLookups(file_id, 1);
+  EXPECT_EQ(table.GetNode(file_id).path, "d/f");
+  table.ForgetLookups(file_id, 1);
+  EXPECT_EQ(table.GetNodeCount(), 1);
+}
+
+TEST_F(InodeTableTest, InvalidatedFileKeepsItsRevisionAndOthersFollow) {
+  InodeTable table = OpenTable();
+  const NodeId changed_id = AddChild(table, kRootNodeId, "changed", NodeKind::kFile).id;
+  const NodeId same_id = AddChild(table, kRootNodeId, "same", NodeKind::kFile).id;
+  RunSwitch(table, {changed_id}, {kRootNodeId});
+  EXPECT_EQ(table.GetNode(changed_id).revision, MakeRevision(1));
+  EXPECT_EQ(table.GetNode(same_id).revision, MakeRevision(2));
+}
+
+TEST_F(InodeTableTest, LookupThatBeganBeforeSwitchIsNotCacheable) {
+  InodeTable table = OpenTable();
+  const Node old_root = table.GetNode(kRootNodeId);
+  RunSwitch(table, {}, {kRootNodeId});
+  const LookupResult result = table.AddLookup(old_root, "f", NodeKind::kFile, {7, 7});
+  EXPECT_FALSE(result.may_cache_entry);
+  EXPECT_EQ(table.GetNode(result.id).revision, MakeRevision(1));
+  EXPECT_FALSE(table.AddNegativeLookup(old_root, "absent", {8, 8}));
+}
+
+TEST_F(InodeTableTest, ChangedDirectoryIsCacheableFromOneThreadsThirdRequest) {
+  InodeTable table = OpenTable();
+  RunSwitch(table, {}, {kRootNodeId});
+  const Node root = table.GetNode(kRootNodeId);
+  for (const uint32_t thread_id : {1, 2, 3, 4, 1, 2})
+    EXPECT_FALSE(table.RecordAttributeRequest(root, thread_id));
+  EXPECT_TRUE(table.RecordAttributeRequest(root, 1));
+  EXPECT_TRUE(table.RecordAttributeRequest(root, 5));
+}
+
+TEST_F(InodeTableTest, PreviousListingIsFoundHoweverOldItIs) {
+  InodeTable table = OpenTable();
+  const NodeId id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;
+  for (size_t count = 0; count < 2 * NodeStorage::kHistorySize; ++count) RunSwitch(table, {}, {});
+  const Revision last_unchanged = table.GetLiveRevision();
+  RunSwitch(table, {}, {id});
+  EXPECT_EQ(table.FindListingRevision(id, 0, 0xffff), last_unchanged);
+  EXPECT_EQ(table.FindListingRevision(id, 5, 0xffff), std::nullopt);
+}
+
+TEST_F(InodeTableTest, AbsentNamesAreBoundedAndReclaimed) {
+  InodeTable table = OpenTable();
+  const Node root = table.GetNode(kRootNodeId);
+  for (uint64_t index = 0; index < InodeTable::kMaxNegativeCount; ++index) {
+    ASSERT_TRUE(table.AddNegativeLookup(root, "name", {MixBits(index + 9), 1}));
+  }
+  EXPECT_FALSE(table.AddNegativeLookup(root, "name", {2, 2}));
+  std::vector<NodeId> ids;
+  for (const auto& [parent_id, child] : table.ListExcessNegatives()) ids.push_back(child.id);
+  RunSwitch(table, ids, {});
+  EXPECT_EQ(table.GetNodeCount(), 1);
+}
+
+[[noreturn]] void ChurnTable(InodeTable table, NodeId directory_id, uint32_t seed) {
+  std::mt19937 random(seed);
+  while (true) {
+    const NodeId child_id =
+        AddChild(table, directory_id, std::string(1 + random() % 40, 'c'), NodeKind::kDirectory).id;
+    const NodeId file_id = AddChild(table, child_id, std::to_string(random()), NodeKind::kFile).id;
+    if (random() % 4 == 0) RunSwitch(table, {file_id}, {child_id});
+    table.ForgetLookups(child_id, 1);
+    table.ForgetLookups(file_id, 1);
+  }
+}
+
+TEST_F(InodeTableTest, SurvivesKillAtAnyInstruction) {
+  NodeId directory_id = 0;
+  NodeId file_id = 0;
+  {
+    InodeTable table = OpenTable();
+    directory_id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;
+    file_id = AddChild(table, directory_id, "held", NodeKind::kFile).id;
+    RunSwitch(table, {file_id}, {});
+  }
+  for (uint32_t round = 1; round <= 300; ++round) {
+    const pid_t pid = fork();
+    ASSERT_GE(pid, 0);
+    if (pid == 0) ChurnTable(OpenTable(), directory_id, round);
+    std::this_thread::sleep_for(std::chrono::microseconds(500 + round * 7));
+    kill(pid, SIGKILL);
+    int wait_status = 0;
+    waitpid(pid, &wait_status, 0);
+    ASSERT_EQ(WTERMSIG(wait_status), SIGKILL);
+    const InodeTable table = OpenTable();
+    ASSERT_EQ(table.GetNode(file_id).path, "d/held");
+    ASSERT_EQ(table.GetNode(file_id).revision, MakeRevision(1));
+    ASSERT_EQ(table.GetLiveRevision(), MakeRevision(table.GetSequence() + 1));
+    // A kill leaks at most a directory, a file and a revision.
+    ASSERT_LE(table.GetNodeCount(), 4 + 3 * round);
+  }
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,144 @@
+#include "worker/vfs/node_graph.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <utility>
+
+namespace zenith {
+
+NodeGraph::NodeGraph(NodeStorage* storage)
+    : allocator_(storage), ids_by_key_(0, KeyTraits{&allocator_}, KeyTraits{&allocator_}) {
+  if (allocator_.GetRecord(kRootNodeId).kind == NodeKind::kFree) {
+    NodeRecord root = {};
+    root.kind = NodeKind::kDirectory;
+    root.lookup_count = 1;
+    root.key = {kRootNodeId, 0};
+    allocator_.AllocateRecord(root, "");
+  }
+  const std::vector<NodeId> ids = allocator_.ListRecords();
+  for (const NodeId id : ids) {
+    GetRecord(id).reference_count = 0;
+    GetRecord(id).first_child_id = 0;
+  }
+  ids_by_key_.reserve(ids.size());
+  for (const NodeId id : ids) IndexNode(id);
+  for (const NodeId id : ids) FreeIfUnused(id);
+}
+
+std::string NodeGraph::BuildPath(NodeId id) const {
+  absl::InlinedVector<std::string_view, 16> names;
+  size_t size = 0;
+  for (; GetRecord(id).parent_id != 0; id = GetRecord(id).parent_id) {
+    size += names.emplace_back(GetRecord(id).name()).size() + 1;
+  }
+  std::string path;
+  path.reserve(size);
+  for (auto name = names.rbegin(); name != names.rend(); ++name) {
+    if (!path.empty()) path += '/';
+    path += *name;
+  }
+  return path;
+}
+
+std::vector<NodeId> NodeGraph::ListChildren(NodeId id) const {
+  std::vector<NodeId> child_ids;
+  for (id = GetRecord(id).first_child_id; id != 0; id = GetRecord(id).next_sibling_id) {
+    child_ids.push_back(id);
+  }
+  return child_ids;
+}
+
+std::vector<NodeId> NodeGraph::ListNodes(NodeKind kind) const {
+  std::vector<NodeId> ids = allocator_.ListRecords();
+  std::erase_if(ids, [&](NodeId id) { return GetRecord(id).kind != kind; });
+  return ids;
+}
+
+NodeId NodeGraph::FindNode(const NodeKey& key) const {
+  const auto found = ids_by_key_.find(key);
+  return found == ids_by_key_.end() ? 0 : *found;
+}
+
+NodeId NodeGraph::FindOrAddNode(const NodeRecord& record, std::string_view name) {
+  if (const NodeId id = FindNode(record.key)) return id;
+  const NodeId id = allocator_.AllocateRecord(record, name);
+  if (id != 0) IndexNode(id);
+  return id;
+}
+
+void NodeGraph::SetParent(NodeId id, NodeId parent_id) {
+  if (GetRecord(id).parent_id == parent_id) return;
+  DetachFromParent(id);
+  const NodeId old_parent_id = std::exchange(GetRecord(id).parent_id, parent_id);
+  AttachToParent(id);
+  FreeIfUnused(old_parent_id);
+}
+
+void NodeGraph::SetRevision(NodeId id, NodeId revision_id) {
+  if (revision_id != 0) ++GetRecord(revision_id).reference_count;
+  const NodeId old_revision_id = std::exchange(GetRecord(id).revision_id, revision_id);
+  if (old_revision_id == 0) return;
+  --GetRecord(old_revision_id).reference_count;
+  FreeIfUnused(old_revision_id);
+}
+
+void NodeGraph::FreeIfUnused(NodeId id) {
+  absl::InlinedVector<NodeId, 8> candidate_ids = {id};
+  while (!candidate_ids.empty()) {
+    id = candidate_ids.back();
+    candidate_ids.pop_back();
+    const NodeRecord& record = GetRecord(id);
+    if (id <= kRootNodeId || record.kind == NodeKind::kFree) continue;
+    if (record.lookup_count > 0 || record.reference_count > 0) continue;
+    // The kernel counts no lookups of absent names.
+    if (record.kind == NodeKind::kNegative && record.is_cached) continue;
+    if (frees_deferred_) {
+      deferred_ids_.insert(id);
+      continue;
+    }
+    if (record.kind == NodeKind::kNegative) --negative_count_;
+    ids_by_key_.erase(id);
+    DetachFromParent(id);
+    if (record.revision_id != 0) --GetRecord(record.revision_id).reference_count;
+    candidate_ids.push_back(record.parent_id);
+    candidate_ids.push_back(record.revision_id);
+    allocator_.FreeRecord(id);
+  }
+}
+
+void NodeGraph::SetFreesDeferred(bool deferred) {
+  frees_deferred_ = deferred;
+  if (deferred) return;
+  for (const NodeId id : std::exchange(deferred_ids_, {})) FreeIfUnused(id);
+}
+
+void NodeGraph::IndexNode(NodeId id) {
+  const NodeRecord& record = GetRecord(id);
+  ids_by_key_.insert(id);
+  AttachToParent(id);
+  if (record.revision_id != 0) ++GetRecord(record.revision_id).reference_count;
+  if (record.kind == NodeKind::kNegative) ++negative_count_;
+}
+
+void NodeGraph::AttachToParent(NodeId id) {
+  NodeRecord& record = GetRecord(id);
+  if (record.parent_id == 0) return;
+  NodeRecord& parent = GetRecord(record.parent_id);
+  ++parent.reference_count;
+  record.previous_sibling_id = 0;
+  record.next_sibling_id = std::exchange(parent.first_child_id, id);
+  if (record.next_sibling_id != 0) GetRecord(record.next_sibling_id).previous_sibling_id = id;
+}
+
+void NodeGraph::DetachFromParent(NodeId id) {
+  const NodeRecord& record = GetRecord(id);
+  if (record.parent_id == 0) return;
+  NodeRecord& parent = GetRecord(record.parent_id);
+  --parent.reference_count;
+  const NodeId next_id = record.next_sibling_id;
+  const NodeId previous_id = record.previous_sibling_id;
+  (previous_id == 0 ? parent.first_child_id : GetRecord(previous_id).next_sibling_id) = next_id;
+  if (next_id != 0) GetRecord(next_id).previous_sibling_id = previous_id;
+}
+
+}  // namespace zenith

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "worker/vfs/node_storage.h"
+
+namespace zenith {
+
+// The records of a NodeStorage, indexed by key and by parent. A record lives while the kernel or
+// another record refers to it. Costs about 90 bytes per node. Not thread-safe.
+class NodeGraph {
+ public:
+  // Rebuilds the indexes of the records that `storage` holds, and creates the root if it is absent.
+  explicit NodeGraph(NodeStorage* storage);
+
+  NodeRecord& GetRecord(NodeId id) const { return allocator_.GetRecord(id); }
+  // Returns the path from the root of the node's tree, without a leading slash.
+  std::string BuildPath(NodeId id) const;
+  std::vector<NodeId> ListChildren(NodeId id) const;
+  std::vector<NodeId> ListNodes(NodeKind kind) const;
+
+  // Returns 0 if there is no such node.
+  NodeId FindNode(const NodeKey& key) const;
+  // Returns the node with the key of `record`, which is added if there is none. Returns 0 if the
+  // storage is full.
+  NodeId FindOrAddNode(const NodeRecord& record, std::string_view name);
+  void SetParent(NodeId id, NodeId parent_id);
+  void SetRevision(NodeId id, NodeId revision_id);
+
+  // Frees the node if nothing refers to it, and then the nodes that only it referred to.
+  void FreeIfUnused(NodeId id);
+  // While frees are deferred, no node ID changes its meaning.
+  void SetFreesDeferred(bool deferred);
+
+  size_t node_count() const { return ids_by_key_.size(); }
+  size_t negative_count() const { return negative_count_; }
+
+ private:
+  // Hashes and compares node IDs by the keys of their records.
+  struct KeyTraits {
+    using is_transparent = void;
+    const NodeKey& GetKey(NodeId id) const { return allocator->GetRecord(id).key; }
+    static const NodeKey& GetKey(const NodeKey& key) { return key; }
+    size_t operator()(const auto& node) const { return GetKey(node)[0]; }
+    bool operator()(const auto& left, const auto& right) const {
+      return GetKey(left) == GetKey(right);
+    }
+    const NodeAllocator* allocator;
+  };
+
+  void IndexNode(NodeId id);
+  void AttachToParent(NodeId id);
+  void DetachFromParent(NodeId id);
+
+  NodeAllocator allocator_;
+  absl::flat_hash_set<NodeId, KeyTraits, KeyTraits> ids_by_key_;
+  size_t negative_count_ = 0;
+  bool frees_deferred_ = false;
+  absl::flat_hash_set<NodeId> deferred_ids_;
+};
+
+}  // namespace zenith

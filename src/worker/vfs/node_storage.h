@@ -1,0 +1,88 @@
+// The inode table's part of the shared state. Changing a structure in this file requires a new
+// kSharedStateVersion.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "worker/client.h"
+
+namespace zenith {
+
+// The FUSE node ID, which is the offset of the node's record in 8-byte words. 0 is no node.
+using NodeId = uint32_t;
+inline constexpr NodeId kRootNodeId = 1;
+
+// A digest of what makes an inode distinct; its first word is the inode number that users see.
+using NodeKey = std::array<uint64_t, 2>;
+
+static_assert(std::is_trivially_copyable_v<Revision> && sizeof(Revision) == 56,
+              "Revision is part of the layout that kSharedStateVersion names");
+
+enum class NodeKind : uint8_t {
+  kFree,
+  kDirectory,
+  kFile,      // A regular file or a symbolic link. Immutable, and shared between revisions.
+  kNegative,  // A name that the kernel has cached as absent from a live directory.
+  kRevision,  // The root of a pinned tree. Its name holds the bytes of a Revision.
+};
+
+// Followed by `name_size` bytes of name. Each field is updated by a single store, and every state
+// between two stores is valid, so a kill at any instruction leaves a usable table.
+struct NodeRecord {
+  uint8_t word_count;
+  NodeKind kind;
+  uint8_t name_size;
+  bool is_cached;    // The kernel may hold a dentry for it in the live tree that never expires.
+  bool is_settling;  // A live directory whose old attributes may still be in the kernel's inode.
+  NodeId parent_id;
+  NodeId revision_id;  // The kRevision node that it is read from, or 0 for the live revision.
+  // The switch sequence numbers since which a live directory has had its last two listings.
+  uint32_t listing_version;
+  uint32_t previous_listing_version;
+  // Derived from the fields above, and rebuilt by each worker.
+  uint32_t reference_count;
+  NodeId first_child_id;
+  NodeId next_sibling_id;
+  NodeId previous_sibling_id;
+  uint64_t lookup_count;
+  NodeKey key;
+
+  std::string_view name() const { return {reinterpret_cast<const char*>(this + 1), name_size}; }
+};
+
+struct NodeStorage {
+  static constexpr size_t kHistorySize = 1024;
+  static constexpr size_t kMaxWordCount = size_t{1} << 29;
+
+  // Counts the switches; storing it is the switch. Indexes `history` modulo kHistorySize.
+  uint32_t sequence;
+  uint32_t end_id;
+  std::array<Revision, kHistorySize> history;
+  std::array<uint64_t, kMaxWordCount> words;
+};
+
+// Allocates records in a NodeStorage, with one free list per record size. Not thread-safe.
+class NodeAllocator {
+ public:
+  // Adopts the records that `storage` already holds.
+  explicit NodeAllocator(NodeStorage* storage);
+
+  NodeRecord& GetRecord(NodeId id) const {
+    return *reinterpret_cast<NodeRecord*>(&storage_.words[id]);
+  }
+  // Returns the IDs of all records in use.
+  std::vector<NodeId> ListRecords() const;
+  // Stores a copy of `record` and `name` (at most 255 bytes). Returns 0 if the storage is full.
+  NodeId AllocateRecord(NodeRecord record, std::string_view name);
+  void FreeRecord(NodeId id);
+
+ private:
+  NodeStorage& storage_;
+  std::array<std::vector<NodeId>, (sizeof(NodeRecord) + 256) / 8 + 1> free_ids_by_word_count_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,67 @@
+#include "worker/vfs/revision_switcher.h"
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "worker/vfs/switch_plan.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxCatalogFetchThreads = 16;
+
+}  // namespace
+
+Status RevisionSwitcher::SwitchTo(const Revision& next) {
+  Status status;
+  RunExclusively([&] {
+    const Revision live = context_.table.GetLiveRevision();
+    if (context_.client.IsRevisionVoided(live)) {
+      status = FailedPreconditionError(
+          "a key revocation has voided revision {}; unmount and mount again", live.number);
+    } else if (next.number > live.number) {
+      status = AddContext(RunSwitch(live, next), fmt::format("cannot switch from revision {} to {}",
+                                                             live.number, next.number));
+      gate_.EndSwitch();
+    }
+    if (!status.ok())
+      GetCounter("zenith_mount_switch_failures_total", "Switches that failed.").Increment();
+    const std::lock_guard lock(outcome_mutex_);
+    if (!status.ok() && status != last_outcome_) LogError("{}", status);
+    last_outcome_ = status;
+  });
+  return status;
+}
+
+void RevisionSwitcher::RunExclusively(const std::function<void()>& function) {
+  const std::lock_guard lock(switch_mutex_);
+  context_.table.BeginSwitch();
+  function();
+  context_.table.EndSwitch();
+}
+
+Status RevisionSwitcher::GetLastOutcome() const {
+  const std::lock_guard lock(outcome_mutex_);
+  return last_outcome_;
+}
+
+Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next) {
+  const MonotonicTime start_time = GetMonotonicTime();
+  // This plan only fetches the catalogs, so that caching is not suspended for a network round trip.
+  ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, kMaxCatalogFetchThreads).status());
+  gate_.BeginSwitch(next);
+  context_.table.SuspendCaching();
+  ZENITH_ASSIGN_OR_RETURN(const SwitchPlan plan, PlanSwitch(context_, next, /*max_threads=*/1));
+  ZENITH_RETURN_IF_ERROR(context_.channel.ApplyInvalidations(plan.batch));
+  gate_.DrainWalks(plan.changed_links);
+  context_.table.CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids);
+
+  const double seconds = ToSeconds(GetMonotonicTime() - start_time);
+  GetLatencyHistogram("zenith_mount_switch_seconds", "Duration of the switches of the live tree.")
+      .Observe(seconds);
+  LogInfo("switched from revision {} to {} in {:.3f} s; invalidated {} names in {} directories",
+          live.number, next.number, seconds, plan.invalidated_ids.size(),
+          plan.changed_directory_ids.size());
+  return OkStatus();
+}
+
+}  // namespace zenith

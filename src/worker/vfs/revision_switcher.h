@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+
+#include "worker/vfs/link_gate.h"
+#include "worker/vfs/mount_context.h"
+
+namespace zenith {
+
+// Moves the live tree to a newer revision, atomically for every lookup, listing and open file.
+//
+// First, replies stop being cacheable and the kernel forgets all that differs, while every answer
+// still comes from the old revision. Then one store changes the revision. A failure or a crash
+// before that store leaves the old revision in place. Thread-safe; switches run one at a time.
+class RevisionSwitcher {
+ public:
+  RevisionSwitcher(MountContext* context, LinkGate* gate) : context_(*context), gate_(*gate) {}
+
+  // Does nothing unless `next` is newer than the live revision. Waits for lookups and listings in
+  // progress, so it must not be called while answering one.
+  Status SwitchTo(const Revision& next);
+
+  // Runs `function` while no switch is running and no node ID is reused.
+  void RunExclusively(const std::function<void()>& function);
+
+  // Returns the outcome of the last switch that was attempted.
+  Status GetLastOutcome() const;
+
+ private:
+  Status RunSwitch(const Revision& live, const Revision& next);
+
+  MountContext& context_;
+  LinkGate& gate_;
+  std::mutex switch_mutex_;
+  mutable std::mutex outcome_mutex_;
+  Status last_outcome_;  // Guarded by outcome_mutex_.
+};
+
+}  // namespace zenith

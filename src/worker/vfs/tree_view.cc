@@ -1,0 +1,107 @@
+#include "worker/vfs/tree_view.h"
+
+#include <cstring>
+
+#include "base/byte_stream.h"
+
+namespace zenith {
+namespace {
+
+ByteWriter StartKey(NodeKind kind, std::string_view path) {
+  ByteWriter writer;
+  writer.WriteVarint(static_cast<uint64_t>(kind));
+  writer.WriteString(path);
+  return writer;
+}
+
+NodeKey FinishKey(const ByteWriter& writer) {
+  NodeKey key;
+  std::memcpy(key.data(), ComputeHash(writer.bytes()).bytes.data(), sizeof(key));
+  return key;
+}
+
+}  // namespace
+
+StatusOr<EntryPtr> TreeView::FindEntry(std::string_view path) const {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, WalkPath(path));
+  return path.empty() ? std::move(entry) : nullptr;
+}
+
+StatusOr<EntryPtr> TreeView::FindDirectoryOrObstacle(std::string_view path) const {
+  return WalkPath(path);
+}
+
+StatusOr<EntryPtr> TreeView::WalkPath(std::string_view& path) const {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LoadRoot(revision_.root));
+  const char* const start = path.data();
+  std::string_view directory_path;
+  while (!path.empty() && entry != nullptr && entry->is_directory()) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    ZENITH_ASSIGN_OR_RETURN(entry, FindChild(directory_path, entry, name));
+    directory_path = {start, name.data() + name.size()};
+    path.remove_prefix(std::min(name.size() + 1, path.size()));
+  }
+  return entry;
+}
+
+StatusOr<EntryPtr> TreeView::FindChild(std::string_view directory_path, const EntryPtr& directory,
+                                       std::string_view name) const {
+  if (directory == nullptr) return nullptr;
+  if (directory_path.empty() && name == kReservedDirectoryPath) return MakeReservedDirectory();
+  return reader_.LookUp(*directory, name);
+}
+
+EntryPtr TreeView::MakeReservedDirectory() const {
+  const Timestamp publish_time = {.seconds = revision_.publish_unix_seconds};
+  const std::string content = FormatRevisionFile(revision_);
+  std::vector<Entry> children(1);
+  children[0].name = "revision";
+  children[0].mode = 0444;
+  children[0].mtime = publish_time;
+  children[0].size = content.size();
+  children[0].content_hash = ComputeHash(content);
+  if (is_live_) children.push_back(MakeDirectoryEntry("revisions"));
+  Entry directory = MakeDirectoryEntry(std::string(kReservedDirectoryPath), publish_time);
+  directory.listing = Listing::FromEntries(std::move(children));
+  return std::make_shared<const Entry>(std::move(directory));
+}
+
+std::string JoinPath(std::string_view directory_path, std::string_view name) {
+  std::string path;
+  path.reserve(directory_path.size() + 1 + name.size());
+  if (!directory_path.empty()) path.append(directory_path).push_back('/');
+  path.append(name);
+  return path;
+}
+
+std::string FormatRevisionFile(const Revision& revision) {
+  return fmt::format("{}\n", revision.number);
+}
+
+NodeKey ComputeFileKey(std::string_view path, const Entry& entry) {
+  ByteWriter writer = StartKey(NodeKind::kFile, path);
+  for (const uint64_t field :
+       {uint64_t{entry.is_symlink()}, uint64_t{entry.mode}, uint64_t{entry.uid},
+        uint64_t{entry.gid}, static_cast<uint64_t>(entry.mtime.seconds),
+        uint64_t{entry.mtime.nanoseconds}, entry.size}) {
+    writer.WriteVarint(field);
+  }
+  writer.WriteBytes(entry.is_symlink() ? std::string_view(entry.symlink_target)
+                                       : entry.content_hash.AsBytes());
+  return FinishKey(writer);
+}
+
+NodeKey ComputeDirectoryKey(std::string_view path, const Revision& revision, bool is_live) {
+  ByteWriter writer = StartKey(NodeKind::kDirectory, path);
+  if (!is_live) {
+    writer.WriteVarint(revision.number);
+    writer.WriteHash(revision.root.hash);
+  }
+  return FinishKey(writer);
+}
+
+NodeKey ComputeNegativeKey(std::string_view path) {
+  return FinishKey(StartKey(NodeKind::kNegative, path));
+}
+
+}  // namespace zenith
