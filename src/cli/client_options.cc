@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/text.h"
 #include "cli/repository_options.h"
 
 namespace zenith {
@@ -19,8 +20,14 @@ void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trus
       .SetValueName("URL");
   command.AddFlag("--allow-direct", options.allow_direct,
                   "Contact the replicas directly when every proxy has failed");
-  command.AddOption("--timeout", options.timeout,
-                    "How long a read keeps trying while no source sends data");
+  command.AddCustomOption("--timeout", "DURATION",
+                          "How long a read waits while no source makes progress (default: 20s, and "
+                          "10m for a pinned job)",
+                          [&options](const std::string& text) -> Status {
+                            ZENITH_ASSIGN_OR_RETURN(options.timeout, ParseDuration(text));
+                            options.pinned_timeout = options.timeout;
+                            return OkStatus();
+                          });
 }
 
 void AddClientOptions(Command& command, ClientOptions& options) {

@@ -69,12 +69,12 @@ class FetcherImpl final : public Fetcher {
       : options_(std::move(options)), http_(std::move(http)) {}
   ~FetcherImpl() override { Stop(); }
 
-  void FetchObject(const ObjectRef& object, FetchPriority priority,
-                   BytesCallback callback) override {
-    Submit(object, {}, priority, std::move(callback));
+  std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
+                                         BytesCallback callback) override {
+    return StartCall(object, {}, policy, std::move(callback));
   }
-  void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks, FetchPriority priority,
-                   BytesCallback callback) override;
+  std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
+                                         FetchPolicy policy, BytesCallback callback) override;
   std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& pack,
                                                  std::span<const BlockRange> blocks) override;
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override;
@@ -104,7 +104,37 @@ class FetcherImpl final : public Fetcher {
     bool is_started = false;
   };
 
-  void Submit(const ObjectRef& object, std::vector<BlockRange> blocks, FetchPriority priority,
+  struct Call final : FetchCall, std::enable_shared_from_this<Call> {
+    void Promote(FetchPolicy policy) override {
+      if (!is_finished) fetcher->Submit(object, blocks, policy, [](const auto&) {});
+    }
+    void Cancel() override {
+      if (is_finished) return;
+      fetcher->Schedule({},
+                        [self = shared_from_this()] { self->Finish(CancelledError("cancelled")); });
+    }
+    void Finish(const StatusOr<FetchedBytes>& result) {
+      if (!is_finished.exchange(true)) std::exchange(callback, nullptr)(result);
+    }
+
+    FetcherImpl* fetcher = nullptr;
+    ObjectRef object;
+    std::vector<BlockRange> blocks;
+    BytesCallback callback;
+    std::atomic<bool> is_finished = false;
+  };
+
+  std::shared_ptr<FetchCall> StartCall(const ObjectRef& object, std::vector<BlockRange> blocks,
+                                       FetchPolicy policy, BytesCallback callback) {
+    const auto call = std::make_shared<Call>();
+    call->fetcher = this;
+    call->object = object;
+    call->blocks = blocks;
+    call->callback = std::move(callback);
+    Submit(object, std::move(blocks), policy, std::bind_front(&Call::Finish, call));
+    return call;
+  }
+  void Submit(const ObjectRef& object, std::vector<BlockRange> blocks, FetchPolicy policy,
               BytesCallback callback);
   std::deque<Key>& GetQueue(FetchPriority priority) {
     return priority == FetchPriority::kDemand ? demand_queue_ : speculative_queue_;
@@ -138,11 +168,12 @@ class FetcherImpl final : public Fetcher {
   bool is_stopped_ = false;
 };
 
-void FetcherImpl::FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
-                              FetchPriority priority, BytesCallback callback) {
+std::shared_ptr<FetchCall> FetcherImpl::FetchBlocks(const ObjectRef& pack,
+                                                    std::vector<BlockRange> blocks,
+                                                    FetchPolicy policy, BytesCallback callback) {
   ZENITH_CHECK(!blocks.empty());
   if (!selector_.IsZenithProxy(selector_.RankProxies(pack.hash).front())) blocks.clear();
-  Submit(pack, std::move(blocks), priority, std::move(callback));
+  return StartCall(pack, std::move(blocks), policy, std::move(callback));
 }
 
 std::optional<FetchedBytes> FetcherImpl::TryGetBlocksInline(const ObjectRef& pack,
@@ -182,11 +213,12 @@ void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& r
 }
 
 void FetcherImpl::Submit(const ObjectRef& object, std::vector<BlockRange> blocks,
-                         FetchPriority priority, BytesCallback callback) {
+                         FetchPolicy policy, BytesCallback callback) {
   TransferRequest request{.url_path = MakeObjectUrlPath(object.hash),
                           .key = object.hash,
                           .max_bytes = object.size,
-                          .timeout = options_.timeout};
+                          .timeout = policy.timeout.value_or(options_.timeout)};
+  const FetchPriority priority = policy.priority;
   Key key(object, 0, 0);
   if (!blocks.empty()) {
     request.range = GetCoveredRange(blocks);

@@ -11,14 +11,13 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "fetch/fetch_call.h"
 #include "fetch/fetcher_options.h"
 #include "fetch/source_selector.h"
 #include "format/object_ref.h"
 #include "http/protocol.h"
 
 namespace zenith {
-
-enum class FetchPriority { kDemand, kSpeculative };
 
 // The position of a block in its pack, and the SHA-256 of those bytes.
 struct BlockRange {
@@ -84,14 +83,15 @@ class Fetcher {
   // Calls Stop().
   virtual ~Fetcher() = default;
 
-  virtual void FetchObject(const ObjectRef& object, FetchPriority priority,
-                           BytesCallback callback) = 0;
+  virtual std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
+                                                 BytesCallback callback) = 0;
 
   // Fetches `blocks`, which are adjacent in `pack` and in ascending order. Only a Zenith proxy is
   // asked for a range; from any other source the result is the whole pack, verified by its own
   // hash.
-  virtual void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
-                           FetchPriority priority, BytesCallback callback) = 0;
+  virtual std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack,
+                                                 std::vector<BlockRange> blocks, FetchPolicy policy,
+                                                 BytesCallback callback) = 0;
 
   // A shortcut for a reader that waits anyway: makes one short attempt at FetchBlocks on the
   // calling thread, if a healthy Zenith proxy owns `pack`. After std::nullopt, call FetchBlocks.

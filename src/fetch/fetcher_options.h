@@ -22,6 +22,9 @@ struct FetcherOptions {
 
   // How long a fetch keeps trying while no source sends data.
   Duration timeout = std::chrono::seconds(20);
+  // The same for the reads of a pinned job, which has hours of work at stake. The reader passes it
+  // in FetchPolicy::timeout.
+  Duration pinned_timeout = std::chrono::minutes(10);
   // One request may take `timeout` plus the time that its size needs at this rate.
   uint64_t min_bytes_per_second = 64 << 10;
   // Further fetches wait in a queue, demand before speculation.

@@ -15,18 +15,18 @@ class PeerFetcher final : public Fetcher {
 
   ~PeerFetcher() override { PeerFetcher::Stop(); }
 
-  void FetchObject(const ObjectRef& object, FetchPriority priority,
-                   BytesCallback callback) override {
-    if (!CanUsePeers(object)) return fallback_->FetchObject(object, priority, std::move(callback));
-    StartTransfer(object, {{0, object.size, object.hash}}, priority, std::move(callback));
+  std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
+                                         BytesCallback callback) override {
+    if (!CanUsePeers(object)) return fallback_->FetchObject(object, policy, std::move(callback));
+    return StartTransfer(object, {{0, object.size, object.hash}}, policy, std::move(callback));
   }
 
-  void FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks, FetchPriority priority,
-                   BytesCallback callback) override {
+  std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
+                                         FetchPolicy policy, BytesCallback callback) override {
     if (!CanUsePeers(pack) || blocks.size() > kMaxHintsPerRequest) {
-      return fallback_->FetchBlocks(pack, std::move(blocks), priority, std::move(callback));
+      return fallback_->FetchBlocks(pack, std::move(blocks), policy, std::move(callback));
     }
-    StartTransfer(pack, std::move(blocks), priority, std::move(callback));
+    return StartTransfer(pack, std::move(blocks), policy, std::move(callback));
   }
 
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override {
@@ -58,17 +58,17 @@ class PeerFetcher final : public Fetcher {
            !health_.IsPaused(GetMonotonicTime());
   }
 
-  void StartTransfer(const ObjectRef& object, std::vector<BlockRange> blocks,
-                     FetchPriority priority, BytesCallback callback) {
+  std::shared_ptr<FetchCall> StartTransfer(const ObjectRef& object, std::vector<BlockRange> blocks,
+                                           FetchPolicy policy, BytesCallback callback) {
     ++transfer_count_;
-    std::make_shared<PeerTransfer>(
+    const auto transfer = std::make_shared<PeerTransfer>(
         PeerContext{*fallback_, *http_, *server_, health_, affinity_}, object, std::move(blocks),
-        priority,
-        [this, callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
+        policy, [this, callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
           --transfer_count_;
           callback(result);
-        })
-        ->Start();
+        });
+    transfer->Start();
+    return transfer;
   }
 
   PeerHealth health_;

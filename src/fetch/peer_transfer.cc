@@ -33,14 +33,14 @@ struct PeerMetrics {
 }  // namespace
 
 PeerTransfer::PeerTransfer(PeerContext context, const ObjectRef& object,
-                           std::vector<BlockRange> blocks, FetchPriority priority,
+                           std::vector<BlockRange> blocks, FetchPolicy policy,
                            Fetcher::BytesCallback callback)
     : context_(context),
       object_(object),
       blocks_(std::move(blocks)),
       range_(GetCoveredRange(blocks_)),
-      priority_(priority),
       callback_(std::move(callback)),
+      policy_(policy),
       missing_blocks_(blocks_) {}
 
 void PeerTransfer::Start() {
@@ -50,6 +50,18 @@ void PeerTransfer::Start() {
   if (!address || context_.health.IsAvoided(*address, now)) return StartAnnouncing();
   peer_addresses_.push_back(*std::move(address));
   SendPeerRequest(kSilenceTimeout);
+}
+
+void PeerTransfer::Promote(FetchPolicy policy) {
+  const std::lock_guard lock(mutex_);
+  policy_.Merge(policy);
+  if (const auto call = fallback_call_.lock()) call->Promote(policy);
+}
+
+void PeerTransfer::Cancel() {
+  const std::lock_guard lock(mutex_);
+  is_cancelled_ = true;
+  if (const auto call = fallback_call_.lock()) call->Cancel();
 }
 
 void PeerTransfer::StartAnnouncing() {
@@ -197,15 +209,22 @@ void PeerTransfer::FetchRemainder() {
     bytes_.replace(result->offset - range_.offset, result->bytes->size(), *result->bytes);
     FinishWithCollectedBytes();
   };
-  if (IsWholeObject() && blocks_.front().hash == object_.hash) {
-    return context_.fallback.FetchObject(object_, priority_, handle_result);
-  }
   std::vector<BlockRange> blocks = blocks_;
   std::erase_if(blocks, [this](const BlockRange& block) {
     return block.offset < missing_blocks_.front().offset ||
            block.offset > missing_blocks_.back().offset;
   });
-  context_.fallback.FetchBlocks(object_, std::move(blocks), priority_, handle_result);
+  std::unique_lock lock(mutex_);
+  const FetchPolicy policy = policy_;
+  lock.unlock();
+  const std::shared_ptr<FetchCall> call =
+      IsWholeObject() && blocks_.front().hash == object_.hash
+          ? context_.fallback.FetchObject(object_, policy, handle_result)
+          : context_.fallback.FetchBlocks(object_, std::move(blocks), policy, handle_result);
+  lock.lock();
+  fallback_call_ = call;
+  if (policy_ != policy) call->Promote(policy_);
+  if (is_cancelled_) call->Cancel();
 }
 
 void PeerTransfer::FinishWithCollectedBytes() {

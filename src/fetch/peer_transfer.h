@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -26,14 +27,17 @@ struct PeerContext {
 // the run to the proxy that owns its pack, asks the peers named in the answer one after another,
 // and finally uses the fallback. Every block is verified, and peers cost it at most kMaxPeerTime.
 // Keeps itself alive until its callback has run; its steps never overlap.
-class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
+class PeerTransfer final : public FetchCall, public std::enable_shared_from_this<PeerTransfer> {
  public:
   static constexpr std::chrono::milliseconds kMaxPeerTime{5'000};
 
   PeerTransfer(PeerContext context, const ObjectRef& object, std::vector<BlockRange> blocks,
-               FetchPriority priority, Fetcher::BytesCallback callback);
+               FetchPolicy policy, Fetcher::BytesCallback callback);
 
   void Start();
+  void Promote(FetchPolicy policy) override;
+  // Takes effect at the fallback. Until then, other workers may be waiting for these blocks.
+  void Cancel() override;
 
  private:
   void StartAnnouncing();
@@ -52,8 +56,12 @@ class PeerTransfer : public std::enable_shared_from_this<PeerTransfer> {
   const ObjectRef object_;
   const std::vector<BlockRange> blocks_;
   const ByteRange range_;
-  const FetchPriority priority_;
   const Fetcher::BytesCallback callback_;
+
+  std::mutex mutex_;  // Guards the next three members.
+  FetchPolicy policy_;
+  bool is_cancelled_ = false;
+  std::weak_ptr<FetchCall> fallback_call_;
 
   std::shared_ptr<PeerServer::Download> download_;
   MonotonicTime deadline_;                       // Of the announcement, and then of the peers.
