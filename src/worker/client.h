@@ -12,16 +12,9 @@
 #include "worker/client_options.h"
 #include "worker/content/fetch_mode.h"
 #include "worker/prefetch/preload_list.h"
+#include "worker/revision/revision.h"
 
 namespace zenith {
-
-struct Revision {
-  uint64_t number = 0;
-  ObjectRef root;  // The root catalog.
-  int64_t publish_unix_seconds = 0;
-
-  friend bool operator==(const Revision&, const Revision&) = default;
-};
 
 // Where an entry was found. It steers speculation and never affects a result.
 struct AccessContext {

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "format/object_ref.h"
+
+namespace zenith {
+
+struct Revision {
+  uint64_t number = 0;
+  ObjectRef root;  // The root catalog.
+  int64_t publish_unix_seconds = 0;
+
+  friend bool operator==(const Revision&, const Revision&) = default;
+};
+
+// One of the trees that a mount shows.
+struct MountedTree {
+  Revision revision;
+  bool is_live = true;  // Otherwise it is the pinned tree of `revision`.
+
+  friend bool operator==(const MountedTree&, const MountedTree&) = default;
+};
+
+}  // namespace zenith
