@@ -35,6 +35,8 @@ struct PrefetchStep {
   // For kRange. The range is clamped to the file and, for the page cache, extended to whole pages.
   uint64_t offset = 0;
   uint64_t length = 0;
+  // The range is looked up and fetched but not stored, so that the job's read of it is observed.
+  bool is_checkpoint = false;
 };
 
 // Steps start roughly in order. A block that several ranges of one batch share is decompressed
