@@ -41,7 +41,7 @@ void DefineProxy(Command& command) {
                          "Do not take new WAN connections through TCP slow start with padding");
   command.EnableConfigFile();
   command.AddExample(
-      "zenith proxy /var/cache/zenith-proxy --listen 0.0.0.0:3128 --allow http://replica1:8000 "
+      "zenith proxy /var/cache/zenith-proxy --listen :3128 --allow http://replica1:8000 "
       "--allow http://replica2:8000");
   command.SetAction([options] { return RunProxy(*options); });
 }

@@ -26,6 +26,12 @@ constexpr std::chrono::seconds kDrainTimeout{2};
 // The exchange whose handler runs on this thread. Its response needs no trip through the mailbox.
 thread_local const void* current_exchange = nullptr;
 
+// A socket for both address families reports an IPv4 client as an IPv4-mapped IPv6 address.
+std::string FormatClientAddress(const asio::ip::address& address) {
+  if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address.to_string();
+  return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()).to_string();
+}
+
 }  // namespace
 
 // Connects the responders of one request to its connection.
@@ -87,7 +93,7 @@ void HttpConnection::Start() {
   loop_.connections.insert(shared_from_this());
   ServerMetrics::Get().open_connections().Increment();
   error_code error;
-  client_address_ = socket_.remote_endpoint(error).address().to_string();
+  client_address_ = FormatClientAddress(socket_.remote_endpoint(error).address());
   socket_.non_blocking(true, error);
   if (error || loop_.is_stopping) return Close();
   SetState(State::kIdle);

@@ -21,7 +21,7 @@ TEST(UrlTest, RejectsWhatIsNotABaseUrl) {
 }
 
 TEST(UrlTest, ParsesListenAddresses) {
-  EXPECT_EQ(*ParseHostPort(":0"), (HostPort{"0.0.0.0", 0}));
+  EXPECT_EQ(*ParseHostPort(":0"), (HostPort{"", 0}));
   EXPECT_EQ(ParseHostPort("[::]:80")->ToString(), "[::]:80");
   for (const char* text : {"", "8000", "host", "host:", "host:65536", "::1:80", "http://host:80"}) {
     EXPECT_THAT(ParseHostPort(text), HasError(StatusCode::kInvalidArgument, "HOST:PORT")) << text;

@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
 #include <csignal>
 #include <thread>
@@ -137,6 +138,21 @@ class LoopThread {
 };
 
 // One thread accepts, so that busy loops do not delay new connections, and deals them out in turn.
+// Throws boost::system::system_error.
+tcp::endpoint ResolveListenAddress(asio::io_context& context, const HostPort& address) {
+  if (address.host.empty()) {
+    error_code error;  // Set if the kernel has no IPv6.
+    tcp::socket(context).open(tcp::v6(), error);
+    return {error ? tcp::v4() : tcp::v6(), address.port};
+  }
+  const tcp::resolver::results_type entries = tcp::resolver(context).resolve(
+      address.host, std::to_string(address.port), tcp::resolver::passive);
+  for (const auto& entry : entries) {  // "localhost" is expected to include 127.0.0.1.
+    if (entry.endpoint().address().is_v4()) return entry;
+  }
+  return *entries.begin();
+}
+
 class AsioServer final : public HttpServer {
  public:
   AsioServer(HttpServerOptions options, HttpHandler handler) {
@@ -150,19 +166,13 @@ class AsioServer final : public HttpServer {
 
   // Throws boost::system::system_error.
   void Listen() {
-    const HostPort& address = state_.options.listen_address;
-    const tcp::resolver::results_type endpoints =
-        tcp::resolver(accept_context_)
-            .resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
-    endpoint_ = *endpoints.begin();
-    for (const auto& entry : endpoints) {  // "localhost" is expected to include 127.0.0.1.
-      if (entry.endpoint().address().is_v4() && endpoint_.address().is_v6()) endpoint_ = entry;
-    }
+    endpoint_ = ResolveListenAddress(accept_context_, state_.options.listen_address);
     const int descriptor = socket(endpoint_.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (descriptor < 0) throw boost::system::system_error(errno, boost::system::system_category());
     acceptor_.assign(endpoint_.protocol(), descriptor);
     acceptor_.non_blocking(true);
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    if (endpoint_.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
     // Accepted sockets inherit these. An algorithm that is not available leaves the default.
     acceptor_.set_option(tcp::no_delay(true));
     const std::string& algorithm = state_.options.congestion_control;
@@ -200,7 +210,8 @@ class AsioServer final : public HttpServer {
   uint16_t port() const override { return endpoint_.port(); }
 
   std::string url() const override {
-    return "http://" + HostPort{state_.options.listen_address.host, port()}.ToString();
+    const std::string& host = state_.options.listen_address.host;
+    return "http://" + HostPort{host.empty() ? "0.0.0.0" : host, port()}.ToString();
   }
 
  private:

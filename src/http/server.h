@@ -58,8 +58,8 @@ inline constexpr char kWanCongestionControl[] = "bbr";
 inline constexpr char kLanCongestionControl[] = "cubic";
 
 struct HttpServerOptions {
-  HostPort listen_address{"127.0.0.1", 0};
-  int thread_count = 0;  // 0: one per usable core, at most 32.
+  HostPort listen_address{"127.0.0.1", 0};  // An empty host is every IPv4 and IPv6 address.
+  int thread_count = 0;                     // 0: one per usable core, at most 32.
 
   // Further connections wait in the listen backlog, and idle ones are closed to admit them. The
   // limit is lowered to fit the process's descriptor limit.

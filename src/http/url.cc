@@ -38,10 +38,10 @@ absl::StatusOr<HostPort> ParseHostPort(std::string_view text) {
   if (colon_index == std::string_view::npos || !port || *port > UINT16_MAX ||
       host.find_first_of(has_brackets ? "/[] " : ":/[] ") != std::string_view::npos) {
     return InvalidArgumentError(
-        "invalid address {}: expected HOST:PORT with a port from 0 to 65535, such as 0.0.0.0:8000",
+        "invalid address {}: expected HOST:PORT with a port from 0 to 65535, such as :8000",
         Quote(text));
   }
-  return HostPort{host.empty() ? "0.0.0.0" : std::string(host), static_cast<uint16_t>(*port)};
+  return HostPort{std::string(host), static_cast<uint16_t>(*port)};
 }
 
 std::string Url::ToString() const {

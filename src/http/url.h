@@ -17,7 +17,7 @@ struct HostPort {
   bool operator==(const HostPort&) const = default;
 };
 
-// Parses "HOST:PORT", "[IPV6]:PORT" or ":PORT" (every IPv4 address). Port 0 is allowed.
+// Parses "HOST:PORT", "[IPV6]:PORT" or ":PORT" (an empty host). Port 0 is allowed.
 absl::StatusOr<HostPort> ParseHostPort(std::string_view text);
 
 // The base URL of a repository or a proxy.

@@ -1,0 +1,33 @@
+"""A listen address without a host serves IPv4 and IPv6."""
+
+import random
+import socket
+
+import pytest
+
+from harness.processes import find_free_port
+
+CONTENT = random.Random(1).randbytes(4 << 20)
+
+
+def has_ipv6_loopback():
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        return False
+    return True
+
+
+@pytest.mark.skipif(not has_ipv6_loopback(), reason="needs the address ::1")
+@pytest.mark.parametrize("hosts", [("[::1]", "[::1]"), ("127.0.0.1", "[::1]")], ids="-".join)
+def test_peers_exchange_blocks_in_either_address_family(cluster, hosts):
+    cluster.start_origin()
+    cluster.publish({"file": CONTENT}, "/app")
+    proxy = cluster.start_proxy()
+    proxy.arguments[proxy.arguments.index("--listen") + 1] = f":{proxy.port}"
+    proxy.restart()
+    for host in hosts:
+        options = ["--peer-listen", f":{find_free_port()}"]
+        mount = cluster.start_mount(*options, proxies=[f"http://{host}:{proxy.port}"])
+        assert (mount.path / "app/file").read_bytes() == CONTENT
+    assert proxy.get_metric("zenith_http_response_bytes_total") < 2 * len(CONTENT)
