@@ -22,7 +22,7 @@ zenith_add_library(base
   PUBLIC absl::status absl::statusor absl::strings absl::time absl::flat_hash_map absl::flat_hash_set
          absl::btree absl::cleanup absl::function_ref fmt::fmt Threads::Threads prometheus-cpp::core
          nlohmann_json::nlohmann_json
-  PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog)
+  PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog_header_only)
 zenith_add_library(format LAYERS base)
 zenith_add_library(store LAYERS format)
 zenith_add_library(http LAYERS format PRIVATE Boost::headers CURL::libcurl)
@@ -39,8 +39,10 @@ zenith_add_library(origin LAYERS publish replica)
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(zenith ${cli_sources})
 target_compile_definitions(zenith PRIVATE ZENITH_VERSION="${PROJECT_VERSION}")
-target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_worker zenith_proxy CLI11::CLI11
-                      tomlplusplus::tomlplusplus)
+target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_worker zenith_proxy CLI11::CLI11)
+# Without the definitions of its target, toml++ is header-only.
+target_include_directories(zenith SYSTEM PRIVATE
+  $<TARGET_PROPERTY:tomlplusplus::tomlplusplus,INTERFACE_INCLUDE_DIRECTORIES>)
 
 if(ZENITH_BUILD_TESTS)
   set_source_files_properties(src/base/testing/golden.cc PROPERTIES

@@ -18,24 +18,10 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(sqlite3 REQUIRED IMPORTED_TARGET sqlite3)
 
-# Abseil is 29 shared libraries, and loading them is a fifth of the start of a process
-# (journal/command-latency.md). Debian installs static archives too, but exports no targets for them.
-get_directory_property(abseil_targets IMPORTED_TARGETS)
-list(FILTER abseil_targets INCLUDE REGEX "^absl::")
-foreach(target IN LISTS abseil_targets)
-  get_target_property(type ${target} TYPE)
-  if(NOT type STREQUAL "SHARED_LIBRARY")
-    continue()
-  endif()
-  get_target_property(configurations ${target} IMPORTED_CONFIGURATIONS)
-  foreach(configuration IN LISTS configurations)
-    get_target_property(shared_library ${target} IMPORTED_LOCATION_${configuration})
-    string(REGEX REPLACE "\\.so[.0-9]*$" ".a" archive ${shared_library})
-    if(EXISTS ${archive})
-      set_target_properties(${target} PROPERTIES IMPORTED_LOCATION_${configuration} ${archive})
-    endif()
-  endforeach()
-endforeach()
+# The sanitizers' runtimes intercept functions of the shared C++ library.
+if(NOT ZENITH_SANITIZERS)
+  include(${CMAKE_CURRENT_LIST_DIR}/static_linking.cmake)
+endif()
 
 if(ZENITH_BUILD_TESTS)
   find_package(GTest REQUIRED)
