@@ -14,16 +14,6 @@
 namespace zenith {
 namespace {
 
-Status PathError(std::string_view operation, const std::string& path, int error_number = errno) {
-  return ErrnoError(error_number, fmt::format("cannot {} {}", operation, Quote(path)));
-}
-
-StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags, mode_t permissions) {
-  FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, permissions)));
-  if (!descriptor.is_valid()) return PathError("open", path);
-  return descriptor;
-}
-
 class RealFile final : public File {
  public:
   RealFile(std::string path, FileDescriptor descriptor)
@@ -73,21 +63,10 @@ class RealFile final : public File {
 
 class RealFileSystem final : public FileSystem {
  public:
-  StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode,
-                                           mode_t permissions) override {
-    int flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT;
-    if (mode == OpenMode::kCreateNew) flags |= O_EXCL;
-    if (mode == OpenMode::kTruncate) flags |= O_TRUNC;
-    ZENITH_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, flags, permissions));
-    return std::make_unique<RealFile>(path, std::move(descriptor));
-  }
-
   StatusOr<FileInfo> GetFileInfo(const std::string& path) override {
     struct stat info {};
     if (stat(path.c_str(), &info) != 0) return PathError("stat", path);
-    return FileInfo{.size = static_cast<uint64_t>(info.st_size),
-                    .mtime_ns = info.st_mtim.tv_sec * 1'000'000'000 + info.st_mtim.tv_nsec,
-                    .is_directory = S_ISDIR(info.st_mode)};
+    return MakeFileInfo(info);
   }
 
   StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override {
@@ -122,19 +101,46 @@ class RealFileSystem final : public FileSystem {
   Status RemoveFile(const std::string& path) override {
     return unlink(path.c_str()) == 0 ? OkStatus() : PathError("remove", path);
   }
-
-  Status SyncDirectory(const std::string& path) override {
-    ZENITH_ASSIGN_OR_RETURN(const auto directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY, 0));
-    return fsync(directory.get()) == 0 ? OkStatus() : PathError("sync", path);
-  }
-
-  Status SyncFileSystem(const std::string& path) override {
-    ZENITH_ASSIGN_OR_RETURN(const auto descriptor, OpenDescriptor(path, O_RDONLY, 0));
-    return syncfs(descriptor.get()) == 0 ? OkStatus() : PathError("sync the file system of", path);
-  }
 };
 
 }  // namespace
+
+Status PathError(std::string_view operation, const std::string& path, int error_number) {
+  return ErrnoError(error_number, fmt::format("cannot {} {}", operation, Quote(path)));
+}
+
+StatusOr<FileDescriptor> FileSystem::OpenDescriptor(const std::string& path, int flags,
+                                                    mode_t permissions) {
+  FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, permissions)));
+  if (!descriptor.is_valid()) return PathError("open", path);
+  return descriptor;
+}
+
+FileInfo MakeFileInfo(const struct stat& attributes) {
+  return FileInfo{
+      .size = static_cast<uint64_t>(attributes.st_size),
+      .mtime_ns = attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec,
+      .is_directory = S_ISDIR(attributes.st_mode)};
+}
+
+StatusOr<std::unique_ptr<File>> FileSystem::OpenFile(const std::string& path, OpenMode mode,
+                                                     mode_t permissions) {
+  int flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT;
+  if (mode == OpenMode::kCreateNew) flags |= O_EXCL;
+  if (mode == OpenMode::kTruncate) flags |= O_TRUNC;
+  ZENITH_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, flags, permissions));
+  return std::make_unique<RealFile>(path, std::move(descriptor));
+}
+
+Status FileSystem::SyncDirectory(const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(const auto directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY, 0));
+  return fsync(directory.get()) == 0 ? OkStatus() : PathError("sync", path);
+}
+
+Status FileSystem::SyncFileSystem(const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(const auto descriptor, OpenDescriptor(path, O_RDONLY, 0));
+  return syncfs(descriptor.get()) == 0 ? OkStatus() : PathError("sync the file system of", path);
+}
 
 FileSystem& GetRealFileSystem() {
   static auto* const file_system = new RealFileSystem;
@@ -172,17 +178,19 @@ Status WriteFileDurably(FileSystem& file_system, const std::string& path,
   return status;
 }
 
-StatusOr<FileDescriptor> LockFile(const std::string& path) {
-  ZENITH_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, O_RDWR | O_CREAT, 0600));
+StatusOr<FileDescriptor> LockFile(const std::string& path, FileSystem& file_system) {
+  ZENITH_ASSIGN_OR_RETURN(FileDescriptor descriptor,
+                          file_system.OpenDescriptor(path, O_RDWR | O_CREAT, 0600));
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
   if (errno != EWOULDBLOCK) return PathError("lock", path);
   return FailedPreconditionError("{} is locked by another process", Quote(path));
 }
 
-StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout) {
+StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout,
+                                         FileSystem& file_system) {
   StatusOr<FileDescriptor> lock;
   const auto try_lock = [&] {
-    lock = LockFile(path);
+    lock = LockFile(path, file_system);
     return !absl::IsFailedPrecondition(lock.status());
   };
   PollUntil(try_lock, timeout);

@@ -2,8 +2,10 @@
 // (base/testing/faulty_file_system.h). Every method is thread-safe, and every error names the path.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
+#include <cerrno>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -45,6 +47,8 @@ struct FileInfo {
   bool is_directory = false;
 };
 
+FileInfo MakeFileInfo(const struct stat& attributes);
+
 struct DiskSpace {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
@@ -54,12 +58,16 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
+  // open(2) with O_CLOEXEC. The default OpenFile and Sync methods, and LockFile, go through it.
+  virtual StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags,
+                                                  mode_t permissions);
+
   StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) {
     return OpenFile(path, mode, 0644);
   }
   // `permissions` applies to a file that the call creates.
   virtual StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode,
-                                                   mode_t permissions) = 0;
+                                                   mode_t permissions);
   virtual StatusOr<FileInfo> GetFileInfo(const std::string& path) = 0;
   // Returns the names other than "." and "..", in no particular order.
   virtual StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
@@ -72,9 +80,9 @@ class FileSystem {
   virtual Status RemoveFile(const std::string& path) = 0;
 
   // Makes the creations, renames and removals in the directory `path` durable.
-  virtual Status SyncDirectory(const std::string& path) = 0;
+  virtual Status SyncDirectory(const std::string& path);
   // Makes everything on the file system that holds `path` durable (syncfs).
-  virtual Status SyncFileSystem(const std::string& path) = 0;
+  virtual Status SyncFileSystem(const std::string& path);
 };
 
 FileSystem& GetRealFileSystem();
@@ -88,9 +96,14 @@ Status WriteFileDurably(FileSystem& file_system, const std::string& path, std::s
 
 // Takes an exclusive flock on `path`, creating it. The lock lasts as long as the descriptor.
 // Returns kFailedPrecondition if another process holds it.
-StatusOr<FileDescriptor> LockFile(const std::string& path);
+StatusOr<FileDescriptor> LockFile(const std::string& path,
+                                  FileSystem& file_system = GetRealFileSystem());
 // As LockFile, but waits up to `timeout` for another process to release the lock.
-StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout);
+StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout,
+                                         FileSystem& file_system = GetRealFileSystem());
+
+// Returns "cannot `operation` `path`: strerror(error_number)".
+Status PathError(std::string_view operation, const std::string& path, int error_number = errno);
 
 // Returns the directory that holds `path`; "." for a bare name.
 std::string GetParentPath(const std::string& path);

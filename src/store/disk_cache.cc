@@ -126,8 +126,8 @@ class SegmentedCache final : public DiskCache {
 
   Status LockDirectory() {
     ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
-    StatusOr<FileDescriptor> lock =
-        WaitForFileLock(options_.directory + "/cache.lock", options_.lock_timeout);
+    StatusOr<FileDescriptor> lock = WaitForFileLock(options_.directory + "/cache.lock",
+                                                    options_.lock_timeout, *options_.file_system);
     if (absl::IsFailedPrecondition(lock.status())) {
       return FailedPreconditionError(
           "cache directory {} is in use by another process; give each process its own",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/confined_file_system.h"
 #include "base/logging.h"
 #include "base/text.h"
 
@@ -16,8 +17,9 @@ constexpr std::chrono::milliseconds kLockTimeout{1000};
 // Only the first layer is writable. Get copies an entry of another layer into it.
 class LayeredCache final : public DiskCache {
  public:
-  explicit LayeredCache(std::vector<std::unique_ptr<DiskCache>> layers)
-      : layers_(std::move(layers)) {}
+  LayeredCache(std::unique_ptr<FileSystem> file_system,
+               std::vector<std::unique_ptr<DiskCache>> layers)
+      : file_system_(std::move(file_system)), layers_(std::move(layers)) {}
 
   Status Put(const Hash& hash, std::string_view bytes) override {
     return layers_.front()->Put(hash, bytes);
@@ -51,6 +53,7 @@ class LayeredCache final : public DiskCache {
   DiskCacheStatistics GetStatistics() const override { return layers_.front()->GetStatistics(); }
 
  private:
+  const std::unique_ptr<FileSystem> file_system_;  // Of every layer.
   const std::vector<std::unique_ptr<DiskCache>> layers_;
 };
 
@@ -58,25 +61,31 @@ class LayeredCache final : public DiskCache {
 
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes) {
+  std::unique_ptr<FileSystem> file_system = MakeConfinedFileSystem(directory);
   const auto get_path = [&](int index) { return fmt::format("{}/data-{}", directory, index); };
   int own_index = 0;
-  auto own = DiskCache::Open(
-      {.directory = get_path(0), .max_bytes = max_bytes, .lock_timeout = kLockTimeout});
+  auto own = DiskCache::Open({.directory = get_path(0),
+                              .max_bytes = max_bytes,
+                              .lock_timeout = kLockTimeout,
+                              .file_system = file_system.get()});
   while (absl::IsFailedPrecondition(own.status()) && own_index + 1 < kMaxSubdirectoryCount) {
     LogWarning("another process uses {}; trying the next directory, which has its own size limit",
                Quote(get_path(own_index)));
-    own = DiskCache::Open(
-        {.directory = get_path(++own_index), .max_bytes = max_bytes, .lock_timeout = {}});
+    own = DiskCache::Open({.directory = get_path(++own_index),
+                           .max_bytes = max_bytes,
+                           .lock_timeout = {},
+                           .file_system = file_system.get()});
   }
   ZENITH_RETURN_IF_ERROR(own.status());
   std::vector<std::unique_ptr<DiskCache>> layers;
   layers.push_back(*std::move(own));
   for (int index = 0; index < kMaxSubdirectoryCount; ++index) {
     if (index == own_index) continue;
-    auto other = DiskCache::Open({.directory = get_path(index), .is_read_only = true});
+    auto other = DiskCache::Open(
+        {.directory = get_path(index), .is_read_only = true, .file_system = file_system.get()});
     if (other.ok()) layers.push_back(*std::move(other));
   }
-  return std::make_unique<LayeredCache>(std::move(layers));
+  return std::make_unique<LayeredCache>(std::move(file_system), std::move(layers));
 }
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/sendfile.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -10,7 +11,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "base/file_system.h"
+#include "base/confined_file_system.h"
 #include "base/logging.h"
 #include "base/process.h"
 #include "worker/daemon/self_access.h"
@@ -20,6 +21,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kMaxLogBytes = 16 * kMiB;
+constexpr mode_t kLogPermissions = 0640;
 // What the background process sends to its parent in place of an error message.
 constexpr std::string_view kReadyMessage = "\n";
 
@@ -46,11 +48,19 @@ Status ResumeMount(const LaunchOptions& options, const Handover& handover,
 }
 
 StatusOr<FileDescriptor> OpenLogFile(const std::string& path) {
-  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().CreateDirectories(GetParentPath(path)));
-  FileDescriptor log_file(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, 0640));
-  if (!log_file.is_valid()) return ErrnoError(errno, fmt::format("log file {}", Quote(path)));
-  return log_file;
+  const auto file_system = MakeConfinedFileSystem(GetParentPath(path));
+  ZENITH_RETURN_IF_ERROR(file_system->CreateDirectories(GetParentPath(path)));
+  return file_system->OpenDescriptor(path, O_WRONLY | O_CREAT | O_APPEND, kLogPermissions);
+}
+
+Status CopyLogFile(const std::string& from, const std::string& to, size_t byte_count) {
+  const auto file_system = MakeConfinedFileSystem(GetParentPath(from));
+  ZENITH_ASSIGN_OR_RETURN(const auto source, file_system->OpenDescriptor(from, O_RDONLY, 0));
+  file_system->RemoveFile(to).IgnoreError();
+  ZENITH_ASSIGN_OR_RETURN(const auto target, file_system->OpenDescriptor(
+                                                 to, O_WRONLY | O_CREAT | O_EXCL, kLogPermissions));
+  const ssize_t result = sendfile(target.get(), source.get(), nullptr, byte_count);
+  return result < 0 ? PathError("write", to) : OkStatus();
 }
 
 void DetachFromTerminal(FileDescriptor log_file) {
@@ -157,8 +167,7 @@ void RotateLogFile(const std::string& log_path) {
   std::error_code error;
   if (!std::filesystem::equivalent("/proc/self/fd/2", log_path, error)) return;
   // A rename would not move the supervisor's standard error to the new file.
-  std::filesystem::copy_file(log_path, log_path + ".old",
-                             std::filesystem::copy_options::overwrite_existing, error);
+  CopyLogFile(log_path, log_path + ".old", attributes.st_size).IgnoreError();
   std::ignore = ftruncate(STDERR_FILENO, 0);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/confined_file_system.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "fetch/latest_manifest.h"
@@ -25,7 +26,8 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       fetcher_(fetcher),
       objects_(objects),
       errors_(errors),
-      trust_store_(GetRealFileSystem(), options.cache_directory + "/trust", options.trusted_root) {}
+      file_system_(MakeConfinedFileSystem(options.cache_directory)),
+      trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
 
 Status RevisionTracker::Start() {
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());

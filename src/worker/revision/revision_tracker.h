@@ -49,6 +49,7 @@ class RevisionTracker {
   Fetcher& fetcher_;
   ObjectCache& objects_;
   ErrorLog& errors_;
+  const std::unique_ptr<FileSystem> file_system_;
 
   std::mutex adoption_mutex_;  // Serializes adoptions, and guards the next two members.
   TrustStore trust_store_;

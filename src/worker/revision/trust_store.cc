@@ -63,7 +63,7 @@ Status TrustStore::WriteCopy(int copy_index, std::string_view content, bool shou
 Status TrustStore::Save(const VerifiedManifest& manifest) {
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
   ZENITH_ASSIGN_OR_RETURN(const FileDescriptor lock,
-                          WaitForFileLock(directory_ + "/lock", kLockTimeout));
+                          WaitForFileLock(directory_ + "/lock", kLockTimeout, file_system_));
   ZENITH_ASSIGN_OR_RETURN(const auto first, LoadFile(GetCopyPath(0)));
   ZENITH_ASSIGN_OR_RETURN(const auto second, LoadFile(GetCopyPath(1)));
   if (IsNewer(first, manifest) || IsNewer(second, manifest)) return OkStatus();
