@@ -49,6 +49,7 @@ StatusOr<std::string> ParseKeyFile(std::string_view content, std::string_view la
 }
 
 StatusOr<std::string> LoadKeyFile(const std::string& path, std::string_view label) {
+  ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
   ZENITH_ASSIGN_OR_RETURN(const std::string content,
                           ReadFile(GetRealFileSystem(), path, kMaxKeyFileBytes));
   StatusOr<std::string> raw = ParseKeyFile(content, label);
@@ -58,7 +59,24 @@ StatusOr<std::string> LoadKeyFile(const std::string& path, std::string_view labe
 
 }  // namespace
 
+Status CheckCryptographySupport() {
+  static const bool is_supported = [] {
+    EVP_SIGNATURE* const signature = EVP_SIGNATURE_fetch(nullptr, "ED25519", nullptr);
+    EVP_MD* const digest = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+    const bool has_both = signature != nullptr && digest != nullptr;
+    EVP_SIGNATURE_free(signature);
+    EVP_MD_free(digest);
+    return has_both;
+  }();
+  if (is_supported) return OkStatus();
+  return FailedPreconditionError(
+      "this host's OpenSSL configuration disables Ed25519 or SHA-256, as FIPS mode does, and "
+      "Zenith "
+      "needs both; if your policy allows it, run Zenith with OPENSSL_CONF=/dev/null");
+}
+
 StatusOr<PublicKey> PublicKey::FromHex(std::string_view text) {
+  ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
   std::optional<std::string> raw = DecodeHex(text);
   if (!raw || raw->size() != kKeySize) {
     return InvalidArgumentError("invalid public key {}: expected 64 hexadecimal digits",
@@ -105,6 +123,7 @@ PrivateKey PrivateKey::FromSeed(std::string seed) {
 }
 
 StatusOr<PrivateKey> PrivateKey::FromFileContent(std::string_view content) {
+  ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
   ZENITH_ASSIGN_OR_RETURN(std::string seed, ParseKeyFile(content, kFileLabel));
   return FromSeed(std::move(seed));
 }

@@ -15,6 +15,10 @@ namespace zenith {
 inline constexpr size_t kKeySize = 32;
 inline constexpr size_t kSignatureSize = 64;
 
+// Fails if OpenSSL's configuration, such as FIPS mode, disables Ed25519 or SHA-256. The functions
+// that parse a key call this, so that a disabled algorithm is never taken for a wrong signature.
+Status CheckCryptographySupport();
+
 class PublicKey {
  public:
   // The default key verifies nothing.

@@ -90,6 +90,7 @@ StatusOr<PrivateKey> GenerateKeyFiles(const std::string& path) {
   const std::string public_key_path = MakePublicKeyPath(path);
   ZENITH_RETURN_IF_ERROR(CheckAbsent(file_system, path));
   ZENITH_RETURN_IF_ERROR(CheckAbsent(file_system, public_key_path));
+  ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
   PrivateKey key = PrivateKey::Generate();
   ZENITH_RETURN_IF_ERROR(key.Save(path));
   const Status status =
