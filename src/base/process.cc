@@ -1,16 +1,37 @@
 #include "base/process.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 
+#include "base/file_descriptor.h"
 #include "base/text.h"
 
 namespace zenith {
+namespace {
+
+// Returns an errno, and only on failure. Keeps `error_descriptor` open until the exec.
+int ExecuteInChild(const std::vector<char*>& arguments, const SpawnOptions& options,
+                   int error_descriptor) {
+  if (!options.working_directory.empty() && chdir(options.working_directory.c_str()) != 0)
+    return errno;
+  if (const int output = options.detached_output_descriptor; output >= 0) {
+    if (setsid() < 0 || dup2(output, STDOUT_FILENO) < 0 || dup2(output, STDERR_FILENO) < 0 ||
+        dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) < 0) {
+      return errno;
+    }
+    close_range(STDERR_FILENO + 1, error_descriptor - 1, 0);
+    close_range(error_descriptor + 1, ~0U, 0);
+  }
+  execvp(arguments.front(), arguments.data());
+  return errno;
+}
+
+}  // namespace
 
 std::vector<char*> MakeArgumentVector(const std::vector<std::string>& arguments) {
   std::vector<char*> pointers;
@@ -25,28 +46,28 @@ std::vector<char*> MakeArgumentVector(const std::vector<std::string>& arguments)
 StatusOr<pid_t> SpawnProcess(const std::vector<std::string>& command_line,
                              const SpawnOptions& options) {
   ZENITH_CHECK(!command_line.empty());
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  if (!options.working_directory.empty()) {
-    posix_spawn_file_actions_addchdir_np(&actions, options.working_directory.c_str());
-  }
-  if (const int output = options.detached_output_descriptor; output >= 0) {
-    posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-    posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
-    posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-    posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  }
-  pid_t pid = 0;
-  const int error_number = posix_spawnp(&pid, command_line.front().c_str(), &actions, &attributes,
-                                        MakeArgumentVector(command_line).data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0)
+  const std::vector<char*> arguments = MakeArgumentVector(command_line);
+  const auto make_error = [&](int error_number) {
     return ErrnoError(error_number, "cannot start " + Quote(command_line.front()));
-  return pid;
+  };
+  // The posix_spawn of glibc 2.28 can neither change the directory nor close all descriptors.
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_error(errno);
+  const FileDescriptor reader(pipe_ends[0]);
+  FileDescriptor writer(
+      fcntl(FileDescriptor(pipe_ends[1]).get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+  const pid_t pid = writer.is_valid() ? fork() : -1;
+  if (pid < 0) return make_error(errno);
+  int error_number = 0;
+  if (pid == 0) {
+    error_number = ExecuteInChild(arguments, options, writer.get());
+    std::ignore = write(writer.get(), &error_number, sizeof(error_number));
+    _exit(EXIT_FAILURE);
+  }
+  writer.Reset();
+  if (TEMP_FAILURE_RETRY(read(reader.get(), &error_number, sizeof(error_number))) <= 0) return pid;
+  WaitForProcess(pid).IgnoreError();
+  return make_error(error_number);
 }
 
 StatusOr<int> WaitForProcess(pid_t pid) {
