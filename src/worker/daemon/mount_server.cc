@@ -19,13 +19,17 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                          SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
       device_number_(state->device_number),
-      context_{
-          *client, Channel(device_descriptor), InodeTable(&state->nodes, first_revision), {}, {}},
-      gate_(options_.mount_point, options_.drain_time),
-      switcher_(&context_, &gate_),
+      context_{*client,
+               Channel(device_descriptor),
+               InodeTable(&state->nodes, first_revision),
+               LinkGate(options_.mount_point, options_.drain_time, MakePendingRequestLister()),
+               {},
+               {}},
+      walk_monitor_(&context_.walks, MakePendingRequestLister()),
+      switcher_(&context_, &walk_monitor_),
       reaper_(&context_, state->device_number, options_.min_tree_idle_time),
       control_(&context_, &switcher_, &reaper_, options_.hooks),
-      dispatcher_(&context_, &gate_, &reaper_, &control_),
+      dispatcher_(&context_, &reaper_, &control_),
       loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling,
             std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
@@ -33,6 +37,10 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
   // On one core, preloading only adds context switches.
   if (options_.enable_preloading && GetCoreCount() > 1) StartPreloading();
   loop_.Start(context_.table, options_.fail_pending_requests);
+  walk_thread_ = std::jthread(std::bind_front(&WalkMonitor::Run, &walk_monitor_));
+  background_thread_.Submit([this] { context_.negatives.ProbeKernel(); });
+  // After a restart, the probe may have to wait for a LOOKUP that needs the network.
+  if (state->restart_count == 0) background_thread_.WaitUntilIdle();
   client->SetAdoptionCallback([this](const Revision&) {
     if (options_.switch_automatically) ScheduleBackgroundWork();
   });
@@ -43,6 +51,10 @@ MountServer::~MountServer() {
   context_.client.SetAdoptionCallback([](const Revision&) {});
   context_.client.SetPreloadHandler({});
   context_.client.Stop();
+}
+
+PendingRequestLister MountServer::MakePendingRequestLister() {
+  return [this] { return loop_.ListPendingRequests(); };
 }
 
 void MountServer::StartPreloading() {
@@ -64,7 +76,8 @@ void MountServer::RunMaintenance() {
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
   const bool is_behind =
       options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
-  if (is_behind || reaper_.HasExcessTrees()) ScheduleBackgroundWork();
+  if (is_behind || reaper_.HasExcessTrees() || context_.negatives.HasExcessEntries())
+    ScheduleBackgroundWork();
   if (HasExcessInodes()) inode_thread_.TrySubmit([this] { DropExcessInodes(); });
 }
 
@@ -88,6 +101,9 @@ void MountServer::ScheduleBackgroundWork() {
     if (options_.switch_automatically)
       switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
     if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
+    // RunMaintenance retries after a failure.
+    if (context_.negatives.HasExcessEntries())
+      switcher_.RunExclusively([this] { context_.negatives.EvictEntries().IgnoreError(); });
   });
 }
 

@@ -16,7 +16,7 @@ struct MountServerOptions {
   bool switch_automatically = true;
   bool enable_preloading = false;  // See Preloader.
   SchedulingOptions scheduling;
-  Duration drain_time = std::chrono::milliseconds(20);     // See LinkGate.
+  Duration drain_time = std::chrono::milliseconds(200);    // See LinkGate.
   Duration min_tree_idle_time = std::chrono::seconds(10);  // See RevisionReaper.
   bool fail_pending_requests = false;                      // See RequestLoop::Start.
   // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when memory is
@@ -43,8 +43,10 @@ class MountServer {
 
   RevisionSwitcher& switcher() { return switcher_; }
   const InodeTable& table() const { return context_.table; }
+  const WalkTracker& walks() const { return context_.walks; }
 
  private:
+  PendingRequestLister MakePendingRequestLister();
   void StartPreloading();
   void ScheduleBackgroundWork();
   bool HasExcessInodes() const;
@@ -54,13 +56,14 @@ class MountServer {
   const dev_t device_number_;
   std::atomic<MonotonicTime> next_inode_drop_time_ = MonotonicTime();
   MountContext context_;
-  LinkGate gate_;
+  WalkMonitor walk_monitor_;
   RevisionSwitcher switcher_;
   RevisionReaper reaper_;
   ControlServer control_;
   RequestDispatcher dispatcher_;
   RequestLoop loop_;
   // After loop_, because a switch in progress needs the requests in flight to be answered.
+  std::jthread walk_thread_;
   ThreadPool background_thread_;
   ThreadPool inode_thread_;  // Separate, because a drop takes half a minute and switches go on.
 };

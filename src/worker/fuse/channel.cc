@@ -8,13 +8,13 @@
 
 #include "base/logging.h"
 #include "base/process.h"
+#include "format/path.h"
 #include "worker/fuse/core_follower.h"
 
 namespace zenith {
 namespace {
 
-// No dentry has this name, because the VFS resolves it without a lookup.
-constexpr std::string_view kBarrierName = "..";
+constexpr size_t kMaxBatchMessageCount = 32768;
 
 std::string EncodeNotification(fuse_notify_code code, std::string_view payload) {
   const fuse_out_header header = {
@@ -24,8 +24,9 @@ std::string EncodeNotification(fuse_notify_code code, std::string_view payload) 
   return std::string(GetStructureBytes(header)).append(payload);
 }
 
-std::string EncodeInodeInvalidation(uint64_t node_id) {
-  const fuse_notify_inval_inode_out argument = {.ino = node_id, .off = 0, .len = 0};
+// A negative `offset` keeps the pages.
+std::string EncodeInodeInvalidation(uint64_t node_id, int64_t offset = 0) {
+  const fuse_notify_inval_inode_out argument = {.ino = node_id, .off = offset, .len = 0};
   return EncodeNotification(FUSE_NOTIFY_INVAL_INODE, GetStructureBytes(argument));
 }
 
@@ -45,7 +46,14 @@ void InvalidationBatch::AddEntry(uint64_t parent_id, std::string_view name) {
   messages_.push_back(EncodeNotification(FUSE_NOTIFY_INVAL_ENTRY, payload));
 }
 
-void InvalidationBatch::AddBarrier(uint64_t directory_id) { AddEntry(directory_id, kBarrierName); }
+void InvalidationBatch::AddBarrier(uint64_t directory_id) {
+  AddEntry(directory_id, GetBarrierName());
+}
+
+const std::string& InvalidationBatch::GetBarrierName() {
+  static const std::string kName = std::string(kMaxNameBytes, '.') + "zenith-barrier";
+  return kName;
+}
 
 void InvalidationBatch::AddInode(uint64_t node_id) {
   messages_.push_back(EncodeInodeInvalidation(node_id));
@@ -75,6 +83,15 @@ void Channel::WriteReply(const Request& request, int error_number, std::string_v
 
 void Channel::InvalidateInode(uint64_t node_id) const {
   WriteNotification(descriptor_, EncodeInodeInvalidation(node_id));
+}
+
+void Channel::InvalidateAttributes(uint64_t node_id) const {
+  WriteNotification(descriptor_, EncodeInodeInvalidation(node_id, /*offset=*/-1));
+}
+
+Status Channel::FlushIfFull(InvalidationBatch& batch) const {
+  if (batch.messages().size() < kMaxBatchMessageCount) return OkStatus();
+  return ApplyInvalidations(std::exchange(batch, {}));
 }
 
 Status Channel::ApplyInvalidations(const InvalidationBatch& batch) const {

@@ -19,6 +19,8 @@ class InvalidationBatch {
   // Waits for the lookups and listings that hold the lock of `directory_id`, so
   // that their replies reach the kernel's caches before later invalidations.
   void AddBarrier(uint64_t directory_id);
+  // A barrier invalidates this name, which is too long for any entry.
+  static const std::string& GetBarrierName();
 
   // Drops the attributes and the cached listing of `node_id`.
   void AddInode(uint64_t node_id);
@@ -43,6 +45,8 @@ class Channel {
 
   // Drops the attributes and cached pages of `node_id`. Takes no directory lock.
   void InvalidateInode(uint64_t node_id) const;
+  // Drops only the attributes, including those of replies in flight. Never blocks.
+  void InvalidateAttributes(uint64_t node_id) const;
 
   // Applies `batch` and returns once the kernel has done so. This waits for
   // requests in flight, so the caller must not be serving one of them.
@@ -51,6 +55,8 @@ class Channel {
   // directory locks that unanswered requests hold, so a thread that made them
   // would keep a killed worker from exiting, and hence from being replaced.
   Status ApplyInvalidations(const InvalidationBatch& batch) const;
+  // Applies and clears `batch` if it has reached a few megabytes.
+  Status FlushIfFull(InvalidationBatch& batch) const;
 
  private:
   void WriteReply(const Request& request, int error_number, std::string_view payload) const;

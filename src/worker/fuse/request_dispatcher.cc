@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "worker/daemon/control_message.h"
 #include "worker/vfs/file_reader.h"
+#include "worker/vfs/walk_guard.h"
 
 namespace zenith {
 namespace {
@@ -50,20 +51,20 @@ void CountRequest(uint32_t opcode) {
   (found != kCounters.end() ? found->second : kCounters.at(0))->Increment();
 }
 
-// Returns the errno for an operation on a live directory that a switch has removed, given what is
-// in its way now. ESTALE makes the kernel repeat the path walk, which then meets that entry.
-int GetRemovedDirectoryError(const EntryPtr& obstacle) {
-  return obstacle == nullptr ? ENOENT : ESTALE;
-}
-
 }  // namespace
 
 bool RequestDispatcher::HandleRequest(const Request& request, bool may_block) {
   if (!may_block) CountRequest(request.header().opcode);
   if (HandleWithoutNode(request)) return true;
-  const Node node = context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
-  const Status status =
-      HandleWithNode(request, node, may_block ? FetchMode::kBlocking : FetchMode::kNonBlocking);
+  ObserveWalk(context_, request);
+  Node node;
+  Status status;
+  for (;; std::this_thread::sleep_for(kWalkRetryDelay)) {
+    node = context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
+    status =
+        HandleWithNode(request, node, may_block ? FetchMode::kBlocking : FetchMode::kNonBlocking);
+    if (!may_block || !IsWouldBlock(status)) break;
+  }
   if (status.ok()) return true;
   if (!may_block) return false;
   const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
@@ -79,6 +80,7 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
   switch (request.header().opcode) {
     case FUSE_LOOKUP:
       if (request.GetName().size() <= kMaxNameBytes) return false;
+      context_.negatives.ObserveOverlongName(request.GetName());
       context_.channel.SendError(request, ENAMETOOLONG);
       return true;
     case FUSE_GETATTR:
@@ -154,50 +156,18 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
   }
 }
 
-Status RequestDispatcher::LookUp(const Request& request, Node parent, FetchMode mode) {
-  const std::string_view name = request.GetName();
-  EntryPtr entry;
-  // Repeats once per switch that changes the link.
-  for (;; parent = context_.table.GetNode(parent.id)) {
-    const TreeView tree = context_.GetTreeView(parent, mode);
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, tree.FindDirectoryOrObstacle(parent.path));
-    if (directory == nullptr || !directory->is_directory()) {
-      context_.channel.SendError(request, GetRemovedDirectoryError(directory));
-      return OkStatus();
-    }
-    ZENITH_ASSIGN_OR_RETURN(entry, tree.FindChild(parent.path, directory, name));
-    if (entry != nullptr) {
-      context_.preloader.ObserveLookup(parent, *directory->listing,
-                                       context_.client.GetTreeReader(mode));
-    }
-    if (entry == nullptr || !entry->is_symlink() || !parent.is_live()) break;
-    if (PassLinkGate(parent, *entry)) break;
-    if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
-    gate_.WaitUntilOpen();
+Status RequestDispatcher::LookUp(const Request& request, const Node& parent, FetchMode mode) {
+  const TreeView tree = context_.GetTreeView(parent, mode);
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, tree.FindDirectoryOrObstacle(parent.path));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                          tree.FindChild(parent.path, directory, request.GetName()));
+  if (entry != nullptr) {
+    context_.preloader.ObserveLookup(parent, *directory->listing,
+                                     context_.client.GetTreeReader(mode));
   }
-  fuse_entry_out reply;
-  if (entry == nullptr) {
-    reply = AttributeEncoder::EncodeAbsence(context_.table.AddNegativeLookup(
-        parent, name, ComputeNegativeKey(JoinPath(parent.path, name))));
-  } else {
-    reply = context_.AddEntryLookup(parent, *entry, ComputeChildKey(parent, *entry));
-    if (reply.nodeid == 0) return ResourceExhaustedError("the inode table is full");
-  }
-  context_.channel.SendReply(request, GetStructureBytes(reply));
-  return OkStatus();
-}
-
-bool RequestDispatcher::PassLinkGate(const Node& parent, const Entry& link) {
-  if (const std::optional<Revision> next = gate_.GetNextRevision();
-      next && *next != parent.revision) {
-    std::string path = JoinPath(parent.path, link.name);
-    // A link whose new version is not in the cache is taken to change.
-    const StatusOr<EntryPtr> new_entry =
-        context_.GetTreeView(*next, /*is_live=*/true, FetchMode::kNonBlocking).FindEntry(path);
-    const bool is_redirected = !new_entry.ok() || IsLinkRedirected(link, *new_entry);
-    if (is_redirected && !gate_.TryPass({std::move(path), link.symlink_target})) return false;
-  }
-  return context_.table.GetSequence() == parent.sequence;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
+                          TrySendLookupReply(context_, request, parent, directory, entry));
+  return is_sent ? OkStatus() : MakeWouldBlockError();
 }
 
 Status RequestDispatcher::LookUpRevision(const Request& request, const Node& parent,
@@ -228,18 +198,17 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
 }
 
 Status RequestDispatcher::GetAttributes(const Request& request, const Node& node, FetchMode mode) {
-  const auto send_attributes = [&](const Entry& entry, const Revision&) {
-    const bool may_cache = context_.table.RecordAttributeRequest(node, request.header().pid);
-    context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
-                                            entry, node.key, may_cache)));
-    return OkStatus();
-  };
-  if (node.kind == NodeKind::kFile) return UseFileEntry(context_, node, mode, send_attributes);
+  if (node.kind == NodeKind::kFile) {
+    return UseFileEntry(context_, node, mode, [&](const Entry& entry, const Revision&) {
+      context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
+                                              entry, node.key, /*may_cache=*/true)));
+      return OkStatus();
+    });
+  }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           context_.GetTreeView(node, mode).FindDirectoryOrObstacle(node.path));
-  if (entry != nullptr && entry->is_directory()) return send_attributes(*entry, node.revision);
-  context_.channel.SendError(request, GetRemovedDirectoryError(entry));
-  return OkStatus();
+  const bool is_sent = TrySendDirectoryAttributes(context_, request, node, entry);
+  return is_sent ? OkStatus() : MakeWouldBlockError();
 }
 
 Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const Node& node,

@@ -2,7 +2,6 @@
 
 #include "worker/daemon/control_server.h"
 #include "worker/vfs/directory_lister.h"
-#include "worker/vfs/link_gate.h"
 #include "worker/vfs/mount_context.h"
 #include "worker/vfs/revision_reaper.h"
 
@@ -12,9 +11,8 @@ namespace zenith {
 // extended attributes, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher {
  public:
-  RequestDispatcher(MountContext* context, LinkGate* gate, RevisionReaper* reaper,
-                    ControlServer* control)
-      : context_(*context), gate_(*gate), reaper_(*reaper), control_(*control), lister_(context) {}
+  RequestDispatcher(MountContext* context, RevisionReaper* reaper, ControlServer* control)
+      : context_(*context), reaper_(*reaper), control_(*control), lister_(context) {}
 
   // A RequestHandler.
   bool HandleRequest(const Request& request, bool may_block);
@@ -26,16 +24,12 @@ class RequestDispatcher {
 
   // Each of these sends the reply unless it returns an error.
   Status HandleWithNode(const Request& request, const Node& node, FetchMode mode);
-  Status LookUp(const Request& request, Node parent, FetchMode mode);
+  Status LookUp(const Request& request, const Node& parent, FetchMode mode);
   Status LookUpRevision(const Request& request, const Node& parent, FetchMode mode);
   Status GetAttributes(const Request& request, const Node& node, FetchMode mode);
   Status GetFileSystemStatistics(const Request& request, const Node& node, FetchMode mode);
 
-  // Returns false if the lookup of `link` in `parent` has to be repeated after the running switch.
-  bool PassLinkGate(const Node& parent, const Entry& link);
-
   MountContext& context_;
-  LinkGate& gate_;
   RevisionReaper& reaper_;
   ControlServer& control_;
   DirectoryLister lister_;

@@ -1,10 +1,17 @@
 #include "worker/fuse/request_journal.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <cstring>
+#include <thread>
 
 namespace zenith {
 namespace {
+
+constexpr int kMaxListingAttemptCount = 20;
+constexpr std::chrono::microseconds kListingRetryDelay{100};
 
 // The store is one instruction and is ordered after the stores before it, so a
 // kill leaves either a whole request or none.
@@ -22,6 +29,15 @@ Request ParseRequest(std::span<const char> buffer) {
 // Dropping it leaks only the inodes that it names.
 bool NeedsReplay(const fuse_in_header& header) {
   return header.unique != 0 && header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET;
+}
+
+// Another thread may clear `buffer` meanwhile.
+void AppendIfUnanswered(std::span<char> buffer, std::vector<fuse_in_header>& headers) {
+  auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
+  if (const uint64_t unique = std::atomic_ref(header.unique).load(std::memory_order_acquire)) {
+    headers.push_back(
+        {.opcode = header.opcode, .unique = unique, .uid = header.uid, .pid = header.pid});
+  }
 }
 
 }  // namespace
@@ -47,6 +63,27 @@ std::span<char> RequestJournal::PrepareReceiveBuffer(size_t reader_index) {
   storage_.used_reader_count = std::max<uint64_t>(storage_.used_reader_count, reader_index + 1);
   storage_.receive_buffers[reader_index].fill(0);
   return storage_.receive_buffers[reader_index];
+}
+
+ssize_t RequestJournal::ReceiveRequest(int descriptor, std::span<char> buffer) {
+  const std::shared_lock lock(receive_mutex_);
+  return read(descriptor, buffer.data(), buffer.size());
+}
+
+std::optional<std::vector<fuse_in_header>> RequestJournal::ListRequests(int descriptor) {
+  for (int attempt = 0; attempt < kMaxListingAttemptCount; ++attempt) {
+    if (attempt > 0) std::this_thread::sleep_for(kListingRetryDelay);
+    const std::scoped_lock lock(receive_mutex_, mutex_);
+    pollfd event = {descriptor, POLLIN, 0};
+    if (poll(&event, 1, 0) < 0 || (event.revents & POLLIN) != 0) continue;
+    std::vector<fuse_in_header> headers;
+    for (size_t index = 0; index < storage_.used_reader_count; ++index)
+      AppendIfUnanswered(storage_.receive_buffers[index], headers);
+    for (size_t index = 0; index < storage_.used_slot_count; ++index)
+      AppendIfUnanswered(storage_.slots[index], headers);
+    return headers;
+  }
+  return std::nullopt;
 }
 
 void RequestJournal::ClearBuffer(std::span<char> buffer) { StoreUnique(buffer, 0); }

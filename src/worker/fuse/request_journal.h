@@ -3,8 +3,10 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,6 +31,9 @@ struct JournalStorage {
   std::array<Slot, kMaxDeferredRequestCount + 16 * kMaxReaderCount> slots;
 };
 
+// Calls RequestJournal::ListRequests.
+using PendingRequestLister = std::function<std::optional<std::vector<fuse_in_header>>()>;
+
 // Keeps every unanswered request in shared memory, so that the next worker can
 // answer those of a killed one. The kernel copies a request straight into a
 // receive buffer, so there is no moment at which it could be lost. A request may
@@ -45,6 +50,13 @@ class RequestJournal {
   // the kernel fails a request if it has to fault a page in for a killed thread.
   std::span<char> PrepareReceiveBuffer(size_t reader_index);
 
+  // Calls read() on `descriptor`, a non-blocking /dev/fuse, with a receive buffer.
+  ssize_t ReceiveRequest(int descriptor, std::span<char> buffer);
+
+  // Returns at least the requests that the kernel queued before the call and that are still
+  // unanswered after it, or nullopt if the queue of `descriptor` was never empty.
+  std::optional<std::vector<fuse_in_header>> ListRequests(int descriptor);
+
   // Marks the request at the start of `buffer` as answered.
   static void ClearBuffer(std::span<char> buffer);
 
@@ -57,6 +69,7 @@ class RequestJournal {
   std::optional<size_t> StoreInSlot(const Request& request, size_t max_slot_count);
 
   JournalStorage& storage_;
+  std::shared_mutex receive_mutex_;  // Shared while the kernel may write to a receive buffer.
   std::mutex mutex_;
   std::vector<size_t> free_slots_;  // Guarded by mutex_, like the counts in storage_.
 };

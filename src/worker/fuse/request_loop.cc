@@ -118,7 +118,7 @@ void RequestLoop::RunReader(size_t reader_index) {
 }
 
 size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
-  const ssize_t size = read(channel_.descriptor(), buffer.data(), buffer.size());
+  const ssize_t size = journal_.ReceiveRequest(channel_.descriptor(), buffer);
   if (size >= static_cast<ssize_t>(sizeof(fuse_in_header))) return size;
   if (size < 0 && (errno == ENODEV || errno == ECONNABORTED)) {
     if (!is_stopping_.exchange(true)) on_disconnect_();

@@ -53,6 +53,11 @@ class RequestLoop {
   // See CoreFollower::Pause.
   void PauseFollowing() { follower_.Pause(); }
 
+  // A PendingRequestLister.
+  std::optional<std::vector<fuse_in_header>> ListPendingRequests() {
+    return journal_.ListRequests(channel_.descriptor());
+  }
+
  private:
   void RunReader(size_t reader_index);
   // These return the size of the request read into `buffer`, or 0 if there is none.

@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "worker/vfs/walk_guard.h"
+
 namespace zenith {
 namespace {
 
@@ -103,7 +105,7 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
         }
         const NodeKey key = ComputeChildKey(node, entry);
         reply.AddEntry(entry.name, key[0], GetFileType(entry),
-                       adds_lookups ? context.AddEntryLookup(node, entry, key) : fuse_entry_out{});
+                       adds_lookups ? AddEntryLookup(context, node, entry, key) : fuse_entry_out{});
         return true;
       });
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <thread>
 
 #include "worker/fuse/request.h"
 
@@ -15,11 +16,14 @@ namespace {
 // the old revision, so the third is the first that is safe.
 constexpr int kSettlingRequestCount = 3;
 constexpr size_t kMaxAttributeRequestCounts = 65536;
+// After this many frees, which take a few milliseconds, waiting requests get the mutex.
+constexpr size_t kFreesPerLock = 16384;
+constexpr std::chrono::microseconds kFreePause{200};
 
 }  // namespace
 
 InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision)
-    : storage_(*storage), graph_(storage) {
+    : storage_(*storage), has_unlisted_path_node_(storage->end_id != 0), graph_(storage) {
   if (GetHistoryEntry(storage_.sequence).root.size == 0) storage_.history[0] = first_revision;
 }
 
@@ -53,6 +57,12 @@ uint32_t InodeTable::GetSequence() const {
   return storage_.sequence;
 }
 
+std::optional<Revision> InodeTable::FindLiveRevision(uint32_t sequence) const {
+  const std::lock_guard lock(mutex_);
+  if (storage_.sequence - sequence >= NodeStorage::kHistorySize - 1) return std::nullopt;
+  return GetHistoryEntry(sequence);
+}
+
 NodeId InodeTable::FindNode(const NodeKey& key) const {
   const std::lock_guard lock(mutex_);
   return graph_.FindNode(key);
@@ -63,8 +73,13 @@ size_t InodeTable::GetNodeCount() const {
   return graph_.node_count();
 }
 
+size_t InodeTable::GetNegativeCount() const {
+  const std::lock_guard lock(mutex_);
+  return graph_.negative_count();
+}
+
 LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind,
-                                   const NodeKey& key) {
+                                   const NodeKey& key, bool is_regular_file) {
   const std::lock_guard lock(mutex_);
   const bool is_cacheable = IsCacheable(parent);
   NodeRecord initial = {};
@@ -77,6 +92,8 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   if (id == 0) return {};
   NodeRecord& record = graph_.GetRecord(id);
   ++record.lookup_count;
+  record.is_regular_file = is_regular_file;
+  has_unlisted_path_node_ |= !is_cacheable && !is_regular_file;
   if (parent.is_live() && is_cacheable) {
     graph_.SetParent(id, parent.id);
     record.is_cached = true;
@@ -104,20 +121,25 @@ NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
 bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key) {
   if (!parent.is_live()) return true;
   const std::lock_guard lock(mutex_);
-  if (!IsCacheable(parent) || graph_.negative_count() >= kMaxNegativeCount) return false;
+  if (!IsCacheable(parent)) return false;
+  if (graph_.negative_count() >= kMaxNegativeCount && graph_.FindNode(key) == 0) return false;
   NodeRecord initial = {};
   initial.kind = NodeKind::kNegative;
   initial.key = key;
   initial.parent_id = parent.id;
   const NodeId id = graph_.FindOrAddNode(initial, name);
-  if (id != 0) graph_.GetRecord(id).is_cached = true;
-  return id != 0;
+  if (id == 0) return false;
+  graph_.GetRecord(id).is_cached = true;
+  graph_.GetRecord(id).is_settling = false;
+  return true;
 }
 
 bool InodeTable::RetainNode(NodeId id) {
   const std::lock_guard lock(mutex_);
   NodeRecord& record = graph_.GetRecord(id);
-  if (record.kind == NodeKind::kFree || record.lookup_count == 0) return false;
+  if (record.kind == NodeKind::kFree || record.kind == NodeKind::kVariable ||
+      record.lookup_count == 0)
+    return false;
   ++record.lookup_count;
   return true;
 }
@@ -177,6 +199,42 @@ void InodeTable::SetFileRevision(NodeId id, const Revision& revision) {
   if (const NodeId revision_id = FindOrAddRevision(revision)) graph_.SetRevision(id, revision_id);
 }
 
+void InodeTable::SetVariable(uint32_t variable_id, uint64_t value) {
+  const std::lock_guard lock(mutex_);
+  NodeRecord initial = {};
+  initial.kind = NodeKind::kVariable;
+  initial.key = {MixBits(~uint64_t{variable_id}), variable_id};
+  const NodeId id = graph_.FindOrAddNode(initial, "");
+  if (id == 0) return;
+  std::atomic_ref(graph_.GetRecord(id).lookup_count).store(value, std::memory_order_release);
+  graph_.FreeIfUnused(id);
+}
+
+absl::flat_hash_map<uint32_t, uint64_t> InodeTable::ListVariables() const {
+  const std::lock_guard lock(mutex_);
+  absl::flat_hash_map<uint32_t, uint64_t> values;
+  for (const NodeId id : graph_.ListNodes(NodeKind::kVariable)) {
+    const NodeRecord& record = graph_.GetRecord(id);
+    if (record.lookup_count != 0) values[record.key[1]] = record.lookup_count;
+  }
+  return values;
+}
+
+std::vector<NodeId> InodeTable::MarkNegatives() {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> ids = graph_.ListNodes(NodeKind::kNegative);
+  for (const NodeId id : ids) graph_.GetRecord(id).is_settling = true;
+  return ids;
+}
+
+void InodeTable::RemoveMarkedNegatives(std::span<const NodeId> ids) {
+  const std::lock_guard lock(mutex_);
+  for (const NodeId id : ids) {
+    if (graph_.GetRecord(id).is_settling) graph_.GetRecord(id).is_cached = false;
+    graph_.FreeIfUnused(id);
+  }
+}
+
 void InodeTable::BeginSwitch() {
   const std::lock_guard lock(mutex_);
   graph_.SetFreesDeferred(true);
@@ -185,18 +243,13 @@ void InodeTable::BeginSwitch() {
 std::vector<KnownChild> InodeTable::ListChildren(NodeId directory_id) const {
   const std::lock_guard lock(mutex_);
   std::vector<KnownChild> children;
-  for (const NodeId id : graph_.ListChildren(directory_id)) children.push_back(GetKnownChild(id));
+  for (const NodeId id : graph_.ListChildren(directory_id)) children.push_back(MakeKnownChild(id));
   return children;
 }
 
-std::vector<std::pair<NodeId, KnownChild>> InodeTable::ListExcessNegatives() const {
+KnownChild InodeTable::GetKnownChild(NodeId id) const {
   const std::lock_guard lock(mutex_);
-  std::vector<std::pair<NodeId, KnownChild>> negatives;
-  if (graph_.negative_count() < kMaxNegativeCount / 2) return negatives;
-  for (const NodeId id : graph_.ListNodes(NodeKind::kNegative)) {
-    negatives.emplace_back(graph_.GetRecord(id).parent_id, GetKnownChild(id));
-  }
-  return negatives;
+  return MakeKnownChild(id);
 }
 
 void InodeTable::SuspendCaching() {
@@ -204,7 +257,7 @@ void InodeTable::SuspendCaching() {
   is_caching_suspended_ = true;
 }
 
-void InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
+bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
                               std::span<const NodeId> changed_directory_ids) {
   const std::lock_guard lock(mutex_);
   const NodeId old_revision_id = FindOrAddRevision(GetHistoryEntry(storage_.sequence));
@@ -222,12 +275,19 @@ void InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> inva
   storage_.history[next_sequence % NodeStorage::kHistorySize] = next;
   std::atomic_ref(storage_.sequence).store(next_sequence, std::memory_order_release);
   is_caching_suspended_ = false;
+  has_unlisted_path_node_ |= graph_.TakeFreedPathNodeFlag();
+  return std::exchange(has_unlisted_path_node_, false);
 }
 
 void InodeTable::EndSwitch() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   is_caching_suspended_ = false;
   graph_.SetFreesDeferred(false);
+  while (!graph_.FreeDeferredNodes(kFreesPerLock)) {
+    lock.unlock();
+    std::this_thread::sleep_for(kFreePause);
+    lock.lock();
+  }
 }
 
 const Revision& InodeTable::GetHistoryEntry(uint32_t sequence) const {
@@ -251,9 +311,15 @@ bool InodeTable::IsCacheable(const Node& node) const {
   return !node.is_live() || (!is_caching_suspended_ && node.sequence == storage_.sequence);
 }
 
-KnownChild InodeTable::GetKnownChild(NodeId id) const {
+KnownChild InodeTable::MakeKnownChild(NodeId id) const {
   const NodeRecord& record = graph_.GetRecord(id);
-  return {id, record.kind, record.key, std::string(record.name()), record.is_cached};
+  return {id,
+          record.parent_id,
+          record.kind,
+          record.key,
+          std::string(record.name()),
+          record.is_cached,
+          record.is_regular_file};
 }
 
 void InodeTable::MarkDirectoryChanged(NodeId id) {

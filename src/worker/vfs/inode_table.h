@@ -34,10 +34,12 @@ struct Node {
 // A name in a live directory that the kernel may know.
 struct KnownChild {
   NodeId id;
+  NodeId parent_id;
   NodeKind kind;
   NodeKey key;
   std::string name;
   bool is_cached;
+  bool is_regular_file;
 };
 
 // The outcome of a lookup: its node, and which parts of the reply the kernel may keep for good.
@@ -62,13 +64,16 @@ class InodeTable {
   Node GetNode(NodeId id) const;
   Revision GetLiveRevision() const;
   uint32_t GetSequence() const;
+  // Returns the revision that was live at `sequence`, or nullopt if that is too many switches ago.
+  std::optional<Revision> FindLiveRevision(uint32_t sequence) const;
   // Returns 0 if there is no such node.
   NodeId FindNode(const NodeKey& key) const;
   size_t GetNodeCount() const;
+  size_t GetNegativeCount() const;
 
   // Counts one lookup of the child `name`. The ID is 0 if the table is full.
   LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
-                         const NodeKey& key);
+                         const NodeKey& key, bool is_regular_file = false);
   // Counts one lookup of the root of a pinned tree.
   NodeId AddRevisionLookup(const Revision& revision);
   // Returns true if the kernel may cache the absence of the child `name`.
@@ -90,18 +95,27 @@ class InodeTable {
   // Makes file `id` read from `revision`, which must hold the same file.
   void SetFileRevision(NodeId id, const Revision& revision);
 
+  // Numbers that survive the process. A variable whose value is 0 is not listed and uses no memory.
+  void SetVariable(uint32_t variable_id, uint64_t value);
+  absl::flat_hash_map<uint32_t, uint64_t> ListVariables() const;
+
+  // Returns all absent names, and marks each until it is looked up again. Call these two between
+  // BeginSwitch and EndSwitch, the second once the kernel has dropped the dentries of `ids`.
+  std::vector<NodeId> MarkNegatives();
+  void RemoveMarkedNegatives(std::span<const NodeId> ids);
+
   // The steps of a switch, in order; one switch at a time. EndSwitch may follow any step.
   //
   // From BeginSwitch on, no node ID is reused.
   void BeginSwitch();
   std::vector<KnownChild> ListChildren(NodeId directory_id) const;
-  // Returns the parent and the child for all absent names if the table is half full of them.
-  std::vector<std::pair<NodeId, KnownChild>> ListExcessNegatives() const;
+  KnownChild GetKnownChild(NodeId id) const;
   // From here on, no reply about the live tree may be cached.
   void SuspendCaching();
   // Makes `next` the live revision. The kernel must have dropped the dentries of
-  // `invalidated_ids`, and the attributes and listings of `changed_directory_ids`.
-  void CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
+  // `invalidated_ids`, and the attributes and listings of `changed_directory_ids`. Returns true
+  // if, since the last switch, a walk may have passed a directory or link that ListChildren missed.
+  bool CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
                     std::span<const NodeId> changed_directory_ids);
   void EndSwitch();
 
@@ -111,11 +125,12 @@ class InodeTable {
   Revision GetStoredRevision(NodeId revision_id) const;
   NodeId FindOrAddRevision(const Revision& revision);
   bool IsCacheable(const Node& node) const;
-  KnownChild GetKnownChild(NodeId id) const;
+  KnownChild MakeKnownChild(NodeId id) const;
   void MarkDirectoryChanged(NodeId id);
 
   mutable std::mutex mutex_;  // Guards every member below.
   NodeStorage& storage_;
+  bool has_unlisted_path_node_;  // See CommitSwitch.
   NodeGraph graph_;
   bool is_caching_suspended_ = false;
   // By directory and thread, the GETATTR requests for settling directories since the last switch.

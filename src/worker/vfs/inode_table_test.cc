@@ -100,10 +100,12 @@ TEST_F(InodeTableTest, AbsentNamesAreBoundedAndReclaimed) {
     ASSERT_TRUE(table.AddNegativeLookup(root, "name", {MixBits(index + 9), 1}));
   }
   EXPECT_FALSE(table.AddNegativeLookup(root, "name", {2, 2}));
-  std::vector<NodeId> ids;
-  for (const auto& [parent_id, child] : table.ListExcessNegatives()) ids.push_back(child.id);
-  RunSwitch(table, ids, {});
-  EXPECT_EQ(table.GetNodeCount(), 1);
+  table.BeginSwitch();
+  const std::vector<NodeId> ids = table.MarkNegatives();
+  EXPECT_TRUE(table.AddNegativeLookup(root, "name", {MixBits(9), 1}));
+  table.RemoveMarkedNegatives(ids);
+  table.EndSwitch();
+  EXPECT_EQ(table.GetNodeCount(), 2) << "the root and the name that was looked up again";
 }
 
 [[noreturn]] void ChurnTable(InodeTable table, NodeId directory_id, uint32_t seed) {

@@ -2,7 +2,27 @@
 
 #include <thread>
 
+#include "worker/vfs/walk_tracker.h"
+
 namespace zenith {
+namespace {
+
+// Unrelated jobs may never stop sending requests, so these bound the wait of one stage. In each
+// round, every walk that waits for a reply gets it.
+constexpr int kMaxRoundCount = 32;
+constexpr Duration kMaxStageTime = std::chrono::seconds(10);
+
+bool IsAnonymousWalkRequest(const fuse_in_header& header) {
+  return IsWalkRequest(header) && IsAnonymousRequest(header);
+}
+
+}  // namespace
+
+void LinkGate::ObserveRequest(const Request& request) {
+  if (!IsAnonymousWalkRequest(request.header())) return;
+  const std::lock_guard lock(mutex_);
+  last_unique_ = std::max<uint64_t>(last_unique_, request.header().unique);
+}
 
 void LinkGate::BeginSwitch(const Revision& next) {
   const std::lock_guard lock(mutex_);
@@ -10,20 +30,10 @@ void LinkGate::BeginSwitch(const Revision& next) {
 }
 
 void LinkGate::DrainWalks(std::span<const ChangedLink> cached_links) {
-  std::unique_lock lock(mutex_);
-  for (const ChangedLink& link : cached_links) passed_targets_by_path_[link.path] = link.target;
-  std::vector<ChangedLink> links;
-  for (const auto& [path, target] : passed_targets_by_path_) links.push_back({path, target});
-  const std::vector<int> stages = AssignLinkStages(links, mount_point_);
-  int last_stage = -1;
-  for (size_t index = 0; index < links.size(); ++index) {
-    stages_by_path_[links[index].path] = stages[index];
-    last_stage = std::max(last_stage, stages[index]);
-  }
-  for (closed_stage_ = 0; closed_stage_ <= last_stage; ++closed_stage_) {
-    lock.unlock();
-    std::this_thread::sleep_for(drain_time_);
-    lock.lock();
+  for (int stage_count = AssignStages(cached_links); stage_count > 0; --stage_count) {
+    WaitUntilQuiescent();
+    const std::lock_guard lock(mutex_);
+    ++closed_stage_;
   }
 }
 
@@ -32,8 +42,8 @@ void LinkGate::EndSwitch() {
   next_revision_.reset();
   passed_targets_by_path_.clear();
   stages_by_path_.clear();
+  held_uniques_.clear();
   closed_stage_ = -1;
-  opened_.notify_all();
 }
 
 std::optional<Revision> LinkGate::GetNextRevision() const {
@@ -41,19 +51,48 @@ std::optional<Revision> LinkGate::GetNextRevision() const {
   return next_revision_;
 }
 
-bool LinkGate::TryPass(ChangedLink link) {
+bool LinkGate::TryPass(const Request& request, ChangedLink link) {
   const std::lock_guard lock(mutex_);
   if (closed_stage_ < 0) {
     if (next_revision_) passed_targets_by_path_[std::move(link.path)] = std::move(link.target);
     return true;
   }
   const auto found = stages_by_path_.find(link.path);
-  return found != stages_by_path_.end() && found->second > closed_stage_;
+  if (found != stages_by_path_.end() && found->second > closed_stage_) return true;
+  held_uniques_.insert(request.header().unique);
+  return false;
 }
 
-void LinkGate::WaitUntilOpen() {
-  std::unique_lock lock(mutex_);
-  opened_.wait(lock, [this] { return closed_stage_ < 0; });
+int LinkGate::AssignStages(std::span<const ChangedLink> cached_links) {
+  const std::lock_guard lock(mutex_);
+  for (const ChangedLink& link : cached_links) passed_targets_by_path_[link.path] = link.target;
+  std::vector<ChangedLink> links;
+  for (const auto& [path, target] : passed_targets_by_path_) links.push_back({path, target});
+  const std::vector<int> stages = AssignLinkStages(links, mount_point_);
+  for (size_t index = 0; index < links.size(); ++index)
+    stages_by_path_[links[index].path] = stages[index];
+  closed_stage_ = 0;
+  return stages.empty() ? 0 : std::ranges::max(stages) + 1;
+}
+
+void LinkGate::WaitUntilQuiescent() const {
+  const MonotonicTime deadline = GetMonotonicTime() + kMaxStageTime;
+  const Duration round_time = drain_time_ / kMaxRoundCount;
+  for (int round = 0; round < kMaxRoundCount && GetMonotonicTime() < deadline; ++round) {
+    const uint64_t unique = last_unique_;
+    PollUntil([&] { return !HasPendingRequest(unique); }, deadline - GetMonotonicTime());
+    std::this_thread::sleep_for(round_time);
+    if (!PollUntil([&] { return last_unique_ != unique; }, drain_time_)) return;
+  }
+}
+
+bool LinkGate::HasPendingRequest(uint64_t max_unique) const {
+  const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
+  const std::lock_guard lock(mutex_);
+  return !requests || std::ranges::any_of(*requests, [&](const fuse_in_header& header) {
+    return IsAnonymousWalkRequest(header) && header.unique <= max_unique &&
+           !held_uniques_.contains(header.unique);
+  });
 }
 
 }  // namespace zenith

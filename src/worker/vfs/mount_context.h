@@ -5,7 +5,10 @@
 #include "worker/fuse/preloader.h"
 #include "worker/vfs/attributes.h"
 #include "worker/vfs/inode_table.h"
+#include "worker/vfs/link_gate.h"
+#include "worker/vfs/negative_cache.h"
 #include "worker/vfs/tree_view.h"
+#include "worker/vfs/walk_tracker.h"
 
 namespace zenith {
 
@@ -18,18 +21,14 @@ struct MountContext {
     return GetTreeView(node.revision, node.is_live(), mode);
   }
 
-  // Counts a lookup of `entry`, a child of `parent`, and returns the reply. Its node ID is 0 if the
-  // inode table is full.
-  fuse_entry_out AddEntryLookup(const Node& parent, const Entry& entry, const NodeKey& key) {
-    const NodeKind kind = entry.is_directory() ? NodeKind::kDirectory : NodeKind::kFile;
-    return attributes.EncodeEntry(entry, key, table.AddLookup(parent, entry.name, kind, key));
-  }
-
   Client& client;
   Channel channel;
   InodeTable table;
+  LinkGate gate;
   AttributeEncoder attributes;
   Preloader preloader;
+  WalkTracker walks{&table};
+  NegativeCache negatives{&table, &channel};
 };
 
 inline NodeKey ComputeChildKey(const Node& parent, const Entry& entry) {

@@ -19,6 +19,7 @@ NodeGraph::NodeGraph(NodeStorage* storage)
   for (const NodeId id : ids) {
     GetRecord(id).reference_count = 0;
     GetRecord(id).first_child_id = 0;
+    GetRecord(id).is_free_deferred = false;
   }
   ids_by_key_.reserve(ids.size());
   for (const NodeId id : ids) IndexNode(id);
@@ -87,16 +88,21 @@ void NodeGraph::FreeIfUnused(NodeId id) {
   while (!candidate_ids.empty()) {
     id = candidate_ids.back();
     candidate_ids.pop_back();
-    const NodeRecord& record = GetRecord(id);
+    NodeRecord& record = GetRecord(id);
     if (id <= kRootNodeId || record.kind == NodeKind::kFree) continue;
     if (record.lookup_count > 0 || record.reference_count > 0) continue;
     // The kernel counts no lookups of absent names.
     if (record.kind == NodeKind::kNegative && record.is_cached) continue;
     if (frees_deferred_) {
-      deferred_ids_.insert(id);
+      if (!std::exchange(record.is_free_deferred, true)) deferred_ids_.push_back(id);
       continue;
     }
-    if (record.kind == NodeKind::kNegative) --negative_count_;
+    if (record.kind == NodeKind::kNegative) {
+      --negative_count_;
+    } else if (!record.is_regular_file && record.parent_id != 0) {
+      const NodeRecord& parent = GetRecord(record.parent_id);
+      has_freed_path_node_ |= parent.kind == NodeKind::kDirectory && parent.revision_id == 0;
+    }
     ids_by_key_.erase(id);
     DetachFromParent(id);
     if (record.revision_id != 0) --GetRecord(record.revision_id).reference_count;
@@ -106,10 +112,14 @@ void NodeGraph::FreeIfUnused(NodeId id) {
   }
 }
 
-void NodeGraph::SetFreesDeferred(bool deferred) {
-  frees_deferred_ = deferred;
-  if (deferred) return;
-  for (const NodeId id : std::exchange(deferred_ids_, {})) FreeIfUnused(id);
+bool NodeGraph::FreeDeferredNodes(size_t max_count) {
+  for (; max_count > 0 && !deferred_ids_.empty(); --max_count) {
+    const NodeId id = deferred_ids_.front();
+    deferred_ids_.pop_front();
+    GetRecord(id).is_free_deferred = false;
+    FreeIfUnused(id);
+  }
+  return deferred_ids_.empty();
 }
 
 void NodeGraph::IndexNode(NodeId id) {

@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "worker/vfs/node_storage.h"
@@ -34,7 +36,12 @@ class NodeGraph {
   // Frees the node if nothing refers to it, and then the nodes that only it referred to.
   void FreeIfUnused(NodeId id);
   // While frees are deferred, no node ID changes its meaning.
-  void SetFreesDeferred(bool deferred);
+  void SetFreesDeferred(bool deferred) { frees_deferred_ = deferred; }
+  // Performs up to `max_count` of the frees that were deferred. Returns true if none is left.
+  bool FreeDeferredNodes(size_t max_count);
+
+  // Returns true if a directory or link of the live tree was freed since the last call.
+  bool TakeFreedPathNodeFlag() { return std::exchange(has_freed_path_node_, false); }
 
   size_t node_count() const { return ids_by_key_.size(); }
   size_t negative_count() const { return negative_count_; }
@@ -60,7 +67,8 @@ class NodeGraph {
   absl::flat_hash_set<NodeId, KeyTraits, KeyTraits> ids_by_key_;
   size_t negative_count_ = 0;
   bool frees_deferred_ = false;
-  absl::flat_hash_set<NodeId> deferred_ids_;
+  bool has_freed_path_node_ = false;
+  std::deque<NodeId> deferred_ids_;
 };
 
 }  // namespace zenith

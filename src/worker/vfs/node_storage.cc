@@ -28,7 +28,7 @@ NodeId NodeAllocator::AllocateRecord(NodeRecord record, std::string_view name) {
   std::vector<NodeId>& free_ids = free_ids_by_word_count_[record.word_count];
   if (free_ids.empty()) {
     const NodeId new_id = storage_.end_id;
-    if (new_id + record.word_count > NodeStorage::kMaxWordCount) return 0;
+    if (new_id + record.word_count > storage_.GetWordLimit()) return 0;
     GetRecord(new_id).word_count = record.word_count;
     std::atomic_ref(storage_.end_id).store(new_id + record.word_count, std::memory_order_release);
     free_ids.push_back(new_id);

@@ -28,6 +28,7 @@ enum class NodeKind : uint8_t {
   kFile,      // A regular file or a symbolic link. Immutable, and shared between revisions.
   kNegative,  // A name that the kernel has cached as absent from a live directory.
   kRevision,  // The root of a pinned tree. Its name holds the bytes of a Revision.
+  kVariable,  // No inode. Holds a value of InodeTable::SetVariable as its lookup count.
 };
 
 // Followed by `name_size` bytes of name. Each field is updated by a single store, and every state
@@ -36,8 +37,12 @@ struct NodeRecord {
   uint8_t word_count;
   NodeKind kind;
   uint8_t name_size;
-  bool is_cached;    // The kernel may hold a dentry for it in the live tree that never expires.
-  bool is_settling;  // A live directory whose old attributes may still be in the kernel's inode.
+  bool is_cached;  // The kernel may hold a dentry for it in the live tree that never expires.
+  // A live directory whose old attributes may still be in the kernel's inode, or an absent name
+  // that is being evicted.
+  bool is_settling;
+  bool is_regular_file;   // If set, no path walk continues after this node.
+  bool is_free_deferred;  // Reset by each worker.
   NodeId parent_id;
   NodeId revision_id;  // The kRevision node that it is read from, or 0 for the live revision.
   // The switch sequence numbers since which a live directory has had its last two listings.
@@ -57,6 +62,10 @@ struct NodeRecord {
 struct NodeStorage {
   static constexpr size_t kHistorySize = 1024;
   static constexpr size_t kMaxWordCount = size_t{1} << 29;
+
+  // The number of `words` that are backed by memory. No record starts at word 0.
+  size_t GetWordLimit() const { return words[0] == 0 ? kMaxWordCount : words[0]; }
+  void SetWordLimit(size_t word_count) { words[0] = word_count; }
 
   // Counts the switches; storing it is the switch. Indexes `history` modulo kHistorySize.
   uint32_t sequence;

@@ -2,23 +2,26 @@
 
 #include <mutex>
 
-#include "worker/vfs/link_gate.h"
 #include "worker/vfs/mount_context.h"
+#include "worker/vfs/switch_plan.h"
+#include "worker/vfs/walk_monitor.h"
 
 namespace zenith {
 
-// Moves the live tree to a newer revision, atomically for every lookup, listing and open file.
+// Moves the live tree to a newer revision, atomically for every path walk, listing and open file.
 //
 // First, replies stop being cacheable and the kernel forgets all that differs, while every answer
 // still comes from the old revision. Then one store changes the revision. A failure or a crash
 // before that store leaves the old revision in place. Thread-safe; switches run one at a time.
 class RevisionSwitcher {
  public:
-  RevisionSwitcher(MountContext* context, LinkGate* gate) : context_(*context), gate_(*gate) {}
+  RevisionSwitcher(MountContext* context, WalkMonitor* monitor)
+      : context_(*context), monitor_(*monitor) {}
 
   // Does nothing unless `next` is newer than the live revision. Waits for lookups and listings in
-  // progress, so it must not be called while answering one.
-  Status SwitchTo(const Revision& next);
+  // progress, so it must not be called while answering one. `on_invalidated` runs between the
+  // two phases.
+  Status SwitchTo(const Revision& next, const std::function<void()>& on_invalidated = nullptr);
 
   // Runs `function` while no switch is running and no node ID is reused.
   void RunExclusively(const std::function<void()>& function);
@@ -27,10 +30,12 @@ class RevisionSwitcher {
   Status GetLastOutcome() const;
 
  private:
-  Status RunSwitch(const Revision& live, const Revision& next);
+  Status RunSwitch(const Revision& live, const Revision& next,
+                   const std::function<void()>& on_invalidated);
+  void CommitSwitch(const Revision& next, const SwitchPlan& plan, MonotonicTime deadline);
 
   MountContext& context_;
-  LinkGate& gate_;
+  WalkMonitor& monitor_;
   std::mutex switch_mutex_;
   mutable std::mutex outcome_mutex_;
   Status last_outcome_;  // Guarded by outcome_mutex_.

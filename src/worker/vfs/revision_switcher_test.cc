@@ -11,7 +11,7 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr Duration kLongDrainTime = std::chrono::milliseconds(500);
+constexpr Duration kStallTime = std::chrono::milliseconds(500);
 
 std::set<std::string> GetNames(const FakeTree& tree) {
   std::set<std::string> names;
@@ -30,23 +30,7 @@ std::vector<std::jthread> StartReaders(const std::function<void()>& check) {
   return readers;
 }
 
-class RevisionSwitchTest : public MountFixture {
- protected:
-  // Calls `action` in a switch to `next`, after the invalidations and before the revision changes.
-  // The live tree must have a link "link" that `next` changes, and have kLongDrainTime.
-  void RunDuringSwitch(const FakeTree& next, const std::function<void()>& action) {
-    ReadPath("link");
-    ReadPath(".zenith/revision");
-    const std::jthread switcher([&] { SwitchTo(next); });
-    const uint64_t old_revision = GetLiveRevision();
-    WaitUntil([&] {
-      return mount_->server().table().GetNode(kRootNodeId).is_switching ||
-             GetLiveRevision() != old_revision;
-    });
-    std::this_thread::sleep_for(kLongDrainTime / 4);
-    action();
-  }
-};
+using RevisionSwitchTest = MountFixture;
 
 TEST_F(RevisionSwitchTest, EveryKindOfChangeBecomesVisible) {
   const std::vector<FakeTree> states = {{},
@@ -56,7 +40,7 @@ TEST_F(RevisionSwitchTest, EveryKindOfChangeBecomesVisible) {
                                         {{"p", "->./././u"}},
                                         {{"p/child", "child"}}};
   const std::vector<std::string> contents = {"ENOENT", "file", "longer file", "t", "u", "EISDIR"};
-  Mount({}, {.drain_time = Duration(0)});
+  Mount({});
   for (size_t pair = 0; pair < states.size() * states.size(); ++pair) {
     for (const size_t index : {pair / states.size(), pair % states.size()}) {
       FakeTree tree = states[index];
@@ -117,14 +101,15 @@ TEST_F(RevisionSwitchTest, OldListingIsNotCutShortByNewOneThatEndsAtPageBoundary
 }
 
 TEST_F(RevisionSwitchTest, NothingThatIsReadDuringSwitchStaysCached) {
-  Mount({{"link", "->a"}, {"d/old", "old"}, {"d/changed", "one"}}, {.drain_time = kLongDrainTime});
+  Mount({{"link", "->a"}, {"d/old", "old"}, {"d/changed", "one"}});
   ListPath("d");
-  RunDuringSwitch({{"link", "->b"}, {"d/new", "new"}, {"d/changed", "two"}}, [&] {
+  const Revision next = client_.Publish({{"link", "->b"}, {"d/new", "new"}, {"d/changed", "two"}});
+  const auto read_old_revision = [&] {
     const auto seen =
         std::tuple(ReadPath("d/changed"), ReadPath("d/new"), ReadPath("d/old"), ListPath("d"));
-    if (GetLiveRevision() > 1) return;
     EXPECT_THAT(seen, testing::FieldsAre("one", "ENOENT", "old", ElementsAre("changed", "old")));
-  });
+  };
+  ASSERT_OK(mount_->server().switcher().SwitchTo(next, read_old_revision));
   EXPECT_THAT(ListPath("d"), ElementsAre("changed", "new"));
   EXPECT_EQ(ReadPath("d/changed"), "two");
   EXPECT_EQ(ReadPath("d/new"), "new");
@@ -136,7 +121,7 @@ TEST_F(RevisionSwitchTest, ReplyInFlightReachesTheKernelBeforeTheInvalidation) {
   const FileDescriptor directory = OpenPath("d");
   std::atomic<bool> is_listing_stalled = false;
   client_.SetFetchHook([&](std::string_view) {
-    if (!is_listing_stalled.exchange(true)) std::this_thread::sleep_for(kLongDrainTime);
+    if (!is_listing_stalled.exchange(true)) std::this_thread::sleep_for(kStallTime);
     return OkStatus();
   });
   std::multiset<std::string> names;
@@ -182,7 +167,7 @@ TEST_F(RevisionSwitchTest, WalkThroughChangedLinksStaysInOneRevision) {
                     {fmt::format("major{}", version), fmt::format("->release{}", version)},
                     {fmt::format("release{}/lib/file", version), "content"}};
   };
-  Mount(make_tree(0), {.drain_time = kLongDrainTime});
+  Mount(make_tree(0));
   ASSERT_EQ(ReadPath("current/lib/file"), "content");
   const auto readers = StartReaders([&] { ASSERT_EQ(ReadPath("current/lib/file"), "content"); });
   for (int version = 1; version <= 4; ++version) {

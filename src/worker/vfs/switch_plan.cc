@@ -15,8 +15,7 @@ struct ChangedDirectory {
 };
 
 struct DirectoryChanges {
-  std::vector<KnownChild> stale_children;
-  std::vector<ChangedLink> links;
+  SwitchPlan plan;
   std::vector<ChangedDirectory> subdirectories;
 };
 
@@ -34,17 +33,32 @@ bool MatchesEntry(const KnownChild& child, const std::string& path, const EntryP
   return child.key == ComputeFileKey(path, *entry);
 }
 
+bool AffectsWalks(const ChangedDirectory& directory) {
+  if (!directory.old_entry.ok()) return true;
+  const EntryPtr& old = *directory.old_entry;
+  const EntryPtr& next = directory.new_entry;
+  return old != nullptr && (next == nullptr || std::tie(old->mode, old->uid, old->gid) !=
+                                                   std::tie(next->mode, next->uid, next->gid));
+}
+
 StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeView& old_tree,
                                            const TreeView& new_tree,
                                            const ChangedDirectory& directory) {
   DirectoryChanges changes;
-  for (KnownChild& child : table.ListChildren(directory.id)) {
-    if (!child.is_cached && child.kind != NodeKind::kDirectory) continue;
+  SwitchPlan& plan = changes.plan;
+  plan.affects_walks = AffectsWalks(directory);
+  for (const KnownChild& child : table.ListChildren(directory.id)) {
+    const bool ends_walks = child.is_regular_file || child.kind == NodeKind::kNegative;
+    if (!child.is_cached && ends_walks) continue;
     const std::string path = JoinPath(directory.path, child.name);
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_entry,
                             new_tree.FindChild(directory.path, directory.new_entry, child.name));
-    const bool is_stale = child.is_cached && !MatchesEntry(child, path, new_entry);
-    if (!is_stale && child.kind != NodeKind::kDirectory) continue;
+    const bool is_replaced = !MatchesEntry(child, path, new_entry);
+    plan.affects_walks |= is_replaced && !ends_walks;
+    const bool is_stale = child.is_cached && is_replaced;
+    if (is_stale) plan.invalidated_ids.push_back(child.id);
+    plan.invalidates_negatives |= is_stale && child.kind == NodeKind::kNegative;
+    if (ends_walks || (!is_stale && child.kind != NodeKind::kDirectory)) continue;
     StatusOr<EntryPtr> old_entry = directory.old_entry;
     if (old_entry.ok()) old_entry = old_tree.FindChild(directory.path, *old_entry, child.name);
     if (child.kind == NodeKind::kDirectory) {
@@ -55,24 +69,18 @@ StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeVi
       }
     } else if (old_entry.ok() && *old_entry != nullptr &&
                IsLinkRedirected(**old_entry, new_entry)) {
-      changes.links.push_back({path, (*old_entry)->symlink_target});
+      plan.changed_links.push_back({path, (*old_entry)->symlink_target});
     }
-    if (is_stale) changes.stale_children.push_back(std::move(child));
   }
   return changes;
 }
 
-// Parents come first. The barrier in the parent has let any lookup of this directory finish, so the
-// kernel has the inode that is invalidated last.
-void AddDirectory(NodeId id, const DirectoryChanges& changes, SwitchPlan& plan) {
+void AddDirectory(NodeId id, SwitchPlan part, SwitchPlan& plan) {
   plan.changed_directory_ids.push_back(id);
-  plan.batch.AddBarrier(id);
-  for (const KnownChild& child : changes.stale_children) {
-    plan.batch.AddEntry(id, child.name);
-    plan.invalidated_ids.push_back(child.id);
-  }
-  plan.batch.AddInode(id);
-  plan.changed_links.insert(plan.changed_links.end(), changes.links.begin(), changes.links.end());
+  std::ranges::copy(part.invalidated_ids, std::back_inserter(plan.invalidated_ids));
+  std::ranges::move(part.changed_links, std::back_inserter(plan.changed_links));
+  plan.invalidates_negatives |= part.invalidates_negatives;
+  plan.affects_walks |= part.affects_walks;
 }
 
 }  // namespace
@@ -95,17 +103,36 @@ StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& nex
     }));
     std::vector<ChangedDirectory> next_level;
     for (size_t index = 0; index < level.size(); ++index) {
-      AddDirectory(level[index].id, changes[index], plan);
+      AddDirectory(level[index].id, std::move(changes[index].plan), plan);
       std::ranges::move(changes[index].subdirectories, std::back_inserter(next_level));
     }
     level = std::move(next_level);
   }
-  // The kernel does not report the absent names that it drops, so their records are reclaimed here.
-  for (const auto& [parent_id, child] : context.table.ListExcessNegatives()) {
-    plan.batch.AddEntry(parent_id, child.name);
-    plan.invalidated_ids.push_back(child.id);
-  }
   return plan;
+}
+
+Status ApplySwitchPlan(const MountContext& context, const SwitchPlan& plan) {
+  InvalidationBatch batch;
+  // Parents come first. The barrier in the parent has let any lookup of a directory finish, so the
+  // kernel has the inode that is invalidated.
+  for (const NodeId id : plan.changed_directory_ids) {
+    batch.AddBarrier(id);
+    ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+  }
+  // Children come first, because the kernel locks a directory until it has dropped all that is
+  // below the invalidated name.
+  for (auto id = plan.invalidated_ids.rbegin(); id != plan.invalidated_ids.rend(); ++id) {
+    const KnownChild child = context.table.GetKnownChild(*id);
+    batch.AddEntry(child.parent_id, child.name);
+    ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+  }
+  for (const NodeId id : plan.changed_directory_ids) {
+    batch.AddInode(id);
+    ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+  }
+  ZENITH_RETURN_IF_ERROR(context.channel.ApplyInvalidations(batch));
+  if (plan.invalidates_negatives) context.negatives.WaitUntilExpired();
+  return OkStatus();
 }
 
 }  // namespace zenith

@@ -9,15 +9,21 @@ namespace zenith {
 
 // What the kernel has to forget before the live tree can move to another revision.
 struct SwitchPlan {
-  InvalidationBatch batch;
+  // Both hold parents before their children.
   std::vector<NodeId> invalidated_ids;
   std::vector<NodeId> changed_directory_ids;
   std::vector<ChangedLink> changed_links;
+  bool invalidates_negatives = false;
+  // A link or directory that a running walk may have passed is replaced or changes its permissions.
+  bool affects_walks = false;
 };
 
 // Looks up in `next` the names that the kernel knows, skipping equal subtrees, on up to
 // `max_threads` threads. It fetches only the catalogs of `next` that those names need, and succeeds
 // even if the catalogs of the live revision are gone. Call after InodeTable::BeginSwitch.
 StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next, int max_threads);
+
+// Returns once the kernel has forgotten all that `plan` names. Waits for requests in flight.
+Status ApplySwitchPlan(const MountContext& context, const SwitchPlan& plan);
 
 }  // namespace zenith

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "worker/fuse/request.h"
+#include "worker/vfs/inode_table.h"
+#include "worker/vfs/thread_inspection.h"
+
+namespace zenith {
+
+// Returns true for the requests that the kernel sends while it resolves a path.
+inline bool IsWalkRequest(const fuse_in_header& header) {
+  return header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
+         header.opcode == FUSE_READLINK;
+}
+
+// One observation of a thread. WalkTracker sets the first three fields, and WalkMonitor the rest.
+struct ThreadSample {
+  ThreadId thread_id = 0;
+  uint32_t sequence = 0;
+  uint64_t generation = 0;
+  SchedulerState state;  // kRunnable if the thread may be waiting for this mount.
+  Duration cpu_time{};
+};
+
+// Keeps, for each thread, the oldest switch sequence number in which its current path walk may have
+// begun, and whether that walk has used the one restart that the kernel allows. The kernel reports
+// neither, so both are inferred from the order of the thread's requests and from samples of its
+// scheduler state (journal/walk-restart.md). Once every walk is known to have begun in the live
+// revision, the tracker is inactive and costs a request one atomic load.
+//
+// The state survives the process. Anonymous requests are ignored. Thread-safe.
+class WalkTracker {
+ public:
+  // The longest possible walk, 40 links of 2,048 cached names each, takes a quarter of this.
+  static constexpr Duration kMaxWalkCpuTime = std::chrono::milliseconds(20);
+  // After one uninterruptible sleep of this length outside the mount, a thread counts as idle.
+  static constexpr Duration kMaxUninterruptibleTime = std::chrono::seconds(10);
+
+  explicit WalkTracker(InodeTable* table);
+
+  // No running walk began before this sequence number. It never decreases.
+  uint32_t GetOldestSequence() const { return oldest_sequence_; }
+
+  // Call for every request, before the two methods below. Idempotent.
+  void ObserveRequest(const Request& request);
+  // Returns true if the walk that sent `request` may have begun before `sequence`.
+  bool MayPrecede(const Request& request, uint32_t sequence);
+
+  enum class Reply {
+    kIntermediate,  // The walk may continue.
+    kFinal,         // A regular file or an absent name.
+    kRestart,       // ESTALE.
+  };
+  // Call before sending the reply to a LOOKUP or GETATTR.
+  void RecordReply(const Request& request, Reply reply);
+
+  // Returns true if the kernel must not cache the attributes of `directory_id`, because a request
+  // for it was answered with kRestart. The kernel discards an error in the revalidation of a dentry
+  // and repeats the LOOKUP, whereas a restarted walk first checks the directory's permissions.
+  // Only that GETATTR tells the two apart.
+  bool IsRestartDirectory(NodeId directory_id) const;
+
+  // Calls `commit`, which increments the table's sequence number and returns true if a running walk
+  // may have passed an entry that the switch changes. Unless `force` is set, returns false without
+  // calling it while a restarted walk is running.
+  bool TryCommitSwitch(bool force, absl::FunctionRef<bool()> commit);
+
+  // The rest is for WalkMonitor.
+  //
+  // Returns false if a stop is requested.
+  bool WaitUntilActive(const std::stop_token& stop_token);
+  // Returns the sequence number for AddThreads, or nullopt if no listing is needed.
+  std::optional<uint32_t> BeginThreadListing() const;
+  void AddThreads(uint32_t sequence, const std::vector<ThreadId>& thread_ids);
+  std::vector<ThreadSample> BeginSamples(bool only_restarted) const;
+  void ApplySamples(const std::vector<ThreadSample>& samples);
+
+ private:
+  struct Walk {
+    uint32_t first_sequence = 0;
+    bool is_restarted = false;
+    // The last request that RecordReply was called for.
+    Reply last_reply = Reply::kIntermediate;
+    uint32_t last_sequence = 0;
+    uint64_t last_unique = 0;
+    uint64_t last_fingerprint = 0;
+    uint32_t reply_count = 0;
+    uint64_t generation = 0;  // Changes when earlier samples become invalid.
+    std::optional<ThreadSample> first_sample;
+    SchedulerState last_state;
+    MonotonicTime last_state_time;
+  };
+
+  // These require mutex_. FindWalk returns null if the sender needs no tracking.
+  Walk* FindWalk(const Request& request);
+  void EndWalk(ThreadId thread_id, Walk& walk, uint32_t sequence);
+  void ApplySample(const ThreadSample& sample, Walk& walk);
+  void UpdateOldestSequence();
+
+  InodeTable& table_;
+  mutable std::mutex mutex_;  // Guards every member below; the atomics may be read without it.
+  std::condition_variable_any activated_;
+  std::atomic<bool> is_active_ = false;
+  uint32_t sequence_;
+  std::atomic<uint32_t> oldest_sequence_;
+  uint32_t unlisted_sequence_;  // The first_sequence of the threads that walks_ lacks.
+  uint64_t next_generation_ = 1;
+  absl::flat_hash_map<ThreadId, Walk> walks_;
+  absl::flat_hash_set<NodeId> restart_directory_ids_;
+};
+
+}  // namespace zenith

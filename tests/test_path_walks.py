@@ -1,0 +1,153 @@
+"""Each system call on the live tree resolves its path within one revision.
+
+ZENITH_SWITCH_COUNT sets the number of switches in each scenario.
+"""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, path_walker, run_zenith, wait_until
+from harness.fault_relay import FaultRelay
+from harness.trees import write_tree
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for mounts and namespaces")
+
+SWITCH_COUNT = int(os.environ.get("ZENITH_SWITCH_COUNT", 12))
+WALKER_COUNT = 3
+
+
+def make_release(name, is_nested):
+    """With `is_nested`, each directory is large enough for a catalog of its own."""
+    contents = {f"{name}/a/b/file": "live"}
+    for directory in ("", "a/", "a/b/") if is_nested else ():
+        contents |= {f"{name}/{directory}{os.urandom(120).hex()}": "" for _ in range(150)}
+    return contents
+
+
+def publish_version(cluster, mount_path, version, is_nested=False):
+    """Every link leads to the live slot. The other slot has the wrong answer to each operation."""
+    live, other = f"slot{version % 2}", f"slot{1 - version % 2}"
+    contents = make_release(f"v{version}", is_nested) | {
+        "latest": Path(f"v{version}"), "current": Path(live), "deep": Path(f"{live}/a/b"),
+        "absolute": mount_path / "tree" / live,
+        f"{live}/inner": Path(f"../v{version}/a"), f"{other}/inner": Path("missing"),
+        f"{other}/a/b/extra": "", f"{other}/a/b/staging": None,
+    }
+    contents |= {"variant/a/b/file": "live"} if version % 2 else {"variant": Path(live)}
+    for slot, text, program in ((live, "live", "true"), (other, "unreleased", "false")):
+        contents |= {
+            f"{slot}/a/b/file": text, f"{slot}/sibling": text, f"{slot}/alias": Path("a"),
+            f"{slot}/a/b/version": str(version), f"{slot}/a/b/covered/file": "detached",
+            f"{slot}/a/b/program": f"#!/bin/{program}\n",
+        }
+    source = write_tree(cluster.directory / "source", contents)
+    for slot in (live, other):
+        (source / slot / "a/b/program").chmod(0o755)
+        os.utime(source / slot / "alias", (1, 1), follow_symlinks=False)
+    os.utime(source / live / "a/b", (0, path_walker.LIVE_MTIME_S))
+    revision = cluster.publish(source, "/tree")["revision"]
+    shutil.rmtree(source)
+    return revision
+
+
+def delay_objects(relay, delay_s):
+    def rewrite(path, status, body):
+        time.sleep(0 if "manifest" in path else delay_s)
+        return status, body
+
+    relay.rewrite = rewrite
+
+
+def start_process(stack, *command, **options):
+    process = stack.enter_context(subprocess.Popen(list(map(str, command)), **options))
+    stack.callback(process.terminate)
+    return process
+
+
+def restart_daemon(mount, version):
+    if version % 2:
+        run_zenith("reload", mount.path)
+        return
+    os.kill(mount.get_status()["worker_pid"], signal.SIGKILL)
+
+
+@pytest.mark.parametrize("scenario", ["free", "cold", "starved", "idle", "cold-starved-restarts"])
+def test_system_calls_stay_in_one_revision(cluster, tmp_path, scenario):
+    stop_file = tmp_path / "stop"
+    with contextlib.ExitStack() as stack:
+        source = cluster.start_origin()
+        if "cold" in scenario:
+            source = stack.enter_context(FaultRelay(cluster.origin.port))
+            delay_objects(source, 0.03)
+        mount = cluster.start_mount("--switch", "manual", sources=[source])
+
+        def switch_to(version):
+            revision = publish_version(cluster, mount.path, version, "cold" in scenario)
+            run_zenith("switch", mount.path)
+            assert mount.get_revision() == revision
+
+        switch_to(0)
+        root, cover = mount.path / "tree", write_tree(tmp_path / "cover", {"file": "live"})
+        for covered in (root / f"slot{index}/a/b/covered" for index in range(2)):
+            subprocess.run(["mount", "--bind", cover, covered], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", covered])
+        walkers = [
+            start_process(stack, sys.executable, path_walker.__file__, root, stop_file,
+                          stdout=subprocess.PIPE) for _ in range(WALKER_COUNT)]
+        for walker in walkers:
+            assert walker.stdout.readline() == b"\n"
+        with contextlib.ExitStack() as load:
+            busy_count = 3 if "starved" in scenario else 1 if "idle" in scenario else 0
+            busy = [start_process(load, "sh", "-c", "while :; do :; done")
+                    for _ in range(busy_count)]
+            core = random.choice(sorted(os.sched_getaffinity(0)))
+            for process in busy + walkers if busy else ():
+                os.sched_setaffinity(process.pid, {core})
+            for walker in walkers if "idle" in scenario else ():
+                os.sched_setscheduler(walker.pid, os.SCHED_IDLE, os.sched_param(0))
+                load.callback(os.sched_setscheduler, walker.pid, os.SCHED_OTHER, os.sched_param(0))
+            for version in range(1, SWITCH_COUNT + 1):
+                switch_to(version)
+                if "restarts" in scenario:
+                    restart_daemon(mount, version)
+        stop_file.touch()
+        counts = [json.load(walker.stdout) for walker in walkers]
+        print(f"{scenario}: {SWITCH_COUNT} switches, results {counts}")
+        assert [list(count) for count in counts] == [["correct"]] * WALKER_COUNT
+
+
+def test_cold_walk_from_outside_the_pid_namespace_of_the_mount(cluster, tmp_path):
+    cluster.start_origin()
+    mount_path = tmp_path / "contained"
+    mount_path.mkdir()
+    publish_version(cluster, mount_path, 0)
+    with contextlib.ExitStack() as stack:
+        relay = stack.enter_context(FaultRelay(cluster.origin.port))
+        start_process(stack, "unshare", "--pid", "--kill-child", ZENITH_BINARY, "mount", relay.url,
+                      mount_path, "--trust", cluster.trust_key, "--cache", tmp_path / "cache",
+                      "--switch", "manual", "--no-prefetch", "--foreground")
+        stack.callback(subprocess.run, ["umount", "--force", "--lazy", mount_path])
+        wait_until((mount_path / "tree").exists)
+        pool = stack.enter_context(ThreadPoolExecutor())
+        contents = make_release("blue", is_nested=True) | {"current": Path("blue")}
+        cluster.publish(contents, "/cold")
+        run_zenith("switch", mount_path)
+        assert os.readlink(mount_path / "cold/current") == "blue"
+        cluster.publish({"blue/a/b/file": "unreleased", "green/a/b/file": "live",
+                         "current": Path("green")}, "/cold")
+        run_zenith("run", mount_path, "--revision=3", "--", "find", mount_path)
+        delay_objects(relay, 0.5)
+        content = pool.submit((mount_path / "cold/current/a/b/file").read_text)
+        run_zenith("switch", mount_path)
+        assert content.result() == "live"
