@@ -26,7 +26,7 @@ zenith_add_library(base
   PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog_header_only)
 zenith_add_library(format LAYERS base)
 zenith_add_library(store LAYERS format)
-zenith_add_library(http LAYERS format PRIVATE Boost::headers CURL::libcurl)
+zenith_add_library(http LAYERS format PRIVATE Boost::headers OpenSSL::SSL)
 zenith_add_library(catalog LAYERS store http)
 zenith_add_library(fetch LAYERS store http)
 zenith_add_library(publish LAYERS catalog fetch PUBLIC LibArchive::LibArchive PkgConfig::sqlite3 ZLIB::ZLIB)

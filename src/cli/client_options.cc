@@ -42,7 +42,7 @@ void AddClientOptions(Command& command, ClientOptions& options) {
       .SetRequired();
   command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");
   command.AddParsedOption("--peer-listen", "HOST:PORT", options.peers.listen_address, ParseHostPort,
-                          "Exchange blocks with the site's other workers; 0.0.0.0:0 picks a port");
+                          "Exchange blocks with the site's other workers; :0 picks a port");
   command.AddByteSizeOption("--peer-upload-rate", options.peers.upload_bytes_per_second,
                             "Limit of the bytes per second sent to other workers");
   command.AddNegatedFlag("--no-prefetch", options.enable_speculation,

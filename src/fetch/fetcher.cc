@@ -13,16 +13,12 @@
 #include "fetch/hint_sender.h"
 #include "fetch/transfer.h"
 #include "format/manifest.h"
-#include "http/synchronous_client.h"
 #include "http/url.h"
 
 namespace zenith {
 namespace {
 
 constexpr size_t kMaxPendingFetches = 1 << 20;
-constexpr size_t kMaxInlineRequests = 4;
-// Long enough for most misses, yet it delays the detection of a paused proxy only a little.
-constexpr std::chrono::milliseconds kInlineTimeout{300};
 
 StatusOr<std::vector<std::string>> NormalizeUrls(const std::vector<std::string>& lists) {
   std::vector<std::string> urls;
@@ -75,8 +71,6 @@ class FetcherImpl final : public Fetcher {
   }
   std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                                          FetchPolicy policy, BytesCallback callback) override;
-  std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& pack,
-                                                 std::span<const BlockRange> blocks) override;
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override;
   void SendHints(std::span<const ObjectRef> objects, HintPriority priority) override {
     hint_sender_.Send(objects, priority);
@@ -153,7 +147,6 @@ class FetcherImpl final : public Fetcher {
   ThreadPool verification_pool_{"verify", std::min(GetCoreCount(), 8)};
   TransferContext context_{options_, *http_, selector_, verification_pool_, counters_};
   HintSender hint_sender_{*http_, selector_, counters_};
-  SynchronousHttpClient inline_http_{kMaxInlineRequests, options_.max_poll_time};
   // Differs between workers, so that their polls spread over the proxies.
   const Hash manifest_key_ = Hash::FromBytes(GenerateRandomBytes(Hash::kSize));
 
@@ -174,35 +167,6 @@ std::shared_ptr<FetchCall> FetcherImpl::FetchBlocks(const ObjectRef& pack,
   ZENITH_CHECK(!blocks.empty());
   if (!selector_.IsZenithProxy(selector_.RankProxies(pack.hash).front())) blocks.clear();
   return StartCall(pack, std::move(blocks), policy, std::move(callback));
-}
-
-std::optional<FetchedBytes> FetcherImpl::TryGetBlocksInline(const ObjectRef& pack,
-                                                            std::span<const BlockRange> blocks) {
-  const int proxy = selector_.RankProxies(pack.hash).front();
-  if (!selector_.IsZenithProxy(proxy) || !selector_.IsProxyHealthy(proxy) ||
-      !selector_.proxy_url(proxy).starts_with("http://") || selector_.IsHotObject(pack.hash)) {
-    return std::nullopt;
-  }
-  if (const std::lock_guard lock(mutex_); is_stopped_) return std::nullopt;
-  const ByteRange range = GetCoveredRange(blocks);
-  StatusOr<HttpClientResponse> response =
-      inline_http_.Send({.url = selector_.replica_url(selector_.RankReplicas().front()) +
-                                MakeObjectUrlPath(pack.hash),
-                         .proxy_url = selector_.proxy_url(proxy),
-                         .range = range,
-                         .max_response_bytes = range.size,
-                         .total_timeout = kInlineTimeout});
-  if (!absl::IsResourceExhausted(response.status())) counters_.requests.Add();
-  // FetchBlocks meets a lasting fault again, and then reports it and penalizes its source.
-  if (!response.ok() || response->status != 206) return std::nullopt;
-  if (!VerifyBlocks(blocks, response->body).ok()) {
-    counters_.verification_failures.Add();
-    return std::nullopt;
-  }
-  RecordDelivery(pack.hash, *response);
-  return FetchedBytes{.bytes = std::make_shared<const std::string>(std::move(response->body)),
-                      .offset = range.offset,
-                      .is_whole_object = false};
 }
 
 void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& response) {

@@ -263,19 +263,6 @@ TEST_F(FetcherTest, ASlowHitInAnotherCacheIsNoMiss) {
   }
 }
 
-TEST_F(FetcherTest, InlineFetchReturnsOnlyVerifiedBlocks) {
-  CreateFetcher({&replica_}, {&proxy_});
-  const std::vector<BlockRange> blocks = {MakeRange(100, 50)};
-  std::optional<FetchedBytes> fetched;
-  ASSERT_TRUE(WaitUntil(
-      [&] { return (fetched = fetcher_->TryGetBlocksInline(object_, blocks)).has_value(); }));
-  EXPECT_EQ(*fetched->bytes, content_.substr(100, 50));
-  for (const auto& fault : {FakeServer::MakeCorruptingFault(), FakeServer::MakeStallingFault()}) {
-    proxy_.SetFault(fault);
-    EXPECT_FALSE(fetcher_->TryGetBlocksInline(object_, blocks).has_value());
-  }
-}
-
 TEST_F(FetcherTest, StopCancelsPendingAndLaterFetches) {
   CreateFetcher({&replica_});
   replica_.SetFault(FakeServer::MakeStallingFault());

@@ -126,7 +126,7 @@ void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientRespon
     // A proxy that timed out yet answers its probes was waiting for the replica. One that streams,
     // such as Squid, also passes on a replica's truncated body.
     const bool is_timeout = absl::IsDeadlineExceeded(response.status());
-    const bool is_truncated = attempt->call->GetReceivedBytes() > 0;
+    const bool is_truncated = attempt->call->GetProgress().body_bytes > 0;
     if (proxy == kDirect || (is_timeout && context_.selector.IsProxyHealthy(proxy))) {
       RecordReplicaFailure(*attempt, response.status());
     } else {
@@ -290,7 +290,7 @@ void Transfer::CheckProgress() {
   const MonotonicTime now = GetMonotonicTime();
   bool is_progressing = false;
   for (Attempt& attempt : attempts_) {
-    const uint64_t received_bytes = attempt.call->GetReceivedBytes();
+    const uint64_t received_bytes = attempt.call->GetProgress().body_bytes;
     if (received_bytes != attempt.received_bytes || attempt.is_verifying) {
       attempt.received_bytes = received_bytes;
       attempt.progress_time = now;

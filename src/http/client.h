@@ -1,4 +1,4 @@
-// An HTTP and HTTPS client with pooled connections, on libcurl.
+// An HTTP and HTTPS client with pooled connections.
 #pragma once
 
 #include <chrono>
@@ -10,7 +10,9 @@
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 #include "http/headers.h"
+#include "http/url.h"
 
 namespace zenith {
 
@@ -31,6 +33,16 @@ struct HttpClientRequest {
   std::chrono::milliseconds connect_timeout{5'000};
   std::chrono::milliseconds stall_timeout{30'000};  // Without a byte sent or received.
   std::chrono::milliseconds total_timeout{0};
+
+  // For a GET of immutable bytes. After about this time without progress, the request is repeated,
+  // or its body continued, on a new connection. Zero: only if TCP shows that the path is dead.
+  std::chrono::milliseconds reconnect_delay{0};
+
+  // Only requests of one group share connections, and with them their congestion windows.
+  int connection_group = 0;
+
+  // Runs on the client's thread for each response with status 1xx. Must not use the HttpCall.
+  std::function<void(const HttpHeaders&)> on_interim_response;
 };
 
 struct HttpClientResponse {
@@ -46,29 +58,49 @@ struct HttpClientResponse {
   absl::Status ToStatus() const;
 };
 
-// A request in progress. Thread-safe. Dropping the handle does not cancel the request.
+struct HttpProgress {
+  std::optional<Duration> time_to_first_byte;  // Of any response, interim ones included.
+  uint64_t body_bytes = 0;                     // Received so far, of a response with status 2xx.
+  std::optional<uint64_t> body_size;           // The total, once the server has stated it.
+  MonotonicTime body_time;                     // When `body_bytes` last changed.
+};
+
+// A request in progress. Dropping the handle does not cancel the request. Cancel is thread-safe;
+// the other methods are for the client's thread. None blocks or runs the callback.
 class HttpCall {
  public:
   virtual ~HttpCall() = default;
 
-  // Makes the callback run soon with Cancelled, unless the request has finished. Never blocks.
+  // Makes the callback run soon with Cancelled, unless the request has finished.
   virtual void Cancel() = 0;
 
-  // Header and body bytes received so far.
-  virtual uint64_t GetReceivedBytes() const = 0;
+  virtual const HttpProgress& GetProgress() const = 0;
+
+  // For a GET of immutable bytes. Suspend closes the connection, which frees the link at once, and
+  // disables the timeouts. Resume asks for the rest of the body.
+  virtual void Suspend() = 0;
+  virtual void Resume() = 0;
+
+  // Limits the bytes that the server may have in flight. Zero removes the limit.
+  virtual void LimitReceiveWindow(uint64_t window_bytes) = 0;
 };
 
 struct HttpClientOptions {
   int max_idle_connections = 256;
   std::string ca_file;  // Certificates to trust for HTTPS. Empty: $SSL_CERT_FILE or the system's.
+  // Returns an error unless a GET or HEAD may be redirected to `target`. Unset: only within a host.
+  std::function<absl::Status(const Url& target)> check_redirect;
+  // How long the client's thread may poll for a response after Dispatch, while a core is idle.
+  Duration max_poll_time{0};
 };
 
 // Thread-safe. Every request starts at once, on an idle connection or a new one, so callers bound
-// their own concurrency. Redirects are not followed, and bodies are never decoded.
+// their own concurrency. A request of any method is sent again if a used connection turns out to be
+// dead. Bodies are never decoded.
 //
 // Any complete response is a success, whatever its HTTP status. Errors name the URL: Unavailable
-// (no connection, or a truncated response), DeadlineExceeded, OutOfRange, Cancelled and
-// InvalidArgument.
+// (no connection, or a truncated response), DeadlineExceeded, OutOfRange, Cancelled,
+// InvalidArgument and PermissionDenied (a redirect that is not allowed).
 class HttpClient {
  public:
   using Callback = std::function<void(absl::StatusOr<HttpClientResponse>)>;
@@ -85,6 +117,13 @@ class HttpClient {
   // Runs `task` on the client's thread after `delay`, for retries and hedged requests. Tasks that
   // are not due at Stop() are destroyed without running.
   virtual void Schedule(std::chrono::milliseconds delay, std::function<void()> task) = 0;
+
+  // Runs `task` soon and in order with other such tasks. If the client's thread is idle, the
+  // calling thread stands in for it, which saves a wake-up. After Stop() it drops `task` and
+  // returns false.
+  virtual bool Dispatch(std::function<void()> task) = 0;
+  // The same, but never on the calling thread.
+  virtual bool Post(std::function<void()> task) = 0;
 
   // Cancels every request and waits for the callbacks. Idempotent. Not for use in a callback.
   virtual void Stop() = 0;

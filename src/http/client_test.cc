@@ -18,6 +18,13 @@ class HttpClientTest : public testing::Test {
     if (request.path == "/stall") {
       responder.CallAfter(std::chrono::hours(1), [responder] {});
       ++stalled_request_count_;
+    } else if (request.path == "/redirect") {
+      HttpResponse response{302};
+      response.headers.Add("Location", request.query.empty() ? "redirect" : request.query);
+      responder.Send(response);
+    } else if (request.path == "/interim") {
+      responder.SendInterim(request.headers);
+      responder.Send(MakeTextResponse(200, "final"));
     } else if (request.path == "/error") {
       responder.Send(MakeErrorResponse(AlreadyExistsError("tag exists")));
     } else if (request.path == "/origin") {
@@ -92,6 +99,26 @@ TEST_F(HttpClientTest, CancelsByStopTokenAndByStopping) {
   client_->Stop();
   EXPECT_THAT(second.get(), HasError(StatusCode::kCancelled, "stopped"));
   EXPECT_THAT(client_->Send({.url = url_}), HasError(StatusCode::kCancelled, "stopped"));
+}
+
+TEST_F(HttpClientTest, FollowsRedirectsOnlyWithinTheHost) {
+  EXPECT_EQ(client_->Send({.url = url_ + "/redirect?/interim"})->body, "final\n");
+  EXPECT_EQ(client_->Send({.method = "POST", .url = url_ + "/redirect?/interim"})->status, 302);
+  EXPECT_THAT(client_->Send({.url = url_ + "/redirect"}),
+              HasError(StatusCode::kPermissionDenied, "follows 5 others"));
+  const std::string other_host = fmt::format("http://localhost:{}/interim", server_->port());
+  EXPECT_EQ(client_->Send({.url = other_host})->body, "final\n");
+  EXPECT_THAT(client_->Send({.url = url_ + "/redirect?" + other_host}),
+              HasError(StatusCode::kPermissionDenied, "another host"));
+}
+
+TEST_F(HttpClientTest, ReportsInterimResponses) {
+  std::string user_agent;
+  const auto record = [&](const HttpHeaders& headers) {
+    user_agent = headers.Get("User-Agent").value_or("");
+  };
+  EXPECT_EQ(client_->Send({.url = url_ + "/interim", .on_interim_response = record})->status, 200);
+  EXPECT_EQ(user_agent, "zenith");
 }
 
 TEST_F(HttpClientTest, RunsScheduledTasks) {

@@ -53,6 +53,14 @@ class HttpConnection::Exchange final : public HttpResponder::Sink {
     });
   }
 
+  void SendInterim(HttpHeaders headers) override {
+    RunOnLoop([headers = std::move(headers)](HttpConnection& connection) {
+      connection.WriteInterim(102, headers);
+    });
+  }
+
+  bool IsDisconnected() const override { return connection_.expired(); }
+
   void CallAfter(std::chrono::milliseconds delay, std::function<void()> callback) override {
     RunOnLoop([delay, callback = std::move(callback)](HttpConnection& connection) mutable {
       connection.SetTimeoutCallback(delay, std::move(callback));
@@ -102,6 +110,10 @@ void HttpConnection::Start() {
 
 void HttpConnection::CheckTimeouts(TimePoint now, std::chrono::milliseconds idle_timeout) {
   if (state_ == State::kHandling) return;
+  if (state_ == State::kWriting) {
+    const uint64_t size = GetSendQueueBytes(socket_.native_handle());
+    if (std::exchange(send_queue_bytes_, size) != size) last_progress_time_ = now;
+  }
   std::chrono::milliseconds timeout = loop_.server->options.stall_timeout;
   if (state_ == State::kIdle) timeout = idle_timeout;
   if (state_ == State::kDraining) timeout = kDrainTimeout;
@@ -157,9 +169,8 @@ void HttpConnection::ParseInput() {
   if (parser_.IsDone()) return CallHandler();
   if (parser_.IsHeaderDone() && !std::exchange(has_parsed_header_, true) &&
       parser_.GetRequest().headers.Contains("Expect")) {
-    constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
-    error_code error;
-    if (socket_.write_some(asio::buffer(kContinue), error) != kContinue.size()) return Close();
+    WriteInterim(100, {});
+    if (state_ == State::kClosed) return;
   }
   if (has_parsed_header_ && is_input_full && input_.size() < kMaxBodyReadBytes) {
     input_.resize(4 * input_.size());
@@ -207,6 +218,13 @@ void HttpConnection::SetTimeoutCallback(std::chrono::milliseconds delay,
         if (error || number != request_number_ || !timeout_callback_) return;
         std::exchange(timeout_callback_, nullptr)();
       });
+}
+
+void HttpConnection::WriteInterim(int status, const HttpHeaders& headers) {
+  std::string text;
+  FormatResponseHeader({status, headers}, mode_, &text);
+  error_code error;
+  if (socket_.write_some(asio::buffer(text), error) != text.size()) Close();
 }
 
 void HttpConnection::Respond(HttpResponse response) {

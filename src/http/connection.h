@@ -72,6 +72,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void Reject(int status, std::string_view message);
   void CallHandler();
   void SetTimeoutCallback(std::chrono::milliseconds delay, std::function<void()> callback);
+  void WriteInterim(int status, const HttpHeaders& headers);
   void Respond(HttpResponse response);
   void Write();
   ssize_t SendNextPart();
@@ -96,7 +97,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   ResponseMode mode_;
   std::string response_header_;
   HttpBody response_body_;
-  uint64_t sent_size_ = 0;  // Of header and body together.
+  uint64_t sent_size_ = 0;         // Of header and body together.
+  uint64_t send_queue_bytes_ = 0;  // At the last check of the timeouts.
 };
 
 }  // namespace zenith

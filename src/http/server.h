@@ -23,6 +23,8 @@ class HttpResponder {
    public:
     virtual ~Sink() = default;
     virtual void Send(HttpResponse response) = 0;
+    virtual void SendInterim(HttpHeaders /*headers*/) {}
+    virtual bool IsDisconnected() const { return false; }
     virtual void CallAfter(std::chrono::milliseconds delay, std::function<void()> callback) = 0;
   };
 
@@ -30,6 +32,12 @@ class HttpResponder {
 
   // Never blocks.
   void Send(HttpResponse response) const { sink_->Send(std::move(response)); }
+
+  // Sends a response with status 102 ahead of the final one. Never blocks.
+  void SendInterim(HttpHeaders headers) const { sink_->SendInterim(std::move(headers)); }
+
+  // True once the server has noticed that the client is gone, which takes an interim response.
+  bool IsDisconnected() const { return sink_->IsDisconnected(); }
 
   // For long polls: runs `callback` on the event loop if no response was sent within `delay`, or at
   // once when the server begins to stop. The callback may hold a copy of this responder; it is

@@ -1,8 +1,7 @@
 #include "http/url.h"
 
-#include <curl/curl.h>
-
-#include <memory>
+#include <boost/url.hpp>
+#include <boost/url/src.hpp>
 #include <optional>
 
 #include "absl/strings/ascii.h"
@@ -12,14 +11,6 @@
 
 namespace zenith {
 namespace {
-
-std::optional<std::string> GetUrlPart(CURLU* url, CURLUPart part, unsigned flags = 0) {
-  char* text = nullptr;
-  if (curl_url_get(url, part, &text, flags) != CURLUE_OK) return std::nullopt;
-  std::string copy(text);
-  curl_free(text);
-  return copy;
-}
 
 std::string FormatHost(const std::string& host) {
   return host.find(':') == std::string::npos ? host : absl::StrCat("[", host, "]");
@@ -61,26 +52,42 @@ absl::StatusOr<Url> ParseUrl(std::string_view text) {
   }
   if (input.find("://") == std::string::npos) input.insert(0, "http://");
 
-  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
-  const CURLUcode code = curl_url_set(parsed.get(), CURLUPART_URL, input.c_str(),
-                                      CURLU_NON_SUPPORT_SCHEME | CURLU_DISALLOW_USER);
-  if (code != CURLUE_OK) return make_error(curl_url_strerror(code));
-  Url url;
-  url.scheme = GetUrlPart(parsed.get(), CURLUPART_SCHEME).value_or("");
+  // Users may type characters in a path that RFC 3986 wants escaped.
+  input =
+      boost::urls::encode(input, boost::urls::pchars + boost::urls::grammar::lut_chars("/[]?#% "));
+  const auto parsed = boost::urls::parse_uri(input);
+  if (!parsed) return make_error("expected http://HOST[:PORT][/PATH]");
+  if (parsed->has_userinfo()) return make_error("credentials are not allowed");
+  Url url{absl::AsciiStrToLower(std::string(parsed->scheme()))};
   if (url.scheme != "http" && url.scheme != "https") {
     return make_error("the scheme must be http or https");
   }
-  if (input.find_first_of("?#") != std::string::npos) {
+  if (parsed->has_query() || parsed->has_fragment()) {
     return make_error("a query or fragment is not allowed");
   }
-  const absl::StatusOr<HostPort> authority = ParseHostPort(
-      absl::StrCat(absl::AsciiStrToLower(GetUrlPart(parsed.get(), CURLUPART_HOST).value_or("")),
-                   ":", GetUrlPart(parsed.get(), CURLUPART_PORT, CURLU_DEFAULT_PORT).value_or("")));
-  if (!authority.ok()) return make_error("invalid host or port");
+  const char* default_port = url.scheme == "https" ? "443" : "80";
+  const absl::StatusOr<HostPort> authority =
+      ParseHostPort(absl::AsciiStrToLower(std::string(parsed->encoded_host())) + ":" +
+                    (parsed->port().empty() ? default_port : std::string(parsed->port())));
+  if (!authority.ok() || authority->host.empty() ||
+      authority->host.find('%') != std::string::npos) {
+    return make_error("invalid host or port");
+  }
   url.authority = *authority;
-  url.path = GetUrlPart(parsed.get(), CURLUPART_PATH).value_or("");
+  url.path = std::string(boost::urls::url(*parsed).normalize_path().encoded_path());
   while (url.path.ends_with('/')) url.path.pop_back();
   return url;
+}
+
+absl::StatusOr<std::string> ResolveUrlReference(std::string_view base_url,
+                                                std::string_view reference) {
+  const auto base = boost::urls::parse_uri(base_url);
+  const auto parsed = boost::urls::parse_uri_reference(reference);
+  boost::urls::url result;
+  if (!base || !parsed || !boost::urls::resolve(*base, *parsed, result)) {
+    return InvalidArgumentError("invalid URL {}", Quote(reference));
+  }
+  return std::string(result.remove_fragment().buffer());
 }
 
 absl::StatusOr<std::string> NormalizeUrl(std::string_view text) {

@@ -34,6 +34,10 @@ struct Url {
 // a missing scheme means http. Credentials, a query or a fragment are an error.
 absl::StatusOr<Url> ParseUrl(std::string_view text);
 
+// Returns the URL that `reference`, such as the value of a Location header, names at `base_url`.
+absl::StatusOr<std::string> ResolveUrlReference(std::string_view base_url,
+                                                std::string_view reference);
+
 // Returns ParseUrl(text)->ToString(), to which a path such as "/manifest" can be appended.
 absl::StatusOr<std::string> NormalizeUrl(std::string_view text);
 

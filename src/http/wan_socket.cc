@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include "http/server.h"
 
@@ -16,6 +17,12 @@ constexpr uint32_t kMinRoundTripMicroseconds = 5'000;
 bool SetCongestionControl(int socket_descriptor, std::string_view algorithm) {
   return setsockopt(socket_descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
                     static_cast<socklen_t>(algorithm.size())) == 0;
+}
+
+uint64_t GetSendQueueBytes(int socket_descriptor) {
+  int size = 0;
+  ioctl(socket_descriptor, TIOCOUTQ, &size);
+  return static_cast<uint64_t>(size);
 }
 
 void RestartBandwidthProbing(int socket_descriptor, uint64_t response_size) {

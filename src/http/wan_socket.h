@@ -1,4 +1,4 @@
-// TCP tuning for a server whose clients are far away. Internal to the server.
+// TCP tuning for connections whose other end is far away. Internal to the HTTP library.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,10 @@ namespace zenith {
 
 // Returns false, and changes nothing, if the kernel does not offer `algorithm` to this process.
 bool SetCongestionControl(int socket_descriptor, std::string_view algorithm);
+
+// Returns the written bytes that the other end has not acknowledged. On a slow link, they drain for
+// minutes before the socket becomes writable again, so only this count shows progress.
+uint64_t GetSendQueueBytes(int socket_descriptor);
 
 // Call on a BBR socket before sending `response_size` bytes. A connection that carries one pack per
 // round trip never shows BBR the rate of the link, so BBR would spread each pack over half a round

@@ -140,11 +140,13 @@ void FormatResponseHeader(const HttpResponse& response, ResponseMode mode, std::
   output->clear();
   absl::StrAppend(output, "HTTP/1.1 ", response.status, " ");
   output->append(http::obsolete_reason(http::int_to_status(response.status)));
-  output->append("\r\nDate: ").append(GetCurrentDate());
-  if (response.status != 204 && response.status != 304) {
-    absl::StrAppend(output, "\r\nContent-Length: ", response.body.size());
+  if (response.status >= 200) {
+    output->append("\r\nDate: ").append(GetCurrentDate());
+    if (response.status != 204 && response.status != 304) {
+      absl::StrAppend(output, "\r\nContent-Length: ", response.body.size());
+    }
+    output->append(mode.keep_alive ? "\r\nConnection: keep-alive" : "\r\nConnection: close");
   }
-  output->append(mode.keep_alive ? "\r\nConnection: keep-alive" : "\r\nConnection: close");
   for (const auto& [name, value] : response.headers.fields()) {
     absl::StrAppend(output, "\r\n", name, ": ", value);
   }

@@ -19,6 +19,8 @@ class RecordingClient final : public HttpClient {
     return nullptr;
   }
   void Schedule(milliseconds /*delay*/, std::function<void()> /*task*/) override {}
+  bool Dispatch(std::function<void()> /*task*/) override { return false; }
+  bool Post(std::function<void()> /*task*/) override { return false; }
   void Stop() override {}
 
   HttpClientResponse response;

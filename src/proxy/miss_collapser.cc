@@ -245,8 +245,7 @@ void MissCollapser::StartAttempt(const AttemptPointer& attempt, Source& source) 
                        FinishAttempt(attempt, std::move(result));
                      });
                    });
-  pack_client_.Schedule(kProgressInterval,
-                        [this, weak = std::weak_ptr(attempt)] { WatchAttempt(weak); });
+  client.Schedule(kProgressInterval, [this, weak = std::weak_ptr(attempt)] { WatchAttempt(weak); });
 }
 
 void MissCollapser::LoadFromDisk(const Hash& hash) {
@@ -326,10 +325,10 @@ void MissCollapser::WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt) {
   const std::lock_guard lock(mutex_);
   const AttemptPointer attempt = weak_attempt.lock();
   if (!attempt || attempt->state != Attempt::State::kRunning) return;
-  const uint64_t received_bytes = attempt->call->GetReceivedBytes();
+  const uint64_t received_bytes = attempt->call->GetProgress().body_bytes;
   if (received_bytes - std::exchange(attempt->watched_bytes, received_bytes) >= kMinProgressBytes) {
-    return pack_client_.Schedule(kProgressInterval,
-                                 [this, weak_attempt] { WatchAttempt(weak_attempt); });
+    return (attempt->object_class == ObjectClass::kPack ? pack_client_ : metadata_client_)
+        .Schedule(kProgressInterval, [this, weak_attempt] { WatchAttempt(weak_attempt); });
   }
   attempt->state = Attempt::State::kStalled;
   ResumeDeferredAttempts(pending_objects_.at(attempt->hash));

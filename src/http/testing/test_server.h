@@ -36,6 +36,8 @@ class RawConnection {
         connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
   }
 
+  explicit RawConnection(FileDescriptor socket) : socket_(std::move(socket)) {}
+
   void Send(std::string_view bytes) {
     send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   }
@@ -54,6 +56,27 @@ class RawConnection {
 
  private:
   FileDescriptor socket_;
+};
+
+// A server whose every byte the test writes.
+class RawServer {
+ public:
+  RawServer() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    socklen_t size = sizeof address_;
+    auto* address = reinterpret_cast<sockaddr*>(&address_);
+    ZENITH_CHECK(bind(socket_.get(), address, size) == 0 && listen(socket_.get(), 64) == 0 &&
+                 getsockname(socket_.get(), address, &size) == 0);
+  }
+
+  std::string url() const { return fmt::format("http://127.0.0.1:{}", ntohs(address_.sin_port)); }
+
+  RawConnection AcceptConnection() {
+    return RawConnection(FileDescriptor(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)));
+  }
+
+ private:
+  FileDescriptor socket_;
+  sockaddr_in address_{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
 };
 
 }  // namespace zenith

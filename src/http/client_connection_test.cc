@@ -1,0 +1,101 @@
+#include <future>
+
+#include "base/testing/status_matchers.h"
+#include "http/client.h"
+#include "http/testing/test_server.h"
+
+namespace zenith {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr std::string_view kHeaderEnd = "\r\n\r\n";
+constexpr std::string_view kResponse = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nabcdef";
+constexpr std::string_view kFirstPart =
+    "HTTP/1.1 200 OK\r\nAccept-Ranges: bytes\r\nContent-Length: 6\r\n\r\nab";
+constexpr std::string_view kSecondPart = "HTTP/1.1 206 Partial\r\nContent-Length: 4\r\n\r\ncdef";
+
+class ClientConnectionTest : public testing::Test {
+ protected:
+  std::future<StatusOr<std::string>> StartRequest(HttpClientRequest request = {}) {
+    request.url = server_.url();
+    const auto promise = std::make_shared<std::promise<StatusOr<std::string>>>();
+    call_ = client_->Start(request, [promise](StatusOr<HttpClientResponse> result) {
+      promise->set_value(result.ok() ? StatusOr<std::string>(result->body) : result.status());
+    });
+    return promise->get_future();
+  }
+
+  RawConnection AnswerNewConnection(std::string_view response,
+                                    const std::string& expected_text = "GET / ") {
+    RawConnection connection = server_.AcceptConnection();
+    EXPECT_THAT(connection.Receive(kHeaderEnd), HasSubstr(expected_text));
+    connection.Send(response);
+    return connection;
+  }
+
+  RawServer server_;
+  const std::unique_ptr<HttpClient> client_ = HttpClient::Create().value();
+  std::shared_ptr<HttpCall> call_;
+};
+
+TEST_F(ClientConnectionTest, ReadsEveryKindOfFraming) {
+  for (const std::string_view response :
+       {"HTTP/1.0 200 OK\r\n\r\nabcdef",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n4\r\ncdef\r\n0\r\n\r\n",
+        "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nabcdefexcess"}) {
+    auto result = StartRequest();
+    AnswerNewConnection(response);
+    EXPECT_EQ(result.get().value_or("error"), "abcdef") << response;
+  }
+}
+
+TEST_F(ClientConnectionTest, RefusesTruncatedAndMalformedResponses) {
+  for (const std::string& response :
+       {std::string(), std::string(kFirstPart), std::string("no HTTP at all\r\n\r\n"),
+        std::string("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n"),
+        "HTTP/1.1 200 OK\r\nName: " + std::string(100'000, 'x') + "\r\n\r\n"}) {
+    auto result = StartRequest();
+    AnswerNewConnection(response);
+    EXPECT_THAT(result.get(), HasError(StatusCode::kUnavailable, server_.url()));
+  }
+}
+
+TEST_F(ClientConnectionTest, RepeatsARequestThatAUsedConnectionClosesOrIgnores) {
+  auto result = StartRequest();
+  std::optional<RawConnection> connection = AnswerNewConnection(kResponse);
+  ASSERT_OK(result.get());
+  for (const bool is_closed : {true, false}) {
+    result = StartRequest({.reconnect_delay = is_closed ? 0ms : 500ms});
+    connection.value().Receive(kHeaderEnd);
+    if (is_closed) connection.reset();
+    connection = AnswerNewConnection(kResponse);
+    EXPECT_EQ(result.get().value_or("error"), "abcdef");
+  }
+}
+
+TEST_F(ClientConnectionTest, ContinuesAStalledBodyOnANewConnection) {
+  auto result = StartRequest({.reconnect_delay = 1s});
+  const RawConnection stalled = AnswerNewConnection(kFirstPart);
+  AnswerNewConnection(kSecondPart, "Range: bytes=2-5\r\n");
+  EXPECT_EQ(result.get().value_or("error"), "abcdef");
+}
+
+TEST_F(ClientConnectionTest, SuspendingClosesTheConnectionAndKeepsTheBytes) {
+  auto result = StartRequest();
+  RawConnection connection = AnswerNewConnection(kFirstPart);
+  std::atomic<uint64_t> body_bytes = 0;
+  ASSERT_TRUE(WaitUntil([&] {
+    client_->Post([&] { body_bytes = call_->GetProgress().body_bytes; });
+    return body_bytes == 2;
+  }));
+  client_->Post([&] { call_->Suspend(); });
+  EXPECT_EQ(connection.Receive(), "");
+  client_->Post([&] { call_->Resume(); });
+  AnswerNewConnection(kSecondPart, "Range: bytes=2-5\r\n");
+  EXPECT_EQ(result.get().value_or("error"), "abcdef");
+}
+
+}  // namespace
+}  // namespace zenith
