@@ -8,8 +8,8 @@ namespace zenith {
 namespace {
 
 Status RunProbe(const ProbeOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, ProbeMount(options));
-  fmt::print("OK: revision {}\n", revision);
+  ZENITH_ASSIGN_OR_RETURN(const std::string summary, ProbeMount(options));
+  fmt::print("OK: {}\n", summary);
   return OkStatus();
 }
 
@@ -23,7 +23,7 @@ const CommandRegistration kRegistration(
           .SetValueName("PATH");
       command.AddOption("--timeout", options->timeout, "Fail if the mount takes longer to answer");
       command.AddOption("--max-age", options->max_age,
-                        "Fail if no replica has answered for this long");
+                        "Fail if the origin has not vouched for the revision for this long");
       command.AddExample("zenith probe /sw --read gcc/13/bin/gcc --max-age 1h");
       command.SetAction([options] { return RunProbe(*options); });
     });

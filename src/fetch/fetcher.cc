@@ -242,6 +242,9 @@ void FetcherImpl::FinishFetch(const Key& key, StatusOr<TransferResult> result) {
                 .offset = result->is_range ? std::get<1>(key) : 0,
                 .is_whole_object = !result->is_range};
   }
+  if (!result.ok() && options_.on_fetch_failed) {
+    options_.on_fetch_failed(std::get<0>(key), result.status());
+  }
   // The fetch stays registered while its callbacks run: until they have cached the bytes, another
   // request for them must join it.
   std::unique_lock lock(mutex_);
@@ -311,7 +314,8 @@ StatusOr<FetchedManifest> FetcherImpl::ConvertManifestResult(const ManifestReque
   return FetchedManifest{
       .text = std::move(result->response.body),
       .age = std::chrono::seconds(std::min(age_seconds.value_or(0), kMaxLifetimeSeconds)),
-      .is_from_zenith_proxy = is_from_zenith_proxy};
+      .is_from_zenith_proxy = is_from_zenith_proxy,
+      .evidence = ParseManifestEvidence(headers)};
 }
 
 void FetcherImpl::Stop() {

@@ -15,6 +15,7 @@
 #include "fetch/fetcher_options.h"
 #include "fetch/source_selector.h"
 #include "format/object_ref.h"
+#include "http/manifest_evidence.h"
 #include "http/protocol.h"
 
 namespace zenith {
@@ -52,6 +53,7 @@ struct FetchedManifest {
   std::string text;
   Duration age{0};  // The time that it spent in HTTP caches.
   bool is_from_zenith_proxy = false;
+  ManifestEvidence evidence;
 };
 
 struct FetchStatistics {

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "format/object_ref.h"
 
 namespace zenith {
 
@@ -32,6 +33,8 @@ struct FetcherOptions {
 
   // Told of every failed request, also if a later one succeeds. Runs on the network thread.
   std::function<void(const Status&)> on_request_error;
+  // Told of an object whose fetch has failed for good, before the callbacks of that fetch.
+  std::function<void(const ObjectRef&, const Status&)> on_fetch_failed;
   // How long TryGetBlocksInline may poll for its response while a core is idle.
   Duration max_poll_time = Duration::zero();
 };

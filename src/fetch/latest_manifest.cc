@@ -10,8 +10,11 @@
 namespace zenith {
 namespace {
 
-constexpr std::chrono::milliseconds kWaitForMajority{1000};
-constexpr std::chrono::milliseconds kWaitAfterMajority{50};
+// Only a silent replica makes a search take this long. See journal/freshness.md.
+constexpr std::chrono::milliseconds kWaitForQuorum{3000};
+constexpr std::chrono::milliseconds kWaitAfterQuorum{250};
+// One HTTP cache of a site may hold an older manifest than another has already delivered.
+constexpr std::chrono::seconds kMaxAgeAmongProxies{1};
 constexpr std::chrono::milliseconds kFirstRetryDelay{100};
 constexpr int kMaxRetryDoublings = 4;
 
@@ -45,6 +48,7 @@ class ManifestSearch {
   void SendRequest(const ManifestRequest& request, int retry_count);
   std::optional<Reply> WaitForReply(MonotonicTime deadline);
   void HandleReply(Reply reply);
+  bool HasQuorum(const ManifestEvidence& evidence) const;
   Status VerifyReply(int replica, const std::string& text);
 
   Fetcher& fetcher_;
@@ -52,10 +56,12 @@ class ManifestSearch {
   const LatestManifestOptions& options_;
   const std::shared_ptr<ReplyQueue> queue_ = std::make_shared<ReplyQueue>();
   MonotonicTime deadline_ = GetMonotonicTime() + options_.timeout;
+  const std::vector<SourceStatus> initial_statuses_ = fetcher_.sources().GetReplicaStatuses();
   int pending_request_count_ = 0;
   std::multimap<MonotonicTime, Reply> retries_;
   std::set<int> verified_replicas_;
   std::set<int> failed_replicas_;
+  std::set<std::string> quorum_instances_;
   std::optional<VerifiedManifest> newest_;
   Status error_;
 };
@@ -64,8 +70,10 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
   const SourceSelector& sources = fetcher_.sources();
   // A request through every proxy tells which of them serve ranges, and opens their connections.
   for (int index = 0; index < std::max(sources.replica_count(), sources.proxy_count()); ++index) {
-    SendRequest({.replica = index % sources.replica_count(), .bypass_cache = options_.bypass_cache},
-                0);
+    ManifestRequest request{.replica = index % sources.replica_count(),
+                            .bypass_cache = options_.bypass_cache};
+    if (sources.proxy_count() > 1) request.max_age = kMaxAgeAmongProxies;
+    SendRequest(request, 0);
   }
   while (pending_request_count_ > 0 || (!newest_ && !retries_.empty())) {
     const bool is_retry_next = !retries_.empty() && retries_.begin()->first < deadline_;
@@ -118,16 +126,17 @@ void ManifestSearch::HandleReply(Reply reply) {
   if (status.ok() && !reply.request.bypass_cache && !reply.request.allow_stale &&
       reply.manifest->age >= std::chrono::seconds(newest_->manifest.lifetime_seconds)) {
     // A cache may keep a manifest for days if a static server sent no max-age (RFC 9111, 4.2.2).
-    deadline_ = std::min(deadline_, arrival_time + kWaitForMajority);
+    deadline_ = std::min(deadline_, arrival_time + kWaitForQuorum);
     return SendRequest({.replica = replica, .bypass_cache = true}, reply.retry_count);
   }
   if (status.ok()) {
     verified_replicas_.insert(replica);
     failed_replicas_.erase(replica);
-    const bool has_majority =
-        2 * std::ssize(verified_replicas_) > fetcher_.sources().replica_count();
-    deadline_ =
-        std::min(deadline_, arrival_time + (has_majority ? kWaitAfterMajority : kWaitForMajority));
+    const ManifestEvidence& evidence = reply.manifest->evidence;
+    if (options_.on_timestamp) options_.on_timestamp(evidence.timestamp);
+    if (evidence.quorum_size > 0) quorum_instances_.insert(evidence.instance);
+    deadline_ = std::min(deadline_,
+                         arrival_time + (HasQuorum(evidence) ? kWaitAfterQuorum : kWaitForQuorum));
     return;
   }
   // A refusal to trust explains more than the outage of another replica.
@@ -141,6 +150,16 @@ void ManifestSearch::HandleReply(Reply reply) {
   reply.request.allow_stale = true;
   const auto delay = kFirstRetryDelay * (1 << std::min(reply.retry_count, kMaxRetryDoublings));
   retries_.emplace(GetMonotonicTime() + delay, std::move(reply));
+}
+
+// Also true if no quorum can be expected, because every other replica has failed before.
+bool ManifestSearch::HasQuorum(const ManifestEvidence& evidence) const {
+  if (evidence.quorum_size > 0 && quorum_instances_.size() >= evidence.quorum_size) return true;
+  for (int replica = 0; replica < std::ssize(initial_statuses_); ++replica) {
+    if (initial_statuses_[replica].is_healthy && !verified_replicas_.contains(replica))
+      return false;
+  }
+  return true;
 }
 
 Status ManifestSearch::VerifyReply(int replica, const std::string& text) {
@@ -180,7 +199,7 @@ StatusOr<std::optional<VerifiedManifest>> CheckReplicaManifest(Fetcher& fetcher,
     sources.ReportReplicaRevision(replica, current->manifest.revision);
     return std::nullopt;
   }
-  StatusOr<VerifiedManifest> candidate = VerifyManifest(
+  StatusOr<VerifiedManifest> candidate = VerifyNextManifest(
       text, trusted_root, current, [&](const ObjectRef& list) { return fetcher.GetObject(list); });
   if (absl::IsFailedPrecondition(candidate.status())) {
     // Its key list is outdated, so its revision number is not to be believed either.

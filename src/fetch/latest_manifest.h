@@ -17,11 +17,14 @@ struct LatestManifestOptions {
   // Until one is trusted, called with each manifest before its key list is fetched. It lets the
   // caller fetch the root catalog in the same round trip.
   std::function<void(const Manifest&)> on_unverified_manifest;
+  // Called with the unverified timestamp of each trusted manifest. It may be empty.
+  std::function<void(const std::string&)> on_timestamp;
 };
 
-// Asks every replica at once, using every proxy, and returns the newest manifest that verifies. It
-// waits for a majority, which overlaps the replicas that confirmed any publish, but not for long
-// once it has an answer. Fails only if no replica gave a trusted manifest. Blocks.
+// Asks every replica at once, using every proxy, and returns the newest manifest that verifies. Any
+// replica may lag, so it waits for all: for a few seconds after the first answer, but only briefly
+// once the answers include every confirmed publish (see ManifestEvidence) or the remaining replicas
+// are known to fail. Fails only if no replica gave a trusted manifest. Blocks.
 StatusOr<VerifiedManifest> FetchLatestManifest(Fetcher& fetcher, const PublicKey& trusted_root,
                                                const LatestManifestOptions& options = {});
 

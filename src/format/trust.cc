@@ -67,6 +67,18 @@ bool IsVoidedBy(const Manifest& manifest, const KeyList& list) {
   });
 }
 
+// See VerifyNextManifest.
+bool MayReplaceKeyList(const VerifiedManifest& candidate, const VerifiedManifest& current) {
+  const KeyList& list = current.key_list;
+  const PublicKey& signer = candidate.manifest.signing_key;
+  if (candidate.manifest.revision <= current.manifest.revision ||
+      std::ranges::count(list.revoked_signing_keys, signer, &RevokedSigningKey::key) > 0) {
+    return false;
+  }
+  return list.HasSigningKey(signer) ||
+         (candidate.key_list.root_key == list.root_key && candidate.key_list.number >= list.number);
+}
+
 }  // namespace
 
 StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKey& trusted_root,
@@ -97,9 +109,31 @@ StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKe
   return verified;
 }
 
+StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const PublicKey& trusted_root,
+                                              const VerifiedManifest* previous,
+                                              const ObjectLoader& loader) {
+  StatusOr<VerifiedManifest> descendant = VerifyManifest(bytes, trusted_root, previous, loader);
+  const bool is_refused = absl::IsFailedPrecondition(descendant.status()) ||
+                          absl::IsUnauthenticated(descendant.status());
+  if (!is_refused || previous == nullptr) return descendant;
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(bytes));
+  if (manifest.revision <= previous->manifest.revision ||
+      IsVoidedBy(manifest, previous->key_list)) {
+    return descendant;
+  }
+  ZENITH_ASSIGN_OR_RETURN(
+      VerifiedManifest fork,
+      VerifyManifest(bytes, trusted_root, nullptr, MakeLoader(previous->key_list_chain, loader)));
+  if (MayReplaceKeyList(fork, *previous)) return fork;
+  return descendant;
+}
+
 ManifestOrder CompareManifests(const VerifiedManifest& candidate, const VerifiedManifest& current) {
   if (candidate.manifest == current.manifest) return ManifestOrder::kSame;
-  if (candidate.key_list.number < current.key_list.number) return ManifestOrder::kOlder;
+  if (candidate.key_list.number < current.key_list.number &&
+      !MayReplaceKeyList(candidate, current)) {
+    return ManifestOrder::kOlder;
+  }
   if (IsVoidedBy(current.manifest, candidate.key_list)) return ManifestOrder::kVoidsCurrent;
   if (candidate.manifest.revision == current.manifest.revision) return ManifestOrder::kConflicting;
   return candidate.manifest.revision < current.manifest.revision ? ManifestOrder::kOlder

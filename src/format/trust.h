@@ -28,6 +28,14 @@ StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKe
                                           const VerifiedManifest* previous,
                                           const ObjectLoader& loader);
 
+// Like VerifyManifest, but allows for `previous` having an unconfirmed key list that the origin has
+// lost. It also accepts a higher revision whose chain omits that list, if that list permits its
+// signing key, or does not revoke it and the same root key has since issued a list of that number.
+// So no revocation is ever undone.
+StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const PublicKey& trusted_root,
+                                              const VerifiedManifest* previous,
+                                              const ObjectLoader& loader);
+
 enum class ManifestOrder {
   kOlder,
   kSame,

@@ -19,6 +19,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kRetryDelay = milliseconds(200);
+constexpr milliseconds kTimestampIssueInterval{1'000};
 constexpr milliseconds kCloseTimeout{1'000};
 
 class ReplicationImpl final : public Replication {
@@ -66,6 +67,7 @@ class ReplicationImpl final : public Replication {
     }
     ZENITH_RETURN_IF_ERROR(repository_.Commit(manifest_text));
     if (HasReplicas()) monitor_.SetHeadRevision(revision);
+    IssueTimestamp();
     service_.StartServing();
     service_.NotifyHeadChanged();
     return OkStatus();
@@ -98,8 +100,13 @@ class ReplicationImpl final : public Replication {
   void BecomeReady() {
     repository_.MarkCaughtUp();
     SetReadiness(OkStatus());
+    IssueTimestamp();
     // After abandoning revisions, the origin serves again once an empty revision supersedes them.
     if (repository_.GetHead()->manifest.revision >= revision_before_loss_) service_.StartServing();
+  }
+
+  void IssueTimestamp() {
+    if (CheckReady().ok()) service_.timestamps().IssueTimestamp(options_.get_signing_keys());
   }
 
   std::vector<PublicKey> ListPublicKeys() const {
@@ -228,6 +235,9 @@ class ReplicationImpl final : public Replication {
   LossDetector loss_detector_{&repository_, &scrubber_};  // Only thread_ uses these two.
   uint64_t revision_before_loss_ = 0;
   std::jthread thread_;
+  std::jthread timestamp_thread_{[this] {
+    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) IssueTimestamp();
+  }};
 };
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include "base/logging.h"
 #include "format/manifest.h"
+#include "format/signed_timestamp.h"
+#include "http/manifest_evidence.h"
 #include "proxy/metrics.h"
 #include "proxy/upstream_error.h"
 
@@ -23,6 +25,8 @@ constexpr seconds kMaxPollWait{2};
 // An upstream counts as silent if a probe takes this much longer than two round trips, of which one
 // may open a connection.
 constexpr milliseconds kProbeMargin{200};
+// A starting mount waits for every replica, so one that has been silent gets only this long.
+constexpr milliseconds kWaitAfterTimeout{500};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
 constexpr seconds kMinPollingPeriod{120};  // Polling lasts this long after a worker's request.
 
@@ -31,6 +35,7 @@ struct ManifestCopy {
 
   HttpBody body;
   std::string repository_name;
+  ManifestEvidence evidence;
   std::optional<uint64_t> revision;  // Unset if the manifest is damaged or of a newer format.
   seconds lifetime = kMinPollInterval;
   seconds initial_age{0};
@@ -48,6 +53,7 @@ ManifestCopy MakeCopy(HttpClientResponse response) {
   }
   copy.initial_age =
       seconds(std::min(response.headers.GetNumber("Age").value_or(0), kMaxLifetimeSeconds));
+  copy.evidence = ParseManifestEvidence(response.headers);
   copy.body = HttpBody::FromString(std::move(response.body));
   return copy;
 }
@@ -70,6 +76,9 @@ struct ManifestCache::Upstream {
     }
     HttpResponse response = MakeManifestResponse(copy->body, copy->lifetime);
     response.headers.Add("Age", std::to_string(floor<seconds>(copy->GetAge()).count()));
+    ManifestEvidence evidence = copy->evidence;
+    if (evidence.timestamp.empty()) evidence.timestamp = timestamp_file;
+    AddManifestEvidence(evidence, response.headers);
     if (latency) {
       response.headers.Add(kUpstreamLatencyHeader,
                            std::to_string(floor<milliseconds>(*latency).count()));
@@ -84,7 +93,11 @@ struct ManifestCache::Upstream {
   MonotonicTime last_request_time;
   uint64_t missed_revision = 0;  // The highest that other upstreams got while this one was silent.
 
+  std::string timestamp_file;  // Fetched only if manifest responses carry no timestamp.
+  MonotonicTime next_timestamp_time;
+
   bool is_fetching = false;
+  bool has_timed_out = false;  // The last fetch or poll got no answer.
   std::vector<Waiter> fetch_waiters;
   std::vector<Waiter> no_cache_waiters;  // They need a fetch that starts after they arrived.
 
@@ -102,6 +115,12 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   if (!upstream) return responder.Send(MakeTextResponse(503, "too many repositories are in use"));
   upstream->last_request_time = GetMonotonicTime();
 
+  if (upstream->has_timed_out && !poll) {
+    responder.CallAfter(kWaitAfterTimeout, [this, upstream, waiter] {
+      const std::lock_guard timeout_lock(mutex_);
+      upstream->Respond(waiter);
+    });
+  }
   if (request.headers.GetCacheDirective("no-cache") && !poll) {
     upstream->no_cache_waiters.push_back(std::move(waiter));
     return StartFetch(upstream);
@@ -127,8 +146,9 @@ std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() 
   const std::lock_guard lock(mutex_);
   std::vector<UpstreamStatus> statuses;
   for (const auto& [url, upstream] : upstreams_) {
-    statuses.push_back(
-        {url, upstream->copy ? upstream->copy->revision : std::nullopt, upstream->last_result});
+    statuses.push_back({url, upstream->copy ? upstream->copy->repository_name : "",
+                        upstream->copy ? upstream->copy->revision : std::nullopt,
+                        upstream->last_result});
   }
   return statuses;
 }
@@ -214,10 +234,23 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
                                       handle_result);
 }
 
+void ManifestCache::FetchTimestampIfDue(const UpstreamPointer& upstream) {
+  if (GetMonotonicTime() < upstream->next_timestamp_time) return;
+  const seconds interval = GetTimestampInterval(upstream->copy->lifetime);
+  upstream->next_timestamp_time = GetMonotonicTime() + interval;
+  client_.Start(MakeTimestampRequest(upstream->url, interval),
+                [this, upstream](StatusOr<HttpClientResponse> result) {
+                  const std::lock_guard lock(mutex_);
+                  if (result.ok() && result->status == 200)
+                    upstream->timestamp_file = std::move(result->body);
+                });
+}
+
 void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
                                  StatusOr<HttpClientResponse> result) {
   if (is_stopped_) return;
   const Status status = CheckUpstreamResult(upstream->url + std::string(kManifestUrlPath), result);
+  const bool has_timed_out = !result.ok() && GetMonotonicTime() - start_time > kMinPollInterval;
   // A fetch and a poll may overlap. The one that started first must not undo the other's result.
   const bool is_overtaken = upstream->copy && upstream->copy->receive_time > start_time;
   if (status.ok()) {
@@ -230,6 +263,7 @@ void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime 
         copy.revision > (upstream->copy ? upstream->copy->revision : std::nullopt);
     upstream->copy = copy;
     upstream->missed_revision = 0;
+    if (copy.revision && copy.evidence.timestamp.empty()) FetchTimestampIfDue(upstream);
     if (is_newer) ProbeLaggingUpstreams(copy.repository_name, *copy.revision);
   } else {
     ProxyMetrics::Get().fetch_failures.Increment();
@@ -237,6 +271,7 @@ void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime 
     upstream->latency.reset();
   }
   upstream->last_result = status;
+  upstream->has_timed_out = has_timed_out;
   ReleaseLongPolls(upstream);
 }
 

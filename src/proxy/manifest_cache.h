@@ -19,7 +19,7 @@ namespace zenith {
 // Keeps one manifest per base URL, and long-polls that upstream for as long as workers ask for it,
 // so that their polls are answered from memory and are at most one WAN trip behind. A copy is
 // served with its Age until its lifetime ends or a poll fails. It is not authenticated here:
-// workers do that.
+// workers do that. Its ManifestEvidence is passed on, with the timestamp file of a static server.
 //
 // While an upstream is silent and another has a newer revision of a repository with the same name,
 // long polls of the silent one are answered at once, which makes workers ask their other replicas.
@@ -36,6 +36,7 @@ class ManifestCache {
 
   struct UpstreamStatus {
     std::string url;
+    std::string repository_name;  // Empty if unknown.
     std::optional<uint64_t> revision;
     Status last_result;
   };
@@ -53,6 +54,7 @@ class ManifestCache {
   void ServeWaiter(const UpstreamPointer& upstream, Waiter waiter);
   void StartFetch(const UpstreamPointer& upstream);
   void StartPoll(const UpstreamPointer& upstream);
+  void FetchTimestampIfDue(const UpstreamPointer& upstream);
   void RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
                     StatusOr<HttpClientResponse> result);
   void ProbeLaggingUpstreams(const std::string& repository_name, uint64_t revision);

@@ -176,12 +176,9 @@ class ReplicaServerImpl final : public ReplicaServer {
   RepositoryService service_{repository_.get(), &repairer_, kReplicaRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
-  UpstreamFollower follower_{&synchronizer_,
-                             http_.get(),
-                             options_.upstream_urls,
-                             options_.sync_interval,
-                             [this] { NotifySyncAttempt(); },
-                             stop_token_};
+  UpstreamFollower follower_{
+      &synchronizer_,         &service_.timestamps(),          http_.get(), options_.upstream_urls,
+      options_.sync_interval, [this] { NotifySyncAttempt(); }, stop_token_};
   ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
                               [this] { return CanCollectGarbage(); }, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};

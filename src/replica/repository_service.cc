@@ -1,6 +1,7 @@
 #include "replica/repository_service.h"
 
 #include "base/metrics.h"
+#include "http/manifest_evidence.h"
 
 namespace zenith {
 namespace {
@@ -59,7 +60,8 @@ RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* rep
 void RepositoryService::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
   const std::optional<ObjectUrlPath> object_path = ParseObjectUrlPath(request.path);
   const bool is_object = object_path && object_path->prefix.empty();
-  if (!is_object && request.path != kManifestUrlPath && request.path != kStatusUrlPath) {
+  if (!is_object && request.path != kManifestUrlPath && request.path != kStatusUrlPath &&
+      request.path != kTimestampUrlPath) {
     return responder.Send(MakeErrorResponse(NotFoundError("no such path {}", Quote(request.path))));
   }
   if (request.method != "GET") {
@@ -67,6 +69,7 @@ void RepositoryService::HandleRequest(const HttpRequest& request, const HttpResp
     response.headers.Add("Allow", "GET, HEAD");
     return responder.Send(std::move(response));
   }
+  if (request.path == kTimestampUrlPath) return responder.Send(timestamps_.BuildResponse());
   if (!is_object) {
     const std::string nonce(request.GetQueryParameter(kNonceParameter).value_or(""));
     return RespondOrWait(request, {responder, request.path == kStatusUrlPath, nonce});
@@ -115,14 +118,24 @@ NodeStatus RepositoryService::GetStatus() const {
   return status;
 }
 
+uint64_t RepositoryService::GetQuorumSize() const {
+  const NodeStatus status = GetStatus();
+  if (!status.error.empty()) return 0;
+  if (role_ == kOriginRole) return 1;
+  return status.is_voter ? status.replica_urls.size() / 2 + 1 : 0;
+}
+
 HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) const {
   if (!is_serving_) {
     return MakeErrorResponse(UnavailableError("this {} has not caught up since its start", role_));
   }
+  // Read before the head, which must include all that made this node a voter.
+  const uint64_t quorum_size = GetQuorumSize();
   const auto head = repository_.GetHead();
   HttpResponse response = MakeManifestResponse(
       HttpBody::FromString(head->text), std::chrono::seconds(head->manifest.lifetime_seconds));
   response.headers.Add(kRoleHeader, role_);
+  AddManifestEvidence({timestamps_.GetTimestamp(), quorum_size, instance_}, response.headers);
   if (!nonce.empty()) {
     response.headers.Add(kDigestHeader, ComputeManifestDigest(nonce, role_, head->text));
   }

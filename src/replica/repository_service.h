@@ -17,6 +17,7 @@
 #include "replica/node_status.h"
 #include "replica/object_repairer.h"
 #include "replica/repository.h"
+#include "replica/timestamp_store.h"
 
 namespace zenith {
 
@@ -53,6 +54,7 @@ class RepositoryService {
   NodeStatus GetStatus() const;
   HttpResponse BuildStatusResponse(std::string_view nonce) const;
   const std::string& instance() const { return instance_; }
+  TimestampStore& timestamps() { return timestamps_; }
 
  private:
   struct Waiter {
@@ -65,6 +67,7 @@ class RepositoryService {
     MonotonicTime time;
   };
 
+  uint64_t GetQuorumSize() const;  // See ManifestEvidence.
   HttpResponse BuildManifestResponse(std::string_view nonce) const;
   void RespondToWaiter(const Waiter& waiter) const;
   void RespondOrWait(const HttpRequest& request, const Waiter& waiter);
@@ -77,6 +80,7 @@ class RepositoryService {
   const std::string instance_;
   const std::function<void(NodeStatus&)> add_status_;
   std::atomic<bool> is_serving_ = false;
+  TimestampStore timestamps_{&repository_};
 
   std::mutex mutex_;  // Guards the two members below.
   std::map<uint64_t, Waiter> waiters_;

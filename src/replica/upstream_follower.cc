@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "http/manifest_evidence.h"
 #include "http/protocol.h"
 #include "replica/repository_service.h"
 
@@ -21,11 +22,13 @@ constexpr milliseconds kResponseTimeout{3'000};
 
 }  // namespace
 
-UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, HttpClient* http,
-                                   std::vector<std::string> urls, Duration sync_interval,
+UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps,
+                                   HttpClient* http, std::vector<std::string> urls,
+                                   Duration sync_interval,
                                    std::function<void()> on_attempt_finished,
                                    std::stop_token stop_token)
     : synchronizer_(*synchronizer),
+      timestamps_(*timestamps),
       http_(*http),
       urls_(std::move(urls)),
       sync_interval_(sync_interval),
@@ -60,9 +63,10 @@ FollowerProgress UpstreamFollower::GetProgress() const {
 
 StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
     size_t index, std::optional<uint64_t> after_revision) {
-  const seconds wait = !after_revision ? seconds(0)
-                                       : std::clamp(std::chrono::floor<seconds>(sync_interval_),
-                                                    seconds(1), kMaxLongPollWait);
+  const seconds wait = !after_revision
+                           ? seconds(0)
+                           : std::clamp(std::chrono::floor<seconds>(poll_interval_.load()),
+                                        seconds(1), kMaxLongPollWait);
   HttpClientRequest request;
   const std::string nonce = GenerateNonce();
   request.url =
@@ -96,6 +100,9 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
   lock.unlock();
   ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls_, index));
+  CopyTimestamp(index, response);
+  poll_interval_ =
+      std::min<Duration>(sync_interval_, GetTimestampInterval(seconds(manifest.lifetime_seconds)));
   lock.lock();
   upstream.lag_start_time.reset();
   reached_revision_ = std::max(reached_revision_, std::optional(manifest.revision));
@@ -103,6 +110,16 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   (is_origin ? has_reached_origin_ : has_reached_copy_) = true;
   sync_time.SetToCurrentTime();
   return manifest.revision;
+}
+
+void UpstreamFollower::CopyTimestamp(size_t index, const HttpClientResponse& manifest_response) {
+  const std::string timestamp = ParseManifestEvidence(manifest_response.headers).timestamp;
+  if (!timestamp.empty() || manifest_response.headers.Contains(kRoleHeader)) {
+    return timestamps_.OfferTimestamp(timestamp);
+  }
+  const StatusOr<HttpClientResponse> response =
+      http_.Send(MakeTimestampRequest(urls_[index], seconds(0)), stop_token_);
+  if (response.ok()) timestamps_.OfferTimestamp(response->body);
 }
 
 void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {

@@ -1,6 +1,7 @@
 // Keeps a repository in step with its upstreams.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "replica/error_log_throttle.h"
 #include "replica/node_status.h"
 #include "replica/synchronizer.h"
+#include "replica/timestamp_store.h"
 
 namespace zenith {
 
@@ -33,9 +35,9 @@ struct FollowerProgress {
 class UpstreamFollower {
  public:
   // `on_attempt_finished` runs after each poll and the sync that it caused.
-  UpstreamFollower(Synchronizer* synchronizer, HttpClient* http, std::vector<std::string> urls,
-                   Duration sync_interval, std::function<void()> on_attempt_finished,
-                   std::stop_token stop_token);
+  UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps, HttpClient* http,
+                   std::vector<std::string> urls, Duration sync_interval,
+                   std::function<void()> on_attempt_finished, std::stop_token stop_token);
 
   void Start();
   FollowerProgress GetProgress() const;
@@ -53,14 +55,18 @@ class UpstreamFollower {
   StatusOr<HttpClientResponse> PollManifest(size_t index, std::optional<uint64_t> after_revision);
   // Returns the manifest's revision.
   StatusOr<uint64_t> SyncToResponse(size_t index, const HttpClientResponse& response);
+  void CopyTimestamp(size_t index, const HttpClientResponse& manifest_response);
   void RecordAttempt(size_t index, const Status& result);
 
   Synchronizer& synchronizer_;
+  TimestampStore& timestamps_;
   HttpClient& http_;
   const std::vector<std::string> urls_;
   const Duration sync_interval_;
   const std::function<void()> on_attempt_finished_;
   const std::stop_token stop_token_;
+  // At most `sync_interval_`, and short enough to keep the timestamp current.
+  std::atomic<Duration> poll_interval_ = sync_interval_;
 
   mutable std::mutex mutex_;  // Guards the four members below.
   std::vector<Upstream> upstreams_;

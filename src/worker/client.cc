@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "catalog/revision_index.h"
 #include "fetch/peer_fetcher.h"
 #include "worker/client_status.h"
 #include "worker/content/file_reader.h"
 #include "worker/content/worker_cache.h"
 #include "worker/prefetch/speculator.h"
 #include "worker/prefetch/trace/profile_recorder.h"
+#include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
+#include "worker/revision/revision_finder.h"
 #include "worker/revision/revision_tracker.h"
 
 namespace zenith {
@@ -24,9 +25,11 @@ constexpr size_t kMaxQueuedPrefetchTasks = 4096;
 class ClientImpl final : public Client {
  public:
   ClientImpl(ClientOptions options, std::unique_ptr<ErrorLog> errors,
-             std::unique_ptr<Fetcher> fetcher, std::unique_ptr<DiskCache> disk)
+             std::unique_ptr<ReadHealth> read_health, std::unique_ptr<Fetcher> fetcher,
+             std::unique_ptr<DiskCache> disk)
       : options_(std::move(options)),
         errors_(std::move(errors)),
+        read_health_(std::move(read_health)),
         fetcher_(std::move(fetcher)),
         disk_(std::move(disk)) {}
   ~ClientImpl() override {
@@ -49,11 +52,11 @@ class ClientImpl final : public Client {
     return tracker_.IsVoided(revision);
   }
   StatusOr<Revision> Refresh() override {
-    ZENITH_RETURN_IF_ERROR(tracker_.Refresh());
+    ZENITH_RETURN_IF_ERROR(tracker_.Refresh(/*bypass_cache=*/true));
     return tracker_.GetRevision();
   }
-  StatusOr<Revision> FindRevision(uint64_t number) override;
-  StatusOr<Revision> FindTag(std::string_view name) override;
+  StatusOr<Revision> FindRevision(uint64_t number) override { return finder_.FindRevision(number); }
+  StatusOr<ResolvedTag> FindTag(std::string_view name) override { return finder_.FindTag(name); }
   const TreeReader& GetTreeReader(FetchMode mode) const override {
     return mode == FetchMode::kBlocking ? blocking_reader_ : non_blocking_reader_;
   }
@@ -65,9 +68,14 @@ class ClientImpl final : public Client {
   void ObserveListing(const AccessContext& context) override {
     if (options_.enable_speculation) speculator_.ObserveListing(context);
   }
-  void ReportIoError(std::string_view path, const Status& error) override {
+  void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override {
     io_errors_.Add();
-    errors_->AddError(fmt::format("I/O error on {}: {}", Quote(path), error));
+    read_health_->RecordIoError();
+    errors_->AddError(fmt::format("I/O error on {}: {}", Quote(path), error), user_id);
+  }
+  Status CheckHealth() override {
+    ZENITH_RETURN_IF_ERROR(read_health_->CheckReads(*fetcher_));
+    return tracker_.CheckAdoption();
   }
   nlohmann::json GetStatus() const override {
     return FormatClientStatus(
@@ -83,12 +91,10 @@ class ClientImpl final : public Client {
     return TreeReader([this, mode](const ObjectRef& ref) { return objects_.Load(ref, mode); },
                       catalog_cache_);
   }
-  StatusOr<RevisionIndex> OpenRevisionIndex() const {
-    return RevisionIndex::Open(blocking_reader_, tracker_.GetManifest()->manifest.revision_index);
-  }
 
   const ClientOptions options_;
   const std::unique_ptr<ErrorLog> errors_;
+  const std::unique_ptr<ReadHealth> read_health_;
   const std::unique_ptr<Fetcher> fetcher_;
   const std::unique_ptr<DiskCache> disk_;
   InstanceCounter io_errors_{"zenith_client_io_errors_total", "Errors returned to programs."};
@@ -115,31 +121,10 @@ class ClientImpl final : public Client {
                           .pool = prefetch_pool_,
                           .max_lookahead_bytes = options_.cache_bytes / 4}};
   RevisionTracker tracker_{options_, *fetcher_, objects_, *errors_};
+  RevisionFinder finder_{options_, fetcher_->sources(), tracker_, blocking_reader_,
+                         non_blocking_reader_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };
-
-StatusOr<Revision> ClientImpl::FindRevision(uint64_t number) {
-  if (number > tracker_.GetRevision().number) ZENITH_RETURN_IF_ERROR(tracker_.Refresh());
-  const Revision adopted = tracker_.GetRevision();
-  if (number == adopted.number) return adopted;
-  if (number > adopted.number) {
-    return NotFoundError("no revision {}: the newest is {}", number, adopted.number);
-  }
-  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenRevisionIndex());
-  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(number));
-  if (!record) return NotFoundError("revision {} is not retained", number);
-  return Revision{record->revision, record->root, record->publish_unix_seconds};
-}
-
-StatusOr<Revision> ClientImpl::FindTag(std::string_view name) {
-  for (const bool should_refresh : {false, true}) {
-    if (should_refresh) ZENITH_RETURN_IF_ERROR(tracker_.Refresh());
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenRevisionIndex());
-    ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> number, index.FindTag(name));
-    if (number) return FindRevision(*number);
-  }
-  return NotFoundError("no tag {}", Quote(name));
-}
 
 StatusOr<size_t> ClientImpl::Read(const Entry& file, uint64_t offset, std::span<char> output,
                                   const AccessContext& context, FetchMode mode) {
@@ -167,15 +152,19 @@ StatusOr<size_t> ClientImpl::Read(const Entry& file, uint64_t offset, std::span<
 StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   if (options.cache_directory.empty()) return InvalidArgumentError("cache_directory is empty");
   auto errors = std::make_unique<ErrorLog>();
+  auto read_health = std::make_unique<ReadHealth>();
   FetcherOptions fetcher_options = options.fetch;
+  fetcher_options.on_fetch_failed =
+      std::bind_front(&ReadHealth::RecordFailedFetch, read_health.get());
   fetcher_options.on_request_error = [log = errors.get()](const Status& error) {
     log->AddWarning(std::string(GetMessage(error)));
   };
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
   ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes));
   ZENITH_ASSIGN_OR_RETURN(fetcher, AddPeerExchange(std::move(fetcher), options.peers, disk.get()));
-  auto client = std::make_unique<ClientImpl>(std::move(options), std::move(errors),
-                                             std::move(fetcher), std::move(disk));
+  auto client =
+      std::make_unique<ClientImpl>(std::move(options), std::move(errors), std::move(read_health),
+                                   std::move(fetcher), std::move(disk));
   ZENITH_RETURN_IF_ERROR(client->Start());
   return client;
 }

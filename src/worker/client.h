@@ -16,6 +16,11 @@
 
 namespace zenith {
 
+struct ResolvedTag {
+  Revision revision;
+  std::string warning;  // For the user, if the tag may have moved. Otherwise empty.
+};
+
 // Where an entry was found. It steers speculation and never affects a result.
 struct AccessContext {
   ObjectRef root;            // The root catalog of the revision.
@@ -51,9 +56,10 @@ class Client {
   // answers.
   virtual StatusOr<Revision> Refresh() = 0;
 
-  // Both block, refresh once if needed, and return kNotFound if there is no such revision or tag.
+  // Both block, and return kNotFound if there is no such revision or tag. They ask the replicas,
+  // at a bounded rate, for a number above the adopted one and for every tag.
   virtual StatusOr<Revision> FindRevision(uint64_t number) = 0;
-  virtual StatusOr<Revision> FindTag(std::string_view name) = 0;
+  virtual StatusOr<ResolvedTag> FindTag(std::string_view name) = 0;
 
   // The two readers share one cache.
   virtual const TreeReader& GetTreeReader(FetchMode mode) const = 0;
@@ -72,7 +78,11 @@ class Client {
 
   // Call for every error that is returned to a program. Logs it, counts it, and keeps it for
   // GetStatus.
-  virtual void ReportIoError(std::string_view path, const Status& error) = 0;
+  virtual void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) = 0;
+
+  // An error while reads fail or a newer revision cannot be adopted. It names no path. Call it
+  // regularly, since it also retries the failed fetches. Never blocks.
+  virtual Status CheckHealth() = 0;
 
   // An object with the repository name, "adopted_revision", ages, sources, cache and transfer
   // counts, and recent errors. docs/workers.md lists the fields. Never waits for the network.

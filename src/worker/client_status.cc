@@ -44,6 +44,7 @@ json FormatErrors(const ErrorLog& errors) {
     result.push_back({{"time", FormatUnixTime(error.unix_seconds)},
                       {"message", error.message},
                       {"count", error.count}});
+    if (error.user_id) result.back()["user_id"] = *error.user_id;
   }
   return result;
 }
@@ -57,6 +58,7 @@ json FormatClientStatus(const ClientState& state) {
   const std::optional<MonotonicTime> contact_time = state.tracker.GetLastContactTime();
   const double contact_age_seconds =
       contact_time ? ToSeconds(GetMonotonicTime() - *contact_time) : 0;
+  const Freshness freshness = state.tracker.freshness().GetFreshness();
   const uint64_t read_count = state.reads.reads.value();
   const uint64_t miss_count = std::min(read_count, state.reads.read_misses.value());
   return {{"repository", manifest.repository_name},
@@ -66,6 +68,9 @@ json FormatClientStatus(const ClientState& state) {
           {"manifest_lifetime_seconds", manifest.lifetime_seconds},
           {"manifest_age_seconds", contact_time ? json(contact_age_seconds) : json()},
           {"online", contact_time && contact_age_seconds <= manifest.lifetime_seconds + 1.0},
+          {"fresh", freshness.IsWithin(kDefaultMaxAge)},
+          {"origin_age_seconds", ToSeconds(freshness.age)},
+          {"has_timestamp", freshness.has_timestamp},
           {"replicas", FormatSources(sources.GetReplicaStatuses(), false)},
           {"preferred_replica", sources.replica_url(sources.RankReplicas().front())},
           {"proxies", FormatSources(sources.GetProxyStatuses(), true)},

@@ -14,21 +14,23 @@ constexpr int kWarningBurst = 20;
 
 }  // namespace
 
-uint64_t ErrorLog::Add(const std::string& message) {
+uint64_t ErrorLog::Add(const std::string& message, std::optional<uint32_t> user_id) {
   const std::lock_guard lock(mutex_);
   uint64_t count = 1;
-  if (const auto found = std::ranges::find(errors_, message, &RecentError::message);
-      found != errors_.end()) {
+  const auto is_same = [&](const RecentError& error) {
+    return error.message == message && error.user_id == user_id;
+  };
+  if (const auto found = std::ranges::find_if(errors_, is_same); found != errors_.end()) {
     count += found->count;
     errors_.erase(found);
   }
-  errors_.push_back({GetUnixSeconds(), message, count});
+  errors_.push_back({GetUnixSeconds(), message, count, user_id});
   if (errors_.size() > kMaxRecentErrors) errors_.pop_front();
   return count;
 }
 
 void ErrorLog::AddWarning(const std::string& message) {
-  if (!std::has_single_bit(Add(message))) return;
+  if (!std::has_single_bit(Add(message, {}))) return;
   {
     const std::lock_guard lock(mutex_);
     const MonotonicTime now = GetMonotonicTime();
@@ -38,8 +40,8 @@ void ErrorLog::AddWarning(const std::string& message) {
   LogWarning("{}", message);
 }
 
-void ErrorLog::AddError(const std::string& message) {
-  Add(message);
+void ErrorLog::AddError(const std::string& message, std::optional<uint32_t> user_id) {
+  Add(message, user_id);
   LogError("{}", message);
 }
 

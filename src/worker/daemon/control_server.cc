@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "worker/daemon/control_message.h"
+#include "worker/daemon/mount_health.h"
 
 namespace zenith {
 namespace {
@@ -13,6 +14,17 @@ constexpr uint64_t kMaxLongReplyBytes = 4 * kMiB;
 std::string GetStringField(const nlohmann::json& object, const char* key) {
   const auto found = object.find(key);
   return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
+bool IsPrivileged(uint32_t user_id) { return user_id == 0 || user_id == geteuid(); }
+
+// Error messages tell which paths and releases a user has read.
+void RemoveErrorsOfOtherUsers(uint32_t user_id, nlohmann::json& status) {
+  nlohmann::json own_errors = nlohmann::json::array();
+  for (const nlohmann::json& error : status["recent_errors"]) {
+    if (error.contains("user_id") && error["user_id"] == user_id) own_errors.push_back(error);
+  }
+  status["recent_errors"] = std::move(own_errors);
 }
 
 }  // namespace
@@ -57,23 +69,23 @@ void ControlServer::HandleRequest(const Request& request, const Node& node) {
 StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command, const Node& node,
                                                    uint32_t user_id) {
   const std::string name = GetStringField(command, "command");
-  if (name == "status") return GetStatus(node);
+  if (name == "status") return GetStatus(node, user_id);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
   if (name == "pin") return PinRevision(command, node);
   if (name != "switch" && (name != "reload" || !hooks_.request_reload)) {
     return InvalidArgumentError("unknown control command {}", Quote(name));
   }
-  if (user_id != 0 && user_id != geteuid()) {
+  if (!IsPrivileged(user_id)) {
     return PermissionDeniedError("permission denied: user {} may not {} a mount of user {}",
                                  user_id, name, geteuid());
   }
   if (name == "switch") return SwitchRevision(node);
-  nlohmann::json status = GetStatus(node);
+  nlohmann::json status = GetStatus(node, user_id);
   hooks_.request_reload();
   return status;
 }
 
-nlohmann::json ControlServer::GetStatus(const Node& node) const {
+nlohmann::json ControlServer::GetStatus(const Node& node, uint32_t user_id) const {
   nlohmann::json status = context_.client.GetStatus();
   status["revision"] = node.revision.number;
   status["publish_time"] = FormatUnixTime(node.revision.publish_unix_seconds);
@@ -82,6 +94,8 @@ nlohmann::json ControlServer::GetStatus(const Node& node) const {
   status["switch_count"] = node.sequence;
   status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
   status["inode_count"] = context_.table.GetNodeCount();
+  status["problem"] = GetMessage(CheckMountHealth(context_.client, context_.table, switcher_));
+  if (!IsPrivileged(user_id)) RemoveErrorsOfOtherUsers(user_id, status);
   if (hooks_.add_status) hooks_.add_status(status);
   return status;
 }
@@ -89,6 +103,7 @@ nlohmann::json ControlServer::GetStatus(const Node& node) const {
 StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& command,
                                                     const Node& node) {
   Revision revision = node.revision;
+  std::string warning;
   const std::string tag = GetStringField(command, "tag");
   if (const auto number = command.find("revision");
       number != command.end() && number->is_number_unsigned()) {
@@ -96,7 +111,9 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
       ZENITH_ASSIGN_OR_RETURN(revision, context_.client.FindRevision(number->get<uint64_t>()));
     }
   } else if (!tag.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(revision, context_.client.FindTag(tag));
+    ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client.FindTag(tag));
+    revision = resolved.revision;
+    warning = resolved.warning;
   } else if (node.is_live()) {
     revision =
         std::ranges::max(revision, context_.client.GetAdoptedRevision(), {}, &Revision::number);
@@ -111,7 +128,8 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
         revision.number);
   }
   reaper_.ReserveTree(revision.number);
-  return nlohmann::json{{"revision", revision.number}, {"pinned", !node.is_live()}};
+  return nlohmann::json{
+      {"revision", revision.number}, {"warning", warning}, {"pinned", !node.is_live()}};
 }
 
 StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {

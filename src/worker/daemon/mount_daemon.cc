@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "http/server.h"
+#include "worker/daemon/mount_health.h"
 
 namespace zenith {
 namespace {
@@ -24,12 +25,14 @@ void TrimLargeHeap() {
   if ((resident_pages - shared_pages) * getpagesize() > kMaxUntrimmedBytes) malloc_trim(0);
 }
 
-StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address) {
+StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address,
+                                                         HealthEndpoint& health) {
   if (address.empty()) return nullptr;
   HttpServerOptions options;
   ZENITH_ASSIGN_OR_RETURN(options.listen_address, ParseHostPort(address));
   options.thread_count = 1;
   options.max_connections = 64;
+  options.check_health = [&health] { return health.CheckHealth(); };
   return HttpServer::Start(
       std::move(options), [](const HttpRequest&, const HttpResponder& responder) {
         responder.Send(MakeTextResponse(404, "a mount serves only /metrics and /health"));
@@ -64,8 +67,9 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
   options.client.start_from_record = is_restart;
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                           Client::Open(std::move(options.client)));
+  HealthEndpoint health;
   const StatusOr<std::unique_ptr<HttpServer>> metrics_server =
-      StartMetricsServer(options.metrics_address);
+      StartMetricsServer(options.metrics_address, health);
   if (!metrics_server.ok() && !is_restart)
     return AddContext(metrics_server.status(), "--metrics-listen");
   if (!metrics_server.ok()) LogError("no metrics are served: {}", metrics_server.status());
@@ -78,13 +82,16 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
                        metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
   MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(),
                      &process.state(), std::move(options.server));
+  health.SetCheck([&] { return CheckMountHealth(*client, server.table(), server.switcher()); });
   LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
           Quote(process.mount_point()));
   process.WaitForUnmount([&] {
     server.RunMaintenance();
+    health.CheckHealth().IgnoreError();  // For the metric.
     TrimLargeHeap();
     RotateLogFile(options.launch.log_path);
   });
+  health.SetCheck(nullptr);
   LogInfo("{} is unmounted", Quote(process.mount_point()));
   return OkStatus();
 }

@@ -169,7 +169,7 @@ TEST_F(MountServerTest, UnusedInodesAreDroppedBeyondTheLimit) {
 TEST_F(MountServerTest, ControlChannelCarriesLongRepliesAndRefusesBadRequests) {
   Mount({{"file", "content"}});
   const std::string long_path(20000, 'p');
-  client_.ReportIoError(long_path, UnavailableError("cause"));
+  client_.ReportIoError(long_path, UnavailableError("cause"), /*user_id=*/0);
   ASSERT_OK_AND_ASSIGN(nlohmann::json status,
                        SendControlRequest(GetPath(""), {{"command", "status"}}));
   EXPECT_EQ(status["revision"], 1);

@@ -70,7 +70,8 @@ bool RequestDispatcher::HandleRequest(const Request& request, bool may_block) {
   const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
   if (!context_.preloader.IsOwnRequest(request)) {
     context_.client.ReportIoError(
-        "/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status);
+        "/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status,
+        request.header().uid);
   }
   context_.channel.SendError(request, EIO);
   return true;

@@ -12,9 +12,14 @@
 #include "base/file_system.h"
 #include "base/text.h"
 #include "worker/job/control_client.h"
+#include "worker/revision/freshness.h"
 
 namespace zenith {
 namespace {
+
+// The mount retries a failed fetch or switch within this time, and so notices a recovery.
+constexpr std::chrono::milliseconds kRecoveryTimeout{3000};
+constexpr char kSuccessMarker = '\0';
 
 // O_DIRECT bypasses the page cache, so the worker has to produce the bytes.
 Status ReadFirstBytes(const std::string& path) {
@@ -24,45 +29,73 @@ Status ReadFirstBytes(const std::string& path) {
   return ErrnoError(errno, fmt::format("read {}", Quote(path)));
 }
 
-StatusOr<uint64_t> RunChecks(const ProbeOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, FetchMountStatus(options.mount_point));
-  const uint64_t revision = status.value("revision", uint64_t{0});
-  if (status.value("voided", false))
-    return FailedPreconditionError("a key revocation has voided revision {}", revision);
-  if (const std::string error = status.value("switch_error", ""); !error.empty())
-    return UnavailableError("{}", error);
-  if (options.max_age > Duration::zero()) {
-    const nlohmann::json age = status.value("manifest_age_seconds", nlohmann::json());
-    if (!age.is_number())
-      return UnavailableError("no replica has answered since the mount started");
-    if (age.get<double>() > ToSeconds(options.max_age)) {
-      return UnavailableError("no replica has answered for {:.0f} s; --max-age is {:.0f} s",
-                              age.get<double>(), ToSeconds(options.max_age));
-    }
+Duration GetDuration(const nlohmann::json& status, const char* key) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(status.value(key, 0.0)));
+}
+
+std::string DescribeOriginAge(const nlohmann::json& status) {
+  return fmt::format("the origin has not vouched for revision {} in {:.0f} s",
+                     status.value("adopted_revision", uint64_t{0}),
+                     status.value("origin_age_seconds", 0.0));
+}
+
+Status CheckAge(const nlohmann::json& status, Duration max_age) {
+  const nlohmann::json age = status.value("manifest_age_seconds", nlohmann::json());
+  if (!age.is_number()) return UnavailableError("no replica has answered since the mount started");
+  if (age.get<double>() > ToSeconds(max_age)) {
+    return UnavailableError("no replica has answered for {:.0f} s; --max-age is {:.0f} s",
+                            age.get<double>(), ToSeconds(max_age));
   }
+  const Freshness freshness{.age = GetDuration(status, "origin_age_seconds"),
+                            .manifest_lifetime = GetDuration(status, "manifest_lifetime_seconds"),
+                            .has_timestamp = status.value("has_timestamp", false)};
+  if (freshness.IsWithin(max_age)) return OkStatus();
+  return UnavailableError("{}; --max-age is {:.0f} s", DescribeOriginAge(status),
+                          ToSeconds(max_age));
+}
+
+StatusOr<std::string> RunChecks(const ProbeOptions& options) {
+  StatusOr<nlohmann::json> status = FetchMountStatus(options.mount_point);
+  ZENITH_RETURN_IF_ERROR(status.status());
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
   std::error_code error;
   const std::string prefix = std::filesystem::weakly_canonical(options.mount_point, error) / "";
   for (const std::string& path : options.paths)
     ZENITH_RETURN_IF_ERROR(ReadFirstBytes(path.starts_with(prefix) ? path : prefix + path));
-  return revision;
+  const auto has_no_problem = [&] {
+    status = FetchMountStatus(options.mount_point);
+    return !status.ok() || status->value("problem", "").empty();
+  };
+  if (!PollUntil(has_no_problem, std::min<Duration>(kRecoveryTimeout, options.timeout / 2),
+                 kRecoveryTimeout / 30)) {
+    return UnavailableError("{}", status->value("problem", ""));
+  }
+  ZENITH_RETURN_IF_ERROR(status.status());
+  const uint64_t revision = status->value("revision", uint64_t{0});
+  if (status->value("voided", false)) {
+    return FailedPreconditionError("a key revocation has voided revision {}", revision);
+  }
+  if (options.max_age > Duration::zero())
+    ZENITH_RETURN_IF_ERROR(CheckAge(*status, options.max_age));
+  if (status->value("fresh", true)) return fmt::format("revision {}", revision);
+  return fmt::format("revision {} (may be stale: {})", revision, DescribeOriginAge(*status));
 }
 
-// Writes the revision or an error message. The child may stay blocked in the kernel after its
-// parent has given up, so it must not keep the caller's pipes open.
+// Writes kSuccessMarker and the summary, or an error message. The child may stay blocked in the
+// kernel after its parent has given up, so it must not keep the caller's pipes open.
 [[noreturn]] void RunChecksAndExit(const ProbeOptions& options, int result_descriptor) {
   dup2(result_descriptor, STDOUT_FILENO);
   close(STDIN_FILENO);
   close_range(STDERR_FILENO, ~0U, 0);
-  const StatusOr<uint64_t> revision = RunChecks(options);
+  const StatusOr<std::string> summary = RunChecks(options);
   const std::string result =
-      revision.ok() ? std::to_string(*revision) : std::string(GetMessage(revision.status()));
+      summary.ok() ? kSuccessMarker + *summary : std::string(GetMessage(summary.status()));
   _exit(write(STDOUT_FILENO, result.data(), std::min<size_t>(result.size(), PIPE_BUF)) < 0 ? 1 : 0);
 }
 
 }  // namespace
 
-StatusOr<uint64_t> ProbeMount(const ProbeOptions& options) {
+StatusOr<std::string> ProbeMount(const ProbeOptions& options) {
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
   const FileDescriptor reader(pipe_ends[0]);
@@ -83,7 +116,7 @@ StatusOr<uint64_t> ProbeMount(const ProbeOptions& options) {
   const std::string_view result(
       buffer.data(), std::max<ssize_t>(read(reader.get(), buffer.data(), buffer.size()), 0));
   waitpid(pid, nullptr, 0);
-  if (const std::optional<uint64_t> revision = ParseUint64(result)) return *revision;
+  if (result.starts_with(kSuccessMarker)) return std::string(result.substr(1));
   return UnavailableError("{}", result.empty() ? "the probe process failed" : result);
 }
 

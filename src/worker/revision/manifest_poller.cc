@@ -23,6 +23,7 @@ ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, Error
       tracker_(tracker),
       errors_(errors),
       scheduled_polls_(fetcher.sources().replica_count()),
+      next_timestamp_times_(fetcher.sources().replica_count()),
       pool_("manifest", fetcher.sources().replica_count() + 1) {}
 
 void ManifestPoller::Start() {
@@ -102,6 +103,23 @@ void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
   });
 }
 
+void ManifestPoller::FetchTimestampIfDue(int replica) {
+  const seconds interval = GetTimestampInterval(std::chrono::ceil<seconds>(GetLifetime()));
+  const std::lock_guard lock(mutex_);
+  if (GetMonotonicTime() < next_timestamp_times_[replica]) return;
+  next_timestamp_times_[replica] = GetMonotonicTime() + interval;
+  if (timestamp_client_ == nullptr) timestamp_client_ = HttpClient::Create().value_or(nullptr);
+  if (timestamp_client_ == nullptr) return;
+  const SourceSelector& sources = fetcher_.sources();
+  HttpClientRequest request = MakeTimestampRequest(sources.replica_url(replica), interval);
+  if (const int proxy = sources.RankProxies(Hash()).front(); proxy != kDirect) {
+    request.proxy_url = sources.proxy_url(proxy);
+  }
+  timestamp_client_->Start(std::move(request), [this](const StatusOr<HttpClientResponse>& result) {
+    if (result.ok()) tracker_.freshness().OfferTimestamp(result->body);
+  });
+}
+
 void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done) {
   // A request that a partition swallowed must not hold up polling for longer than a lifetime.
   request.timeout = std::clamp<Duration>(GetLifetime() / 2, kMinTimeout, kMaxTimeout);
@@ -112,6 +130,9 @@ void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outc
       const Status status = tracker_.OfferManifest(request.replica, manifest);
       if (status.ok()) {
         contact_time_.Set(static_cast<double>(GetUnixSeconds()));
+        if (manifest.evidence.timestamp.empty() && !manifest.is_from_zenith_proxy) {
+          FetchTimestampIfDue(request.replica);
+        }
       } else if (!absl::IsCancelled(status)) {
         rejections_.Increment();
         errors_.AddWarning(std::string(GetMessage(status)));

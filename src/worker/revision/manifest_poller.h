@@ -44,6 +44,8 @@ class ManifestPoller {
   void PollOtherReplicas(int watched_replica);
   void ScheduleWatch(Duration delay, bool bypass_cache);
   void Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done);
+  // For a static web server, whose manifest responses carry no timestamp.
+  void FetchTimestampIfDue(int replica);
   Duration GetLifetime() const;
 
   Fetcher& fetcher_;
@@ -55,6 +57,10 @@ class ManifestPoller {
                                   "When a replica last confirmed a trusted manifest.");
   std::mutex mutex_;
   std::vector<std::shared_ptr<ScheduledPoll>> scheduled_polls_;  // By replica. Guarded by `mutex_`.
+  std::vector<MonotonicTime> next_timestamp_times_;              // By replica. Guarded by `mutex_`.
+  // Not the fetcher, which would demote a replica that lacks the file. Created on demand, under
+  // `mutex_`.
+  std::unique_ptr<HttpClient> timestamp_client_;
   // Verification may fetch a key list, which must not happen on the network thread. One thread per
   // poll keeps a replica that names unavailable objects from delaying the others.
   ThreadPool pool_;

@@ -31,50 +31,99 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
 
 Status RevisionTracker::Start() {
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());
-  if (!record) return AdoptLatest(false);
+  if (!record) return Refresh(/*bypass_cache=*/false);
   Install(*std::move(record));
   if (options_.start_from_record) return OkStatus();
-  if (const Status status = AdoptLatest(false); !status.ok()) {
+  if (const Status status = Refresh(/*bypass_cache=*/false); !status.ok()) {
     errors_.AddWarning(
         fmt::format("starting from the recorded revision {}: {}", GetRevision().number, status));
   }
   return OkStatus();
 }
 
-Status RevisionTracker::Refresh() { return AdoptLatest(true); }
-
-Status RevisionTracker::AdoptLatest(bool bypass_cache) {
+Status RevisionTracker::Refresh(bool bypass_cache) {
   const auto current = GetManifest();
+  std::vector<std::string> timestamps;
   const LatestManifestOptions search{
       .previous = current.get(),
       .bypass_cache = bypass_cache,
       .timeout = std::min<Duration>(options_.fetch.timeout,
                                     current ? kTimeoutWithRecord : kTimeoutWithoutRecord),
-      .on_unverified_manifest = [&](const Manifest& manifest) {
-        if (!current || manifest.revision > current->manifest.revision) {
-          objects_.StartFetch(manifest.root, FetchPriority::kDemand);
-        }
-      }};
+      .on_unverified_manifest =
+          [&](const Manifest& manifest) {
+            if (!current || manifest.revision > current->manifest.revision) {
+              objects_.StartFetch(manifest.root, FetchPriority::kDemand);
+            }
+          },
+      .on_timestamp = [&](const std::string& bytes) { timestamps.push_back(bytes); }};
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest latest,
                           FetchLatestManifest(fetcher_, options_.trusted_root, search));
   ZENITH_RETURN_IF_ERROR(Adopt(std::move(latest)));
+  for (const std::string& bytes : timestamps) freshness_.OfferTimestamp(bytes);
   const std::lock_guard lock(mutex_);
   last_contact_time_ = GetMonotonicTime();
   return OkStatus();
 }
 
 Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetched) {
-  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer,
-                          CheckReplicaManifest(fetcher_, replica, fetched.text,
-                                               options_.trusted_root, GetManifest().get()));
+  StatusOr<std::optional<VerifiedManifest>> checked = CheckReplicaManifest(
+      fetcher_, replica, fetched.text, options_.trusted_root, GetManifest().get());
+  if (!checked.ok() || !*checked) RecordAnswer(replica, fetched.text, checked.status());
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer, std::move(checked));
   if (newer) ZENITH_RETURN_IF_ERROR(Adopt(*std::move(newer)));
+  freshness_.OfferTimestamp(fetched.evidence.timestamp);
   const std::lock_guard lock(mutex_);
   last_contact_time_ =
       std::max(last_contact_time_, std::optional(GetMonotonicTime() - fetched.age));
   return OkStatus();
 }
 
+// `text` is a manifest that does not replace the adopted one.
+void RevisionTracker::RecordAnswer(int replica, std::string_view text,
+                                   const Status& verification_status) {
+  const std::lock_guard lock(mutex_);
+  if (text == manifest_->bytes) {
+    last_match_time_ = GetMonotonicTime();
+    return;
+  }
+  const StatusOr<Manifest> offered = DecodeManifest(text);
+  if (!offered.ok() || offered->revision < manifest_->manifest.revision) return;
+  const Status cause = !verification_status.ok()
+                           ? verification_status
+                           : UnauthenticatedError("{}: key list {} does not permit its signing key",
+                                                  fetcher_.sources().replica_url(replica),
+                                                  manifest_->key_list.number);
+  verification_failure_ = {
+      AddContext(cause, fmt::format("cannot adopt revision {}", offered->revision)),
+      offered->revision};
+}
+
+Status RevisionTracker::CheckAdoption() const {
+  const std::lock_guard lock(mutex_);
+  const Duration lifetime = std::chrono::seconds(manifest_->manifest.lifetime_seconds);
+  const MonotonicTime now = GetMonotonicTime();
+  // A failure expires unless polls repeat it.
+  const auto is_current = [&](const Failure& failure) {
+    return !failure.error.ok() && failure.revision >= manifest_->manifest.revision &&
+           now - failure.time <= lifetime + 2 * options_.fetch.timeout;
+  };
+  if (is_current(adoption_failure_)) return adoption_failure_.error;
+  // Anybody can forge an untrusted manifest, so it counts only if no replica has the adopted one.
+  const bool is_matched = verification_failure_.time - last_match_time_ <= lifetime;
+  return is_current(verification_failure_) && !is_matched ? verification_failure_.error
+                                                          : OkStatus();
+}
+
 Status RevisionTracker::Adopt(VerifiedManifest candidate) {
+  const uint64_t revision = candidate.manifest.revision;
+  Status status = CacheAndInstall(std::move(candidate));
+  const std::lock_guard lock(mutex_);
+  if (!status.ok() && revision != (manifest_ ? manifest_->manifest.revision : 0))
+    adoption_failure_ = {status, revision};
+  return status;
+}
+
+Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
   if (const auto current = GetManifest(); current && current->bytes == candidate.bytes) {
     return OkStatus();
   }
@@ -111,6 +160,9 @@ void RevisionTracker::Install(VerifiedManifest verified) {
   adoptions_.push_back({MakeRevision(verified.manifest), verified.manifest.signing_key});
   if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();
   manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
+  freshness_.SetManifest(manifest_);
+  last_match_time_ = GetMonotonicTime();
+  adoption_failure_ = verification_failure_ = {};
 }
 
 std::shared_ptr<const VerifiedManifest> RevisionTracker::GetManifest() const {

@@ -8,6 +8,7 @@
 
 #include "worker/client.h"
 #include "worker/content/object_cache.h"
+#include "worker/revision/freshness.h"
 #include "worker/revision/trust_store.h"
 
 namespace zenith {
@@ -23,7 +24,7 @@ class RevisionTracker {
   Status Start();
 
   // Asks every replica now.
-  Status Refresh();
+  Status Refresh(bool bypass_cache);
 
   // Adopts the manifest `text` that `replica` sent, if it is trusted and newer. May block.
   Status OfferManifest(int replica, const FetchedManifest& fetched);
@@ -35,14 +36,28 @@ class RevisionTracker {
   bool IsVoided(const Revision& revision) const;
   void SetAdoptionCallback(std::function<void(const Revision&)> callback);
 
+  // An error while replicas offer a newer revision that cannot be adopted.
+  Status CheckAdoption() const;
+
+  FreshnessRecord& freshness() { return freshness_; }
+  const FreshnessRecord& freshness() const { return freshness_; }
+  FileSystem& cache_file_system() const { return *file_system_; }
+
  private:
+  struct Failure {
+    Status error;
+    uint64_t revision = 0;
+    MonotonicTime time = GetMonotonicTime();
+  };
+
   struct Adoption {
     Revision revision;
     PublicKey signing_key;
   };
 
-  Status AdoptLatest(bool bypass_cache);
   Status Adopt(VerifiedManifest candidate);
+  Status CacheAndInstall(VerifiedManifest candidate);
+  void RecordAnswer(int replica, std::string_view text, const Status& verification_status);
   void Install(VerifiedManifest verified);
 
   const ClientOptions& options_;
@@ -50,6 +65,7 @@ class RevisionTracker {
   ObjectCache& objects_;
   ErrorLog& errors_;
   const std::unique_ptr<FileSystem> file_system_;
+  FreshnessRecord freshness_;
 
   std::mutex adoption_mutex_;  // Serializes adoptions, and guards the next two members.
   TrustStore trust_store_;
@@ -58,6 +74,9 @@ class RevisionTracker {
   mutable std::mutex mutex_;  // Guards every member below. Never held across I/O.
   std::shared_ptr<const VerifiedManifest> manifest_;
   std::optional<MonotonicTime> last_contact_time_;
+  MonotonicTime last_match_time_;  // When `manifest_` was installed, or a replica last sent it.
+  Failure adoption_failure_;       // Of a trusted manifest.
+  Failure verification_failure_;
   std::deque<Adoption> adoptions_;  // The latest, oldest first.
 };
 

@@ -13,8 +13,8 @@ constexpr std::chrono::seconds kLockTimeout{10};
 bool IsNewer(const std::optional<VerifiedManifest>& left,
              const std::optional<VerifiedManifest>& right) {
   if (!left || !right) return left.has_value();
-  return std::pair(left->key_list.number, left->manifest.revision) >
-         std::pair(right->key_list.number, right->manifest.revision);
+  const ManifestOrder order = CompareManifests(*left, *right);
+  return order == ManifestOrder::kNewer || order == ManifestOrder::kVoidsCurrent;
 }
 
 }  // namespace

@@ -108,7 +108,7 @@ StatusOr<size_t> FakeClient::Read(const Entry& file, uint64_t offset, std::span<
   return contents_.at(file.content_hash).copy(output.data(), output.size(), offset);
 }
 
-void FakeClient::ReportIoError(std::string_view path, const Status& error) {
+void FakeClient::ReportIoError(std::string_view path, const Status& error, uint32_t /*user_id*/) {
   const std::lock_guard lock(mutex_);
   io_errors_.push_back(fmt::format("{}: {}", path, error));
 }

@@ -36,7 +36,7 @@ class FakeClient : public Client {
   bool IsRevisionVoided(const Revision& revision) const override;
   StatusOr<Revision> Refresh() override { return GetAdoptedRevision(); }
   StatusOr<Revision> FindRevision(uint64_t number) override;
-  StatusOr<Revision> FindTag(std::string_view name) override {
+  StatusOr<ResolvedTag> FindTag(std::string_view name) override {
     return NotFoundError("no tag {}", name);
   }
   const TreeReader& GetTreeReader(FetchMode mode) const override {
@@ -46,7 +46,8 @@ class FakeClient : public Client {
                         const AccessContext& context, FetchMode mode) override;
   void SetPreloadHandler(PreloadHandler /*handler*/) override {}
   void ObserveListing(const AccessContext& /*context*/) override {}
-  void ReportIoError(std::string_view path, const Status& error) override;
+  void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override;
+  Status CheckHealth() override { return OkStatus(); }
   nlohmann::json GetStatus() const override;
   void Stop() override {}
 

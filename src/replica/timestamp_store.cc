@@ -1,0 +1,73 @@
+#include "replica/timestamp_store.h"
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "http/manifest_evidence.h"
+#include "http/protocol.h"
+
+namespace zenith {
+namespace {
+
+void ReportIssueTime(int64_t unix_seconds) {
+  static Gauge& issue_time = GetGauge("zenith_repository_vouched_timestamp_seconds",
+                                      "When the origin last vouched for the stored revision.");
+  issue_time.Set(static_cast<double>(unix_seconds));
+}
+
+}  // namespace
+
+TimestampStore::TimestampStore(const Repository* repository)
+    : repository_(*repository), path_(repository->directory() + std::string(kTimestampUrlPath)) {
+  OfferTimestamp(ReadFile(GetRealFileSystem(), path_, kMaxTimestampBytes).value_or(""));
+  written_bytes_ = bytes_;
+  writer_ = std::jthread(std::bind_front(&TimestampStore::WriteChanges, this));
+}
+
+std::string TimestampStore::GetTimestamp() const {
+  const std::lock_guard lock(mutex_);
+  return bytes_;
+}
+
+HttpResponse TimestampStore::BuildResponse() const {
+  std::string bytes = GetTimestamp();
+  if (bytes.empty()) return MakeErrorResponse(NotFoundError("this server holds no timestamp"));
+  return MakeManifestResponse(HttpBody::FromString(std::move(bytes)), std::chrono::seconds(1));
+}
+
+void TimestampStore::OfferTimestamp(std::string_view bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto head = repository_.GetHead();
+  if (head == nullptr || bytes == bytes_) return;
+  const StatusOr<SignedTimestamp> timestamp = VerifyTimestamp(bytes, head->text, head->key_list);
+  if (!timestamp.ok() || !selector_.OfferTimestamp(*timestamp, GetMonotonicTime())) return;
+  bytes_ = bytes;
+  ReportIssueTime(timestamp->issue_unix_seconds);
+  changed_.notify_one();
+}
+
+void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys) {
+  const std::lock_guard lock(mutex_);
+  // The clock is read first, so that no commit can precede the signed time.
+  const int64_t now = GetUnixSeconds();
+  const auto head = repository_.GetHead();
+  for (const PrivateKey& key : keys) {
+    if (head == nullptr || !head->key_list.HasSigningKey(key.public_key())) continue;
+    bytes_ = EncodeTimestamp(head->text, now, key);
+    ReportIssueTime(now);
+    return changed_.notify_one();
+  }
+}
+
+void TimestampStore::WriteChanges(const std::stop_token& stop_token) {
+  ErrorLogThrottle log_throttle;
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop_token, [&] { return bytes_ != written_bytes_; })) {
+    const std::string bytes = written_bytes_ = bytes_;
+    lock.unlock();
+    const Status status = WriteFileDurably(GetRealFileSystem(), path_, bytes);
+    if (log_throttle.ShouldLog(status)) LogWarning("{}", status);
+    lock.lock();
+  }
+}
+
+}  // namespace zenith

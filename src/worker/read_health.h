@@ -1,0 +1,40 @@
+// Tells whether the cause of a client's I/O errors persists.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "fetch/fetcher.h"
+
+namespace zenith {
+
+// Reads count as failing from an I/O error until the objects that caused it have been fetched. It
+// fetches them itself, since a node that its health check has drained runs no job that would. An
+// error expires after a few minutes, because its object may no longer be needed. Thread-safe.
+class ReadHealth {
+ public:
+  // Call when a fetch fails for good, before its readers learn of it.
+  void RecordFailedFetch(const ObjectRef& object, const Status& error);
+  void RecordIoError();
+
+  // The error names no path. While there is one, this starts a fetch every few seconds; stop
+  // `fetcher` before destroying this object. Never blocks.
+  Status CheckReads(Fetcher& fetcher);
+
+ private:
+  struct Failure {
+    std::optional<ObjectRef> object;  // Unset if no failed fetch explains the I/O error.
+    Status error;
+    MonotonicTime time;
+  };
+
+  void RetryOldestFetch(Fetcher& fetcher);
+
+  std::mutex mutex_;  // Guards every member below.
+  Failure last_failed_fetch_;
+  std::deque<Failure> failures_;   // Those that a program has seen, oldest first.
+  MonotonicTime next_retry_time_;  // MonotonicTime::max() during a retry.
+};
+
+}  // namespace zenith

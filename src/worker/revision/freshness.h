@@ -1,0 +1,47 @@
+// How recently the origin has vouched for the revision that a client has adopted.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <mutex>
+
+#include "format/signed_timestamp.h"
+#include "format/trust.h"
+
+namespace zenith {
+
+struct Freshness {
+  // True if `age` is at most `max_age`, or at most what the route to the origin explains.
+  bool IsWithin(Duration max_age) const;
+
+  // The time in the newest timestamp or, without one, in the manifest. On the origin's clock.
+  int64_t vouched_unix_seconds = 0;
+  Duration age{0};
+  Duration manifest_lifetime{0};
+  bool has_timestamp = false;  // Some source has sent one, for whichever manifest.
+};
+
+// The `max_age` beyond which `zenith status` and `zenith run --tag` report a revision as stale.
+inline constexpr std::chrono::seconds kDefaultMaxAge{60};
+
+// Thread-safe.
+class FreshnessRecord {
+ public:
+  // Call before the other methods, and at each adoption.
+  void SetManifest(std::shared_ptr<const VerifiedManifest> manifest);
+  // `bytes` is not yet verified, and may be empty.
+  void OfferTimestamp(std::string_view bytes);
+  Freshness GetFreshness() const;
+
+ private:
+  void SetVouchedTime(int64_t unix_seconds);  // Requires `mutex_`.
+
+  mutable std::mutex mutex_;  // Guards every member below.
+  std::shared_ptr<const VerifiedManifest> manifest_;
+  TimestampSelector selector_;
+  int64_t vouched_unix_seconds_ = 0;
+  MonotonicTime receive_time_;
+  bool has_timestamp_ = false;
+};
+
+}  // namespace zenith

@@ -1,0 +1,134 @@
+#include "worker/revision/revision_finder.h"
+
+#include "base/logging.h"
+#include "catalog/revision_index.h"
+
+namespace zenith {
+namespace {
+
+// A site's proxy may still hold the index while no replica answers.
+constexpr std::chrono::seconds kOfflineIndexTimeout{1};
+
+StatusOr<Revision> LookUpRevision(const RevisionIndex& index, uint64_t number) {
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(number));
+  if (!record) return NotFoundError("revision {} is not retained", number);
+  return Revision{record->revision, record->root, record->publish_unix_seconds};
+}
+
+StatusOr<Revision> LookUpTag(const TreeReader& reader, const VerifiedManifest& verified,
+                             std::string_view name) {
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader, verified.manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> number, index.FindTag(name));
+  if (!number) return NotFoundError("no tag {}", Quote(name));
+  return LookUpRevision(index, *number);
+}
+
+bool IsConclusive(const StatusOr<Revision>& result) {
+  return result.ok() || absl::IsNotFound(result.status());
+}
+
+ResolvedTag MakeUncertainTag(std::string_view name, const Revision& revision,
+                             std::string_view cause) {
+  return {revision, fmt::format("tag {} named revision {}, but may have moved: {}", Quote(name),
+                                revision.number, cause)};
+}
+
+}  // namespace
+
+RevisionFinder::RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
+                               RevisionTracker& tracker, const TreeReader& blocking_reader,
+                               const TreeReader& non_blocking_reader)
+    : options_(options),
+      sources_(sources),
+      tracker_(tracker),
+      blocking_reader_(blocking_reader),
+      non_blocking_reader_(non_blocking_reader) {}
+
+StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number) {
+  if (number > tracker_.GetRevision().number) {
+    ZENITH_RETURN_IF_ERROR(limiter_.Refresh(/*is_name_absent=*/true));
+  }
+  const Revision adopted = tracker_.GetRevision();
+  if (number == adopted.number) return adopted;
+  if (number > adopted.number) {
+    return NotFoundError("no revision {}: the newest is {}", number, adopted.number);
+  }
+  const auto manifest = tracker_.GetManifest();
+  if (const std::lock_guard lock(mutex_);
+      offline_manifest_ == manifest && offline_revisions_.contains(number)) {
+    return offline_revisions_[number];
+  }
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(blocking_reader_, manifest->manifest.revision_index));
+  return LookUpRevision(index, number);
+}
+
+StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
+  // If the index is not cached, this starts its fetch, which then overlaps the refresh.
+  const Status cached = LookUpTag(non_blocking_reader_, *tracker_.GetManifest(), name).status();
+  const Status refresh_status = limiter_.Refresh(absl::IsNotFound(cached));
+  const StatusOr<Revision> revision = refresh_status.ok() ? FindAndRecordTag(blocking_reader_, name)
+                                                          : UnavailableError("{}", refresh_status);
+  if (!IsConclusive(revision)) {
+    const StatusOr<Revision> offline = FindTagOffline(name);
+    if (offline.ok()) return MakeUncertainTag(name, *offline, GetMessage(revision.status()));
+    return AddContext(revision.status(), "cannot resolve tag " + Quote(name));
+  }
+  ZENITH_RETURN_IF_ERROR(revision.status());
+  const Freshness freshness = tracker_.freshness().GetFreshness();
+  if (freshness.IsWithin(kDefaultMaxAge)) return ResolvedTag{*revision};
+  return MakeUncertainTag(
+      name, *revision,
+      "the origin last vouched for it at " + FormatUnixTime(freshness.vouched_unix_seconds));
+}
+
+StatusOr<bool> RevisionFinder::RefreshManifest(bool is_name_absent) {
+  const Revision previous = tracker_.GetRevision();
+  // A Zenith proxy long-polls its upstreams, so its copies are current without a WAN round trip.
+  bool bypass_cache = is_name_absent;
+  for (int proxy = 0; proxy < sources_.proxy_count(); ++proxy) {
+    bypass_cache |= !sources_.IsZenithProxy(proxy);
+  }
+  ZENITH_RETURN_IF_ERROR(tracker_.Refresh(bypass_cache || sources_.proxy_count() == 0));
+  return tracker_.GetRevision() != previous;
+}
+
+StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
+                                                    std::string_view name) {
+  const auto manifest = tracker_.GetManifest();
+  ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(reader, *manifest, name));
+  const Hash record_key = ComputeHash(manifest->bytes + std::string(name));
+  if (const std::lock_guard lock(mutex_); !saved_records_.Insert(record_key)) return revision;
+  if (const Status status = OpenTagRecord(name).Save(*manifest); !status.ok()) {
+    LogWarning("tag {} may not resolve offline: {}", Quote(name), status);
+  }
+  return revision;
+}
+
+StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
+  StatusOr<Revision> current;
+  const auto try_current_index = [&] {
+    current = FindAndRecordTag(non_blocking_reader_, name);
+    return IsConclusive(current);
+  };
+  if (PollUntil(try_current_index, kOfflineIndexTimeout, kOfflineIndexTimeout / 10)) return current;
+
+  const auto manifest = tracker_.GetManifest();
+  ZENITH_ASSIGN_OR_RETURN(const auto record, OpenTagRecord(name).Load());
+  if (!record || CompareManifests(*manifest, *record) == ManifestOrder::kVoidsCurrent) {
+    return current;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(non_blocking_reader_, *record, name));
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(offline_manifest_, manifest) != manifest) offline_revisions_.clear();
+  return offline_revisions_[revision.number] = revision;
+}
+
+TrustStore RevisionFinder::OpenTagRecord(std::string_view name) const {
+  return {tracker_.cache_file_system(),
+          fmt::format("{}/tags/{}", options_.cache_directory, ComputeHash(name)),
+          options_.trusted_root};
+}
+
+}  // namespace zenith

@@ -1,0 +1,46 @@
+// Resolves the revision numbers and tags that users name.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "worker/revision/refresh_limiter.h"
+#include "worker/revision/revision_tracker.h"
+
+namespace zenith {
+
+// Implements Client::FindRevision and Client::FindTag. Thread-safe.
+//
+// Every publish changes the revision index, which a client fetches only on demand. So for each tag,
+// the cache directory records the manifest under which it last resolved. That manifest's index is
+// cached, and serves during an outage.
+class RevisionFinder {
+ public:
+  RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
+                 RevisionTracker& tracker, const TreeReader& blocking_reader,
+                 const TreeReader& non_blocking_reader);
+
+  StatusOr<Revision> FindRevision(uint64_t number);
+  StatusOr<ResolvedTag> FindTag(std::string_view name);
+
+ private:
+  StatusOr<bool> RefreshManifest(bool is_name_absent);
+  StatusOr<Revision> FindAndRecordTag(const TreeReader& reader, std::string_view name);
+  StatusOr<Revision> FindTagOffline(std::string_view name);
+  TrustStore OpenTagRecord(std::string_view name) const;
+
+  const ClientOptions& options_;
+  const SourceSelector& sources_;
+  RevisionTracker& tracker_;
+  const TreeReader& blocking_reader_;
+  const TreeReader& non_blocking_reader_;
+  RefreshLimiter limiter_{std::bind_front(&RevisionFinder::RefreshManifest, this)};
+
+  std::mutex mutex_;                    // Guards every member below.
+  RecentSet<Hash> saved_records_{256};  // Hashes of a manifest and a tag name.
+  // What FindTagOffline has found in older indexes, while `offline_manifest_` was the adopted one.
+  std::map<uint64_t, Revision> offline_revisions_;
+  std::shared_ptr<const VerifiedManifest> offline_manifest_;
+};
+
+}  // namespace zenith
