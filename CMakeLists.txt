@@ -24,6 +24,7 @@ zenith_add_library(base
          absl::btree absl::cleanup absl::function_ref fmt::fmt Threads::Threads prometheus-cpp::core
          nlohmann_json::nlohmann_json
   PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog_header_only)
+zenith_add_library(pin LAYERS base)
 zenith_add_library(format LAYERS base)
 zenith_add_library(store LAYERS format)
 zenith_add_library(http LAYERS format PRIVATE Boost::headers OpenSSL::SSL)
@@ -32,7 +33,7 @@ zenith_add_library(fetch LAYERS store http)
 zenith_add_library(publish LAYERS catalog fetch PUBLIC LibArchive::LibArchive PkgConfig::sqlite3 ZLIB::ZLIB)
 zenith_add_library(replica LAYERS catalog fetch)
 zenith_add_library(proxy LAYERS catalog fetch)
-zenith_add_library(worker LAYERS catalog fetch PUBLIC PkgConfig::fuse3)
+zenith_add_library(worker LAYERS catalog fetch pin PUBLIC PkgConfig::fuse3)
 zenith_add_library(cluster LAYERS http)
 zenith_add_library(origin LAYERS publish replica)
 
@@ -58,4 +59,5 @@ endif()
 
 include(cmake/sysroot.cmake)
 zenith_link_against_sysroot(zenith)
+include(cmake/job_pinning.cmake)
 include(cmake/packaging.cmake)

@@ -1,6 +1,7 @@
 import pytest
 
 from harness import Cluster
+from harness.worker_node import start_worker_node  # noqa: F401 (a fixture)
 
 
 @pytest.fixture

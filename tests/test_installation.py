@@ -1,6 +1,5 @@
 """The installed tree: mount helper, systemd units, example configurations and alert rules."""
 
-import os
 import re
 import subprocess
 import tomllib
@@ -40,16 +39,6 @@ def test_mount_helper_mounts_with_fstab_options(prefix, running_cluster, tmp_pat
         assert (mount_point / "app/file").read_text() == "content"
     finally:
         subprocess.run(["umount", "--lazy", mount_point], check=True)
-
-
-def test_job_wrapper_pins_the_tagged_revision(prefix, running_cluster):
-    running_cluster.publish({"file": "old"}, "/app", "--tag", "stable")
-    running_cluster.publish({"file": "new"}, "/app")
-    mount = running_cluster.start_mount()
-    command = [prefix / "share/zenith/recipes/htcondor-job-wrapper", "cat", mount.path / "app/file"]
-    environment = {"PATH": f"{prefix}/bin:{os.defpath}", "ZENITH_MOUNT_POINT": mount.path}
-    assert subprocess.check_output(command, env=environment) == b"new"
-    assert subprocess.check_output(command, env={**environment, "ZENITH_TAG": "stable"}) == b"old"
 
 
 @pytest.mark.parametrize("role", ["origin", "replica", "proxy"])

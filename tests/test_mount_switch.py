@@ -9,29 +9,9 @@ import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.cluster import sum_metric
+from harness.shell import Shell
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for bind mounts")
-
-
-class Shell:
-    """A long-running job that executes one line at a time."""
-
-    def __init__(self, *prefix, cwd=None):
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        self.process = subprocess.Popen([*map(str, prefix), "sh"], text=True, cwd=cwd, **pipes)
-
-    def __enter__(self):
-        assert self.run("echo started") == "started"
-        return self
-
-    def __exit__(self, *_):
-        self.process.communicate(timeout=60)
-
-    def run(self, line):
-        """Returns the output with its words on one line."""
-        self.process.stdin.write(f"echo $({{ {line}; }} 2>&1)\n")
-        self.process.stdin.flush()
-        return self.process.stdout.readline().strip()
 
 
 def publish_and_wait(cluster, mount, contents, *options):
@@ -111,9 +91,8 @@ def test_pinned_job_sees_one_revision_and_no_other(running_cluster):
         assert job.run("/bin/pwd; realpath file") == f"{tree} {tree}/file"
         assert job.run("echo $ZENITH_REVISION; ls ../.zenith; cat ../.zenith/*") == "1 revision 1"
         assert job.run(f"{ZENITH_BINARY} status {mount.path} | head -1") == "revision: 1"
-        assert job.run(f"{ZENITH_BINARY} run {mount.path} -- cat file") == "one"
-        for command in (f"run {mount.path} --revision 2 -- true", f"switch {mount.path}"):
-            assert "pinned to revision 1" in job.run(f"{ZENITH_BINARY} {command}")
+        assert job.run(f"{ZENITH_BINARY} run {mount.path} -- cat file; cat file") == "twoone"
+        assert "pinned to revision 1" in job.run(f"{ZENITH_BINARY} switch {mount.path}")
         assert (tree / "file").read_text() == "two"
 
 

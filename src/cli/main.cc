@@ -143,10 +143,11 @@ class CommandLineParser {
 }  // namespace zenith
 
 int main(int argc, char** argv) {
-  // A closed socket becomes EPIPE. A handler, unlike SIG_IGN, is not inherited by executed
-  // programs.
-  std::signal(SIGPIPE, [](int) {});
-  std::signal(SIGXFSZ, [](int) {});  // Exceeding `ulimit -f` becomes EFBIG.
+  // A closed socket becomes EPIPE, and exceeding `ulimit -f` becomes EFBIG. Executed programs get
+  // the caller's dispositions, because SIG_IGN is inherited and a handler is not.
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) {
+    if (std::signal(signal_number, SIG_IGN) != SIG_IGN) std::signal(signal_number, [](int) {});
+  }
   try {
     const zenith::Command root = zenith::BuildRootCommand();
     return zenith::CommandLineParser(root).Run({argv + std::min(argc, 1), argv + argc});

@@ -30,11 +30,9 @@ void RemoveErrorsOfOtherUsers(uint32_t user_id, nlohmann::json& status) {
 }  // namespace
 
 // Reply IDs start at the monotonic time, so that those of an earlier worker are not found.
-ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher,
-                             RevisionReaper* reaper, ControlHooks hooks)
+ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher, ControlHooks hooks)
     : context_(*context),
       switcher_(*switcher),
-      reaper_(*reaper),
       hooks_(std::move(hooks)),
       next_reply_id_(GetMonotonicTime().time_since_epoch().count()),
       long_replies_(kMaxLongReplyBytes) {}
@@ -114,22 +112,15 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
     ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client.FindTag(tag));
     revision = resolved.revision;
     warning = resolved.warning;
-  } else if (node.is_live()) {
-    revision =
-        std::ranges::max(revision, context_.client.GetAdoptedRevision(), {}, &Revision::number);
+  } else {
+    revision = std::ranges::max(context_.table.GetLiveRevision(),
+                                context_.client.GetAdoptedRevision(), {}, &Revision::number);
   }
   if (context_.client.IsRevisionVoided(revision)) {
     return FailedPreconditionError(
         "a key revocation has voided revision {}; unmount and mount again", revision.number);
   }
-  if (!node.is_live() && revision != node.revision) {
-    return FailedPreconditionError(
-        "this mount is pinned to revision {} and cannot show revision {}", node.revision.number,
-        revision.number);
-  }
-  reaper_.ReserveTree(revision.number);
-  return nlohmann::json{
-      {"revision", revision.number}, {"warning", warning}, {"pinned", !node.is_live()}};
+  return nlohmann::json{{"revision", revision.number}, {"warning", warning}};
 }
 
 StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {

@@ -8,7 +8,6 @@
 #include "base/json.h"
 #include "base/lru_cache.h"
 #include "worker/vfs/mount_context.h"
-#include "worker/vfs/revision_reaper.h"
 #include "worker/vfs/revision_switcher.h"
 
 namespace zenith {
@@ -24,8 +23,7 @@ struct ControlHooks {
 // and see the errors of other users. Thread-safe.
 class ControlServer {
  public:
-  ControlServer(MountContext* context, RevisionSwitcher* switcher, RevisionReaper* reaper,
-                ControlHooks hooks);
+  ControlServer(MountContext* context, RevisionSwitcher* switcher, ControlHooks hooks);
 
   // Answers an IOCTL request for kControlIoctl. Blocks.
   void HandleRequest(const Request& request, const Node& node);
@@ -39,7 +37,6 @@ class ControlServer {
 
   MountContext& context_;
   RevisionSwitcher& switcher_;
-  RevisionReaper& reaper_;
   const ControlHooks hooks_;
   std::atomic<uint64_t> next_reply_id_;
   // Replies that need more than one message, by reply ID and user ID.

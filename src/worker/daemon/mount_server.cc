@@ -27,8 +27,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                {}},
       walk_monitor_(&context_.walks, MakePendingRequestLister()),
       switcher_(&context_, &walk_monitor_),
-      reaper_(&context_, state->device_number, options_.min_tree_idle_time),
-      control_(&context_, &switcher_, &reaper_, options_.hooks),
+      control_(&context_, &switcher_, options_.hooks),
       dispatcher_(&context_, &reaper_, &control_),
       loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling,
             std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
@@ -76,19 +75,19 @@ void MountServer::RunMaintenance() {
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
   const bool is_behind =
       options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
-  if (is_behind || reaper_.HasExcessTrees() || context_.negatives.HasExcessEntries())
-    ScheduleBackgroundWork();
+  if (is_behind || context_.negatives.HasExcessEntries()) ScheduleBackgroundWork();
   if (HasExcessInodes()) inode_thread_.TrySubmit([this] { DropExcessInodes(); });
 }
 
 bool MountServer::HasExcessInodes() const {
-  return context_.table.GetNodeCount() > options_.max_inode_count &&
+  return (context_.table.GetNodeCount() > options_.max_inode_count || reaper_.HasExcessTrees()) &&
          GetMonotonicTime() >= next_inode_drop_time_.load();
 }
 
 void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The task was queued during the previous drop.
   const size_t inode_count = context_.table.GetNodeCount();
+  reaper_.RecordDrop();
   const Status status = DropUnusedInodes(options_.mount_point, device_number_);
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   next_inode_drop_time_ = GetMonotonicTime() + kMinInodeDropInterval;
@@ -100,7 +99,6 @@ void MountServer::ScheduleBackgroundWork() {
     // The switcher logs a failure, and RunMaintenance retries.
     if (options_.switch_automatically)
       switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
-    if (reaper_.HasExcessTrees()) switcher_.RunExclusively([this] { reaper_.ReapTrees(); });
     // RunMaintenance retries after a failure.
     if (context_.negatives.HasExcessEntries())
       switcher_.RunExclusively([this] { context_.negatives.EvictEntries().IgnoreError(); });

@@ -16,9 +16,8 @@ struct MountServerOptions {
   bool switch_automatically = true;
   bool enable_preloading = false;  // See Preloader.
   SchedulingOptions scheduling;
-  Duration drain_time = std::chrono::milliseconds(200);    // See LinkGate.
-  Duration min_tree_idle_time = std::chrono::seconds(10);  // See RevisionReaper.
-  bool fail_pending_requests = false;                      // See RequestLoop::Start.
+  Duration drain_time = std::chrono::milliseconds(200);  // See LinkGate.
+  bool fail_pending_requests = false;                    // See RequestLoop::Start.
   // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when memory is
   // short, which on a large machine is after the inode table is full (13 million longest names).
   size_t max_inode_count = 8'000'000;

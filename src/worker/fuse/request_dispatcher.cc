@@ -130,7 +130,8 @@ void RequestDispatcher::ForgetBatch(const Request& request) {
 Status RequestDispatcher::HandleWithNode(const Request& request, const Node& node, FetchMode mode) {
   switch (request.header().opcode) {
     case FUSE_LOOKUP:
-      if (node.path == kRevisionsDirectoryPath) return LookUpRevision(request, node, mode);
+      if (node.is_live() && node.path == kRevisionsDirectoryPath)
+        return LookUpRevision(request, node, mode);
       return LookUp(request, node, mode);
     case FUSE_GETATTR:
       return GetAttributes(request, node, mode);

@@ -12,7 +12,7 @@ StatusOr<MountedPath> LocateInMount(const std::string& path) {
   std::error_code error;
   const std::string canonical_path = std::filesystem::canonical(path, error);
   if (error) return ErrnoError(error.value(), Quote(path));
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<MountInfo> mounts, ListMounts("self"));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<MountInfo> mounts, ListMounts());
   const MountInfo* innermost = nullptr;
   for (const MountInfo& mount : mounts) {
     if ((canonical_path + "/").starts_with(mount.mount_point + "/") &&

@@ -1,19 +1,28 @@
 #include "worker/job/pinned_mount.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <cerrno>
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "base/process.h"
 #include "base/text.h"
+#include "pin/launcher_protocol.h"
 #include "worker/job/control_client.h"
-#include "worker/vfs/tree_view.h"
+#include "worker/job/mount_hold.h"
 
 namespace zenith {
 namespace {
+
+constexpr unsigned long kQueryPersonality = 0xffffffff;
 
 // These files accept one write, and no pwrite.
 Status WriteProcessFile(const std::string& name, const std::string& content) {
@@ -23,54 +32,90 @@ Status WriteProcessFile(const std::string& name, const std::string& content) {
   return ErrnoError(errno, "write " + path);
 }
 
-// The working directory may be in the live tree, which the bind mount has only covered.
-Status ReenterWorkingDirectory(const std::string& mount_point, uint64_t revision) {
+Status EnterUserAndMountNamespace() {
+  const uid_t user_id = geteuid();
+  const gid_t group_id = getegid();
+  if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) {
+    return ErrnoError(errno,
+                      "create a user namespace (a pinned mount needs root, the package's "
+                      "set-user-ID launcher, or unprivileged user namespaces)");
+  }
+  ZENITH_RETURN_IF_ERROR(WriteProcessFile("setgroups", "deny"));
+  ZENITH_RETURN_IF_ERROR(WriteProcessFile("uid_map", fmt::format("{0} {0} 1", user_id)));
+  return WriteProcessFile("gid_map", fmt::format("{0} {0} 1", group_id));
+}
+
+// Returns the launcher of this installation, if executing it would grant CAP_SYS_ADMIN.
+std::optional<std::string> FindLauncher() {
   std::error_code error;
-  const std::string directory = std::filesystem::current_path(error);
-  if (error || !(directory + "/").starts_with(mount_point + "/") || chdir(directory.c_str()) == 0)
-    return OkStatus();
-  return ErrnoError(errno,
-                    fmt::format("working directory {} in revision {}", Quote(directory), revision));
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  std::string path = program.parent_path().parent_path() / "libexec/zenith/zenith-launcher";
+  struct stat attributes = {};
+  struct statvfs file_system = {};
+  const bool is_usable =
+      !error && access(path.c_str(), X_OK) == 0 && stat(path.c_str(), &attributes) == 0 &&
+      attributes.st_uid == 0 && (attributes.st_mode & S_ISUID) != 0 &&
+      statvfs(path.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOSUID) == 0 &&
+      prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 0 && prctl(PR_CAPBSET_READ, CAP_SYS_ADMIN) == 1;
+  if (!is_usable) return std::nullopt;
+  return path;
+}
+
+// See launcher_protocol.h. Returns only on failure.
+Status ExecuteLauncher(const std::string& path, const Pins& pins,
+                       const std::vector<std::string>& command_line) {
+  rlimit stack_limit = {};
+  getrlimit(RLIMIT_STACK, &stack_limit);
+  int parent_death_signal = 0;
+  prctl(PR_GET_PDEATHSIG, &parent_death_signal);
+  std::vector<std::string> arguments = {path, std::to_string(stack_limit.rlim_cur),
+                                        std::to_string(personality(kQueryPersonality)),
+                                        std::to_string(parent_death_signal)};
+  for (const auto& [mount_point, revision] : pins)
+    arguments.insert(arguments.end(), {mount_point, std::to_string(revision)});
+  arguments.emplace_back("--");
+  arguments.insert(arguments.end(), command_line.begin(), command_line.end());
+  std::vector<std::string> environment;
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    environment.push_back(kEnvironmentPrefix + std::string(*variable));
+  execve(path.c_str(), MakeArgumentVector(arguments).data(),
+         MakeArgumentVector(environment).data());
+  return ErrnoError(errno, "execute " + Quote(path));
 }
 
 }  // namespace
 
-Status EnterMountNamespace(const std::string& mount_point) {
-  if (unshare(CLONE_NEWNS) != 0) {
-    const uid_t user_id = geteuid();
-    const gid_t group_id = getegid();
-    if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) {
-      return ErrnoError(
-          errno,
-          "create a user namespace (a pinned mount needs root or unprivileged user namespaces)");
-    }
-    ZENITH_RETURN_IF_ERROR(WriteProcessFile("setgroups", "deny"));
-    ZENITH_RETURN_IF_ERROR(WriteProcessFile("uid_map", fmt::format("{0} {0} 1", user_id)));
-    ZENITH_RETURN_IF_ERROR(WriteProcessFile("gid_map", fmt::format("{0} {0} 1", group_id)));
-  }
-  if (mount(nullptr, mount_point.c_str(), nullptr, MS_SLAVE, nullptr) == 0) return OkStatus();
-  return ErrnoError(errno, fmt::format("{} must be a mount point", Quote(mount_point)));
-}
-
-StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point,
-                                    const RevisionSelector& selector) {
+StatusOr<uint64_t> SelectRevision(const std::string& mount_point,
+                                  const RevisionSelector& selector) {
   nlohmann::json request = {{"command", "pin"}};
   if (selector.number) request["revision"] = *selector.number;
   if (!selector.tag.empty()) request["tag"] = selector.tag;
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json reply, SendControlRequest(mount_point, request));
-  const uint64_t revision = reply.value("revision", uint64_t{0});
-  if (reply.value("pinned", false)) return revision;
+  if (const std::string warning = reply.value("warning", ""); !warning.empty())
+    fmt::print(stderr, "zenith run: warning: {}\n", warning);
+  return reply.value("revision", uint64_t{0});
+}
 
-  std::error_code error;
-  const std::string target = std::filesystem::canonical(mount_point, error);
-  if (error) return ErrnoError(error.value(), Quote(mount_point));
-  const std::string source = fmt::format("{}/{}/{}", target, kRevisionsDirectoryPath, revision);
-  ZENITH_RETURN_IF_ERROR(EnterMountNamespace(target));
-  if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) != 0) {
-    return ErrnoError(errno, fmt::format("mount revision {} on {}", revision, Quote(target)));
+Status EnterMountNamespace(const std::string& mount_point) {
+  if (unshare(CLONE_NEWNS) != 0) ZENITH_RETURN_IF_ERROR(EnterUserAndMountNamespace());
+  if (mount(nullptr, mount_point.c_str(), nullptr, MS_SLAVE, nullptr) == 0) return OkStatus();
+  return ErrnoError(errno, fmt::format("{} must be a mount point", Quote(mount_point)));
+}
+
+StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line) {
+  if (!pins.empty()) {
+    ZENITH_RETURN_IF_ERROR(HoldMounts(pins));
+    if (unshare(CLONE_NEWNS) != 0) {
+      if (const std::optional<std::string> launcher = FindLauncher())
+        return ExecuteLauncher(*launcher, pins, command_line);
+      ZENITH_RETURN_IF_ERROR(EnterUserAndMountNamespace());
+    }
+    if (const std::optional<std::string> error = MountRevisions(pins))
+      return FailedPreconditionError("{}", *error);
   }
-  ZENITH_RETURN_IF_ERROR(ReenterWorkingDirectory(target, revision));
-  return revision;
+  const std::vector<char*> arguments = MakeArgumentVector(command_line);
+  execvp(arguments[0], arguments.data());
+  return errno;
 }
 
 }  // namespace zenith

@@ -1,10 +1,13 @@
+// Starts jobs that see one revision. The calling process must have one thread.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
+#include "pin/revision_mount.h"
 
 namespace zenith {
 
@@ -14,15 +17,18 @@ struct RevisionSelector {
   std::string tag;
 };
 
-// Moves the calling process, which must have one thread, to a new mount namespace, in which what is
-// mounted over the mount at `mount_point` stays private. A caller that may not mount also gets a
-// user namespace, in which it keeps its user and group IDs.
+// Returns the number of the selected revision, whether or not the caller is pinned. Prints any
+// warning of the mount on standard error.
+StatusOr<uint64_t> SelectRevision(const std::string& mount_point, const RevisionSelector& selector);
+
+// Moves the process to a new mount namespace, in which what is mounted over the mount at
+// `mount_point` stays private. A caller that may not mount also gets a user namespace, in which it
+// keeps its user and group IDs.
 Status EnterMountNamespace(const std::string& mount_point);
 
-// Enters a new mount namespace in which
-// `mount_point` shows only the selected revision, and returns its number. If `mount_point`
-// is already pinned, only that revision can be selected.
-StatusOr<uint64_t> EnterPinnedMount(const std::string& mount_point,
-                                    const RevisionSelector& selector);
+// Replaces the process with `command_line`, in a new mount namespace that shows `pins`. A caller
+// that may not mount goes through the set-user-ID launcher if that is usable, and else gets a user
+// namespace. Returns the errno of exec if only that fails.
+StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line);
 
 }  // namespace zenith

@@ -42,7 +42,7 @@ StatusOr<MountedPath> InferMount(const std::string& program) {
   for (const std::string& path : paths) {
     if (auto found = LocateInMount(path); !absl::IsNotFound(found.status())) return found;
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<MountInfo> mounts, ListMounts("self"));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<MountInfo> mounts, ListMounts());
   std::set<std::string> mount_points;
   for (const MountInfo& mount : mounts) mount_points.insert(mount.mount_point);
   if (mount_points.size() == 1) return LocateInMount(*mount_points.begin());

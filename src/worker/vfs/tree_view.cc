@@ -48,6 +48,8 @@ StatusOr<EntryPtr> TreeView::FindChild(std::string_view directory_path, const En
                                        std::string_view name) const {
   if (directory == nullptr) return nullptr;
   if (directory_path.empty() && name == kReservedDirectoryPath) return MakeReservedDirectory();
+  if (directory_path == kReservedDirectoryPath && name == "revisions")
+    return std::make_shared<const Entry>(MakeDirectoryEntry("revisions"));
   return reader_.LookUp(*directory, name);
 }
 

@@ -17,7 +17,7 @@ inline constexpr std::string_view kRevisionsDirectoryPath = ".zenith/revisions";
 // Paths are relative to the root, which is "". An absent entry is null. Cheap to construct.
 class TreeView {
  public:
-  // Only the live tree has `.zenith/revisions`.
+  // In a pinned tree, `.zenith/revisions` is empty and unlisted. A job mounts the live one there.
   TreeView(const TreeReader& reader, const Revision& revision, bool is_live)
       : reader_(reader), revision_(revision), is_live_(is_live) {}
 

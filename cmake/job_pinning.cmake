@@ -1,0 +1,26 @@
+# The set-user-ID launcher, the Slurm plugin and the HTCondor wrapper. The launcher and the plugin
+# run with privileges, so they link nothing but the standard library.
+
+set(mount_sources src/pin/mount_info.cc src/pin/revision_mount.cc)
+add_executable(zenith-launcher src/launcher/main.cc ${mount_sources})
+target_link_options(zenith-launcher PRIVATE -static)
+add_library(zenith-slurm MODULE src/slurm/plugin.cc src/slurm/pin_record.cc src/slurm/subprocess.cc
+            ${mount_sources})
+set_target_properties(zenith-slurm PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden)
+target_link_options(zenith-slurm PRIVATE -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL)
+zenith_link_against_sysroot(zenith-slurm)
+
+foreach(target zenith-launcher zenith-slurm)
+  target_include_directories(${target} PRIVATE src)
+  # A sanitizer's runtime works neither in a static program nor in Slurm's processes.
+  target_compile_options(${target} PRIVATE -fno-sanitize=all)
+  target_compile_definitions(${target} PRIVATE _GLIBCXX_ASSERTIONS)
+  target_link_options(${target} PRIVATE -fno-sanitize=all LINKER:--gc-sections)
+  add_dependencies(zenith ${target})
+endforeach()
+
+install(TARGETS zenith-launcher DESTINATION libexec/zenith PERMISSIONS SETUID
+        OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+install(TARGETS zenith-slurm DESTINATION lib/zenith)
+install(PROGRAMS packaging/schedulers/configure-schedulers packaging/schedulers/htcondor-starter
+        DESTINATION libexec/zenith)

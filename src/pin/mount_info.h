@@ -1,0 +1,54 @@
+// Parses the calling process's mount table. Thread-safe.
+//
+// The files of this directory run with privileges, in zenith-launcher and in Slurm's daemon. They
+// therefore use only the standard library, and report errors without Status.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace zenith {
+
+// A line of /proc/self/mountinfo.
+struct MountInfo {
+  int id = 0;
+  int parent_id = 0;
+  dev_t device_number = 0;
+  // The directory of the file system that is mounted: "/" unless it is a bind mount.
+  std::string root;
+  std::string mount_point;
+  std::string type;
+  std::string source;
+  std::string file_system_options;
+
+  bool is_zenith() const { return type == "fuse.zenith"; }
+};
+
+using MountTable = std::vector<MountInfo>;
+
+// Returns the mounts of all types, or nullopt with errno set.
+std::optional<MountTable> ReadMountTable();
+
+// These return null if `table` has no such mount.
+const MountInfo* FindMountById(const MountTable& table, int id);
+const MountInfo* FindMountOfDescriptor(const MountTable& table, int descriptor);
+
+// Returns the first mount of the same file system at the mount point of `mount`.
+const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount);
+
+// Returns true if `mount` shows the live tree or a part of it, or is a job's pin on such a mount.
+// That excludes a revision which the administrator has mounted by number.
+bool IsLiveTreeMount(const MountTable& table, const MountInfo& mount);
+
+// Returns `path` relative to `directory`, "." if they are equal, or nullopt if it is outside.
+std::optional<std::string> GetRelativePath(std::string_view path, std::string_view directory);
+
+// As in mountinfo and fstab, white space and backslashes become octal escapes.
+std::string EscapeMountField(std::string_view text);
+std::string UnescapeMountField(std::string_view field);
+
+}  // namespace zenith

@@ -1,0 +1,164 @@
+#include "pin/revision_mount.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstring>
+#include <set>
+
+#include "base/file_descriptor.h"
+#include "pin/mount_info.h"
+
+namespace zenith {
+namespace {
+
+// The headers of glibc 2.28 lack these. The numbers are the same on x86-64, Arm and POWER.
+constexpr long kOpenTreeCall = 428;
+constexpr long kMoveMountCall = 429;
+constexpr long kOpenAt2Call = 437;
+constexpr unsigned kOpenTreeCloneRecursive = 0x1 | 0x8000;
+constexpr unsigned kMoveMountEmptyPaths = 0x4 | 0x40;
+constexpr uint64_t kResolveNoSymlinks = 0x4;
+
+constexpr const char* kRevisionsPath = ".zenith/revisions";
+
+std::string DescribeErrno(const std::string& operation) {
+  return operation + ": " + std::strerror(errno);
+}
+
+FileDescriptor OpenPath(int directory, const std::string& path) {
+  const std::array<uint64_t, 3> open_how = {O_PATH | O_CLOEXEC, 0, kResolveNoSymlinks};
+  return FileDescriptor(
+      syscall(kOpenAt2Call, directory, path.c_str(), &open_how, sizeof(open_how)));
+}
+
+// Returns no descriptor if `mount` is covered, or the user cannot reach it.
+FileDescriptor OpenMount(const MountTable& table, const MountInfo& mount) {
+  FileDescriptor root = OpenPath(AT_FDCWD, mount.mount_point);
+  if (FindMountOfDescriptor(table, root.get()) != &mount) root.Reset();
+  return root;
+}
+
+bool SetPropagation(const FileDescriptor& root, unsigned long flags) {
+  const std::string path = "/proc/self/fd/" + std::to_string(root.get());
+  return mount(nullptr, path.c_str(), nullptr, flags, nullptr) == 0;
+}
+
+// Returns the root of the new mount, which has the flags (ro, nosuid, nodev) of `source`.
+FileDescriptor BindMount(const FileDescriptor& source, const FileDescriptor& target) {
+  FileDescriptor root(syscall(kOpenTreeCall, source.get(), "",
+                              kOpenTreeCloneRecursive | AT_EMPTY_PATH | O_CLOEXEC));
+  if (root.is_valid() &&
+      syscall(kMoveMountCall, root.get(), "", target.get(), "", kMoveMountEmptyPaths) != 0) {
+    root.Reset();
+  }
+  return root;
+}
+
+// For a path that a revision lacks, has replaced with a link, or hides from this user.
+bool IsUnreachableError() {
+  return errno == ENOENT || errno == ENOTDIR || errno == ELOOP || errno == EACCES;
+}
+
+// Removing a mount point on the host detaches its mounts in every namespace. A later mount there
+// must then not propagate to the job, which would read another revision. An autofs directory has to
+// keep receiving mounts.
+bool IsolateParentMount(const MountTable& table, const MountInfo& mount) {
+  const MountInfo* parent = FindMountById(table, FindBottomMount(table, mount).parent_id);
+  if (parent == nullptr || parent->type == "autofs") return true;
+  const FileDescriptor root = OpenMount(table, *parent);
+  return !root.is_valid() || SetPropagation(root, MS_PRIVATE);
+}
+
+// Returns the path that `mount` shows, relative to the root of its revision.
+std::string GetPathInRevision(const MountInfo& mount) {
+  const std::optional<std::string> path =
+      GetRelativePath(mount.root, std::string("/") + kRevisionsPath);
+  if (!path) return "." + mount.root;
+  return "." + path->substr(std::min(path->find('/'), path->size()));
+}
+
+// Covers `mount` with its counterpart in the revision whose root is `tree`. Sets errno on failure.
+bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescriptor& tree) {
+  const FileDescriptor old_root = OpenMount(table, mount);
+  if (!old_root.is_valid()) return true;
+  const FileDescriptor source = OpenPath(tree.get(), GetPathInRevision(mount));
+  if (!source.is_valid()) return IsUnreachableError();
+  if (!SetPropagation(old_root, MS_SLAVE | MS_REC) || !IsolateParentMount(table, mount))
+    return false;
+  const FileDescriptor new_root = BindMount(source, old_root);
+  if (!new_root.is_valid()) return false;
+
+  std::set<std::string> inner_paths = {kRevisionsPath};
+  for (const MountInfo& child : table) {
+    const std::optional<std::string> path = GetRelativePath(child.mount_point, mount.mount_point);
+    if (child.parent_id == mount.id && path) inner_paths.insert(*path);
+  }
+  for (const std::string& path : inner_paths) {
+    const FileDescriptor target = OpenPath(new_root.get(), path);
+    const FileDescriptor inner =
+        target.is_valid() ? OpenPath(old_root.get(), path) : FileDescriptor();
+    if (inner.is_valid() ? !BindMount(inner, target).is_valid() : !IsUnreachableError())
+      return false;
+  }
+  return true;
+}
+
+std::optional<std::string> MountRevision(const std::string& mount_point, uint64_t revision,
+                                         const std::string& working_directory) {
+  const std::string number = std::to_string(revision);
+  const std::string operation = "mount revision " + number + " on ";
+  const FileDescriptor root = OpenPath(AT_FDCWD, mount_point);
+  if (!root.is_valid()) return DescribeErrno(operation + mount_point);
+  const std::optional<MountTable> table = ReadMountTable();
+  if (!table) return DescribeErrno("read /proc/self/mountinfo");
+  const MountInfo* named = FindMountOfDescriptor(*table, root.get());
+  if (named == nullptr || !named->is_zenith()) return mount_point + " is not a Zenith mount";
+  if (named->mount_point != mount_point) return mount_point + " must be a mount point";
+  // Before the first bind mount, which would otherwise share mount events with the host.
+  if (!SetPropagation(root, MS_SLAVE | MS_REC)) return DescribeErrno(operation + mount_point);
+
+  const std::string tree_path = std::string(kRevisionsPath) + "/" + number;
+  const FileDescriptor tree = OpenPath(root.get(), tree_path);
+  if (!tree.is_valid()) return DescribeErrno("open " + mount_point + "/" + tree_path);
+  const MountInfo* source = FindMountOfDescriptor(*table, tree.get());
+  if (source == nullptr || source->device_number != named->device_number)
+    return "another file system covers " + mount_point + "/" + tree_path;
+
+  for (const MountInfo& mount : *table) {
+    if (mount.device_number != named->device_number) continue;
+    if (&mount != named && !IsLiveTreeMount(*table, mount)) continue;
+    if (!CoverMount(*table, mount, tree)) return DescribeErrno(operation + mount.mount_point);
+    if (GetRelativePath(working_directory, mount.mount_point) &&
+        chdir(working_directory.c_str()) != 0) {
+      return DescribeErrno("working directory " + working_directory + " in revision " + number);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool PassToJob(int descriptor) {
+  constexpr int kMinDescriptor = 10;  // Shell scripts redirect the lower ones.
+  return descriptor >= 0 && fcntl(descriptor, F_DUPFD, kMinDescriptor) >= 0;
+}
+
+std::optional<std::string> MountRevisions(const Pins& pins) {
+  std::array<char, PATH_MAX> buffer;
+  const std::string working_directory = getcwd(buffer.data(), buffer.size()) ? buffer.data() : "";
+  for (const auto& [mount_point, revision] : pins) {
+    if (auto error = MountRevision(mount_point, revision, working_directory)) return error;
+  }
+  // If the namespace ended when the job leaves it, /proc/self/exe would lose the mount point from
+  // its path. A relocated Apptainer depends on that path.
+  if (!PassToJob(FileDescriptor(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)).get()))
+    return DescribeErrno("keep the mount namespace open");
+  return std::nullopt;
+}
+
+}  // namespace zenith

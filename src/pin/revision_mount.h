@@ -1,0 +1,28 @@
+// Mounts one revision over a Zenith mount.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+namespace zenith {
+
+// Revision numbers by canonical mount point.
+using Pins = std::map<std::string, uint64_t>;
+
+// Makes each mount point of `pins` show its revision, and likewise every other mount of that live
+// tree or of a part of it. Mounts inside them stay, and a working directory inside them moves to
+// the revision. `.zenith/revisions` stays reachable, so that a nested job can be pinned anew.
+//
+// The process must have one thread, CAP_SYS_ADMIN, and a mount namespace that it has just created.
+// `pins` may come from an untrusted user: only Zenith mounts are covered, each with a directory of
+// its own file system, and no symbolic link is followed.
+//
+// Returns an error message, or nullopt. After an error the namespace is unfit for a job.
+[[nodiscard]] std::optional<std::string> MountRevisions(const Pins& pins);
+
+// Makes a copy of `descriptor` that stays open across exec. Returns false with errno set.
+[[nodiscard]] bool PassToJob(int descriptor);
+
+}  // namespace zenith

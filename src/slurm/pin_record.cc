@@ -1,0 +1,55 @@
+#include "slurm/pin_record.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <fstream>
+#include <sstream>
+
+#include "pin/mount_info.h"
+
+namespace zenith {
+namespace {
+
+constexpr const char* kRecordDirectory = "/run/zenith-slurm/";
+
+std::string GetRecordPath(uint32_t job_id) { return kRecordDirectory + std::to_string(job_id); }
+
+}  // namespace
+
+std::string FormatPinRecord(const PinRecord& record) {
+  std::string text = std::to_string(record.job_id);
+  for (const auto& [mount_point, revision] : record.pins)
+    text += " " + EscapeMountField(mount_point) + " " + std::to_string(revision);
+  return text;
+}
+
+PinRecord ParsePinRecord(const std::string& text) {
+  PinRecord record;
+  std::istringstream fields(text);
+  fields >> record.job_id;
+  std::string mount_point;
+  for (uint64_t revision = 0; fields >> mount_point >> revision;)
+    record.pins[UnescapeMountField(mount_point)] = revision;
+  return record;
+}
+
+std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite) {
+  if (mkdir(kRecordDirectory, 0700) != 0 && errno != EEXIST) return std::nullopt;
+  const std::string path = GetRecordPath(record.job_id);
+  const std::string temporary_path = path + "." + std::to_string(getpid());
+  const bool is_stored =
+      (std::ofstream(temporary_path) << FormatPinRecord(record) << std::endl).good() &&
+      ((overwrite ? rename : link)(temporary_path.c_str(), path.c_str()) == 0 || errno == EEXIST);
+  const int error_number = errno;
+  unlink(temporary_path.c_str());
+  errno = error_number;
+  std::string text;
+  if (!is_stored || !std::getline(std::ifstream(path), text)) return std::nullopt;
+  return ParsePinRecord(text);
+}
+
+void RemoveNodeRecord(uint32_t job_id) { unlink(GetRecordPath(job_id).c_str()); }
+
+}  // namespace zenith

@@ -1,0 +1,26 @@
+// The revisions of one Slurm job, as they pass between its steps and nodes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "pin/revision_mount.h"
+
+namespace zenith {
+
+struct PinRecord {
+  uint32_t job_id = 0;  // 0 if there is no record.
+  Pins pins;
+};
+
+// The text is "JOB_ID [MOUNTPOINT REVISION]...", with mount points escaped as in fstab. Parsing
+// stops at the first malformed field.
+std::string FormatPinRecord(const PinRecord& record);
+PinRecord ParsePinRecord(const std::string& text);
+
+// Stores `record` on this node unless its job has a record and `overwrite` is false. Returns the
+// stored record, or nullopt with errno set. Several processes may call this at once.
+std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite);
+void RemoveNodeRecord(uint32_t job_id);
+
+}  // namespace zenith

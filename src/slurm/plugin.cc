@@ -1,0 +1,188 @@
+// The SPANK plugin that pins all steps of a Slurm job, on all its nodes, to the same revisions.
+//
+// The first step on the job's first node selects them and stores a PinRecord there. Other nodes get
+// the record in the environment of srun, which inherits it from the batch script or else fetches it
+// from the first node.
+//
+// A failure on a node ends the affected tasks instead of being returned, because Slurm may drain
+// the node for an error that one job has caused.
+
+#include <fcntl.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "slurm/pin_record.h"
+#include "slurm/spank_api.h"
+#include "slurm/subprocess.h"
+
+namespace zenith {
+namespace {
+
+// srun passes on variables that start with SLURM_ even with --export=NONE.
+constexpr const char* kRecordVariable = "SLURM_ZENITH_PINS";
+constexpr const char* kOptOutVariable = "ZENITH_PIN";
+constexpr const char* kOptOutPath = "/etc/zenith/no-job-pinning";
+constexpr int kMaxVariableBytes = 128 << 10;
+
+// The state of one slurmstepd, which serves one step. Its tasks inherit a copy.
+struct Step {
+  Pins pins;
+  std::optional<std::string> error;
+  std::vector<FileDescriptor> mount_roots;  // Keep the host's mounts from being unmounted.
+} step;
+
+// Reads the environment of the job, in srun or in slurmstepd. An unset variable is empty.
+std::string GetJobVariable(spank_t spank, const char* name) {
+  if (spank_remote(spank) != 1) return std::getenv(name) != nullptr ? std::getenv(name) : "";
+  std::vector<char> value(kMaxVariableBytes);
+  return spank_getenv(spank, name, value.data(), kMaxVariableBytes) == kSpankSuccess ? value.data()
+                                                                                     : "";
+}
+
+uint32_t GetNumberItem(spank_t spank, int item) {
+  uint32_t value = 0;
+  spank_get_item(spank, item, &value);
+  return value;
+}
+
+bool IsPinningDisabled(spank_t spank) {
+  return access(kOptOutPath, F_OK) == 0 || GetJobVariable(spank, kOptOutVariable) == "no";
+}
+
+// Ignores the record of another job, from which this one was submitted. The components of a
+// heterogeneous job have their own IDs, and SLURM_JOB_ID is that of the first.
+std::optional<PinRecord> GetInheritedRecord(spank_t spank) {
+  PinRecord record = ParsePinRecord(GetJobVariable(spank, kRecordVariable));
+  if (record.job_id == 0) return std::nullopt;
+  if (record.job_id == GetNumberItem(spank, kSpankItemJobId)) return record;
+  if (std::to_string(record.job_id) == GetJobVariable(spank, "SLURM_JOB_ID")) return record;
+  return std::nullopt;
+}
+
+// Runs in slurmstepd, as root. Returns an error message, or nullopt.
+std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
+  std::string output;
+  if (!RunCommand({zenith_path, "pins"}, {}, output)) return "zenith pins failed: " + output;
+  PinRecord record =
+      ParsePinRecord(std::to_string(GetNumberItem(spank, kSpankItemJobId)) + " " + output);
+  step.pins = record.pins;
+  // A batch step starts the job, also when that is requeued.
+  const bool is_batch_step = GetNumberItem(spank, kSpankItemStepId) == kSlurmBatchStepId;
+  const std::optional<PinRecord> inherited =
+      is_batch_step ? std::nullopt : GetInheritedRecord(spank);
+  if (inherited) {
+    for (const auto& [mount_point, revision] : inherited->pins) record.pins[mount_point] = revision;
+  }
+  std::optional<PinRecord> stored = StoreNodeRecord(record, is_batch_step || inherited);
+  if (!stored) return std::string("cannot store the job's revisions: ") + std::strerror(errno);
+  if (inherited) stored->job_id = inherited->job_id;
+
+  // The user controls the inherited record, so it selects revisions but never paths.
+  for (auto& [mount_point, revision] : step.pins) {
+    revision = stored->pins.emplace(mount_point, revision).first->second;
+    step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+  }
+  if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*stored).c_str(), 1) != kSpankSuccess)
+    return std::string("cannot set ") + kRecordVariable;
+  spank_unsetenv(spank, "ZENITH_REVISION");
+  if (step.pins.size() == 1)
+    spank_setenv(spank, "ZENITH_REVISION", std::to_string(step.pins.begin()->second).c_str(), 1);
+  return std::nullopt;
+}
+
+// Runs in a task, as root. Returns an error message, or nullopt.
+std::optional<std::string> PinTask() {
+  if (step.error || step.pins.empty()) return step.error;
+  if (unshare(CLONE_NEWNS) != 0)
+    return std::string("create a mount namespace: ") + std::strerror(errno);
+  return MountRevisions(step.pins);
+}
+
+// Runs in srun. Copies the record of the job's first node to the environment, and then, with
+// `should_distribute`, to all nodes of the job. Returns an error message, or nullopt.
+std::optional<std::string> FetchRecord(spank_t spank, bool should_distribute) {
+  const std::string job_id = GetJobVariable(spank, "SLURM_JOB_ID");
+  const int component_count = std::atoi(GetJobVariable(spank, "SLURM_HET_SIZE").c_str());
+  const bool is_heterogeneous = component_count > 1;
+  if (job_id.empty() || IsPinningDisabled(spank) || IsAuxiliaryStep() ||
+      GetInheritedRecord(spank) ||
+      (!is_heterogeneous && GetJobVariable(spank, "SLURM_JOB_NUM_NODES") == "1")) {
+    return std::nullopt;
+  }
+  const std::string marker = std::string(kRecordVariable) + "=";
+  const std::string script = "printf '%s\\n' \"" + marker + "$" + kRecordVariable + "\"";
+  std::vector<const char*> arguments = {"--nodes=1", "--ntasks=1", "--relative=0",
+                                        "/bin/sh",   "-c",         script.c_str()};
+  if (is_heterogeneous) arguments.insert(arguments.begin(), "--het-group=0");
+  std::string output;
+  if (!RunAuxiliaryStep(job_id, arguments, output) || output.find(marker) == std::string::npos)
+    return "the step on the job's first node failed: " + output;
+  output.erase(0, output.find(marker) + marker.size());
+  setenv(kRecordVariable, output.substr(0, output.find('\n')).c_str(), 1);
+  if (!should_distribute) return std::nullopt;
+
+  const std::string group_option = "--het-group=0-" + std::to_string(component_count - 1);
+  arguments = {"--ntasks-per-node=1", "/bin/true"};
+  if (is_heterogeneous) arguments.insert(arguments.begin(), group_option.c_str());
+  output.clear();
+  if (RunAuxiliaryStep(job_id, arguments, output)) return std::nullopt;
+  return "the step on all nodes of the job failed: " + output;
+}
+
+void LogFailure(const std::string& message) {
+  slurm_error("zenith: cannot pin the job (%s=no runs it unpinned): %s", kOptOutVariable,
+              message.c_str());
+}
+
+}  // namespace
+}  // namespace zenith
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+extern const char plugin_name[] = "zenith";
+extern const char plugin_type[] = "spank";
+// Slurm loads only plugins that name its own release; see spank_api.h.
+unsigned plugin_version = zenith::GetSlurmRelease(slurm_api_version());
+
+// The one argument in plugstack.conf is the path of the zenith program.
+int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** arguments) {
+  if (spank_remote(spank) == 1 && !zenith::IsPinningDisabled(spank)) {
+    zenith::step.error =
+        zenith::SelectStepPins(spank, argument_count > 0 ? arguments[0] : "/usr/bin/zenith");
+  }
+  // After a failure, slurm_spank_local_user_init tries again.
+  if (spank_context() == zenith::kSpankContextSrun)
+    zenith::FetchRecord(spank, /*should_distribute=*/false);
+  return zenith::kSpankSuccess;
+}
+
+int slurm_spank_task_init_privileged(spank_t, int, char**) {
+  if (const std::optional<std::string> error = zenith::PinTask()) {
+    zenith::LogFailure(*error);
+    _exit(EXIT_FAILURE);
+  }
+  return zenith::kSpankSuccess;
+}
+
+// An srun that creates the job, or has --jobid, knows the job only now, when it has already copied
+// the environment for its tasks.
+int slurm_spank_local_user_init(spank_t spank, int, char**) {
+  const std::optional<std::string> error = zenith::FetchRecord(spank, /*should_distribute=*/true);
+  if (error) zenith::LogFailure(*error);
+  return error ? zenith::kSpankFailure : zenith::kSpankSuccess;
+}
+
+int slurm_spank_job_epilog(spank_t spank, int, char**) {
+  zenith::RemoveNodeRecord(zenith::GetNumberItem(spank, zenith::kSpankItemJobId));
+  return zenith::kSpankSuccess;
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,37 @@
+// The part of Slurm's plugin interface, spank(8), that the plugin uses. Slurm has only appended to
+// it, so declaring it here lets one binary serve Slurm 20.11 and later, and be built without Slurm.
+#pragma once
+
+struct spank_handle;
+using spank_t = spank_handle*;
+
+namespace zenith {
+
+inline constexpr int kSpankSuccess = 0;
+inline constexpr int kSpankFailure = -1;
+inline constexpr int kSpankContextSrun = 1;  // S_CTX_LOCAL
+inline constexpr int kSpankItemJobId = 2;    // S_JOB_ID
+inline constexpr int kSpankItemStepId = 3;   // S_JOB_STEPID
+inline constexpr unsigned kSlurmBatchStepId = 0xfffffffb;
+
+// Returns the release, as year << 16 | month << 8, whose slurm_api_version() is `api_version`. Each
+// release increments the API's major version. Release 23.11 has 40; releases were nine months apart
+// before it, and are six months apart since.
+constexpr unsigned GetSlurmRelease(long api_version) {
+  const long release_index = (api_version >> 16) - 40;
+  const long month_index = 23 * 12 + 10 + release_index * (release_index < 0 ? 9 : 6);
+  return (month_index / 12) << 16 | (month_index % 12 + 1) << 8;
+}
+
+}  // namespace zenith
+
+extern "C" {
+int spank_context();
+int spank_remote(spank_t spank);
+int spank_get_item(spank_t spank, int item, ...);
+int spank_getenv(spank_t spank, const char* name, char* buffer, int buffer_size);
+int spank_setenv(spank_t spank, const char* name, const char* value, int overwrite);
+int spank_unsetenv(spank_t spank, const char* name);
+void slurm_error(const char* format, ...) __attribute__((format(printf, 1, 2)));
+long slurm_api_version();
+}

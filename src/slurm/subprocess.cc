@@ -1,0 +1,77 @@
+#include "slurm/subprocess.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/file_descriptor.h"
+
+namespace zenith {
+namespace {
+
+// Returns true if srun may take `variable` (NAME=VALUE) as an option of the step.
+bool IsStepOption(std::string_view variable) {
+  for (const char* prefix :
+       {"SLURM_CONF", "SLURM_JWT=", "SLURM_WORKING_CLUSTER=", "SLURM_ZENITH_"}) {
+    if (variable.starts_with(prefix)) return false;
+  }
+  return variable.starts_with("SLURM_") || variable.starts_with("_SLURM_") ||
+         variable.starts_with("SRUN_");
+}
+
+}  // namespace
+
+bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
+                std::string& output) {
+  arguments.push_back(nullptr);
+  environment.push_back(nullptr);
+  std::array<int, 2> pipe_ends = {};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return false;
+  const FileDescriptor reader(pipe_ends[0]);
+  FileDescriptor writer(pipe_ends[1]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, writer.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, writer.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  pid_t pid = 0;
+  const int error_number =
+      posix_spawn(&pid, arguments[0], &actions, nullptr, const_cast<char**>(arguments.data()),
+                  const_cast<char**>(environment.data()));
+  posix_spawn_file_actions_destroy(&actions);
+  writer.Reset();
+  if (error_number != 0) {
+    output = std::string(arguments[0]) + ": " + std::strerror(error_number);
+    return false;
+  }
+  std::array<char, 4096> buffer;
+  ssize_t size = 0;
+  while ((size = TEMP_FAILURE_RETRY(read(reader.get(), buffer.data(), buffer.size()))) > 0)
+    output.append(buffer.data(), size);
+  int wait_status = -1;
+  return TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) == pid && wait_status == 0;
+}
+
+bool RunAuxiliaryStep(const std::string& job_id, const std::vector<const char*>& arguments,
+                      std::string& output) {
+  std::vector<const char*> environment = {"ZENITH_AUXILIARY_STEP=1"};
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!IsStepOption(*variable)) environment.push_back(*variable);
+  }
+  std::vector<const char*> command_line = {
+      "/proc/self/exe", "--jobid",   job_id.c_str(), "--job-name=zenith-pin",
+      "--overlap",      "--mem=0",   "--gres=none",  "--mpi=none",
+      "--export=NONE",  "--chdir=/", "--quiet"};
+  command_line.insert(command_line.end(), arguments.begin(), arguments.end());
+  return RunCommand(command_line, environment, output);
+}
+
+bool IsAuxiliaryStep() { return std::getenv("ZENITH_AUXILIARY_STEP") != nullptr; }
+
+}  // namespace zenith

@@ -1,0 +1,21 @@
+// The child processes of the Slurm plugin.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace zenith {
+
+// Returns true if the command succeeds. `output` receives its standard output and standard error.
+bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
+                std::string& output);
+
+// Like RunCommand, for a step of job `job_id` that takes no resources from the job's own steps.
+// `arguments` are further options of srun and the command. The calling process must be srun.
+bool RunAuxiliaryStep(const std::string& job_id, const std::vector<const char*>& arguments,
+                      std::string& output);
+
+// Returns true in the srun that RunAuxiliaryStep has started.
+bool IsAuxiliaryStep();
+
+}  // namespace zenith

@@ -1,0 +1,86 @@
+#include "worker/job/mount_hold.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/file_descriptor.h"
+#include "worker/vfs/tree_view.h"
+
+namespace zenith {
+namespace {
+
+constexpr long kPidfdOpenCall = 434;  // The headers of glibc 2.28 lack it.
+
+// A file, because the descriptor of a directory would lead out of a container.
+FileDescriptor OpenFileInMount(const std::string& mount_point) {
+  return FileDescriptor(open(JoinPath(mount_point, kRevisionFilePath).c_str(), O_PATH | O_CLOEXEC));
+}
+
+Status KeepOpen(const FileDescriptor& file, const std::string& description) {
+  if (PassToJob(file.get())) return OkStatus();
+  return ErrnoError(errno, "keep " + description + " open");
+}
+
+void WaitUntilReadable(int descriptor) {
+  pollfd event = {descriptor, POLLIN, 0};
+  TEMP_FAILURE_RETRY(poll(&event, 1, -1));
+}
+
+// The job has the other end of `pipe_reader`, and closes it along with its other descriptors.
+void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_path,
+               int pipe_reader) {
+  prctl(PR_SET_NAME, "zenith-hold");
+  dup2(pipe_reader, STDIN_FILENO);
+  close_range(STDIN_FILENO + 1, ~0U, 0);
+  const FileDescriptor job(syscall(kPidfdOpenCall, job_pid, 0));
+  if (!job.is_valid()) return;
+  WaitUntilReadable(STDIN_FILENO);
+  // An exiting process has left its mount namespace by the time that its pipes are released.
+  if (!FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid()) return;
+  std::vector<FileDescriptor> files;
+  for (const auto& [mount_point, revision] : pins) files.push_back(OpenFileInMount(mount_point));
+  WaitUntilReadable(job.get());
+}
+
+// The holder is no child of the job, which may wait for all its children.
+Status StartHolder(const Pins& pins) {
+  const pid_t job_pid = getpid();
+  int is_subreaper = 0;
+  prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper);
+  if (job_pid == 1 || is_subreaper != 0) return OkStatus();
+
+  std::array<int, 2> pipe_ends = {};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
+  const FileDescriptor reader(pipe_ends[0]);
+  const FileDescriptor writer(pipe_ends[1]);
+  const pid_t pid = fork();
+  if (pid < 0) return ErrnoError(errno, "start the process that holds the mounts");
+  if (pid == 0) {
+    setsid();
+    if (chdir("/") == 0 && fork() == 0)
+      RunHolder(pins, job_pid, fmt::format("/proc/{}/mountinfo", job_pid), reader.get());
+    _exit(EXIT_SUCCESS);
+  }
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  return KeepOpen(writer, "a pipe");
+}
+
+}  // namespace
+
+Status HoldMounts(const Pins& pins) {
+  ZENITH_RETURN_IF_ERROR(StartHolder(pins));
+  for (const auto& [mount_point, revision] : pins) {
+    const FileDescriptor file = OpenFileInMount(mount_point);
+    if (!file.is_valid() && errno == ENOENT)
+      return InvalidArgumentError("{} must be a mount point", Quote(mount_point));
+    ZENITH_RETURN_IF_ERROR(KeepOpen(file, Quote(mount_point)));
+  }
+  return OkStatus();
+}
+
+}  // namespace zenith

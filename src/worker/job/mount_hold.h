@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/status.h"
+#include "pin/revision_mount.h"
+
+namespace zenith {
+
+// Keeps the mounts of `pins` busy in the current mount namespace while the job runs that this
+// process is about to execute. Otherwise the host could unmount one and remove its mount point, as
+// autofs does with an idle mount, and the kernel would detach the job's mount too.
+//
+// The job inherits a descriptor on each mount, so the mounts are free the moment that it ends. A
+// detached process, "zenith-hold", takes over if the job closes these descriptors.
+//
+// The process must have one thread, and must not have left the host's mount namespace.
+Status HoldMounts(const Pins& pins);
+
+}  // namespace zenith

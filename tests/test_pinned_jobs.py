@@ -1,0 +1,189 @@
+"""`zenith run` on a worker that has the package: the life of a pin, nesting, and the launcher."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from harness.processes import PROJECT_ROOT
+from harness.shell import Shell
+from harness.worker_node import AS_USER, publish_during_job
+
+LAUNCHER = "/usr/libexec/zenith/zenith-launcher"
+CALLERS = {"root": "", "launcher": AS_USER, "user_namespace": f"{AS_USER} --no-new-privs"}
+for_each_caller = pytest.mark.parametrize("caller", CALLERS.values(), ids=CALLERS)
+
+
+@pytest.fixture
+def node(start_worker_node):
+    return start_worker_node()
+
+
+def start_job(node, caller, arguments="/mnt/sw"):
+    return Shell(*node.command_prefix, *f"{caller} zenith run {arguments} --".split())
+
+
+def publish_file(node, content):
+    revision = node.cluster.publish({"file": f"{content}\n", "site": None}, "/app")["revision"]
+    node.wait_for_revision(revision)
+
+
+@for_each_caller
+def test_mount_is_busy_exactly_while_a_job_runs(node, caller):
+    with start_job(node, caller):
+        assert "busy" in node.run("umount /mnt/sw", expected_exit_code=32)
+    node.run(f"{caller} zenith run /mnt/sw -- true; umount /mnt/sw; rmdir /mnt/sw")
+
+
+def test_mount_stays_busy_after_the_job_closes_its_descriptors(node):
+    program = "import os; os.closerange(3, 1024); os.execlp('sh', 'sh')"
+    command = [*f"{AS_USER} zenith run /mnt/sw -- python3 -c".split(), program]
+    list_held_files = "for pid in $(pgrep -x zenith-hold); do readlink /proc/$pid/fd/* || :; done"
+    with Shell(*node.command_prefix, *command):
+        wait_until(lambda: "/mnt/sw" in node.run(list_held_files))
+        assert "busy" in node.run("umount /mnt/sw", expected_exit_code=32)
+    wait_until(lambda: node.run("umount /mnt/sw || true") == "")
+
+
+@for_each_caller
+def test_job_never_reads_the_mount_that_replaces_a_forcibly_removed_one(node, caller):
+    with start_job(node, caller) as job:
+        publish_file(node, "two")
+        node.run("umount --lazy /mnt/sw")
+        assert job.run("cat /mnt/sw/app/file") == "one"
+        node.run("rmdir /mnt/sw")
+        node.mount_repository()
+        assert "No such file" in job.run("cat /mnt/sw/app/file")
+
+
+@for_each_caller
+def test_payloads_of_a_pilot_get_the_newest_or_the_named_revision(node, caller):
+    read = "cat /mnt/sw/app/file"
+    host_mounts = node.run("grep /mnt/sw /proc/self/mountinfo")
+    with start_job(node, caller) as pilot:
+        node.cluster.publish({"file": "two\n"}, "/app", "--tag", "next")
+        publish_file(node, "three")
+        assert pilot.run("cd /mnt/sw/app; zenith run /mnt/sw -- cat file") == "three"
+        assert pilot.run(f"zenith run --all -- {read}") == "three"
+        assert pilot.run(f"zenith run /mnt/sw --tag next -- {read}") == "two"
+        assert pilot.run(f"zenith run /mnt/sw -- zenith run /mnt/sw --revision 1 -- {read}") == "one"
+        assert pilot.run(f"{read}; echo $ZENITH_REVISION") == "one 1"
+        assert node.run("grep /mnt/sw /proc/self/mountinfo") == host_mounts
+
+
+@for_each_caller
+def test_all_mounts_and_their_bind_mounts_are_pinned_and_inner_mounts_stay(node, caller):
+    publish_file(node, "two")
+    node.mount_repository("'/mnt/other sw'")
+    node.run("""
+        cd /mnt; mkdir alias app fixed
+        mount --bind sw alias; mount --bind sw/app app; mount --bind sw/.zenith/revisions/1 fixed
+        mount -t tmpfs tmpfs sw/app/site; echo local >sw/app/site/file
+    """)
+    assert node.run("zenith pins") == r"/mnt/other\040sw 2 /mnt/sw 2"
+    read = "cat sw/app/file other*/app/file alias/app/file app/file fixed/app/file sw/app/site/file"
+    with start_job(node, caller, "--all") as job:
+        publish_file(node, "three")
+        node.wait_for_revision(3, "'/mnt/other sw'")
+        assert job.run(f"cd /mnt; {read}") == "two two two two one local"
+        assert job.run(f"cd /mnt; zenith run --all -- {read}") == "three " * 4 + "one local"
+
+
+def test_daemon_in_its_own_pid_namespace_drops_only_unused_trees(node):
+    node.cluster.publish({f"{index}/file": "" for index in range(50)}, "/tree")
+    outside_pid_namespace = [word for word in node.command_prefix if not word.startswith("--pid")]
+    command = "unshare --mount-proc zenith run /mnt/sw --revision 1 -- env --chdir=/mnt/sw"
+    with Shell(*outside_pid_namespace, *command.split()) as job:
+        job.run("mount -t tmpfs tmpfs app/site; touch app/site/marker")
+        for index in range(33):
+            revision = node.cluster.publish({"file": str(index)}, "/other")["revision"]
+            node.run(f"zenith run /mnt/sw --revision {revision} -- ls -lR /mnt/sw")
+        count_inodes = "zenith status /mnt/sw --json | grep -Po '\"inode_count\": *\\K[0-9]+'"
+        wait_until(lambda: int(node.run(count_inodes)) < 500)
+        assert job.run("/bin/pwd; cat app/file; ls app/site") == "/mnt/sw one marker"
+
+
+def test_launcher_keeps_identity_environment_and_limits(node):
+    node.write_script("describe", """
+        grep -E '^(Uid|Gid|Groups|Cap|Umask|Sig(Blk|Ign)|NoNewPrivs)' /proc/self/status
+        cat /proc/self/limits /proc/self/personality
+        readlink /proc/self/ns/user
+        stat -c %U /etc/passwd /proc/$$/environ
+        touch output; chgrp batch output; chgrp physics output
+        tr '\\0' '\\n' </proc/$$/environ | grep -v '^ZENITH_REVISION='
+    """)
+    prologue = """
+        ulimit -s unlimited; ulimit -Sn 300; umask 027; trap '' PIPE HUP XFSZ
+        $AS_USER setarch -R env LD_LIBRARY_PATH=/mnt/sw/app LD_PRELOAD=libm.so.6 TMPDIR=/mnt/shared \
+            GLIBC_TUNABLES=glibc.malloc.check=1 MALLOC_TRACE=x LOCPATH=/x +PLUS=1 EMPTY="""
+    expected = node.run(f"{prologue} ./describe")
+    assert "LD_LIBRARY_PATH=/mnt/sw/app" in expected and "Groups: 4100 4101" in expected
+    assert node.run(f"{prologue} zenith run /mnt/sw -- ./describe") == expected
+    dump = node.run("$AS_USER --pdeathsig TERM zenith run /mnt/sw -- setpriv --dump")
+    assert "Parent death signal: TERM" in dump
+
+
+def test_launcher_works_without_user_namespaces_and_with_another_libstdcxx(node):
+    # The kernel refuses user namespaces inside a chroot.
+    node.run("mkdir /mnt/root; echo broken >libstdc++.so.6; cp libstdc++.so.6 libgcc_s.so.1")
+    node.write_script("confine", 'mount --rbind / /mnt/root; chroot /mnt/root $AS_USER "$@"')
+    confine = "unshare --mount ./confine env LD_LIBRARY_PATH=/mnt/shared"
+    assert "not permitted" in node.run(f"{confine} unshare --user true", expected_exit_code=1)
+    publish_file(node, "two")
+    assert node.run(f"{confine} zenith run /mnt/sw --tag stable -- cat /mnt/sw/app/file") == "one"
+
+
+def test_launcher_is_static_and_refuses_bad_arguments(node):
+    assert node.run(f"stat -c '%a %U' {LAUNCHER}") == "4755 root"
+    assert "INTERP" not in node.run(f"readelf --program-headers {LAUNCHER}")
+    node.run("ln -s /mnt/sw link; mkdir -m 700 /mnt/private")
+    node.mount_repository("/mnt/private/sw")
+    for arguments, message in {
+        "/etc 1 -- true": "/etc is not a Zenith mount",
+        "/mnt/sw/app 1 -- true": "must be a mount point",
+        "/mnt/shared/link 1 -- true": "symbolic links",
+        "/mnt/private/sw 1 -- true": "Permission denied",
+        "/mnt/sw ../.. -- true": "is not a number",
+        "/mnt/sw 9 -- true": "No such file",
+        "/mnt/sw 1 --": "no command",
+        "": "no command",
+    }.items():
+        command = f"$AS_USER {LAUNCHER} 8388608 0 0 {arguments}"
+        assert message in node.run(command, expected_exit_code=1)
+    node.run("$AS_USER zenith run /mnt/sw -- /nonexistent", expected_exit_code=127)
+    node.run("$AS_USER zenith run /mnt/sw -- sh -c 'exit 42'", expected_exit_code=42)
+
+
+def test_mpi_ranks_that_are_pinned_separately_read_each_other_s_memory(node):
+    source = PROJECT_ROOT / "tests/mpi_exchange.c"
+    subprocess.check_call(["mpicc", source, "-o", node.shared_directory / "exchange"])
+    publish_file(node, "two")
+    assert node.run("""
+        TMPDIR=/dev/shm $AS_USER mpirun -n 2 --oversubscribe --bind-to none --mca pml ob1 \
+            --mca oob_tcp_if_include lo --mca btl self,vader \
+            --mca btl_vader_single_copy_mechanism cma \
+            zenith run /mnt/sw --tag stable -- ./exchange /mnt/sw/app/file
+    """) == "one one"
+
+
+@pytest.fixture(scope="module")
+def apptainer():
+    prefix = PROJECT_ROOT / "build/apptainer"
+    subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
+    return prefix
+
+
+def test_apptainer_container_sees_the_revision_of_its_job(apptainer, node):
+    # The user may have no access to the source directory.
+    node.run(f"mkdir /mnt/apptainer; mount --bind {apptainer} /mnt/apptainer")
+    image = {name: None for name in ("dev", "etc", "mnt/shared", "mnt/sw", "proc", "sys", "usr")}
+    links = {name: Path("usr", name) for name in ("bin", "lib", "lib64")}
+    node.wait_for_revision(node.cluster.publish({**image, **links}, "/image")["revision"])
+    node.write_script("job", "wait_for_publish; cat /mnt/sw/app/file; echo $APPTAINER_CONTAINER")
+    container = node.start(
+        "$AS_USER zenith run --all -- /mnt/apptainer/bin/apptainer --silent exec --no-home "
+        "--bind /usr,/mnt/sw,/mnt/shared /mnt/sw/image /mnt/shared/job"
+    )
+    publish_during_job(node, process=container)
+    assert container.communicate()[0].split() == ["one", "/mnt/sw/image"]
