@@ -84,3 +84,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The cache of proxy a is too small or cannot be written"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_client_vouched_timestamp_seconds{instance="a"}', values: 0x30}
+      - {series: 'zenith_client_vouched_timestamp_seconds{instance="b"}', values: 0+60x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithTimestampStale
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The origin has not vouched for the revision of a lately"}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_mount_healthy{instance="a"}', values: 0x30}
+      - {series: 'zenith_mount_healthy{instance="b"}', values: 1x23 0x5}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithMountUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The mount on a fails reads or cannot switch"}

@@ -30,6 +30,20 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Worker {{ $labels.instance }} does not receive new revisions"}
 
+      - alert: ZenithTimestampStale
+        expr: >
+          abs(time() - zenith_client_vouched_timestamp_seconds) > 900
+          or abs(time() - zenith_repository_vouched_timestamp_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The origin has not vouched for the revision of {{ $labels.instance }} lately"}
+
+      - alert: ZenithMountUnhealthy
+        expr: zenith_mount_healthy == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The mount on {{ $labels.instance }} fails reads or cannot switch"}
+
       - alert: ZenithVerificationFailures
         expr: >
           increase(zenith_fetch_verification_failures_total[15m]) > 0

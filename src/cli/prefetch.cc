@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/repository_options.h"
 #include "fetch/latest_manifest.h"
+#include "worker/job/cache_capacity.h"
 #include "worker/job/cache_warmer.h"
 #include "worker/job/mounted_path.h"
 
@@ -68,16 +69,21 @@ Status Prefetch(const PrefetchOptions& options) {
   const WarmingTarget target{root, located.path, options.only_profiles};
   CacheWarmer warmer(*fetcher);
   const WarmingResult& result = warmer.result();
+  const std::string warmed_mount = options.only_proxies ? "" : located.mount_point;
+  ZENITH_ASSIGN_OR_RETURN(const auto before, FetchCacheUsages(fetcher->sources(), warmed_mount));
+  ZENITH_RETURN_IF_ERROR(CheckTargetFits(*fetcher, warmer.reader(), target, before));
   if (has_proxies) {
     ZENITH_RETURN_IF_ERROR(warmer.WarmProxies(target));
     if (!options.json) {
       fmt::print("proxies: {} in {} packs\n", FormatByteSize(result.pack_bytes), result.pack_count);
     }
   }
-  if (!options.only_proxies && !located.mount_point.empty()) {
+  if (!warmed_mount.empty()) {
     ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, located.mount_point));
     if (!options.json) fmt::print("worker: {} read\n", FormatByteSize(result.read_bytes));
   }
+  ZENITH_ASSIGN_OR_RETURN(const auto after, FetchCacheUsages(fetcher->sources(), warmed_mount));
+  ZENITH_RETURN_IF_ERROR(CheckDataWasRetained(before, after));
   if (options.json) {
     fmt::print("{}\n", SerializeJson({{"packs", result.pack_count},
                                       {"pack_bytes", result.pack_bytes},

@@ -11,8 +11,9 @@ namespace zenith {
 
 // Requests the status of the origins, replicas, proxies or static web servers at `urls`, in
 // parallel. Returns one object per URL: the server's own fields and "url", plus "lag" (revisions
-// behind the newest of them) if it has a "revision"; or "url" and "error". Nothing in it is
-// verified.
+// behind the newest of the same repository) if it has a "revision"; or "url" and "error". Nothing
+// in it is verified. Among several URLs, the servers of one repository share a "repository_index",
+// from 0.
 StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std::string>& urls,
                                                           Duration timeout);
 

@@ -45,6 +45,13 @@ class TrustTest : public ::testing::Test {
                           [this](const ObjectRef& ref) { return objects_.at(ref); });
   }
 
+  // Returns whether a node that has recorded `current` moves to `bytes`.
+  bool IsAdopted(const std::string& bytes, const VerifiedManifest& current) {
+    const auto next = VerifyNextManifest(bytes, root_.public_key(), &current,
+                                         [this](const ObjectRef& ref) { return objects_.at(ref); });
+    return next.ok() && CompareManifests(*next, current) == ManifestOrder::kNewer;
+  }
+
   const PrivateKey root_ = MakeKey('r');
   const PrivateKey new_root_ = MakeKey('n');
   const PrivateKey signer_ = MakeKey('s');
@@ -113,6 +120,38 @@ TEST_F(TrustTest, RefusesOlderListAndForkByRetiredRootKey) {
     EXPECT_THAT(Verify(SignManifest(9, signer_), &current),
                 HasError(StatusCode::kUnauthenticated, "does not descend"));
   }
+}
+
+TEST_F(TrustTest, HigherRevisionReplacesALostKeyList) {
+  const auto confirmed = std::pair(list_, list_ref_);
+  RotateRootKey();
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest lost, Verify(SignManifest(5, signer_)));
+  std::tie(list_, list_ref_) = confirmed;
+  for (int list_count = 0; list_count < 3; ++list_count) {
+    EXPECT_FALSE(IsAdopted(SignManifest(4, signer_), lost));
+    EXPECT_TRUE(IsAdopted(SignManifest(1001, signer_), lost));
+    // The retired root key alone cannot introduce a signing key.
+    EXPECT_FALSE(IsAdopted(SignManifest(1001, other_), lost));
+    BeginNextKeyList();
+    list_.signing_keys = {signer_.public_key(), other_.public_key()};
+    StoreKeyList(root_);
+  }
+}
+
+TEST_F(TrustTest, LostRevocationHoldsUntilTheRootKeyNamesAnotherSigningKey) {
+  const auto confirmed = std::pair(list_, list_ref_);
+  const auto replace_signing_key = [&](const PrivateKey& key) {
+    BeginNextKeyList();
+    list_.signing_keys = {key.public_key()};
+    list_.revoked_signing_keys = {{signer_.public_key(), 4}};
+    StoreKeyList(root_);
+  };
+  replace_signing_key(other_);
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest lost, Verify(SignManifest(5, other_)));
+  std::tie(list_, list_ref_) = confirmed;
+  EXPECT_FALSE(IsAdopted(SignManifest(1001, signer_), lost));
+  replace_signing_key(MakeKey('t'));
+  EXPECT_TRUE(IsAdopted(SignManifest(1002, MakeKey('t')), lost));
 }
 
 TEST_F(TrustTest, LoadsNoKeyListThatIsAlreadyRecorded) {

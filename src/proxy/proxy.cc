@@ -1,6 +1,7 @@
 #include "proxy/proxy.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/json.h"
 #include "http/peer_protocol.h"
@@ -110,13 +111,19 @@ class SiteProxy final : public Proxy {
           404, "this is a forward proxy: pass its URL to --proxy, not as a repository URL");
     }
     std::optional<uint64_t> highest_revision;
+    std::set<std::string> repository_names;
     nlohmann::json upstreams = nlohmann::json::array();
     for (const ManifestCache::UpstreamStatus& status : manifests_.GetUpstreamStatuses()) {
       nlohmann::json& upstream = upstreams.emplace_back(nlohmann::json{{"url", status.url}});
-      if (status.revision) upstream["revision"] = *status.revision;
+      if (status.revision) {
+        upstream["revision"] = *status.revision;
+        upstream["repository"] = status.repository_name;
+        repository_names.insert(status.repository_name);
+      }
       if (!status.last_result.ok()) upstream["error"] = GetMessage(status.last_result);
       highest_revision = std::max(highest_revision, status.revision);
     }
+    if (repository_names.size() > 1) highest_revision.reset();
     const DiskCacheStatistics cache = cache_.GetStatistics();
     return MakeJsonResponse(
         200,
@@ -125,6 +132,8 @@ class SiteProxy final : public Proxy {
                        {"upstreams", upstreams},
                        {"cache_objects", cache.entry_count},
                        {"cache_used_bytes", cache.used_bytes},
+                       {"cache_evicted_bytes", cache.evicted_bytes},
+                       {"cache_failed_writes", cache.failed_write_count},
                        {"cache_capacity_bytes", cache.capacity_bytes}}));
   }
 

@@ -28,6 +28,7 @@ class CacheWarmer {
   // Reads `target` through the mount at `mount_point`, which fills that worker's caches.
   Status WarmMount(const WarmingTarget& target, const std::string& mount_point);
 
+  const TreeReader& reader() const { return reader_; }
   const WarmingResult& result() const { return result_; }
 
  private:

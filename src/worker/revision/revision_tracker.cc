@@ -134,7 +134,6 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
   const std::lock_guard lock(adoption_mutex_);
   // Another thread may have adopted a revision since `candidate` was verified.
   if (const auto current = GetManifest()) {
-    if (candidate.key_list.number < current->key_list.number) return OkStatus();
     const ManifestOrder order = CompareManifests(candidate, *current);
     if (order == ManifestOrder::kVoidsCurrent) {
       errors_.AddError(fmt::format("revision {} is void: its signing key was revoked",
