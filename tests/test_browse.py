@@ -26,7 +26,7 @@ def publish_two_revisions(cluster, tmp_path):
     (source / "lib/chmod").chmod(0o4700)
     write_tree(source, {"edited": "2", "new/a\nb": "n", "retyped": Path("lib/../new")})
     os.utime(source, (0, 0))
-    cluster.publish(source, "sw")
+    cluster.publish(source, "sw", "--keep-modes")
 
 
 def read_lines(cluster, *arguments):

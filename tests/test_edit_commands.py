@@ -114,7 +114,7 @@ def test_rollback_is_a_higher_revision_with_old_content(repository):
     assert commit(repository, "rollback", "1", "--path", "/app") == 4
     assert run_reader(repository, "cat", "/app/file") == "one"
     assert run_reader(repository, "cat", "/other/file") == "other"
-    assert commit(repository, "rollback", "0") == 5
+    assert commit(repository, "rollback", "0", "--force") == 5
     assert run_reader(repository, "ls", "/") == ""
     assert commit(repository, "rollback", "both") == 6
     assert run_reader(repository, "cat", "/app/file") == "two"

@@ -63,7 +63,7 @@ def test_mounted_tree_equals_its_source(running_cluster, tmp_path):
         os.chmod(source / name, mode)
     os.utime(source / "large", ns=(0, 1_234_567_890_123_456_789))
     os.utime(source / "empty-file", ns=(0, -1_500_000_000))
-    running_cluster.publish(source, "/tree")
+    running_cluster.publish(source, "/tree", "--keep-modes")
     mount = running_cluster.start_mount()
     assert describe_tree(mount.path / "tree") == describe_tree(source)
     entries = list(os.scandir(mount.path / "tree/many"))

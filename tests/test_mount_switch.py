@@ -76,7 +76,7 @@ def test_working_directory_and_stacked_mounts_survive_switches(running_cluster, 
             assert shell.run("/bin/pwd; cat file") == f"{work} {version}"
             assert shell.run(f"cat {tmp_path}/bind/file") == str(version)
             assert shell.run("ls ../covered") == "marker"
-        publish_and_wait(running_cluster, mount, {"other": ""})
+        publish_and_wait(running_cluster, mount, {"other": ""}, "--force")
         assert "No such file" in shell.run("cat file")
 
 

@@ -31,7 +31,7 @@ def run_script(cluster, tmp_path):
     cluster.start_origin()
     source = write_tree(tmp_path / "source", {"file": "one\n", "private": "private\n"})
     (source / "private").chmod(0o600)
-    cluster.publish(source, "/tree")
+    cluster.publish(source, "/tree", "--keep-modes")
     cluster.publish({"file": "two\n"}, "/later")
     with tempfile.TemporaryDirectory() as name:
         directory = write_tree(Path(name), {"mount": None, "devices": None})

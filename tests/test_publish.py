@@ -1,6 +1,7 @@
 """zenith publish with a directory as its source."""
 
 import contextlib
+import gzip
 import json
 import os
 import random
@@ -52,7 +53,7 @@ def test_published_tree_equals_its_source(cluster, tmp_path):
     (source / "setuid").chmod(0o4751)
     os.utime(source / "empty", ns=(0, -1_500_000_001))
 
-    result = cluster.publish(f"{source}/", "//sw/./v1/")
+    result = cluster.publish(f"{source}/", "//sw/./v1/", "--keep-modes")
 
     assert describe_published_tree(cluster, "sw/v1") == describe_tree(source)
     assert run_reader_command(cluster, "cat", "sw/v1/large", text=False).stdout == contents["large"]
@@ -85,22 +86,35 @@ def test_path_longer_than_path_max(cluster, tmp_path):
     assert run_reader_command(cluster, "cat", "/".join(["sw", *names, "leaf"])).stdout == "deep"
 
 
-def test_fifo_and_socket_are_refused(cluster, tmp_path, monkeypatch):
+def test_fifo_and_socket_are_skipped_and_reported(cluster, tmp_path, monkeypatch):
     source = write_tree(tmp_path / "source", {"file": "content"})
-    os.mkfifo(source / "special")
-    assert_refused(cluster, source, 'special" is a FIFO')
-    (source / "special").unlink()
+    os.mkfifo(source / "fifo", 0o600)
     monkeypatch.chdir(source)
     with socket.socket(socket.AF_UNIX) as listener:
-        listener.bind("special")
-    assert_refused(cluster, source, 'special" is a socket')
+        listener.bind("socket")
+    output = cluster.run_publisher_command("publish", source, "--path", "sw").stdout
+    assert 'skipped 2 device nodes, sockets or FIFOs: "/sw/fifo", "/sw/socket"' in output
+    assert list(describe_published_tree(cluster, "sw")) == [b".", b"./file"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mknod needs root")
-def test_device_node_is_refused(cluster, tmp_path):
+def test_device_node_is_skipped_but_a_whiteout_is_refused(cluster, tmp_path):
     source = write_tree(tmp_path / "source", {})
     os.mknod(source / "null", stat.S_IFCHR | 0o600, os.makedev(1, 3))
-    assert_refused(cluster, source, 'null" is a character device')
+    assert cluster.publish(source, "sw")["skipped_special_file_paths"] == ["/sw/null"]
+    os.mknod(source / "deleted", stat.S_IFCHR, 0)
+    assert_refused(cluster, source, 'deleted" is an overlayfs whiteout', "--overlay")
+
+
+def test_dropped_extended_attributes_are_reported(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"bin/ping": "ping", "empty": "", "plain": "plain"})
+    for name in ("bin", "bin/ping", "empty"):
+        os.setxattr(source / name, "user.note", b"value")
+    subprocess.run(["tar", "--xattrs", "-cf", tmp_path / "a.tar", "-C", source, "."], check=True)
+    for path in (source, tmp_path / "a.tar"):
+        result = cluster.publish(path, "sw")
+        names = sorted(map(os.path.basename, result["dropped_extended_attribute_paths"]))
+        assert (result["dropped_extended_attributes"], names) == (3, ["bin", "empty", "ping"])
 
 
 @pytest.mark.parametrize("key_name", ["root.key", "signing.key", "publisher.key"])
@@ -252,17 +266,29 @@ def test_publish_survives_a_crash_of_the_origin(cluster, paused_publish):
 
 
 @pytest.mark.sanitizers
-@pytest.mark.parametrize("zero_count,size", [(0, 0), (0, 10), (0, 5 << 20), (1 << 20, 0)])
+@pytest.mark.parametrize("zero_count,size", [
+    (0, 0), (0, 10), (0, 5 << 20), (1024, 10), (4096, 0), (10240, 0), (1 << 20, 0)])
 def test_single_file_is_published_at_the_path(cluster, tmp_path, zero_count, size):
     content = bytes(zero_count) + random.Random(1).randbytes(size)
     source = write_tree(tmp_path / "source", {"setup.sh": content, "link": Path("setup.sh")})
-    (source / "setup.sh").chmod(0o750)
+    (source / "setup.sh").chmod(0o754)
     cluster.publish({"other": "other"}, "sw")
     assert cluster.publish(source / "link", "sw/setup")["files"] == 1
     assert run_reader_command(cluster, "cat", "sw/setup", text=False).stdout == content
-    assert run_reader_command(cluster, "ls", "-l", "sw/setup").stdout.startswith("-rwxr-x---")
+    assert run_reader_command(cluster, "ls", "-l", "sw/setup").stdout.startswith("-rwxr-xr--")
     assert not cluster.publish(source / "setup.sh", "sw/setup")["changed"]
     assert_refused(cluster, source / "setup.sh", '"/sw" is a directory')
+
+
+def test_files_that_only_resemble_archives_are_published_unchanged(cluster, tmp_path):
+    contents = {
+        "disk.img.gz": gzip.compress(bytes(1024) + b"superblock" * 1000),
+        "library.zip": b"PK\5\6" + bytes(18),
+        "v1.tar.sha256": b"checksum",
+    }
+    for name, content in contents.items():
+        cluster.publish(write_tree(tmp_path / "source", {name: content}) / name, name)
+        assert run_reader_command(cluster, "cat", name, text=False).stdout == content
 
 
 def test_key_or_failed_download_is_not_published_as_a_single_file(cluster, tmp_path):

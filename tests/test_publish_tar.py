@@ -24,6 +24,7 @@ def make_member(name, member_type=tarfile.REGTYPE, content="", **attributes):
     """`content` is the data of a file, or the target of a link."""
     member = tarfile.TarInfo(name)
     member.type = member_type
+    member.mode = 0o755 if member.isdir() else 0o644
     for key, value in attributes.items():
         setattr(member, key, value)
     if member.isreg():
@@ -144,7 +145,7 @@ def test_paths_are_normalized_and_parents_implied(cluster):
     names = ["z/1", "./a//b/./2", "/absolute/3", "a/4", "z/0"]
     directory = make_member("a/", tarfile.DIRTYPE, mode=0o750)
     files = [make_file(name, name[-1]) for name in names]
-    publish_archive(cluster, make_archive(*files, directory))
+    publish_archive(cluster, make_archive(*files, directory), "--keep-modes")
     expected_names = ["a/4", "a/b/2", "absolute/3", "z/0", "z/1"]
     assert read_files(cluster) == {name: name[-1] for name in expected_names}
     tree = describe_published_tree(cluster, "sw")
@@ -170,7 +171,8 @@ def test_later_member_replaces_an_earlier_one(cluster):
 
 def test_empty_archive_gives_an_empty_directory(cluster):
     cluster.publish({"file": "content"}, "sw")
-    publish_archive(cluster, make_archive())
+    publish_archive(cluster, make_archive(), expected_exit_code=1)
+    publish_archive(cluster, make_archive(), "--force")
     assert list(describe_published_tree(cluster, "sw")) == [b"."]
 
 
@@ -195,8 +197,6 @@ def test_invalid_archives_publish_nothing(cluster):
         "it is a symlink": make_archive(make_file("a/b"), symlink),
         "which is a file": make_archive(make_file("a"), make_file("a/b")),
         "not in the archive": make_archive(make_member("a", tarfile.LNKTYPE, "absent")),
-        "is a FIFO": make_archive(make_member("a", tarfile.FIFOTYPE)),
-        "is a block device": make_archive(make_member("a", tarfile.BLKTYPE)),
         "255": make_archive(make_file("n" * 256)),
         "out of range": make_archive(make_member("a", uid=2**32)),
         '"keys/a" contains a private key': make_archive(make_file("keys/a", key_text)),
@@ -224,6 +224,47 @@ def test_truncated_compressed_stream_publishes_nothing(cluster, compressor):
         result = publish_archive(cluster, compressed[:size], expected_exit_code=1)
         assert b"truncated" in result.stderr
     assert cluster.origin.get_revision() == 0
+
+
+def test_special_members_are_skipped_and_reported(cluster):
+    archive = make_archive(
+        make_file("file"),
+        make_file("replaced"),
+        make_member("replaced", tarfile.FIFOTYPE),
+        make_member("dev/null", tarfile.CHRTYPE, devmajor=1, devminor=3),
+        make_member("dev/sda", tarfile.BLKTYPE, mode=0o660),
+        make_member("dev/link", tarfile.LNKTYPE, "dev/null"),
+    )
+    summary = json.loads(publish_archive(cluster, archive, "--json").stdout)
+    assert summary["skipped_special_files"] == 4
+    assert read_files(cluster) == {"file": "content"}
+
+
+@pytest.mark.parametrize("group, mask, mode", [("rw-", "---", 0o600), ("r--", "rw-", 0o660)])
+def test_group_bits_come_from_the_mask_of_an_acl(cluster, group, mask, mode):
+    acl = f"user::rw-\nuser:1234:r--\ngroup::{group}\nmask::{mask}\nother::---\n"
+    archive = make_archive(make_member("a", mode=mode, pax_headers={"SCHILY.acl.access": acl}))
+    assert b'ACLs of 1 entries: "/sw/a"' in publish_archive(cluster, archive, "--keep-modes").stdout
+    assert describe_published_tree(cluster, "sw")[b"./a"][0] == 0o100000 | mode
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("compress", [bytes, gzip.compress])
+@pytest.mark.parametrize("marker_size", [512, 1024])
+def test_data_after_the_end_marker_is_ignored(cluster, compress, marker_size):
+    members = [make_file("a", "old") for _ in range(11)] + [make_file("a", "new")]
+    archive = make_archive(*members)[: len(members) * 1024 + marker_size]
+    stale_buffer = archive[len(archive) - 10240: 10240]
+    for trailer in (b"short", random.Random(1).randbytes(1 << 20), stale_buffer):
+        publish_archive(cluster, compress(archive + trailer))
+        assert read_files(cluster) == {"a": "new"}
+
+
+@pytest.mark.parametrize("offset, size", [(1024, 512), (1024, 1536), (3072, 512)])
+def test_zeroed_header_is_not_taken_for_the_end_marker(cluster, offset, size):
+    archive = bytearray(make_archive(*map(make_file, "abcd")))
+    archive[offset: offset + size] = bytes(size)
+    assert b"damaged" in publish_archive(cluster, bytes(archive), expected_exit_code=1).stderr
 
 
 def test_gzip_checksum_is_verified(cluster):

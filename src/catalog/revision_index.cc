@@ -21,12 +21,16 @@ Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listin
       fmt::format("{},{},{}", PercentEncode(record.publisher), PercentEncode(record.publish_id),
                   PercentEncode(record.description));
   Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
-  entry.listing = Listing::FromEntries({MakeSymlinkEntry("details", details), std::move(tree)});
+  std::vector<Entry> children = {MakeSymlinkEntry("details", details)};
+  if (!record.message.empty()) children.push_back(MakeSymlinkEntry("message", record.message));
+  children.push_back(std::move(tree));
+  entry.listing = Listing::FromEntries(std::move(children));
   return entry;
 }
 
 StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entry& entry) {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr details, reader.LookUp(entry, "details"));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr message, reader.LookUp(entry, "message"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree, reader.LookUp(entry, "tree"));
   const std::optional<uint64_t> revision = ParseUint64(entry.name);
   if (revision && details && tree && tree->is_directory() && tree->listing->shards().size() == 1) {
@@ -35,9 +39,13 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
       fields.push_back(PercentDecode(field).value_or(std::string(field)));
     }
     if (fields.size() >= 3) {
-      return RevisionRecord{*revision,           tree->listing->shards().front().catalog,
-                            entry.mtime.seconds, fields[0],
-                            fields[1],           fields[2]};
+      return RevisionRecord{*revision,
+                            tree->listing->shards().front().catalog,
+                            entry.mtime.seconds,
+                            fields[0],
+                            fields[1],
+                            fields[2],
+                            message != nullptr ? message->symlink_target : ""};
     }
   }
   return DataLossError("the revision index has an invalid record {}", Quote(entry.name));
@@ -77,6 +85,12 @@ StatusOr<std::optional<RevisionRecord>> RevisionIndex::FindRevision(uint64_t rev
                           FindEntry({kRevisionsDirectory, GetRevisionName(revision)}));
   if (entry == nullptr) return std::nullopt;
   return ParseRevisionEntry(*reader_, *entry);
+}
+
+StatusOr<RevisionRecord> RevisionIndex::GetRevision(uint64_t revision) const {
+  ZENITH_ASSIGN_OR_RETURN(std::optional<RevisionRecord> record, FindRevision(revision));
+  if (record) return *std::move(record);
+  return FailedPreconditionError("revision {} does not exist or has expired", revision);
 }
 
 StatusOr<std::vector<RevisionRecord>> RevisionIndex::ListRevisions(uint64_t max_count) const {

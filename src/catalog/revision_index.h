@@ -19,6 +19,7 @@ struct RevisionRecord {
   std::string publisher;
   std::string publish_id;
   std::string description;
+  std::string message;  // The publisher's own text: up to 4,095 bytes other than NUL.
 };
 
 // A tag name is a valid file name without control characters that is not a number.
@@ -35,6 +36,8 @@ class RevisionIndex {
   static StatusOr<RevisionIndex> Open(const TreeReader& reader, const ObjectRef& index);
 
   StatusOr<std::optional<RevisionRecord>> FindRevision(uint64_t revision) const;
+  // Like FindRevision, but returns kFailedPrecondition if `revision` is not retained.
+  StatusOr<RevisionRecord> GetRevision(uint64_t revision) const;
   // Returns the newest `max_count` records, oldest first.
   StatusOr<std::vector<RevisionRecord>> ListRevisions(uint64_t max_count = UINT64_MAX) const;
   StatusOr<std::optional<uint64_t>> FindTag(std::string_view name) const;

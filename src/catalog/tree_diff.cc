@@ -96,7 +96,7 @@ class ListingDiff {
 
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
                  DiffVisitor visit, CatalogLoading loading) {
-  if (old_root == new_root || (old_root && new_root && *old_root == *new_root)) return OkStatus();
+  if (AreEntriesEqual(old_root, new_root)) return OkStatus();
   Prefetchers prefetchers;
   if (loading == CatalogLoading::kParallel) {
     prefetchers.Start(reader, GetListing(old_root), GetListing(new_root));
@@ -116,6 +116,23 @@ Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* n
     path.resize(stack.size() - 1);
     ZENITH_ASSIGN_OR_RETURN(difference, stack.back().FindNext());
   }
+}
+
+StatusOr<std::optional<TreePath>> FindContentDifference(const TreeReader& reader,
+                                                        const Entry* old_root,
+                                                        const Entry* new_root) {
+  std::optional<TreePath> difference;
+  const auto visit = [&](const TreePath& path, const Entry* left, const Entry* right) {
+    if (difference) return false;
+    if (left == nullptr || right == nullptr || left->type != right->type ||
+        left->mode != right->mode || left->content_hash != right->content_hash ||
+        left->symlink_target != right->symlink_target) {
+      difference = path;
+    }
+    return !difference;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, old_root, new_root, visit));
+  return difference;
 }
 
 }  // namespace zenith

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+
 #include "catalog/tree_reader.h"
 
 namespace zenith {
@@ -19,5 +21,11 @@ enum class CatalogLoading { kOnDemand, kParallel };
 // of `new_root`. The cost follows the difference.
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
                  DiffVisitor visit, CatalogLoading loading = CatalogLoading::kOnDemand);
+
+// Returns the first path at which the trees differ in anything but mtimes, owners and the location
+// of content. Either root may be null.
+StatusOr<std::optional<TreePath>> FindContentDifference(const TreeReader& reader,
+                                                        const Entry* old_root,
+                                                        const Entry* new_root);
 
 }  // namespace zenith

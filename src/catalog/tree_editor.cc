@@ -4,6 +4,7 @@
 
 #include "catalog/listing_builder.h"
 #include "catalog/listing_cursor.h"
+#include "catalog/tree_diff.h"
 
 namespace zenith {
 namespace {
@@ -37,7 +38,15 @@ Status CopyItemsBefore(const Entry* change, const Listing& old_listing, ListingC
 
 Status MakeNotDirectoryError(std::span<const std::string> path, const Entry& entry) {
   return FailedPreconditionError("{} is a {}, not a directory", Quote(FormatTreePath(path)),
-                                 entry.is_symlink() ? "symlink" : "file");
+                                 GetTypeName(entry));
+}
+
+// An overlay or merge uses about 2 KiB of stack per level.
+Status CheckMergeDepth(const Entry& directory, size_t depth) {
+  constexpr size_t kMaxMergeDepth = 1024;
+  if (depth <= kMaxMergeDepth) return OkStatus();
+  return InvalidArgumentError("cannot merge directory {}: it is deeper than {} levels",
+                              Quote(directory.name), kMaxMergeDepth);
 }
 
 }  // namespace
@@ -64,6 +73,13 @@ StatusOr<Entry> TreeEditor::Overlay(const Entry& root, std::span<const std::stri
                                     const Entry& entry) {
   return UpdatePath(root, path, [&](const Entry* old_entry) {
     return OverlayEntry(old_entry, entry, path.size());
+  });
+}
+
+StatusOr<Entry> TreeEditor::Merge(const Entry& root, std::span<const std::string> path,
+                                  const Entry* base, const Entry& entry) {
+  return UpdatePath(root, path, [&](const Entry* old_entry) {
+    return MergeEntry(old_entry, base, entry, path.size());
   });
 }
 
@@ -164,23 +180,49 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
 }
 
 StatusOr<Entry> TreeEditor::OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth) {
-  if (old_entry == nullptr || !old_entry->is_directory() || !entry.is_directory() ||
-      *old_entry->listing == *entry.listing) {
-    return entry;
-  }
-  // This recursion uses about 2 KiB of stack per level.
-  constexpr size_t kMaxOverlayDepth = 1024;
-  if (depth > kMaxOverlayDepth) {
-    return InvalidArgumentError("cannot overlay directory {}: it is deeper than {} levels",
-                                Quote(entry.name), kMaxOverlayDepth);
-  }
-  Entry merged = entry;
+  if (!IsDirectory(old_entry) || !entry.is_directory()) return entry;
+  Entry merged = *old_entry;
+  if (*old_entry->listing == *entry.listing) return merged;
+  ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, depth));
   const auto combine = [&](const Entry* old_child,
                            const Entry& child) -> StatusOr<std::optional<Entry>> {
     return OverlayEntry(old_child, child, depth + 1);
   };
   ZENITH_ASSIGN_OR_RETURN(merged.listing,
                           MergeListings(old_entry->listing, entry.listing, combine));
+  return merged;
+}
+
+StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base,
+                                       const Entry& entry, size_t depth) {
+  if (!IsDirectory(old_entry) || !entry.is_directory() || AreEntriesEqual(old_entry, base)) {
+    return entry;
+  }
+  ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, depth));
+  Entry merged = *old_entry;
+  const auto merge_attributes = [&](auto... members) {
+    ((merged.*members = entry.*members == base->*members ? merged.*members : entry.*members), ...);
+  };
+  if (IsDirectory(base)) merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid, &Entry::mtime);
+  std::vector<Entry> changes;
+  ZENITH_RETURN_IF_ERROR(
+      DiffTrees(reader_, base, &entry, [&](const TreePath& path, const Entry*, const Entry*) {
+        if (!path.empty()) changes.push_back({.name = path.front()});
+        return path.empty();
+      }));
+  const auto combine = [&](const Entry* old_child,
+                           const Entry& change) -> StatusOr<std::optional<Entry>> {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr child, reader_.LookUp(entry, change.name));
+    if (child == nullptr) return std::nullopt;
+    EntryPtr base_child;
+    if (base != nullptr) {
+      ZENITH_ASSIGN_OR_RETURN(base_child, reader_.LookUp(*base, change.name));
+    }
+    return MergeEntry(old_child, base_child.get(), *child, depth + 1);
+  };
+  ZENITH_ASSIGN_OR_RETURN(
+      merged.listing,
+      MergeListings(old_entry->listing, Listing::FromEntries(std::move(changes)), combine));
   return merged;
 }
 

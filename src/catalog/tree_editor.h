@@ -40,9 +40,14 @@ class TreeEditor {
 
   // Replaces whatever is at `path` by `entry`, whose name is ignored. Also copies subtrees.
   StatusOr<Entry> Put(const Entry& root, std::span<const std::string> path, const Entry& entry);
-  // Like Put, but where both sides have a directory, children that only the old one has stay.
-  // A directory of `entry` that meets an old symlink or file replaces it.
+  // Like Put, but where both sides have a directory, the old one keeps its attributes and the
+  // children that only it has. A directory of `entry` that meets an old symlink or file replaces
+  // it.
   StatusOr<Entry> Overlay(const Entry& root, std::span<const std::string> path, const Entry& entry);
+  // Applies to `path` the differences between `base`, which may be null, and `entry`. Where `root`
+  // differs from `base` in the same entry, `entry` wins.
+  StatusOr<Entry> Merge(const Entry& root, std::span<const std::string> path, const Entry* base,
+                        const Entry& entry);
   // Returns kFailedPrecondition if `path` does not exist. Removing the root empties it.
   StatusOr<Entry> Remove(const Entry& root, std::span<const std::string> path);
   // Removes the children `names` of the directory at `path` in one pass. Ignores absent names.
@@ -66,6 +71,8 @@ class TreeEditor {
   StatusOr<Entry> EditDirectory(const Entry* old_entry, EditIterator begin, EditIterator end,
                                 size_t depth);
   StatusOr<Entry> OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth);
+  StatusOr<Entry> MergeEntry(const Entry* old_entry, const Entry* base, const Entry& entry,
+                             size_t depth);
   StatusOr<ListingPtr> MergeListings(const ListingPtr& old_listing, const ListingPtr& changes,
                                      Combine combine);
 

@@ -33,7 +33,7 @@ void ApplyOverlay(Model& model, const TreePath& path, const Model& subtree) {
     const TreePath full_path = JoinPaths(path, relative_path);
     if (!entry.is_directory()) EraseSubtree(model, full_path);
     entry.name = full_path.back();
-    model[full_path] = entry;
+    if (!model[full_path].is_directory()) model[full_path] = entry;
   }
 }
 

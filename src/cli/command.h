@@ -24,6 +24,7 @@ namespace zenith {
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitUsage = 2;
 inline constexpr int kExitUnconfirmed = 3;  // Committed, but not yet confirmed by the replicas.
+inline constexpr int kExitConflict = 4;     // A concurrent change prevented the commit.
 
 inline constexpr char kConfigOptionHelp[] = "TOML file of options; the command line overrides it";
 

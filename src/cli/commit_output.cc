@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "catalog/revision_index.h"
+#include "cli/record_output.h"
 
 namespace zenith {
 
@@ -26,6 +27,17 @@ Option& AddCommitOptions(Command& command, CommitOptions& options,
       "How long to wait for the replicas (default: 30s plus the duration of the upload)");
   command.AddFlag("--json", options.json, "Print the result as JSON");
   return key_option.SetValueName("FILE").SetRequired();
+}
+
+void AddReviewOptions(Command& command, ReviewOptions& options, std::string force_description) {
+  command.AddFlag("-f,--force", options.guard.force, std::move(force_description));
+  const auto parse_message = [](const std::string& text) -> StatusOr<std::string> {
+    if (text.size() <= kMaxRevisionMessageBytes) return text;
+    return InvalidArgumentError("the message has {} bytes; the limit is {}", text.size(),
+                                kMaxRevisionMessageBytes);
+  };
+  command.AddParsedOption("-m,--message", "TEXT", options.message, parse_message,
+                          "A message for `zenith log` to show");
 }
 
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
@@ -70,6 +82,43 @@ int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, b
 StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json) {
   ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, client.Commit(std::move(operations)));
   return PrintCommitResult(reply, client.publish_id(), json);
+}
+
+StatusOr<int> ReviewCommitAndPrint(OriginClient& client, std::vector<Operation> operations,
+                                   const CommitOptions& options, const ReviewOptions& review) {
+  const bool is_dry_run = options.client.dry_run;
+  DraftStore draft(client);
+  ChangeSummary summary;
+  ZENITH_ASSIGN_OR_RETURN(
+      const CommitReply reply,
+      ReviewAndCommit(draft, std::move(operations), {}, review, is_dry_run ? &summary : nullptr));
+  if (is_dry_run && !options.json) PrintChangeSummary(summary, /*lists_paths=*/true);
+  return PrintCommitResult(reply, client.publish_id(), options.json,
+                           is_dry_run ? DescribeChangeSummary(summary) : nlohmann::json::object());
+}
+
+void PrintChangeSummary(const ChangeSummary& summary, bool lists_paths) {
+  fmt::print("{} added, {} modified, {} removed\n", summary.added_count, summary.modified_count,
+             summary.removed_count);
+  if (!lists_paths) return;
+  const auto print_paths = [](char letter, const PathSample& sample) {
+    const std::vector<std::string> paths = sample.GetKeptPaths();
+    for (const std::string& path : paths) fmt::print("{} {}\n", letter, QuoteIfNeeded(path));
+    if (sample.GetCount() == paths.size()) return;
+    fmt::print("{} ... and {} more\n", letter, sample.GetCount() - paths.size());
+  };
+  print_paths('A', summary.added_paths);
+  print_paths('M', summary.modified_paths);
+  print_paths('D', summary.removed_paths);
+}
+
+nlohmann::json DescribeChangeSummary(const ChangeSummary& summary) {
+  return {{"added", summary.added_count},
+          {"modified", summary.modified_count},
+          {"removed", summary.removed_count},
+          {"added_paths", summary.added_paths.GetKeptPaths()},
+          {"modified_paths", summary.modified_paths.GetKeptPaths()},
+          {"removed_paths", summary.removed_paths.GetKeptPaths()}};
 }
 
 }  // namespace zenith

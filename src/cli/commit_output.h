@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "cli/command.h"
 #include "publish/origin_client.h"
+#include "publish/review/reviewed_commit.h"
 
 namespace zenith {
 
@@ -21,6 +22,9 @@ struct CommitOptions {
 // --confirm-timeout and --json. Returns the option --key.
 Option& AddCommitOptions(Command& command, CommitOptions& options,
                          const std::string& key_description = "Private key of a publisher");
+
+// Adds --force and --message, for a command that changes the tree.
+void AddReviewOptions(Command& command, ReviewOptions& options, std::string force_description);
 
 // Loads the key and begins a session that will write `paths`.
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
@@ -37,5 +41,14 @@ int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, b
 
 // Commits `operations`, which need no upload, prints the result and returns the exit code.
 StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json);
+
+// Like CommitAndPrint, through ReviewAndCommit. A dry run also prints the ChangeSummary.
+StatusOr<int> ReviewCommitAndPrint(OriginClient& client, std::vector<Operation> operations,
+                                   const CommitOptions& options, const ReviewOptions& review);
+
+// Prints the counts and, with `lists_paths`, one line for each top-level path.
+void PrintChangeSummary(const ChangeSummary& summary, bool lists_paths);
+// Returns an object with the members "added", "modified" and "removed", and "..._paths" for each.
+nlohmann::json DescribeChangeSummary(const ChangeSummary& summary);
 
 }  // namespace zenith

@@ -10,21 +10,22 @@ struct CopyOptions {
   std::string source;
   std::string destination;
   std::string revision;
-  bool force = false;
+  ReviewOptions review;
   bool recursive = false;  // Accepted for those who type it by habit.
 };
 
-StatusOr<int> RunCopy(const CopyOptions& options) {
+StatusOr<int> RunCopy(CopyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath source, ParseTreePath(options.source));
-  ZENITH_ASSIGN_OR_RETURN(const TreePath destination, ParseTreePath(options.destination));
+  ZENITH_ASSIGN_OR_RETURN(const TreePath destination,
+                          options.review.guard.ParseTargetPath(options.destination));
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {destination}));
   std::optional<uint64_t> revision;
   if (!options.revision.empty()) {
     ZENITH_ASSIGN_OR_RETURN(revision, ResolveRevisionName(*origin, options.revision));
   }
-  return CommitAndPrint(*origin,
-                        {Operation::MakeCopy(source, destination, revision, options.force)},
-                        options.commit.json);
+  return ReviewCommitAndPrint(
+      *origin, {Operation::MakeCopy(source, destination, revision, options.review.guard.force)},
+      options.commit, options.review);
 }
 
 const CommandRegistration kRegistration(
@@ -36,7 +37,7 @@ const CommandRegistration kRegistration(
           .SetRequired();
       command.AddOption("--revision", options->revision, "Take SOURCE from this revision or tag")
           .SetValueName("REVISION");
-      command.AddFlag("-f,--force", options->force, "Replace DESTINATION if it exists");
+      AddReviewOptions(command, options->review, "Replace DESTINATION if it exists");
       command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample(
           "zenith cp http://origin:8000 /nightly/monday /releases/2.0 --key publisher.key");

@@ -24,12 +24,18 @@ Status PrintRevision(const RevisionRecord& record, const std::vector<std::string
                               {"publisher", record.publisher},
                               {"publish_id", record.publish_id},
                               {"description", record.description},
+                              {"message", record.message},
                               {"root", record.root.hash.ToHex()},
                               {"tags", tags}});
   }
-  return printer.PrintLine(EscapeControlCharacters(
+  ZENITH_RETURN_IF_ERROR(printer.PrintLine(EscapeControlCharacters(
       fmt::format("{:<6} {}  {}  {}{}", record.revision, time, record.publisher, record.description,
-                  tags.empty() ? "" : fmt::format("  (tag: {})", fmt::join(tags, ", ")))));
+                  tags.empty() ? "" : fmt::format("  (tag: {})", fmt::join(tags, ", "))))));
+  if (record.message.empty()) return OkStatus();
+  for (const std::string_view line : SplitText(record.message, '\n')) {
+    ZENITH_RETURN_IF_ERROR(printer.PrintLine("       " + EscapeControlCharacters(line)));
+  }
+  return OkStatus();
 }
 
 Status RunLog(const LogOptions& options) {

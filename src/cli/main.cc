@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "catalog/tree_conflicts.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 
@@ -81,7 +82,7 @@ class CommandLineParser {
     }
     if (exit_code.ok()) return *exit_code;
     fmt::print(stderr, "{}: {}\n", name, EscapeControlCharacters(GetMessage(exit_code.status())));
-    return kExitFailure;
+    return IsConflict(exit_code.status()) ? kExitConflict : kExitFailure;
   }
 
  private:

@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <memory>
 
 #include "cli/commit_output.h"
@@ -9,29 +8,23 @@ namespace {
 struct RemoveOptions {
   CommitOptions commit;
   std::vector<std::string> paths;
-  bool force = false;
+  ReviewOptions review;
   bool recursive = false;  // Accepted for those who type it by habit.
 };
 
-StatusOr<int> RunRemove(const RemoveOptions& options) {
+StatusOr<int> RunRemove(RemoveOptions& options) {
   std::vector<TreePath> paths;
   for (const std::string& text : options.paths) {
-    ZENITH_ASSIGN_OR_RETURN(paths.emplace_back(), ParseTreePath(text));
-    if (paths.back().empty() && !options.force) {
-      return InvalidArgumentError("path {} is the whole tree; use --force to empty it",
-                                  Quote(text));
-    }
+    ZENITH_ASSIGN_OR_RETURN(paths.emplace_back(),
+                            options.review.guard.ParseTargetPath(text.empty() ? "/" : text));
   }
   // A path that is repeated, or lies below another, no longer exists when it is removed.
-  std::ranges::sort(paths);
   std::vector<Operation> operations;
-  for (const TreePath& path : paths) {
-    if (operations.empty() || !HasPathPrefix(path, operations.back().path)) {
-      operations.push_back(Operation::MakeRemove(path));
-    }
+  for (TreePath& path : SelectOutermostPaths(paths)) {
+    operations.push_back(Operation::MakeRemove(std::move(path)));
   }
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
-  return CommitAndPrint(*origin, std::move(operations), options.commit.json);
+  return ReviewCommitAndPrint(*origin, std::move(operations), options.commit, options.review);
 }
 
 const CommandRegistration kRegistration(
@@ -39,7 +32,8 @@ const CommandRegistration kRegistration(
       auto options = std::make_shared<RemoveOptions>();
       AddCommitOptions(command, options->commit);
       command.AddOption("PATH", options->paths, "Paths in the repository").SetRequired();
-      command.AddFlag("-f,--force", options->force, "Allow / as a path");
+      AddReviewOptions(command, options->review,
+                       "Allow /, and a trailing slash on a directory with several subdirectories");
       command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample("zenith rm http://origin:8000 /nightly/monday --key publisher.key");
       command.SetActionWithExitCode([options] { return RunRemove(*options); });

@@ -7,17 +7,21 @@ namespace {
 
 struct RollbackOptions {
   CommitOptions commit;
+  ReviewOptions review;
   std::string revision;
   std::string path = "/";
 };
 
-StatusOr<int> RunRollback(const RollbackOptions& options) {
+StatusOr<int> RunRollback(RollbackOptions& options) {
   if (options.path.empty()) return InvalidArgumentError("--path is empty; the whole tree is /");
-  ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(options.path));
+  LossGuardOptions& guard = options.review.guard;
+  ZENITH_ASSIGN_OR_RETURN(const TreePath path, guard.ParseTargetPath(options.path));
+  guard.rolls_back_to_tag = !ParseUint64(options.revision);
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, ResolveRevisionName(*origin, options.revision));
-  return CommitAndPrint(*origin, {Operation::MakeCopy(path, path, revision, /*overwrite=*/true)},
-                        options.commit.json);
+  return ReviewCommitAndPrint(*origin,
+                              {Operation::MakeCopy(path, path, revision, /*overwrite=*/true)},
+                              options.commit, options.review);
 }
 
 const CommandRegistration kRegistration(
@@ -26,6 +30,7 @@ const CommandRegistration kRegistration(
       AddCommitOptions(command, options->commit);
       command.AddOption("REVISION", options->revision, "Revision number or tag").SetRequired();
       command.AddOption("--path", options->path, "Restore only this path").SetValueName("PATH");
+      AddReviewOptions(command, options->review, "Roll back even if that erases later releases");
       command.AddExample("zenith rollback http://origin:8000 41 --key publisher.key");
       command.AddExample(
           "zenith rollback http://origin:8000 stable --path /gcc --key publisher.key");

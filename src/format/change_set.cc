@@ -32,6 +32,7 @@ void WriteOperation(ByteWriter& writer, const Operation& operation) {
     writer.WriteVarint(operation.revision ? 1 : 0);
     if (operation.revision) writer.WriteVarint(*operation.revision);
   }
+  if (operation.type == Type::kSetMessage) writer.WriteString(operation.message);
   if (operation.type == Type::kSetKeyList) writer.WriteString(operation.key_list);
   if (operation.type == Type::kExpireRevisions) {
     writer.WriteVarint(operation.expired_revisions.size());
@@ -40,7 +41,7 @@ void WriteOperation(ByteWriter& writer, const Operation& operation) {
 }
 
 Operation ReadOperation(ByteReader& reader) {
-  Operation operation = MakeOperation(ReadEnum(reader, Type::kExpireRevisions));
+  Operation operation = MakeOperation(ReadEnum(reader, Type::kSetMessage));
   if (operation.EditsTree()) operation.path = ReadTreePath(reader);
   if (operation.AddsContent()) operation.root_catalog = ReadObjectRef(reader);
   if (operation.type == Type::kCopy) operation.source_path = ReadTreePath(reader);
@@ -48,6 +49,9 @@ Operation ReadOperation(ByteReader& reader) {
   if (HasRevisionFields(operation.type)) {
     operation.overwrite = ReadBool(reader);
     if (ReadBool(reader)) operation.revision = reader.ReadVarint();
+  }
+  if (operation.type == Type::kSetMessage) {
+    operation.message = reader.ReadString(kMaxRevisionMessageBytes);
   }
   if (operation.type == Type::kSetKeyList) operation.key_list = reader.ReadString(kMaxKeyListBytes);
   if (operation.type == Type::kExpireRevisions) {
@@ -66,6 +70,8 @@ std::string DescribeOperation(const Operation& operation) {
       return "publish " + path;
     case Type::kOverlay:
       return "overlay " + path;
+    case Type::kMerge:
+      return "transaction " + path;
     case Type::kRemove:
       return "remove " + path;
     case Type::kCopy:
@@ -82,6 +88,8 @@ std::string DescribeOperation(const Operation& operation) {
       return "change keys";
     case Type::kExpireRevisions:
       return fmt::format("expire {} revisions", operation.expired_revisions.size());
+    case Type::kSetMessage:
+      break;
   }
   return "";
 }
@@ -97,6 +105,12 @@ Operation Operation::MakePut(TreePath path, const ObjectRef& root_catalog) {
 Operation Operation::MakeOverlay(TreePath path, const ObjectRef& root_catalog) {
   Operation operation = MakePut(std::move(path), root_catalog);
   operation.type = Type::kOverlay;
+  return operation;
+}
+
+Operation Operation::MakeMerge(TreePath path, const ObjectRef& root_catalog) {
+  Operation operation = MakePut(std::move(path), root_catalog);
+  operation.type = Type::kMerge;
   return operation;
 }
 
@@ -139,10 +153,17 @@ Operation Operation::MakeExpireRevisions(std::vector<uint64_t> revisions) {
   return operation;
 }
 
+Operation Operation::MakeSetMessage(std::string message) {
+  Operation operation = MakeOperation(Type::kSetMessage);
+  operation.message = std::move(message);
+  return operation;
+}
+
 std::string DescribeChangeSet(const ChangeSet& change_set) {
   constexpr std::string_view kEllipsis = "...";
   std::string description;
   for (const Operation& operation : change_set.operations) {
+    if (operation.type == Type::kSetMessage) continue;
     if (!description.empty()) description += "; ";
     description += DescribeOperation(operation);
     if (description.size() > kMaxDescriptionBytes) {

@@ -15,6 +15,7 @@
 namespace zenith {
 
 inline constexpr size_t kMaxOperationCount = 4096;
+inline constexpr size_t kMaxRevisionMessageBytes = kMaxSymlinkTargetBytes;
 
 // One step of a change set.
 struct Operation {
@@ -22,7 +23,7 @@ struct Operation {
     // Replaces `path` with the single entry of `root_catalog`, whose name is
     // ignored. Creates missing parent directories.
     kPut = 1,
-    // Like kPut, but merges directories into the existing ones.
+    // Like kPut, but merges directories into the existing ones, which keep their attributes.
     kOverlay = 2,
     // Removes `path`, which must exist.
     kRemove = 3,
@@ -38,10 +39,15 @@ struct Operation {
     // Drops `expired_revisions` from the revision index, except for those that
     // are tagged or current.
     kExpireRevisions = 8,
+    // Applies to `path` the differences between its state in the base revision and `root_catalog`.
+    kMerge = 9,
+    // Records `message` in the revision log.
+    kSetMessage = 10,
   };
 
   static Operation MakePut(TreePath path, const ObjectRef& root_catalog);
   static Operation MakeOverlay(TreePath path, const ObjectRef& root_catalog);
+  static Operation MakeMerge(TreePath path, const ObjectRef& root_catalog);
   static Operation MakeRemove(TreePath path);
   static Operation MakeCopy(TreePath source_path, TreePath path, std::optional<uint64_t> revision,
                             bool overwrite);
@@ -49,11 +55,12 @@ struct Operation {
   static Operation MakeRemoveTag(std::string tag);
   static Operation MakeSetKeyList(std::string key_list);
   static Operation MakeExpireRevisions(std::vector<uint64_t> revisions);
+  static Operation MakeSetMessage(std::string message);
 
   // True for the operations that write `path`.
-  bool EditsTree() const { return type <= Type::kCopy; }
+  bool EditsTree() const { return type <= Type::kCopy || type == Type::kMerge; }
   // True for the operations that have a `root_catalog`.
-  bool AddsContent() const { return type <= Type::kOverlay; }
+  bool AddsContent() const { return type <= Type::kOverlay || type == Type::kMerge; }
 
   bool operator==(const Operation&) const = default;
 
@@ -67,6 +74,7 @@ struct Operation {
   bool overwrite = true;
   std::string key_list;
   std::vector<uint64_t> expired_revisions;
+  std::string message;  // Without NUL.
 };
 
 // Operations that become one revision, in order, all or none.
@@ -74,7 +82,7 @@ struct ChangeSet {
   bool operator==(const ChangeSet&) const = default;
 
   // The revision that the publisher started from. The origin refuses the change
-  // set if a later revision changed a path that overlaps one written here.
+  // set if a later revision changed an entry that is written here.
   uint64_t base_revision = 0;
   std::vector<Operation> operations;
 };

@@ -57,6 +57,11 @@ Entry MakeSymlinkEntry(std::string name, std::string target, Timestamp mtime) {
           .symlink_target = std::move(target)};
 }
 
+std::string_view GetTypeName(const Entry& entry) {
+  if (entry.is_directory()) return "directory";
+  return entry.is_symlink() ? "symlink" : "file";
+}
+
 SubtreeCounts GetSubtreeCounts(const Entry& entry) {
   SubtreeCounts counts{.entry_count = 1, .byte_count = entry.is_file() ? entry.size : 0};
   if (entry.is_directory()) counts += entry.listing->counts();

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "format/block.h"
@@ -120,6 +121,15 @@ class Listing {
 // Returns an empty directory with mode 0755, owned by root.
 Entry MakeDirectoryEntry(std::string name, Timestamp mtime = {});
 Entry MakeSymlinkEntry(std::string name, std::string target, Timestamp mtime = {});
+
+// These two accept null, which stands for an absent entry.
+inline bool IsDirectory(const Entry* entry) { return entry != nullptr && entry->is_directory(); }
+inline bool AreEntriesEqual(const Entry* left, const Entry* right) {
+  return left == right || (left != nullptr && right != nullptr && *left == *right);
+}
+
+// Returns "file", "directory" or "symlink".
+std::string_view GetTypeName(const Entry& entry);
 
 // Returns the totals of `entry` itself and everything below it.
 SubtreeCounts GetSubtreeCounts(const Entry& entry);

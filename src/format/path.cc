@@ -39,4 +39,20 @@ bool HasPathPrefix(std::span<const std::string> path, std::span<const std::strin
   return prefix.size() <= path.size() && std::equal(prefix.begin(), prefix.end(), path.begin());
 }
 
+TreePath JoinTreePaths(TreePath prefix, std::span<const std::string> suffix) {
+  prefix.insert(prefix.end(), suffix.begin(), suffix.end());
+  return prefix;
+}
+
+std::vector<TreePath> SelectOutermostPaths(std::vector<TreePath> paths) {
+  std::ranges::sort(paths);
+  std::vector<TreePath> outermost;
+  for (TreePath& path : paths) {
+    if (outermost.empty() || !HasPathPrefix(path, outermost.back())) {
+      outermost.push_back(std::move(path));
+    }
+  }
+  return outermost;
+}
+
 }  // namespace zenith

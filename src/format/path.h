@@ -32,4 +32,9 @@ std::string FormatTreePath(std::span<const std::string> path);
 // True if `path` is `prefix` or lies below it.
 bool HasPathPrefix(std::span<const std::string> path, std::span<const std::string> prefix);
 
+TreePath JoinTreePaths(TreePath prefix, std::span<const std::string> suffix);
+
+// Returns, sorted and without repetitions, those of `paths` that lie below none of the others.
+std::vector<TreePath> SelectOutermostPaths(std::vector<TreePath> paths);
+
 }  // namespace zenith

@@ -1,7 +1,6 @@
-// What the origin remembers of earlier commits, to recognize retries and overlapping changes.
+// What the origin remembers of earlier commits, to recognize retries and conflicting changes.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,8 +9,8 @@
 
 #include "base/lru_cache.h"
 #include "catalog/revision_index.h"
-#include "format/change_set.h"
 #include "format/manifest.h"
+#include "format/publish_messages.h"
 
 namespace zenith {
 
@@ -31,34 +30,26 @@ class CommitHistory {
   // Loads the revision index of `manifest`, unless that is the last commit added.
   Status Synchronize(const Manifest& manifest);
 
-  void AddCommit(const RevisionRecord& record, const ChangeSet& change_set, bool tree_changed);
+  void AddCommit(const RevisionRecord& record, bool tree_changed);
 
   std::optional<AppliedPublish> FindPublish(const std::string& publisher,
                                             const std::string& publish_id);
 
-  // Returns kAborted if a revision after the base of `change_set`, up to that of `manifest`, wrote
-  // a path at, above or below one that `change_set` writes.
-  Status CheckForOverlap(const ChangeSet& change_set, const Manifest& manifest) const;
+  // Returns the root catalog that `change_set` is compared with to find conflicts, or kAborted if
+  // its base revision is unknown. `head` is the current manifest.
+  StatusOr<ObjectRef> FindBaseRoot(const ChangeSet& change_set, const Manifest& head);
 
  private:
-  static constexpr uint64_t kMaxPublishCount = 200'000;
-  static constexpr size_t kMaxRecentPathCount = 100'000;
-
   // By publisher and publish id.
   using PublishCache = LruCache<std::pair<std::string, std::string>, AppliedPublish>;
-
-  struct RecentCommit {
-    uint64_t revision = 0;
-    std::vector<TreePath> paths;
-  };
-
-  // For a base revision that precedes recent_commits_, whose paths are not known.
-  Status CompareWithBaseTree(const ChangeSet& change_set, const Manifest& manifest) const;
+  // By revision. It includes expired ones, which the sessions that began at them have leased.
+  using RootCache = LruCache<uint64_t, ObjectRef>;
 
   const TreeReader& reader_;
-  std::unique_ptr<PublishCache> publishes_ = std::make_unique<PublishCache>(kMaxPublishCount);
-  std::deque<RecentCommit> recent_commits_;  // Consecutive, up to the current revision.
-  size_t recent_path_count_ = 0;
+  std::unique_ptr<PublishCache> publishes_ =
+      std::make_unique<PublishCache>(kRememberedPublishIdCount);
+  std::unique_ptr<RootCache> roots_ = std::make_unique<RootCache>(kRememberedPublishIdCount);
+  std::optional<uint64_t> last_revision_;
 };
 
 }  // namespace zenith

@@ -62,7 +62,7 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
                        /*already_applied=*/true};
   }
   ZENITH_RETURN_IF_ERROR(AuthorizeChangeSet(principal, request.change_set));
-  ZENITH_RETURN_IF_ERROR(history_.CheckForOverlap(request.change_set, head->manifest));
+  ZENITH_RETURN_IF_ERROR(history_.FindBaseRoot(request.change_set, head->manifest).status());
   return std::nullopt;
 }
 
@@ -72,12 +72,14 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
       "zenith_origin_commit_seconds", "Time to build, sign and store a revision.");
   const MonotonicTime start_time = GetMonotonicTime();
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef base_root,
+                          history_.FindBaseRoot(request.change_set, head->manifest));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, replication_.get()->AllocateRevision());
   ZENITH_ASSIGN_OR_RETURN(
       RevisionDraft draft,
       BuildRevision(std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
                     {request.change_set, principal, request.publish_id, revision, GetUnixSeconds(),
-                     request.dry_run}));
+                     request.dry_run, base_root}));
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey signing_key, signing_keys_.SelectKey(draft.key_list));
   const bool tree_changed = draft.manifest.root != head->manifest.root;
   if (request.dry_run) {
@@ -96,7 +98,7 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   if (absl::IsNotFound(status)) return status;
   if (!status.ok()) return Status(StatusCode::kUnknown, status.message());
 
-  history_.AddCommit(draft.record, request.change_set, tree_changed);
+  history_.AddCommit(draft.record, tree_changed);
   commit_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));
   LogInfo("committed revision {} for {}: {}", revision, Quote(principal.name),
           Quote(draft.record.description));

@@ -29,10 +29,10 @@ struct RevisionRequest {
   int64_t publish_unix_seconds = 0;
   // The content of a dry run was never uploaded, so an empty directory stands in for it.
   bool dry_run = false;
+  ObjectRef base_root;  // The root catalog of change_set.base_revision.
 };
 
-// Writes nothing, so a refused change leaves no trace. The cost follows
-// the depth of the changed paths, except that an overlay also visits the directories it merges.
+// Writes nothing, so a refused change leaves no trace.
 StatusOr<RevisionDraft> BuildRevision(const ObjectLoader& loader,
                                       const std::shared_ptr<CatalogCache>& cache,
                                       const RepositoryHead& head, const RevisionRequest& request);

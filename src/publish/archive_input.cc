@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "base/text.h"
 
@@ -62,6 +63,9 @@ Status ArchiveInput::MakeDecompressionError() const {
 }
 
 StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
+  if (unread_size_ > 0) {
+    return std::string_view(window_).substr(window_.size() - std::exchange(unread_size_, 0));
+  }
   const void* data = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;
@@ -78,6 +82,18 @@ StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
   const std::string_view bytes(static_cast<const char*>(data), size);
   window_ += bytes;
   return bytes;
+}
+
+StatusOr<std::string_view> ArchiveInput::PeekBytes(uint64_t offset, uint64_t size) {
+  while (window_offset_ + window_.size() < offset + size) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string_view bytes, ReadNextBytes());
+    if (bytes.empty()) return bytes;
+  }
+  return GetRecentBytes(offset, offset + size);
+}
+
+void ArchiveInput::ReleaseBytesBefore(uint64_t offset) {
+  released_offset_ = offset - std::min(offset, kTarRecordBytes);
 }
 
 std::string_view ArchiveInput::GetRecentBytes(uint64_t begin_offset, uint64_t end_offset) const {

@@ -14,6 +14,10 @@ struct gzFile_s;
 
 namespace zenith {
 
+inline constexpr uint64_t kTarBlockBytes = 512;
+// The unit in which tar programs write by default.
+inline constexpr uint64_t kTarRecordBytes = 20 * kTarBlockBytes;
+
 // The decompressed bytes of an archive. The most recent ones stay accessible by offset, because
 // libarchive's tar reader does not expose the text of a pax header. Not thread-safe.
 class ArchiveInput {
@@ -23,8 +27,13 @@ class ArchiveInput {
 
   // Returns the next bytes, valid until the next call, or none at the end.
   StatusOr<std::string_view> ReadNextBytes();
-  // Allows the bytes before `offset` to be discarded.
-  void ReleaseBytesBefore(uint64_t offset) { released_offset_ = offset; }
+  // Returns the `size` bytes at `offset`, which must not be released, or none at the end. They are
+  // valid until the next call that is not const.
+  StatusOr<std::string_view> PeekBytes(uint64_t offset, uint64_t size);
+  // Makes ReadNextBytes continue at `offset`, which was just passed to PeekBytes.
+  void SeekTo(uint64_t offset) { unread_size_ = window_offset_ + window_.size() - offset; }
+  // Allows the bytes more than kTarRecordBytes before `offset` to be discarded.
+  void ReleaseBytesBefore(uint64_t offset);
   // Returns the retained part of [begin_offset, end_offset): at least the last 4 MiB that were read
   // and not released.
   std::string_view GetRecentBytes(uint64_t begin_offset, uint64_t end_offset) const;
@@ -42,6 +51,7 @@ class ArchiveInput {
   std::string window_;
   uint64_t window_offset_ = 0;
   uint64_t released_offset_ = 0;
+  uint64_t unread_size_ = 0;  // At the end of window_.
 };
 
 // The error for input that cannot be decoded. `cause` is a library's message, and may be null.

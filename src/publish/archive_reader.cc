@@ -9,12 +9,11 @@
 
 #include "base/text.h"
 #include "format/path.h"
-#include "publish/source.h"
+#include "publish/archive_trailer.h"
 
 namespace zenith {
 namespace {
 
-constexpr int64_t kTarRecordBytes = 512;
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 std::string_view ToView(const char* text) { return text == nullptr ? "" : text; }
@@ -47,6 +46,34 @@ StatusOr<Timestamp> ReadPaxMtime(std::string_view header_bytes) {
   return Timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
 
+// With an ACL, the group bits of a mode are its mask. libarchive puts the owning group's entry
+// there.
+uint32_t GetPermissions(archive_entry* header) {
+  uint32_t mode = archive_entry_perm(header) & ALLPERMS;
+  if (archive_entry_acl_reset(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS) == 0) return mode;
+  int type = 0;
+  int permissions = 0;
+  int tag = 0;
+  int id = 0;
+  const char* name = nullptr;
+  while (archive_entry_acl_next(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS, &type, &permissions, &tag,
+                                &id, &name) == ARCHIVE_OK) {
+    if (tag == ARCHIVE_ENTRY_ACL_MASK) mode = (mode & ~S_IRWXG) | ((permissions << 3) & S_IRWXG);
+  }
+  return mode;
+}
+
+bool HasSignificantAttributes(archive_entry* header) {
+  archive_entry_xattr_reset(header);
+  const char* name = nullptr;
+  const void* value = nullptr;
+  size_t size = 0;
+  while (archive_entry_xattr_next(header, &name, &value, &size) == ARCHIVE_OK) {
+    if (IsSignificantAttribute(ToView(name))) return true;
+  }
+  return archive_entry_acl_types(header) != 0;
+}
+
 StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view header_bytes) {
   ArchiveMember member;
   member.path = ToView(archive_entry_pathname(header));
@@ -69,7 +96,8 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
                                   Quote(member.path), entry.size, kMaxSymlinkTargetBytes);
     }
   } else {
-    return MakeUnsupportedTypeError(member.path, mode);
+    member.special_kind = GetSpecialKind(mode, archive_entry_rdev(header));
+    return member;
   }
   const int64_t uid = archive_entry_uid(header);
   const int64_t gid = archive_entry_gid(header);
@@ -79,7 +107,8 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
     return InvalidArgumentError("{} has size {}, uid {}, gid {} or mtime out of range",
                                 Quote(member.path), size, uid, gid);
   }
-  if (!entry.is_symlink()) entry.mode = mode & ALLPERMS;
+  if (!entry.is_symlink()) entry.mode = GetPermissions(header);
+  member.has_extended_attributes = HasSignificantAttributes(header);
   entry.uid = uid;
   entry.gid = gid;
   entry.mtime = {archive_entry_mtime(header), static_cast<uint32_t>(nanoseconds)};
@@ -97,21 +126,26 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
 }  // namespace
 
 ArchiveReader::ArchiveReader(std::unique_ptr<ArchiveInput> input)
-    : input_(std::move(input)), archive_(archive_read_new(), archive_read_free) {}
+    : input_(std::move(input)), archive_(nullptr, archive_read_free) {}
 
 StatusOr<std::unique_ptr<ArchiveReader>> ArchiveReader::Open(FileDescriptor input) {
   constexpr std::string_view kErrorContext = "expected a directory or a tar archive";
   auto archive_input = ArchiveInput::Open(std::move(input));
   if (!archive_input.ok()) return AddContext(archive_input.status(), kErrorContext);
   std::unique_ptr<ArchiveReader> reader(new ArchiveReader(*std::move(archive_input)));
-  archive* handle = reader->archive_.get();
-  archive_read_support_format_tar(handle);
-  // Reading past the end marker also reaches the checksum at the end of a compressed stream.
-  archive_read_set_format_option(handle, "tar", "read_concatenated_archives", "1");
-  if (archive_read_open(handle, reader.get(), nullptr, ReadInput, nullptr) != ARCHIVE_OK) {
-    return AddContext(reader->MakeArchiveError(), kErrorContext);
-  }
+  ZENITH_RETURN_IF_ERROR(AddContext(reader->OpenArchive(), kErrorContext));
   return reader;
+}
+
+Status ArchiveReader::OpenArchive() {
+  archive_.reset(archive_read_new());
+  archive_read_support_format_tar(archive_.get());
+  const int result = archive_read_open(archive_.get(), this, nullptr, ReadInput, nullptr);
+  return result == ARCHIVE_OK ? OkStatus() : MakeArchiveError();
+}
+
+uint64_t ArchiveReader::GetConsumedOffset() const {
+  return archive_offset_ + archive_filter_bytes(archive_.get(), 0);
 }
 
 ssize_t ArchiveReader::ReadInput(archive* /*handle*/, void* reader, const void** bytes) {
@@ -129,29 +163,33 @@ Status ArchiveReader::MakeArchiveError() const {
 }
 
 StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
-  archive* handle = archive_.get();
-  archive_entry* header = nullptr;
-  input_->ReleaseBytesBefore(archive_filter_bytes(handle, 0));
-  const int result = archive_read_next_header(handle, &header);
-  if (result == ARCHIVE_EOF && input_status_.ok()) {
+  while (true) {
+    archive* handle = archive_.get();
+    archive_entry* header = nullptr;
+    input_->ReleaseBytesBefore(GetConsumedOffset());
+    const int result = archive_read_next_header(handle, &header);
+    const uint64_t header_offset = archive_offset_ + archive_read_header_position(handle);
+    if (result == ARCHIVE_OK || (result == ARCHIVE_WARN && IsNameConversionWarning(handle))) {
+      return ConvertHeader(header, input_->GetRecentBytes(header_offset, GetConsumedOffset()));
+    }
+    if (result != ARCHIVE_EOF || !input_status_.ok()) return MakeArchiveError();
     // libarchive also reports a regular end if the input stops between two members.
-    if (archive_filter_bytes(handle, 0) - archive_read_header_position(handle) < kTarRecordBytes) {
+    if (GetConsumedOffset() - header_offset < kTarBlockBytes) {
       return InvalidArgumentError("the archive is truncated: it has no end-of-archive marker");
     }
-    return std::nullopt;
+    ZENITH_ASSIGN_OR_RETURN(const auto next_offset, FindAppendedArchive(*input_, header_offset));
+    if (!next_offset) return std::nullopt;
+    archive_offset_ = *next_offset;
+    input_->SeekTo(archive_offset_);
+    ZENITH_RETURN_IF_ERROR(OpenArchive());
   }
-  if (result != ARCHIVE_OK && (result != ARCHIVE_WARN || !IsNameConversionWarning(handle))) {
-    return MakeArchiveError();
-  }
-  return ConvertHeader(header, input_->GetRecentBytes(archive_read_header_position(handle),
-                                                      archive_filter_bytes(handle, 0)));
 }
 
 StatusOr<std::optional<ArchiveBlock>> ArchiveReader::ReadNextBlock() {
   const void* bytes = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;
-  input_->ReleaseBytesBefore(archive_filter_bytes(archive_.get(), 0));
+  input_->ReleaseBytesBefore(GetConsumedOffset());
   const int result = archive_read_data_block(archive_.get(), &bytes, &size, &offset);
   if (result == ARCHIVE_EOF) return std::nullopt;
   if (result != ARCHIVE_OK || offset < 0) return MakeArchiveError();

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "format/entry.h"
 #include "publish/archive_input.h"
+#include "publish/source.h"
 
 namespace zenith {
 
@@ -18,6 +19,8 @@ struct ArchiveMember {
   // If set, the member is another name for that path, and `entry` is unused.
   std::optional<std::string> hard_link_target;
   Entry entry;  // Attributes only.
+  SpecialKind special_kind = SpecialKind::kNone;
+  bool has_extended_attributes = false;  // Or an ACL.
 };
 
 // Data of a member. The gaps between blocks are zeros.
@@ -27,13 +30,14 @@ struct ArchiveBlock {
 };
 
 // Reads a tar stream of any dialect and compression that libarchive knows, and refuses one that is
-// truncated or fails its checksums. Concatenated archives read as one. Not thread-safe.
+// truncated or fails its checksums. Concatenated archives read as one, and other data after the
+// end marker is ignored. Not thread-safe.
 class ArchiveReader {
  public:
   // `input` may be a pipe.
   static StatusOr<std::unique_ptr<ArchiveReader>> Open(FileDescriptor input);
 
-  // Returns nullopt at the end. A device node, socket or FIFO is an error.
+  // Returns nullopt at the end.
   StatusOr<std::optional<ArchiveMember>> ReadNextMember();
   // Returns nullopt at the end of the current member. The bytes are valid until the next call.
   StatusOr<std::optional<ArchiveBlock>> ReadNextBlock();
@@ -43,9 +47,14 @@ class ArchiveReader {
 
   static ssize_t ReadInput(archive* handle, void* reader, const void** bytes);
   Status MakeArchiveError() const;
+  // Starts to read the archive at archive_offset_.
+  Status OpenArchive();
+  // Returns the offset in the input of the first byte that libarchive has not consumed.
+  uint64_t GetConsumedOffset() const;
 
   const std::unique_ptr<ArchiveInput> input_;
   std::unique_ptr<archive, int (*)(archive*)> archive_;
+  uint64_t archive_offset_ = 0;  // Where the current one of the concatenated archives starts.
   Status input_status_;
 };
 

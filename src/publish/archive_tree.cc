@@ -20,7 +20,10 @@ Status ArchiveTree::AddMember(const ArchiveMember& member, uint64_t content_loca
 
 Status ArchiveTree::InsertMember(const ArchiveMember& member, uint64_t content_location) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(member.path));
-  MemberRecord record{.entry = member.entry, .location = content_location};
+  MemberRecord record{.entry = member.entry,
+                      .location = content_location,
+                      .special_kind = member.special_kind,
+                      .has_extended_attributes = member.has_extended_attributes};
   if (member.hard_link_target) {
     ZENITH_ASSIGN_OR_RETURN(record, FindLinkTarget(*member.hard_link_target));
   }
@@ -40,8 +43,7 @@ Status ArchiveTree::InsertMember(const ArchiveMember& member, uint64_t content_l
     ZENITH_ASSIGN_OR_RETURN(const auto children, table_.ListRecords(previous->location, "", 1));
     if (!children.empty()) {
       return InvalidArgumentError("it is a {}, but an earlier member writes {} below it",
-                                  record.entry.is_symlink() ? "symlink" : "file",
-                                  Quote(children.front().entry.name));
+                                  GetTypeName(record.entry), Quote(children.front().entry.name));
     }
   }
   return table_.PutRecord(parent_id, record);
@@ -64,7 +66,7 @@ StatusOr<uint64_t> ArchiveTree::CreateDirectories(std::span<const std::string> p
     if (!record->entry.is_directory()) {
       return InvalidArgumentError("it would be written through {}, which is a {}",
                                   Quote(FormatTreePath(path.first(depth + 1)).substr(1)),
-                                  record->entry.is_symlink() ? "symlink" : "file");
+                                  GetTypeName(record->entry));
     }
     directory_id = record->location;
     recent_directories_.emplace_back(path[depth], directory_id);

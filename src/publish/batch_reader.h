@@ -4,6 +4,7 @@
 #include "publish/batch.h"
 #include "publish/origin_client.h"
 #include "publish/private_key_detector.h"
+#include "publish/publish_stats.h"
 
 namespace zenith {
 
@@ -12,11 +13,12 @@ namespace zenith {
 class BatchReader {
  public:
   BatchReader(OriginClient& origin, const TreeReader& base_reader,
-              const PrivateKeyDetector& key_detector, size_t chunk_bytes)
+              const PrivateKeyDetector& key_detector, size_t chunk_bytes, PublishStats& stats)
       : origin_(origin),
         base_reader_(base_reader),
         key_detector_(key_detector),
-        chunk_bytes_(chunk_bytes) {}
+        chunk_bytes_(chunk_bytes),
+        stats_(stats) {}
 
   // Fails if a file holds a private key. Blocks until the preceding segment of a split file is
   // hashed, so calls must start in the order of the batches.
@@ -36,6 +38,7 @@ class BatchReader {
   const TreeReader& base_reader_;
   const PrivateKeyDetector& key_detector_;
   const size_t chunk_bytes_;
+  PublishStats& stats_;
 };
 
 }  // namespace zenith

@@ -3,9 +3,11 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <filesystem>
@@ -73,6 +75,14 @@ void WaitForNextFileTime(const Timestamp& ctime) {
   }
 }
 
+bool HasSignificantAttributes(const FileDescriptor& file) {
+  std::array<char, 256> names;
+  const ssize_t size = flistxattr(file.get(), names.data(), names.size());
+  if (size <= 0) return size < 0 && errno == ERANGE;
+  return std::ranges::any_of(SplitText({names.data(), static_cast<size_t>(size)}, '\0'),
+                             IsSignificantAttribute);
+}
+
 class DirectoryFileContent : public FileContent {
  public:
   DirectoryFileContent(std::shared_ptr<const OpenDirectory> directory, std::string name,
@@ -85,6 +95,7 @@ class DirectoryFileContent : public FileContent {
     const FileDescriptor file(openat(directory_->descriptor.get(), name_.c_str(),
                                      O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     if (!file.is_valid()) return directory_->MakeChildError("open", name_);
+    if (offset == 0) has_extended_attributes_ = HasSignificantAttributes(file);
     while (!buffer.empty()) {
       const ssize_t byte_count =
           pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
@@ -101,12 +112,14 @@ class DirectoryFileContent : public FileContent {
     return OkStatus();
   }
 
+  bool HasExtendedAttributes() const override { return has_extended_attributes_; }
   std::string GetPath() const override { return directory_->GetChildPath(name_); }
 
  private:
   const std::shared_ptr<const OpenDirectory> directory_;
   const std::string name_;
   const FileVersion version_;
+  mutable std::atomic<bool> has_extended_attributes_ = false;
 };
 
 // Returns the names in descending order, so that the next one is at the back.
@@ -152,23 +165,28 @@ class FileSource : public Source {
   explicit FileSource(SourceItem item) : item_(std::move(item)) {}
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
-    return std::exchange(item_, std::nullopt);
+    if (std::exchange(has_started_, true)) return std::nullopt;
+    return item_;
   }
+  void SkipDirectory() override {}
+  void Rewind() override { has_started_ = false; }
 
  private:
-  std::optional<SourceItem> item_;
+  const SourceItem item_;
+  bool has_started_ = false;
 };
 
 class DirectorySource : public Source {
  public:
   DirectorySource(FileDescriptor root, std::string path)
-      : unvisited_root_(
+      : root_(
             std::make_shared<OpenDirectory>(OpenDirectory{{}, std::move(path), std::move(root)})) {}
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
-    if (unvisited_root_ != nullptr) return EnterDirectory(std::exchange(unvisited_root_, nullptr));
+    if (!std::exchange(has_started_, true)) return EnterRoot();
     if (levels_.empty()) return std::nullopt;
     Level& level = levels_.back();
+    ZENITH_RETURN_IF_ERROR(level.status);
     if (level.remaining_names.empty()) {
       levels_.pop_back();
       return SourceItem{.ends_directory = true};
@@ -178,20 +196,37 @@ class DirectorySource : public Source {
     return ReadChild(level.directory, name);
   }
 
+  void SkipDirectory() override { levels_.pop_back(); }
+
+  void Rewind() override {
+    levels_.clear();
+    has_started_ = false;
+  }
+
  private:
   struct Level {
     std::shared_ptr<const OpenDirectory> directory;
     std::vector<std::string> remaining_names;
+    Status status;  // Of opening and listing it, which is no error if the directory is skipped.
   };
 
-  StatusOr<SourceItem> EnterDirectory(const std::shared_ptr<const OpenDirectory>& directory) {
+  StatusOr<SourceItem> EnterRoot() {
     struct stat attributes {};
-    if (fstat(directory->descriptor.get(), &attributes) != 0) {
-      return directory->MakeChildError("stat", "");
+    const int descriptor = root_->descriptor.get();
+    if (fstat(descriptor, &attributes) != 0 || lseek(descriptor, 0, SEEK_SET) != 0) {
+      return root_->MakeChildError("list", "");
     }
-    ZENITH_ASSIGN_OR_RETURN(std::vector<std::string> names, ListNamesDescending(*directory));
-    levels_.push_back({directory, std::move(names)});
-    return MakeItem(directory->name, EntryType::kDirectory, attributes);
+    return EnterDirectory(root_, attributes);
+  }
+
+  SourceItem EnterDirectory(const std::shared_ptr<const OpenDirectory>& directory,
+                            const struct stat& attributes) {
+    StatusOr<std::vector<std::string>> names = ListNamesDescending(*directory);
+    levels_.push_back({directory, {}, names.status()});
+    if (names.ok()) levels_.back().remaining_names = *std::move(names);
+    SourceItem item = MakeItem(directory->name, EntryType::kDirectory, attributes);
+    item.has_extended_attributes = HasSignificantAttributes(directory->descriptor);
+    return item;
   }
 
   StatusOr<SourceItem> ReadChild(const std::shared_ptr<const OpenDirectory>& parent,
@@ -205,12 +240,17 @@ class DirectorySource : public Source {
     if (S_ISDIR(attributes.st_mode)) {
       FileDescriptor child(
           openat(parent_descriptor, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-      if (!child.is_valid()) return parent->MakeChildError("open", name);
+      if (!child.is_valid()) {
+        levels_.push_back({.status = parent->MakeChildError("open", name)});
+        return MakeItem(name, EntryType::kDirectory, attributes);
+      }
       return EnterDirectory(
-          std::make_shared<OpenDirectory>(OpenDirectory{parent, name, std::move(child)}));
+          std::make_shared<OpenDirectory>(OpenDirectory{parent, name, std::move(child)}),
+          attributes);
     }
     if (!S_ISLNK(attributes.st_mode)) {
-      return MakeUnsupportedTypeError(parent->GetChildPath(name), attributes.st_mode);
+      return SourceItem{.special_kind = GetSpecialKind(attributes.st_mode, attributes.st_rdev),
+                        .entry = {.name = name}};
     }
     std::array<char, kMaxSymlinkTargetBytes + 1> target;
     const ssize_t size = readlinkat(parent_descriptor, name.c_str(), target.data(), target.size());
@@ -221,7 +261,8 @@ class DirectorySource : public Source {
     return item;
   }
 
-  std::shared_ptr<const OpenDirectory> unvisited_root_;
+  const std::shared_ptr<const OpenDirectory> root_;
+  bool has_started_ = false;
   std::vector<Level> levels_;
 };
 

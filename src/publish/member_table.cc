@@ -24,6 +24,8 @@ struct Attributes {
   EntryType type;
   bool is_implied;
   bool is_forward_link;
+  SpecialKind special_kind;
+  bool has_extended_attributes;
 };
 
 // `bytes` must stay valid until the statement has run.
@@ -43,7 +45,9 @@ MemberRecord DecodeRow(sqlite3_stmt* statement) {
   std::memcpy(&attributes, sqlite3_column_blob(statement, 1), sizeof(attributes));
   MemberRecord record{.location = attributes.location,
                       .is_implied = attributes.is_implied,
-                      .is_forward_link = attributes.is_forward_link};
+                      .is_forward_link = attributes.is_forward_link,
+                      .special_kind = attributes.special_kind,
+                      .has_extended_attributes = attributes.has_extended_attributes};
   Entry& entry = record.entry;
   entry.name = GetColumnBytes(statement, 0);
   entry.type = attributes.type;
@@ -90,7 +94,8 @@ Status MemberTable::PutRecord(uint64_t parent_id, const MemberRecord& record) {
                                  entry.mtime.seconds, entry.mtime.nanoseconds,
                                  entry.mode,          entry.uid,
                                  entry.gid,           entry.type,
-                                 record.is_implied,   record.is_forward_link};
+                                 record.is_implied,   record.is_forward_link,
+                                 record.special_kind, record.has_extended_attributes};
   BindBytes(put_.get(), 3, {reinterpret_cast<const char*>(&attributes), sizeof(attributes)});
   BindBytes(put_.get(), 4, entry.symlink_target);
   return RunStatement(put_, parent_id, entry.name, 1).status();

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "format/entry.h"
+#include "publish/source.h"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -23,6 +24,8 @@ struct MemberRecord {
   bool is_implied = false;
   // A hard link that precedes its target, whose path is in entry.symlink_target.
   bool is_forward_link = false;
+  SpecialKind special_kind = SpecialKind::kNone;
+  bool has_extended_attributes = false;
 };
 
 // A sorted map from (parent id, name) to a record, for more entries than fit in memory. It is a

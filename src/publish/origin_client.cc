@@ -61,6 +61,7 @@ class HttpOriginClient final : public OriginClient {
   }
 
   const std::string& publish_id() const override { return options_.publish_id; }
+  PublicKey GetSigner() const override { return key_.public_key(); }
   const Manifest& base_manifest() const override { return base_manifest_; }
 
   StatusOr<std::string> GetObject(const ObjectRef& object) override {
@@ -113,7 +114,8 @@ class HttpOriginClient final : public OriginClient {
   }
 
   StatusOr<CommitReply> Commit(std::vector<Operation> operations,
-                               std::span<const UploadObject> last_objects) override {
+                               std::span<const UploadObject> last_objects,
+                               std::optional<uint64_t> base_revision) override {
     if (operations.empty() || operations.size() > kMaxOperationCount) {
       return InvalidArgumentError("a change set needs 1 to {} operations, not {}",
                                   kMaxOperationCount, operations.size());
@@ -122,7 +124,8 @@ class HttpOriginClient final : public OriginClient {
       ZENITH_RETURN_IF_ERROR(Upload(std::exchange(last_objects, {})));
     }
     CommitProgress progress;
-    progress.message = EncodeChangeSet({base_manifest_.revision, std::move(operations)});
+    progress.message =
+        EncodeChangeSet({base_revision.value_or(base_manifest_.revision), std::move(operations)});
     progress.objects = last_objects;
     Status status;
     while (status.ok() && progress.reply.state == State::kPending) {

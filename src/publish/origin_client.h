@@ -50,6 +50,7 @@ class OriginClient {
   virtual ~OriginClient() = default;
 
   virtual const std::string& publish_id() const = 0;
+  virtual PublicKey GetSigner() const = 0;
 
   // The origin's manifest at the time of Begin. A publisher has no root key to verify it with.
   virtual const Manifest& base_manifest() const = 0;
@@ -71,11 +72,13 @@ class OriginClient {
   virtual Status Upload(std::span<const UploadObject> objects) = 0;
 
   // Uploads `last_objects` and applies `operations` as one revision. Never returns kPending.
-  // Aborted means that a concurrent change overlaps, InvalidArgument that the content is malformed.
+  // Aborted means that a change since `base_revision` (by default, that of base_manifest)
+  // conflicts, and InvalidArgument that the content is malformed.
   // After Unknown, the change may or may not be committed: retry with the same publish id. After
   // any other error, nothing has changed.
   virtual StatusOr<CommitReply> Commit(std::vector<Operation> operations,
-                                       std::span<const UploadObject> last_objects = {}) = 0;
+                                       std::span<const UploadObject> last_objects = {},
+                                       std::optional<uint64_t> base_revision = std::nullopt) = 0;
 
   // Runs the origin's garbage collector with `parameters`, waits for it, and returns its report.
   // Needs a key for the whole tree.

@@ -35,4 +35,10 @@ bool PrivateKeyDetector::ContainsPrivateKey(std::string_view content) const {
   return false;
 }
 
+Status PrivateKeyDetector::CheckContent(std::string_view content, const FileContent& file) const {
+  if (!ContainsPrivateKey(content)) return OkStatus();
+  return InvalidArgumentError("{} contains a private key of this repository; remove it",
+                              Quote(file.GetPath()));
+}
+
 }  // namespace zenith

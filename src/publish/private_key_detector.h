@@ -5,6 +5,7 @@
 
 #include "base/signing.h"
 #include "format/object_ref.h"
+#include "publish/source.h"
 
 namespace zenith {
 
@@ -21,6 +22,8 @@ class PrivateKeyDetector {
   explicit PrivateKeyDetector(std::set<PublicKey> keys) : keys_(std::move(keys)) {}
 
   bool ContainsPrivateKey(std::string_view content) const;
+  // Returns an error that names `file` if `content`, a part of it, contains a private key.
+  Status CheckContent(std::string_view content, const FileContent& file) const;
 
  private:
   std::set<PublicKey> keys_;

@@ -3,10 +3,14 @@
 #include <atomic>
 #include <cstdint>
 
+#include "publish/path_sample.h"
+#include "publish/review/change_summary.h"
+
 namespace zenith {
 
-// Counters that the stages of a publish increase. Any thread may read them at any time.
-struct PublishStats {
+// Counters that the stages of a publish increase. Any thread may read them at any time,
+// except for the ChangeSummary, which is complete only once the publish has returned.
+struct PublishStats : ChangeSummary {
   using Counter = std::atomic<uint64_t>;
 
   // What the sources hold.
@@ -15,10 +19,9 @@ struct PublishStats {
   Counter symlink_count = 0;
   Counter content_bytes = 0;
 
-  // Entries, compared with the revision on which the publish started.
-  Counter added_count = 0;
-  Counter modified_count = 0;
-  Counter removed_count = 0;
+  // What the sources hold, but a repository cannot.
+  PathSample skipped_special_files;
+  PathSample dropped_attributes;  // Entries that had extended attributes or ACLs.
 
   // Content before compression. The rest of content_bytes is deduplicated or zero.
   Counter new_bytes = 0;

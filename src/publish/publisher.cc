@@ -37,36 +37,78 @@ Status ValidateOptions(const PublishOptions& options) {
 // Turns each change into an operation, and uploads what that operation references.
 class ChangePreparer {
  public:
-  ChangePreparer(OriginClient& origin, const PublishOptions& options,
+  ChangePreparer(const DraftStore& draft, const PublishOptions& options,
                  const PrivateKeyDetector& key_detector, ObjectUploader& uploader,
                  PublishStats& stats)
-      : origin_(origin),
+      : draft_(draft),
         options_(options),
+        key_detector_(key_detector),
         uploader_(uploader),
         stats_(stats),
-        base_reader_([&origin](const ObjectRef& ref) { return origin.GetObject(ref); }),
-        batch_reader_(origin, base_reader_, key_detector, options.layout.block_bytes) {}
+        base_reader_(draft.reader()),
+        batch_reader_(draft.origin(), base_reader_, key_detector, options.layout.block_bytes,
+                      stats) {}
 
-  StatusOr<Operation> PrepareChange(const PathChange& change) {
-    ZENITH_ASSIGN_OR_RETURN(EntryPtr base, base_reader_.LoadRoot(origin_.base_manifest().root));
-    ZENITH_ASSIGN_OR_RETURN(base, base_reader_.LookUpPath(base, change.path));
-    if (change.type == PathChange::Type::kRemove) {
-      if (base != nullptr) stats_.removed_count += GetSubtreeCounts(*base).entry_count;
-      return Operation::MakeRemove(change.path);
+  // Uploads nothing until every source has passed its check.
+  StatusOr<std::vector<Operation>> PrepareChanges() {
+    std::vector<std::unique_ptr<Source>> sources;
+    for (const PathChange& change : options_.changes) {
+      ZENITH_ASSIGN_OR_RETURN(sources.emplace_back(), OpenCheckedSource(change));
     }
-    ZENITH_ASSIGN_OR_RETURN(const ObjectRef root_catalog, change.type == PathChange::Type::kSymlink
+    std::vector<Operation> operations;
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const std::unique_ptr<Source> source = std::move(sources[index]);
+      ZENITH_ASSIGN_OR_RETURN(operations.emplace_back(),
+                              PrepareChange(options_.changes[index], source.get()));
+    }
+    return operations;
+  }
+
+ private:
+  StatusOr<EntryPtr> LoadBase(const PathChange& change) const {
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr root,
+                            base_reader_.LoadRoot(draft_.origin().base_manifest().root));
+    return base_reader_.LookUpPath(std::move(root), change.path);
+  }
+
+  SourceFilter MakeFilter(const PathChange& change, const EntryPtr& base) const {
+    return {.options = options_.filter,
+            .reader = base_reader_,
+            .key_detector = key_detector_,
+            .path = change.path,
+            .overlay_base = change.type == PathChange::Type::kOverlay ? base : nullptr,
+            .allows_type_changes = options_.review.guard.force};
+  }
+
+  // Returns null if `change` has no source.
+  StatusOr<std::unique_ptr<Source>> OpenCheckedSource(const PathChange& change) const {
+    if (!change.HasSource()) return nullptr;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBase(change));
+    ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, change.open_source
+                                                                ? change.open_source(draft_)
+                                                                : OpenSource(change.source));
+    ZENITH_RETURN_IF_ERROR(CheckSource(*source, MakeFilter(change, base)));
+    return source;
+  }
+
+  StatusOr<Operation> PrepareChange(const PathChange& change, Source* source) {
+    if (change.type == PathChange::Type::kRemove) return Operation::MakeRemove(change.path);
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBase(change));
+    ZENITH_ASSIGN_OR_RETURN(const ObjectRef root_catalog, source == nullptr
                                                               ? WriteSymlink(change, base)
-                                                              : WriteSource(change, base));
+                                                              : WriteSource(change, base, *source));
+    if (change.type == PathChange::Type::kMerge)
+      return Operation::MakeMerge(change.path, root_catalog);
     return change.type == PathChange::Type::kOverlay
                ? Operation::MakeOverlay(change.path, root_catalog)
                : Operation::MakePut(change.path, root_catalog);
   }
 
- private:
   ObjectWriter GetCatalogWriter() {
-    return [this](const ObjectRef& ref, std::string bytes) {
+    return [this](const ObjectRef& ref, std::string bytes) -> Status {
       const auto kind =
           IsExtentPage(bytes) ? UploadObject::Kind::kExtentPage : UploadObject::Kind::kCatalog;
+      if (kind == UploadObject::Kind::kCatalog) ZENITH_RETURN_IF_ERROR(draft_.writer()(ref, bytes));
       uploader_.AddObject(kind, ref, std::move(bytes));
       return OkStatus();
     };
@@ -82,16 +124,16 @@ class ChangePreparer {
     if (base != nullptr && base->symlink_target == change.source) {
       return WriteRootCatalog(GetCatalogWriter(), *base);
     }
-    ++(base == nullptr ? stats_.added_count : stats_.modified_count);
-    if (base != nullptr) stats_.removed_count += GetSubtreeCounts(*base).entry_count - 1;
     return WriteRootCatalog(GetCatalogWriter(),
                             MakeSymlinkEntry("", change.source, {.seconds = GetUnixSeconds()}));
   }
 
-  StatusOr<ObjectRef> WriteSource(const PathChange& change, const EntryPtr& base) {
-    ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Source> source, OpenSource(change.source));
+  StatusOr<ObjectRef> WriteSource(const PathChange& change, const EntryPtr& base,
+                                  Source& unfiltered_source) {
+    const SourceFilter filter = MakeFilter(change, base);
+    const std::unique_ptr<Source> source = FilterSource(unfiltered_source, filter, stats_);
     BaseTreeWalker base_walker(base_reader_, base, change.path,
-                               change.type == PathChange::Type::kOverlay, stats_);
+                               change.type != PathChange::Type::kPut);
     PackWriter pack_writer(options_.layout, options_.thread_count,
                            [this](const ObjectRef& ref, std::string bytes) {
                              uploader_.AddObject(UploadObject::Kind::kPack, ref, std::move(bytes));
@@ -111,11 +153,12 @@ class ChangePreparer {
     return assembler.Finish();
   }
 
-  OriginClient& origin_;
+  const DraftStore& draft_;
   const PublishOptions& options_;
+  const PrivateKeyDetector& key_detector_;
   ObjectUploader& uploader_;
   PublishStats& stats_;
-  const TreeReader base_reader_;
+  const TreeReader& base_reader_;
   const BatchReader batch_reader_;
 };
 
@@ -129,22 +172,21 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
       PrivateKeyDetector::Load([&origin](const ObjectRef& ref) { return origin.GetObject(ref); },
                                origin.base_manifest().key_list));
   ObjectUploader uploader(origin, options.dry_run, stats);
-  ChangePreparer preparer(origin, options, key_detector, uploader, stats);
-  std::vector<Operation> operations;
-  for (const PathChange& change : options.changes) {
-    ZENITH_ASSIGN_OR_RETURN(operations.emplace_back(), preparer.PrepareChange(change));
-  }
+  DraftStore draft(origin);
+  ZENITH_ASSIGN_OR_RETURN(
+      std::vector<Operation> operations,
+      ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges());
   for (const std::string& tag : options.tags) {
     operations.push_back(Operation::MakeSetTag(tag, std::nullopt, options.move_tags));
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<UploadObject> last_objects, uploader.Finish());
   stats.is_committing = true;
-  return origin.Commit(std::move(operations), last_objects);
+  return ReviewAndCommit(draft, std::move(operations), last_objects, options.review, &stats);
 }
 
 bool CanStartOver(const PublishOptions& options, const Status& error) {
   return absl::IsNotFound(error) && std::ranges::all_of(options.changes, [](const auto& change) {
-           if (change.type > PathChange::Type::kOverlay) return true;
+           if (!change.HasSource() || change.open_source) return true;
            struct stat attributes {};
            return change.source != "-" && stat(change.source.c_str(), &attributes) == 0 &&
                   (S_ISDIR(attributes.st_mode) || S_ISREG(attributes.st_mode));

@@ -4,9 +4,12 @@
 //   (scan)    (read, chunk,  (reference or   (compress)       ^
 //             hash, query)   store again) -> TreeAssembler ---'
 //
+// Before that, CheckSource walks each source once. The commit is a ReviewAndCommit.
 // Every stage holds a bounded amount, so memory does not grow with the size of the tree.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -15,6 +18,8 @@
 #include "publish/pack_writer.h"
 #include "publish/publish_stats.h"
 #include "publish/reuse_policy.h"
+#include "publish/review/reviewed_commit.h"
+#include "publish/source_filter.h"
 
 namespace zenith {
 
@@ -24,11 +29,16 @@ struct PathChange {
     kOverlay,  // Merges `source` into `path`.
     kSymlink,  // Makes `path` a symlink whose target is `source`.
     kRemove,
+    kMerge,  // Applies the differences between the base revision and the tree of `open_source`.
   };
+
+  bool HasSource() const { return type != Type::kSymlink && type != Type::kRemove; }
 
   Type type = Type::kPut;
   TreePath path;
   std::string source;
+  // If set, replaces OpenSource(source). Its argument outlives its result.
+  std::function<StatusOr<std::unique_ptr<Source>>(const DraftStore&)> open_source;
 };
 
 struct PublishOptions {
@@ -37,11 +47,13 @@ struct PublishOptions {
   bool move_tags = false;           // Whether a tag may exist already.
   bool dry_run = false;             // Must match the OriginClient.
   int thread_count = 1;
+  FilterOptions filter;
+  ReviewOptions review;
   LayoutOptions layout;
   ReuseOptions reuse;
 };
 
-// Uploads what `origin` lacks and commits, with the errors of OriginClient::Commit. An error before
+// Uploads what `origin` lacks and commits, with the errors of ReviewAndCommit. An error before
 // the commit changes nothing in the repository. `stats` may be read while it runs.
 StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,
                                      PublishStats& stats);

@@ -162,6 +162,7 @@ TEST_F(PublisherTest, CountsRemovedEntriesUnlessItOverlays) {
 
 TEST_F(PublisherTest, NeverUploadsAPrivateKeyEvenAcrossASegmentBoundary) {
   ASSERT_OK(origin_.root_key().Save(source_.GetPath("backup")));
+  options_.filter.keeps_modes = true;
   std::string key_text;
   std::getline(std::ifstream(source_.GetPath("backup")), key_text);
   WriteFile("backup", MakeRandomBytes(8 * kMiB - 40) + key_text + MakeRandomBytes(9 * kMiB));
@@ -172,6 +173,7 @@ TEST_F(PublisherTest, NeverUploadsAPrivateKeyEvenAcrossASegmentBoundary) {
 
 TEST_F(PublisherTest, AcceptsThePrivateKeyOfAnotherRepository) {
   ASSERT_OK(PrivateKey::Generate().Save(source_.GetPath("root.key")));
+  options_.filter.keeps_modes = true;
   EXPECT_OK(Publish("a"));
 }
 

@@ -10,7 +10,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
-#include "publish/archive_reader.h"
+#include "publish/archive_trailer.h"
 #include "publish/directory_source.h"
 #include "publish/tar_source.h"
 
@@ -19,21 +19,20 @@ namespace {
 
 // A failed download under such a name must be an error, and not be published as a file.
 bool HasArchiveExtension(const std::filesystem::path& path) {
-  constexpr auto kExtensions =
-      std::to_array<std::string_view>({".tar", ".tgz", ".tbz", ".tbz2", ".txz", ".tzst", ".zip"});
-  return path.stem().extension() == ".tar" ||
-         std::ranges::count(kExtensions, path.extension().native()) != 0;
+  constexpr auto kArchiveExtensions =
+      std::to_array<std::string_view>({".tar", ".tgz", ".tbz", ".tbz2", ".txz", ".tpxz", ".tzst"});
+  constexpr auto kCompressionExtensions = std::to_array<std::string_view>(
+      {".gz", ".bz2", ".xz", ".zst", ".zstd", ".lz4", ".lz", ".lzma", ".lzo", ".Z"});
+  const std::string extension = path.extension();
+  return std::ranges::count(kArchiveExtensions, extension) != 0 ||
+         (path.stem().extension() == ".tar" &&
+          std::ranges::count(kCompressionExtensions, extension) != 0);
 }
 
-// A tar reader takes zeros for an empty archive, but that has at most one record of 10 KiB.
-bool HasArchiveHeader(const std::string& path, off_t size) {
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 512> header{};
-  if (size > 10240 && pread(file.get(), header.data(), header.size(), 0) > 0 &&
-      header == decltype(header){}) {
-    return false;
-  }
-  return ArchiveReader::Open(std::move(file)).ok();
+// Zeros are no header, although a tar reader takes them for an empty archive.
+bool HasArchiveHeader(const std::string& path) {
+  const auto input = ArchiveInput::Open(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  return input.ok() && IsTarHeader((*input)->PeekBytes(0, kTarBlockBytes).value_or(""));
 }
 
 }  // namespace
@@ -52,22 +51,19 @@ StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path) {
     return ErrnoError(errno, fmt::format("cannot open source {}", Quote(path)));
   }
   if (S_ISDIR(attributes.st_mode)) return OpenDirectorySource(std::move(descriptor), path);
-  if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) &&
-      !HasArchiveHeader(path, attributes.st_size)) {
+  if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
     return OpenFileSource(path);
   }
   return OpenTarSource(std::move(descriptor), Quote(path));
 }
 
-Status MakeUnsupportedTypeError(const std::string& path, uint32_t mode) {
-  std::string_view type_name = "an entry of unknown type";
-  if (S_ISCHR(mode)) type_name = "a character device";
-  if (S_ISBLK(mode)) type_name = "a block device";
-  if (S_ISFIFO(mode)) type_name = "a FIFO (named pipe)";
-  if (S_ISSOCK(mode)) type_name = "a socket";
-  return InvalidArgumentError(
-      "{} is {}; only directories, regular files and symlinks can be published", Quote(path),
-      type_name);
+SpecialKind GetSpecialKind(uint32_t mode, uint64_t device_number) {
+  if (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode)) return SpecialKind::kNone;
+  return mode == S_IFCHR && device_number == 0 ? SpecialKind::kWhiteout : SpecialKind::kOther;
+}
+
+bool IsSignificantAttribute(std::string_view name) {
+  return !name.empty() && name != "security.selinux";
 }
 
 }  // namespace zenith

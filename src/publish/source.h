@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "format/entry.h"
@@ -20,15 +21,40 @@ class FileContent {
   // Fills `buffer`, which must lie within the size that the entry states. Fails if the file is no
   // longer the one that the entry describes.
   virtual Status Read(uint64_t offset, std::span<char> buffer) const = 0;
+  // Whether a Read at offset 0 has found extended attributes that its SourceItem does not report.
+  virtual bool HasExtendedAttributes() const { return false; }
   // Names the file in messages.
   virtual std::string GetPath() const = 0;
 };
 
+// The file types that a repository cannot hold.
+enum class SpecialKind : uint8_t {
+  kNone,
+  kWhiteout,  // The device node by which overlayfs marks a deletion.
+  kOther,     // Any other device node, a socket or a FIFO.
+};
+
+// `mode` and `device_number` are st_mode and st_rdev.
+SpecialKind GetSpecialKind(uint32_t mode, uint64_t device_number);
+
+// Whether dropping the extended attribute `name` loses information. An SELinux label does not
+// count, because the machine's policy gives one to every file.
+bool IsSignificantAttribute(std::string_view name);
+
 struct SourceItem {
+  // True if the entry's children follow, and then an item that ends it.
+  bool OpensDirectory() const { return entry.is_directory() && !is_published; }
+
   // If set, the innermost open directory has no more children, and the other fields are unused.
   bool ends_directory = false;
   // A directory that an archive has no entry for, so its attributes are defaults.
   bool is_implied = false;
+  SpecialKind special_kind = SpecialKind::kNone;  // Otherwise, `entry` has only a name.
+  bool has_extended_attributes = false;
+  // The mode comes from the repository, and is therefore neither checked nor changed.
+  bool has_published_mode = false;
+  // `entry` is complete: it refers to content or children that the repository holds.
+  bool is_published = false;
   Entry entry;                                 // Without content hash, extents or children.
   std::shared_ptr<const FileContent> content;  // Regular files only.
 };
@@ -41,13 +67,14 @@ class Source {
 
   // Returns nullopt after the last item.
   virtual StatusOr<std::optional<SourceItem>> ReadNextItem() = 0;
+  // Omits the children and the end of the directory that the last item opened.
+  virtual void SkipDirectory() = 0;
+  // Starts again at the first item.
+  virtual void Rewind() = 0;
 };
 
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.
-// A regular file is an archive if its name or its first bytes say so.
+// A regular file is an archive if its name or its first header says so.
 StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path);
-
-// The error for an entry whose `mode` has a file type that a repository cannot hold.
-Status MakeUnsupportedTypeError(const std::string& path, uint32_t mode);
 
 }  // namespace zenith

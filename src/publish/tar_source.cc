@@ -1,29 +1,15 @@
 #include "publish/tar_source.h"
 
 #include <algorithm>
-#include <cerrno>
-#include <cstdlib>
 #include <vector>
 
 #include "base/file_system.h"
 #include "base/text.h"
 #include "publish/archive_tree.h"
+#include "publish/spool_file.h"
 
 namespace zenith {
 namespace {
-
-StatusOr<std::unique_ptr<File>> CreateSpoolFile() {
-  const char* directory = std::getenv("TMPDIR");
-  std::string path = fmt::format("{}/zenith-publish-XXXXXX",
-                                 directory != nullptr && *directory != 0 ? directory : "/var/tmp");
-  const FileDescriptor created(mkstemp(path.data()));
-  if (!created.is_valid()) {
-    return ErrnoError(errno, fmt::format("cannot create {} (set TMPDIR)", Quote(path)));
-  }
-  auto file = GetRealFileSystem().OpenFile(path, OpenMode::kReadWrite);
-  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().RemoveFile(path));
-  return file;
-}
 
 // A directory's path in the archive, shared by the files in it.
 using DirectoryPath = std::shared_ptr<const std::string>;
@@ -85,6 +71,13 @@ class TarSource : public Source {
     return MakeItem(level.children[level.next_index++]);
   }
 
+  void SkipDirectory() override { levels_.pop_back(); }
+
+  void Rewind() override {
+    levels_.clear();
+    has_started_ = false;
+  }
+
  private:
   struct Level {
     uint64_t directory_id = 0;
@@ -111,7 +104,10 @@ class TarSource : public Source {
 
   // Also enters a directory.
   SourceItem MakeItem(const MemberRecord& record) {
-    SourceItem item{.is_implied = record.is_implied, .entry = record.entry};
+    SourceItem item{.is_implied = record.is_implied,
+                    .special_kind = record.special_kind,
+                    .has_extended_attributes = record.has_extended_attributes,
+                    .entry = record.entry};
     if (record.entry.is_file()) {
       item.content = std::make_shared<SpooledContent>(*spool_, record, levels_.back().path);
     } else if (record.entry.is_directory()) {

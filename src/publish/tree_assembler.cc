@@ -47,21 +47,17 @@ Status TreeAssembler::AssembleOldestItem() {
   stats_.content_bytes += item.length;
   if (!item.IsLastSegment()) return OkStatus();
   Entry& entry = item.source.entry;
-  CountEntry(entry, item.base.get());
+  CountEntry(entry);
+  if (item.source.is_published) return builder_.AddEntry(std::move(entry));
   if (entry.is_directory()) return builder_.BeginDirectory(std::move(entry));
   entry.extents = std::exchange(file_extents_, {});
   return builder_.AddEntry(std::move(entry));
 }
 
-void TreeAssembler::CountEntry(const Entry& entry, const Entry* base) {
+void TreeAssembler::CountEntry(const Entry& entry) {
   if (entry.is_file()) ++stats_.file_count;
   if (entry.is_directory()) ++stats_.directory_count;
   if (entry.is_symlink()) ++stats_.symlink_count;
-  if (base == nullptr) {
-    ++stats_.added_count;
-  } else if (!HaveSameAttributesAndContent(entry, *base)) {
-    ++stats_.modified_count;
-  }
 }
 
 }  // namespace zenith

@@ -36,7 +36,7 @@ class TreeAssembler {
   };
 
   Status AssembleOldestItem();
-  void CountEntry(const Entry& entry, const Entry* base);
+  void CountEntry(const Entry& entry);
 
   PackWriter& pack_writer_;
   TreeBuilder builder_;

@@ -51,7 +51,7 @@ class Administrator:
         area = generator.choice([None, *range(self._area_count)])
         path = "/" if area is None else model.get_area_path(area)
         record_update(self._log, "rollback", ["rollback", self._origin_url, target, "--path", path,
-                                              "--key", self._publisher_key],
+                                              "--force", "--key", self._publisher_key],
                       area=area, target_revision=target)
 
     def _move_tag(self, generator: random.Random) -> None:

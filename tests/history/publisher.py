@@ -12,7 +12,7 @@ from . import commands, model
 from .events import EventLog, ProcessFailure, Update, get_time
 
 RETRY_DELAY_S = 0.2
-DOCUMENTED_EXIT_CODES = (0, 1, 3)
+DOCUMENTED_EXIT_CODES = (0, 1, 3, 4)
 UNKNOWN_OUTCOME_TEXT = "may or may not be committed"
 # Every second version of an area gives up early, so that histories contain unknown outcomes.
 SHORT_TIMEOUT_OPTIONS = ["--retry-timeout", "1s", "--confirm-timeout", "1s"]
@@ -59,7 +59,7 @@ def record_update(log: EventLog, operation: str, arguments: list[object], **fiel
     update = Update(start, get_time(), operation, confirmed, _parse_revision(result.stdout),
                     **fields)
     if not confirmed:
-        update.refused = result.returncode == 1 and UNKNOWN_OUTCOME_TEXT not in result.stderr
+        update.refused = result.returncode in (1, 4) and UNKNOWN_OUTCOME_TEXT not in result.stderr
         update.message = f"exit {result.returncode}: {result.stderr[-400:]}"
     if result.returncode not in DOCUMENTED_EXIT_CODES or SANITIZER_REPORT.search(result.stderr):
         log.append(ProcessFailure(operation, update.end, f"exit {result.returncode}: "

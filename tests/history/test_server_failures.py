@@ -235,8 +235,8 @@ def test_repeated_publish_does_not_reuse_the_corrupt_object_of_an_abandoned_revi
 
 
 @pytest.mark.parametrize("path, conflicts", [
-    ("sw/a", True), ("sw", True), ("sw/a/lib", True), ("sw/ab", False)])
-def test_concurrent_publish_is_refused_only_if_the_paths_overlap(
+    ("sw/a", True), ("sw", False), ("sw/a/lib", True), ("sw/ab", False)])
+def test_concurrent_publish_is_refused_only_if_it_replaces_a_changed_entry(
         cluster, start_relay, tmp_path, path, conflicts):
     relay = start_relay(cluster.start_origin())
     results = []
@@ -248,7 +248,7 @@ def test_concurrent_publish_is_refused_only_if_the_paths_overlap(
     relay.reply_filters.append(publish_after_begin)
     source = write_tree(tmp_path / "source", {"other": "committed second"})
     result = run_zenith("publish", relay.url, source, "--path", "sw/a",
-                        "--key", cluster.publisher_key, expected_exit_code=int(conflicts))
+                        "--key", cluster.publisher_key, expected_exit_code=4 if conflicts else 0)
     assert ("conflict" in result.stderr) == conflicts
     root = cluster.start_mount().path
     assert (root / path / "file").read_text() == "committed first"

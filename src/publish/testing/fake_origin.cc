@@ -4,7 +4,7 @@
 
 #include "catalog/listing_builder.h"
 #include "catalog/tree_diff.h"
-#include "catalog/tree_editor.h"
+#include "catalog/tree_operations.h"
 #include "format/key_list.h"
 
 namespace zenith {
@@ -49,21 +49,18 @@ Status FakeOrigin::Upload(std::span<const UploadObject> objects) {
 }
 
 StatusOr<CommitReply> FakeOrigin::Commit(std::vector<Operation> operations,
-                                         std::span<const UploadObject> last_objects) {
+                                         std::span<const UploadObject> last_objects,
+                                         std::optional<uint64_t> /*base_revision*/) {
   ZENITH_RETURN_IF_ERROR(Upload(last_objects));
-  TreeEditor editor(reader_, objects_.GetWriter(), {});
-  Entry root = *FindEntry("/");
   for (const Operation& operation : operations) {
-    if (!operation.AddsContent()) {
-      ZENITH_ASSIGN_OR_RETURN(root, editor.Remove(root, operation.path));
-      continue;
-    }
+    if (!operation.AddsContent()) continue;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LoadRoot(operation.root_catalog));
     ZENITH_RETURN_IF_ERROR(VerifyTree(*entry));
-    ZENITH_ASSIGN_OR_RETURN(root, operation.type == Operation::Type::kPut
-                                      ? editor.Put(root, operation.path, *entry)
-                                      : editor.Overlay(root, operation.path, *entry));
   }
+  ZENITH_ASSIGN_OR_RETURN(const Entry root,
+                          ApplyTreeOperations({reader_, objects_.GetWriter(), manifest_,
+                                               manifest_.revision, manifest_.root},
+                                              operations));
   const ObjectRef old_root = manifest_.root;
   ZENITH_ASSIGN_OR_RETURN(manifest_.root, WriteRootCatalog(objects_.GetWriter(), root));
   return CommitReply{CommitReply::State::kConfirmed, ++manifest_.revision,

@@ -17,13 +17,15 @@ class FakeOrigin : public OriginClient {
   FakeOrigin();
 
   const std::string& publish_id() const override { return publish_id_; }
+  PublicKey GetSigner() const override { return root_key_.public_key(); }
   const Manifest& base_manifest() const override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override;
   StatusOr<std::vector<ObjectRef>> FindMissingObjects(std::span<const ObjectRef> objects) override;
   Status Upload(std::span<const UploadObject> objects) override;
   StatusOr<CommitReply> Commit(std::vector<Operation> operations,
-                               std::span<const UploadObject> last_objects) override;
+                               std::span<const UploadObject> last_objects,
+                               std::optional<uint64_t> base_revision) override;
   StatusOr<std::string> CollectGarbage(std::string_view /*parameters*/) override {
     return UnimplementedError("FakeOrigin collects no garbage");
   }

@@ -18,8 +18,6 @@ struct EntryChanges {
   uint32_t existence_sequence = 0;  // The directory is known to have been added or removed.
 };
 
-bool IsDirectory(const Entry* entry) { return entry != nullptr && entry->is_directory(); }
-
 TreeView GetLocalTree(const MountContext& context, const Revision& revision) {
   return context.GetTreeView(revision, /*is_live=*/true, FetchMode::kNonBlocking);
 }

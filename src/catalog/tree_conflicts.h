@@ -1,0 +1,25 @@
+// Decides whether an operation conflicts with the changes that were committed since its base
+// revision. Entries count as changed if FindContentDifference tells them apart.
+#pragma once
+
+#include <optional>
+
+#include "catalog/tree_reader.h"
+#include "format/change_set.h"
+
+namespace zenith {
+
+// Returns an entry that differs between `base_root` and `head_root`, and that `operation` writes or
+// needs as a parent directory. The cost follows the differences below operation.path.
+//
+// An overlay writes the entries of `content`, a merge those in which `content` differs from the
+// base, and any other operation its whole subtree. `content` is the entry of
+// operation.root_catalog. If it is null, an overlay or merge writes nothing.
+StatusOr<std::optional<TreePath>> FindConflict(const TreeReader& reader, const EntryPtr& base_root,
+                                               const EntryPtr& head_root,
+                                               const Operation& operation, const EntryPtr& content);
+
+// True if `status` says that a concurrent change prevented a commit.
+bool IsConflict(const Status& status);
+
+}  // namespace zenith

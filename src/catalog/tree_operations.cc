@@ -1,0 +1,133 @@
+#include "catalog/tree_operations.h"
+
+#include "catalog/revision_index.h"
+#include "catalog/tree_conflicts.h"
+#include "catalog/tree_editor.h"
+
+namespace zenith {
+namespace {
+
+using Type = Operation::Type;
+
+class OperationApplier {
+ public:
+  explicit OperationApplier(const TreeOperationContext& context)
+      : context_(context),
+        reader_(context.reader),
+        editor_(reader_, context.writer, context.new_directory_mtime) {}
+
+  StatusOr<Entry> ApplyOperations(std::span<const Operation> operations) && {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr head_root, reader_.LoadRoot(context_.head.root));
+    ZENITH_ASSIGN_OR_RETURN(base_root_, reader_.LoadRoot(context_.base_root));
+    for (const Operation& operation : operations) {
+      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(CheckForConflict(operation, head_root));
+    }
+    root_ = *head_root;
+    for (const Operation& operation : operations) {
+      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(BatchOrEditTree(operation));
+    }
+    ZENITH_RETURN_IF_ERROR(FlushBatch());
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr reserved, reader_.LookUp(root_, kReservedRootName));
+    if (reserved != nullptr) {
+      return InvalidArgumentError("the name {} is reserved at the root", kReservedRootName);
+    }
+    return std::move(root_);
+  }
+
+ private:
+  Status CheckForConflict(const Operation& operation, const EntryPtr& head_root) const {
+    if (!context_.detects_conflicts || context_.base_root == context_.head.root) return OkStatus();
+    EntryPtr content;
+    if (operation.AddsContent() && context_.has_content) {
+      ZENITH_ASSIGN_OR_RETURN(content, LoadContent(operation));
+    }
+    ZENITH_ASSIGN_OR_RETURN(const std::optional<TreePath> conflict,
+                            FindConflict(reader_, base_root_, head_root, operation, content));
+    if (!conflict) return OkStatus();
+    return AbortedError(
+        "conflict: {} changed between revision {}, at which this change began, and revision {}; "
+        "nothing was committed",
+        Quote(FormatTreePath(*conflict)), context_.base_revision, context_.head.revision);
+  }
+
+  // Alone, each operation would rewrite and store every catalog above its path.
+  Status BatchOrEditTree(const Operation& operation) {
+    const bool is_batchable = operation.type == Type::kPut || operation.type == Type::kRemove;
+    if (!is_batchable || !batch_.CanAdd(operation.path)) {
+      ZENITH_RETURN_IF_ERROR(FlushBatch());
+      ZENITH_ASSIGN_OR_RETURN(root_, EditTree(operation));
+    } else if (operation.type == Type::kRemove) {
+      ZENITH_RETURN_IF_ERROR(editor_.CheckPathExists(root_, operation.path));
+      batch_.AddEdit(operation.path, std::nullopt);
+    } else {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadContent(operation));
+      batch_.AddEdit(operation.path, *entry);
+    }
+    return OkStatus();
+  }
+
+  Status FlushBatch() {
+    ZENITH_ASSIGN_OR_RETURN(root_, editor_.ApplyBatch(root_, std::exchange(batch_, {})));
+    return OkStatus();
+  }
+
+  StatusOr<Entry> EditTree(const Operation& operation) {
+    if (operation.type == Type::kRemove) return editor_.Remove(root_, operation.path);
+    if (operation.type == Type::kMerge && !context_.has_content) return root_;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, operation.type == Type::kCopy
+                                                      ? LoadCopySource(operation)
+                                                      : LoadContent(operation));
+    if (operation.path.empty() && !entry->is_directory()) {
+      return InvalidArgumentError("the root of the repository must be a directory");
+    }
+    if (operation.type == Type::kOverlay) return editor_.Overlay(root_, operation.path, *entry);
+    if (operation.type != Type::kMerge) return editor_.Put(root_, operation.path, *entry);
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, reader_.LookUpPath(base_root_, operation.path));
+    return editor_.Merge(root_, operation.path, base.get(), *entry);
+  }
+
+  StatusOr<EntryPtr> LoadContent(const Operation& operation) const {
+    if (context_.has_content) return reader_.LoadRoot(operation.root_catalog);
+    return std::make_shared<const Entry>(MakeDirectoryEntry("empty"));
+  }
+
+  StatusOr<EntryPtr> LoadCopySource(const Operation& operation) const {
+    EntryPtr source_root = std::make_shared<const Entry>(root_);
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr target, reader_.LookUpPath(source_root, operation.path));
+    if (target != nullptr && !operation.overwrite) {
+      return AlreadyExistsError(
+          "{} already exists, with {} entries; name the path of the copy itself, or replace it "
+          "entirely "
+          "with --force",
+          Quote(FormatTreePath(operation.path)), GetSubtreeCounts(*target).entry_count);
+    }
+    if (operation.revision) {
+      ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                              RevisionIndex::Open(reader_, context_.head.revision_index));
+      ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(*operation.revision));
+      ZENITH_ASSIGN_OR_RETURN(source_root, reader_.LoadRoot(record.root));
+    }
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr source,
+                            reader_.LookUpPath(source_root, operation.source_path));
+    if (source != nullptr) return source;
+    return FailedPreconditionError("{} does not exist in revision {}",
+                                   Quote(FormatTreePath(operation.source_path)),
+                                   operation.revision.value_or(context_.head.revision));
+  }
+
+  const TreeOperationContext& context_;
+  const TreeReader& reader_;
+  TreeEditor editor_;
+  EntryPtr base_root_;
+  Entry root_;
+  EditBatch batch_;  // Not yet applied to root_.
+};
+
+}  // namespace
+
+StatusOr<Entry> ApplyTreeOperations(const TreeOperationContext& context,
+                                    std::span<const Operation> operations) {
+  return OperationApplier(context).ApplyOperations(operations);
+}
+
+}  // namespace zenith

@@ -1,0 +1,179 @@
+#include "cli/publish_runner.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <future>
+
+#include "base/file_descriptor.h"
+#include "base/thread_pool.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxDefaultThreadCount = 32;
+
+void AddChangeOption(Command& command, PublishRunOptions& options, PathChange::Type type,
+                     std::string name, const std::string& value_name, std::string description) {
+  const auto store = [&options, type, value_name](const std::string& text) -> Status {
+    PathChange change{.type = type};
+    const size_t separator = type == PathChange::Type::kRemove ? text.size() : text.find('=');
+    if (separator == std::string::npos) {
+      return InvalidArgumentError("expected {}, got {}", value_name, Quote(text));
+    }
+    ZENITH_ASSIGN_OR_RETURN(
+        change.path, options.publish.review.guard.ParseTargetPath(text.substr(0, separator)));
+    if (separator < text.size()) change.source = text.substr(separator + 1);
+    options.further_changes.push_back(std::move(change));
+    return OkStatus();
+  };
+  command.AddCustomOption(std::move(name), value_name, std::move(description), store)
+      .is_repeatable = true;
+}
+
+uint64_t GetUploadedBytes(const PublishStats& stats) {
+  return stats.uploaded_pack_bytes + stats.uploaded_metadata_bytes;
+}
+
+std::string FormatTotals(const PublishStats& stats, bool dry_run) {
+  return fmt::format("{} files, {} directories, {} symlinks, {}; {} {}", stats.file_count.load(),
+                     stats.directory_count.load(), stats.symlink_count.load(),
+                     FormatByteSize(stats.content_bytes), dry_run ? "would upload" : "uploaded",
+                     FormatByteSize(GetUploadedBytes(stats)));
+}
+
+// Returns when `result` is ready. A terminal gets one line that is redrawn, a log a line at times.
+void PrintProgress(const std::future<StatusOr<CommitReply>>& result, const PublishStats& stats,
+                   bool dry_run) {
+  const bool is_terminal = isatty(STDERR_FILENO) != 0;
+  const auto interval = std::chrono::milliseconds(is_terminal ? 200 : 2000);
+  while (result.wait_for(interval) != std::future_status::ready) {
+    fmt::print(stderr, "{}publishing: {}{}", is_terminal ? "\r\x1b[K" : "",
+               stats.is_committing ? "waiting for the origin to commit and its replicas to confirm"
+                                   : FormatTotals(stats, dry_run),
+               is_terminal ? "" : "\n");
+  }
+  if (is_terminal) fmt::print(stderr, "\r\x1b[K");
+}
+
+nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
+  nlohmann::json details = {
+      {"files", stats.file_count.load()},
+      {"directories", stats.directory_count.load()},
+      {"symlinks", stats.symlink_count.load()},
+      {"content_bytes", stats.content_bytes.load()},
+      {"skipped_special_files", stats.skipped_special_files.GetCount()},
+      {"skipped_special_file_paths", stats.skipped_special_files.GetKeptPaths()},
+      {"dropped_extended_attributes", stats.dropped_attributes.GetCount()},
+      {"dropped_extended_attribute_paths", stats.dropped_attributes.GetKeptPaths()},
+      {"new_bytes", stats.new_bytes.load()},
+      {"rewritten_bytes", stats.rewritten_bytes.load()},
+      {"uploaded_objects", stats.uploaded_object_count.load()},
+      {"uploaded_bytes", GetUploadedBytes(stats)},
+      {"uploaded_pack_bytes", stats.uploaded_pack_bytes.load()},
+      {"uploaded_metadata_bytes", stats.uploaded_metadata_bytes.load()},
+      {"elapsed_seconds", ToSeconds(elapsed)}};
+  details.update(DescribeChangeSummary(stats));
+  return details;
+}
+
+void PrintStats(const PublishStats& stats, bool dry_run) {
+  fmt::print("{}\n", FormatTotals(stats, dry_run));
+  PrintChangeSummary(stats, /*lists_paths=*/dry_run);
+  if (const PathSample& skipped = stats.skipped_special_files; skipped.GetCount() > 0) {
+    fmt::print("skipped {} device nodes, sockets or FIFOs: {}\n", skipped.GetCount(),
+               skipped.FormatPaths());
+  }
+  if (const PathSample& dropped = stats.dropped_attributes; dropped.GetCount() > 0) {
+    fmt::print("dropped the extended attributes or ACLs of {} entries: {}\n", dropped.GetCount(),
+               dropped.FormatPaths());
+  }
+}
+
+// Removals come first, so that none of them deletes what the same command adds.
+std::vector<PathChange> ListChanges(const PublishRunOptions& options,
+                                    const std::optional<PathChange>& main_change) {
+  std::vector<PathChange> changes = options.further_changes;
+  if (main_change) changes.insert(changes.begin(), *main_change);
+  std::stable_partition(changes.begin(), changes.end(), [](const PathChange& change) {
+    return change.type == PathChange::Type::kRemove;
+  });
+  return changes;
+}
+
+StatusOr<int> AttemptPublish(PublishRunOptions& options,
+                             const std::optional<PathChange>& main_change, MonotonicTime start) {
+  const PublishOptions& publish = options.publish;
+  std::vector<TreePath> paths;
+  for (const PathChange& change : publish.changes) paths.push_back(change.path);
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
+  options.commit.client.publish_id = origin->publish_id();
+
+  PublishStats stats;
+  auto result =
+      std::async(std::launch::async, [&] { return PublishChanges(*origin, publish, stats); });
+  if (!options.quiet) PrintProgress(result, stats, publish.dry_run);
+  ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, result.get());
+
+  if (!options.commit.json) PrintStats(stats, publish.dry_run);
+  nlohmann::json details = DescribeStats(stats, GetMonotonicTime() - start);
+  details["path"] = main_change ? nlohmann::json(FormatTreePath(main_change->path)) : nullptr;
+  details["tags"] = publish.tags;
+  return PrintCommitResult(reply, origin->publish_id(), options.commit.json, std::move(details));
+}
+
+void AddTuningOptions(Command& command, PublishOptions& options) {
+  options.thread_count = std::min(GetCoreCount(), kMaxDefaultThreadCount);
+  command.AddOption("--threads", options.thread_count, "Threads that hash and compress");
+  command.AddOption("--compression-level", options.layout.zstd_level, "zstd level, from 1 to 19");
+  command.AddByteSizeOption("--block-size", options.layout.block_bytes,
+                            "Content per block, the unit that a worker fetches");
+  command.AddByteSizeOption("--pack-size", options.layout.pack_bytes,
+                            "Size of a pack, the unit that a site fetches");
+}
+
+}  // namespace
+
+void AddPublishOptions(Command& command, PublishRunOptions& options) {
+  AddChangeOption(command, options, PathChange::Type::kPut, "--add", "PATH=SOURCE",
+                  "Also replace PATH with another source, in the same revision");
+  AddChangeOption(command, options, PathChange::Type::kSymlink, "--symlink", "PATH=TARGET",
+                  "Also make PATH a symlink to TARGET, in the same revision");
+  AddChangeOption(command, options, PathChange::Type::kRemove, "--remove", "PATH",
+                  "Also remove PATH, in the same revision");
+  command.AddOption("--tag", options.publish.tags, "Tag the new revision").SetValueName("NAME");
+  command.AddFlag("--move-tag", options.publish.move_tags, "Let --tag move an existing tag");
+  FilterOptions& filter = options.publish.filter;
+  command
+      .AddOption("--exclude", filter.exclude_patterns,
+                 "Omit the entries that match this shell pattern")
+      .SetValueName("PATTERN");
+  command.AddFlag("--world-readable", filter.makes_world_readable,
+                  "Publish every entry as after chmod a+rX");
+  command.AddFlag("--keep-modes", filter.keeps_modes,
+                  "Publish entries that other users cannot read, with their modes");
+  AddReviewOptions(
+      command, options.publish.review,
+      "Allow a change that empties a directory, removes most of it, or changes a type");
+  command.AddFlag("-q,--quiet", options.quiet, "Print no progress");
+  AddTuningOptions(command, options.publish);
+}
+
+Status ValidatePublishOptions(const PublishRunOptions& options) {
+  const FilterOptions& filter = options.publish.filter;
+  if (!filter.makes_world_readable || !filter.keeps_modes) return OkStatus();
+  return InvalidArgumentError("--world-readable and --keep-modes exclude each other");
+}
+
+StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathChange>& main_change) {
+  const MonotonicTime start = GetMonotonicTime();
+  RaiseFileDescriptorLimit();  // One descriptor is open per directory level.
+  options.publish.dry_run = options.commit.client.dry_run;
+  options.publish.changes = ListChanges(options, main_change);
+  StatusOr<int> result = AttemptPublish(options, main_change, start);
+  if (!CanStartOver(options.publish, result.status())) return result;
+  fmt::print(stderr, "starting over: {}\n", result.status());
+  return AttemptPublish(options, main_change, start);
+}
+
+}  // namespace zenith

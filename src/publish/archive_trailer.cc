@@ -1,0 +1,64 @@
+#include "publish/archive_trailer.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace zenith {
+namespace {
+
+constexpr size_t kChecksumOffset = 148;
+constexpr size_t kChecksumBytes = 8;
+
+}  // namespace
+
+bool IsTarHeader(std::string_view block) {
+  if (block.size() != kTarBlockBytes) return false;
+  std::string_view field = block.substr(kChecksumOffset, kChecksumBytes);
+  field.remove_prefix(std::min(field.find_first_not_of(' '), field.size()));
+  int checksum = 0;
+  if (std::from_chars(field.begin(), field.end(), checksum, 8).ec != std::errc()) return false;
+  int unsigned_sum = 0;
+  int signed_sum = 0;  // That of some old programs.
+  for (size_t index = 0; index < block.size(); ++index) {
+    const bool is_in_field = index >= kChecksumOffset && index < kChecksumOffset + kChecksumBytes;
+    const char byte = is_in_field ? ' ' : block[index];
+    unsigned_sum += static_cast<uint8_t>(byte);
+    signed_sum += static_cast<int8_t>(byte);
+  }
+  return checksum == unsigned_sum || checksum == signed_sum;
+}
+
+StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset) {
+  bool has_other_data = false;
+  bool has_complete_marker = false;  // Two zero blocks before any other data.
+  uint64_t zero_block_count = 0;     // Consecutive ones.
+  for (uint64_t offset = marker_offset;; offset += kTarBlockBytes) {
+    input.ReleaseBytesBefore(offset);
+    ZENITH_ASSIGN_OR_RETURN(const std::string_view block, input.PeekBytes(offset, kTarBlockBytes));
+    if (block.size() < kTarBlockBytes) return std::nullopt;
+    if (block.find_first_not_of('\0') == std::string_view::npos) {
+      if (++zero_block_count < 2) continue;
+      if (has_other_data && !has_complete_marker) break;
+      has_complete_marker = true;
+      continue;
+    }
+    if (offset == marker_offset) return MakeDamagedArchiveError("its last header is incomplete");
+    zero_block_count = 0;
+    // A writer that does not clear its buffer pads the last record with bytes of the previous one.
+    if (offset >= kTarRecordBytes &&
+        offset / kTarRecordBytes == (marker_offset + kTarBlockBytes) / kTarRecordBytes &&
+        block == input.GetRecentBytes(offset - kTarRecordBytes,
+                                      offset - kTarRecordBytes + kTarBlockBytes)) {
+      continue;
+    }
+    if (IsTarHeader(block)) {
+      if (has_other_data) break;
+      return offset;
+    }
+    has_other_data = true;
+  }
+  return MakeDamagedArchiveError(
+      fmt::format("it continues after a header of zeros at offset {}", marker_offset).c_str());
+}
+
+}  // namespace zenith

@@ -1,0 +1,20 @@
+// What follows the end marker of a tar archive: padding, a further archive, or other data, such as
+// the index of pixz or the stale buffer content that AIX tar and Plexus write.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "publish/archive_input.h"
+
+namespace zenith {
+
+// True if `block` is kTarBlockBytes long and has the checksum of a tar header.
+bool IsTarHeader(std::string_view block);
+
+// Reads on from the end marker at `marker_offset`. Returns the offset of an appended archive, or
+// nullopt at the end of `input`. Fails if the marker turns out to be a header that damage has
+// zeroed.
+StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset);
+
+}  // namespace zenith

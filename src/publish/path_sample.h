@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace zenith {
+
+// Counts paths, and keeps the first few for a message or summary. Thread-safe.
+class PathSample {
+ public:
+  static constexpr size_t kMaxKeptCount = 20;
+
+  void AddPath(std::string path);
+
+  uint64_t GetCount() const;
+  std::vector<std::string> GetKeptPaths() const;
+  // Returns text such as `"a", "b" and 7 more`.
+  std::string FormatPaths() const;
+
+ private:
+  mutable std::mutex mutex_;  // Guards the other members.
+  uint64_t count_ = 0;
+  std::vector<std::string> kept_paths_;
+};
+
+}  // namespace zenith

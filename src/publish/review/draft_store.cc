@@ -1,0 +1,47 @@
+#include "publish/review/draft_store.h"
+
+#include "publish/spool_file.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMaxMemoryBytes = 32 * kMiB;
+
+}  // namespace
+
+DraftStore::DraftStore(OriginClient& origin)
+    : origin_(origin),
+      reader_(std::bind_front(&DraftStore::LoadObject, this)),
+      writer_(std::bind_front(&DraftStore::KeepObject, this)) {}
+
+Status DraftStore::KeepObject(const ObjectRef& object, std::string bytes) {
+  const std::lock_guard lock(mutex_);
+  if (memory_bytes_ + bytes.size() <= kMaxMemoryBytes) {
+    memory_bytes_ += bytes.size();
+    memory_objects_.try_emplace(object, std::move(bytes));
+    return OkStatus();
+  }
+  if (spool_ == nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(spool_, CreateSpoolFile());
+  }
+  ZENITH_RETURN_IF_ERROR(spool_->WriteAt(spool_bytes_, bytes));
+  spool_offsets_.try_emplace(object, spool_bytes_);
+  spool_bytes_ += bytes.size();
+  return OkStatus();
+}
+
+StatusOr<std::string> DraftStore::LoadObject(const ObjectRef& object) {
+  std::unique_lock lock(mutex_);
+  if (const auto found = memory_objects_.find(object); found != memory_objects_.end()) {
+    return found->second;
+  }
+  if (const auto found = spool_offsets_.find(object); found != spool_offsets_.end()) {
+    std::string bytes(object.size, '\0');
+    ZENITH_RETURN_IF_ERROR(spool_->ReadAt(found->second, bytes).status());
+    return bytes;
+  }
+  lock.unlock();
+  return origin_.GetObject(object);
+}
+
+}  // namespace zenith

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/file_system.h"
+#include "catalog/tree_reader.h"
+#include "publish/origin_client.h"
+
+namespace zenith {
+
+// The origin's catalogs, plus those of a change that is not committed yet. Beyond 32 MiB, these
+// spill to an unnamed file in $TMPDIR. Thread-safe. `origin` must outlive it.
+class DraftStore {
+ public:
+  explicit DraftStore(OriginClient& origin);
+  DraftStore(const DraftStore&) = delete;
+  DraftStore& operator=(const DraftStore&) = delete;
+
+  OriginClient& origin() const { return origin_; }
+  const TreeReader& reader() const { return reader_; }
+  // Keeps an object for reader(), and does not upload it.
+  const ObjectWriter& writer() const { return writer_; }
+
+ private:
+  Status KeepObject(const ObjectRef& object, std::string bytes);
+  StatusOr<std::string> LoadObject(const ObjectRef& object);
+
+  OriginClient& origin_;
+  const TreeReader reader_;
+  const ObjectWriter writer_;
+
+  std::mutex mutex_;  // Guards the members below.
+  absl::flat_hash_map<ObjectRef, std::string> memory_objects_;
+  uint64_t memory_bytes_ = 0;
+  std::unique_ptr<File> spool_;
+  absl::flat_hash_map<ObjectRef, uint64_t> spool_offsets_;
+  uint64_t spool_bytes_ = 0;
+};
+
+}  // namespace zenith

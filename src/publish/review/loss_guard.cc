@@ -1,0 +1,155 @@
+#include "publish/review/loss_guard.h"
+
+#include <algorithm>
+
+#include "catalog/tree_diff.h"
+#include "publish/review/rollback_scope.h"
+
+namespace zenith {
+namespace {
+
+using Type = Operation::Type;
+
+// True if `entry` is, or has below it, a file or symlink.
+StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry) {
+  if (entry == nullptr) return false;
+  bool has_files = GetSubtreeCounts(*entry).byte_count > 0;
+  ZENITH_RETURN_IF_ERROR(
+      DiffTrees(reader, nullptr, entry, [&](const TreePath&, const Entry*, const Entry* visited) {
+        has_files |= !visited->is_directory();
+        return !has_files;
+      }));
+  return has_files;
+}
+
+StatusOr<bool> IsEmptied(const TreeReader& reader, const Entry* before, const Entry* after) {
+  ZENITH_ASSIGN_OR_RETURN(const bool keeps_files, HasFiles(reader, after));
+  return keeps_files ? false : HasFiles(reader, before);
+}
+
+struct Subdirectories {
+  uint64_t count = 0;
+  EntryPtr first;
+};
+
+StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const EntryPtr& directory) {
+  Subdirectories result;
+  if (!IsDirectory(directory.get())) return result;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& child) {
+    if (child.is_directory() && ++result.count == 1) result.first = std::make_shared<Entry>(child);
+    return true;
+  }));
+  return result;
+}
+
+// Counts the direct subdirectories that are removed, replaced by another type, or emptied.
+StatusOr<uint64_t> CountLostSubdirectories(const TreeChange& change) {
+  uint64_t lost_count = 0;
+  const auto visit = [&](const TreePath& path, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
+    if (path.empty() || !IsDirectory(before)) return path.empty();
+    ZENITH_ASSIGN_OR_RETURN(const bool is_emptied, IsEmptied(change.reader, before, after));
+    if (is_emptied || !IsDirectory(after)) ++lost_count;
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));
+  return lost_count;
+}
+
+bool IsMajorLoss(uint64_t lost_count, uint64_t total_count, bool is_root) {
+  return lost_count >= (is_root ? 1 : 2) && 2 * lost_count > total_count;
+}
+
+StatusOr<bool> LosesMostSubdirectories(TreeChange change, bool is_root) {
+  while (true) {
+    ZENITH_ASSIGN_OR_RETURN(const uint64_t lost_count, CountLostSubdirectories(change));
+    if (lost_count == 0) return false;
+    ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
+    if (is_root || before.count > 1) return IsMajorLoss(lost_count, before.count, is_root);
+    // The only subdirectory may hold every release, as "x86_64" does, or just have a new name, as
+    // "app-1.0" does in the next archive. Its own subdirectories tell these apart.
+    ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
+    change.before = before.first;
+    change.after = after.count == 1 ? after.first : nullptr;
+  }
+}
+
+// In a transaction, a subdirectory whose name is gone may have been renamed.
+StatusOr<bool> HasFarFewerSubdirectories(const TreeChange& change, bool is_root) {
+  ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
+  ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
+  return IsMajorLoss(before.count - std::min(before.count, after.count), before.count, is_root);
+}
+
+// Returns the rest of a sentence whose subject is the target, or "" if the change is ordinary.
+StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& head,
+                                   const Operation& operation, const LossGuardOptions& options) {
+  const bool is_root = operation.path.empty();
+  if (operation.type == Type::kRemove && is_root) return "is the whole tree";
+  if (target.before == nullptr) return "";
+  ZENITH_ASSIGN_OR_RETURN(const bool is_major, operation.type == Type::kMerge
+                                                   ? HasFarFewerSubdirectories(target, is_root)
+                                                   : LosesMostSubdirectories(target, is_root));
+  if (operation.type == Type::kRemove) {
+    return is_major ? "has several subdirectories, and its trailing or doubled slash may come from "
+                      "an unset variable"
+                    : "";
+  }
+  ZENITH_ASSIGN_OR_RETURN(const bool is_emptied,
+                          IsEmptied(target.reader, target.before.get(), target.after.get()));
+  if (is_emptied) return "would be left without any file";
+  if (target.after != nullptr && target.after->type != target.before->type &&
+      !target.before->is_symlink()) {
+    return fmt::format("is a {}, and would become a {}", GetTypeName(*target.before),
+                       GetTypeName(*target.after));
+  }
+  if (operation.type == Type::kCopy && options.MayBeIncomplete(operation.path)) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_too_wide, UndoesUnrelatedWork(target, head, operation,
+                                                                        options.rolls_back_to_tag));
+    if (is_too_wide) {
+      return "would lose all later work, whereas --path can restore a single release";
+    }
+  }
+  return is_major ? "would lose most of its subdirectories" : "";
+}
+
+}  // namespace
+
+StatusOr<TreePath> LossGuardOptions::ParseTargetPath(std::string_view text) {
+  if (text.empty()) return InvalidArgumentError("the path is empty; write / for the root");
+  ZENITH_ASSIGN_OR_RETURN(TreePath path, ParseTreePath(text));
+  if (text.ends_with('/') || text.find("//", 1) != std::string_view::npos) {
+    incomplete_paths.push_back(path);
+  }
+  return path;
+}
+
+bool LossGuardOptions::MayBeIncomplete(const TreePath& path) const {
+  return path.empty() || std::ranges::count(incomplete_paths, path) != 0;
+}
+
+bool LossGuardOptions::NeedsCheck(const Operation& operation) const {
+  if (force) return false;
+  if (operation.type == Type::kRemove) return MayBeIncomplete(operation.path);
+  if (operation.type == Type::kCopy) return operation.overwrite;
+  return operation.type == Type::kPut || operation.type == Type::kMerge;
+}
+
+Status CheckForLoss(const TreeChange& change, const Manifest& head, const Operation& operation,
+                    const LossGuardOptions& options) {
+  if (!options.NeedsCheck(operation)) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const TreeChange target, change.SelectSubtree(operation.path));
+  ZENITH_ASSIGN_OR_RETURN(const std::string loss, DescribeLoss(target, head, operation, options));
+  if (loss.empty()) return OkStatus();
+  ChangeSummary summary;
+  ZENITH_RETURN_IF_ERROR(SummarizeChange(change, {operation.path}, summary));
+  const PathSample& paths =
+      summary.removed_paths.GetCount() > 0 ? summary.removed_paths : summary.modified_paths;
+  return FailedPreconditionError(
+      "{} {}: {} entries would be removed and {} modified, in {}; nothing was changed; if that is "
+      "intended, use --force",
+      Quote(FormatTreePath(operation.path)), loss, summary.removed_count, summary.modified_count,
+      paths.FormatPaths());
+}
+
+}  // namespace zenith

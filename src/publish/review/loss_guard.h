@@ -1,0 +1,33 @@
+// Recognizes changes that are more likely a mistake than an intention, such as those of an unset
+// shell variable or a failed build. docs/release-managers.md states the rules.
+#pragma once
+
+#include <vector>
+
+#include "format/change_set.h"
+#include "format/manifest.h"
+#include "publish/review/change_summary.h"
+
+namespace zenith {
+
+// What the command line reveals about the user's intention.
+struct LossGuardOptions {
+  // Parses a path argument, which must not be empty, and adds it to `incomplete_paths` if it has an
+  // empty component, as "nightly/$UNSET" does.
+  StatusOr<TreePath> ParseTargetPath(std::string_view text);
+  // True for the root and for `incomplete_paths`.
+  bool MayBeIncomplete(const TreePath& path) const;
+  // False if CheckForLoss accepts `operation` whatever the trees hold.
+  bool NeedsCheck(const Operation& operation) const;
+
+  bool force = false;  // Accepts every change.
+  std::vector<TreePath> incomplete_paths;
+  bool rolls_back_to_tag = false;
+};
+
+// Returns kFailedPrecondition, which says what would be lost, if the effect of `change` at the path
+// of `operation` needs --force. `head` is the revision of change.before.
+Status CheckForLoss(const TreeChange& change, const Manifest& head, const Operation& operation,
+                    const LossGuardOptions& options);
+
+}  // namespace zenith

@@ -1,0 +1,29 @@
+// The last step of every command that changes the tree.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "publish/review/draft_store.h"
+#include "publish/review/loss_guard.h"
+
+namespace zenith {
+
+struct ReviewOptions {
+  LossGuardOptions guard;
+  // The revision, as a number or tag, since which other changes conflict. By default, the one that
+  // was current when the session began.
+  std::optional<std::string> base_revision;
+  std::string message;  // For the revision log; may be empty.
+};
+
+// Computes the tree that `operations` give, refuses it if CheckForLoss does, and commits with the
+// errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills `summary` unless it is
+// null. Returns kAlreadyExists if the publish id was applied earlier with other content.
+StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Operation> operations,
+                                      std::span<const UploadObject> last_objects,
+                                      const ReviewOptions& options, ChangeSummary* summary);
+
+}  // namespace zenith

@@ -1,0 +1,201 @@
+#include "publish/source_filter.h"
+
+#include <fnmatch.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+constexpr uint32_t kReadBits = S_IRUSR | S_IRGRP | S_IROTH;
+constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
+constexpr uint64_t kMaxKeyFileBytes = 4 * kKiB;
+
+bool MatchesPattern(std::string pattern, const std::string& relative_path, const Entry& entry) {
+  if (pattern.ends_with('/')) {
+    if (!entry.is_directory()) return false;
+    pattern.pop_back();
+  }
+  if (pattern.find('/') == std::string::npos) {
+    return fnmatch(pattern.c_str(), entry.name.c_str(), 0) == 0;
+  }
+  if (pattern.starts_with("./")) pattern.erase(0, 1);
+  if (!pattern.starts_with('/') && !pattern.starts_with('*')) pattern.insert(0, "/");
+  return fnmatch(pattern.c_str(), relative_path.c_str(), 0) == 0;
+}
+
+bool IsWorldReadable(const Entry& entry) {
+  const uint32_t required_bits = entry.is_directory() ? S_IROTH | S_IXOTH : S_IROTH;
+  return (entry.mode & required_bits) == required_bits;
+}
+
+// As chmod a+rX does.
+void MakeWorldReadable(Entry& entry) {
+  if (entry.is_directory() || (entry.mode & kExecuteBits) != 0) entry.mode |= kExecuteBits;
+  entry.mode |= kReadBits;
+}
+
+class FilteredSource : public Source {
+ public:
+  FilteredSource(Source& source, const SourceFilter& filter, PublishStats& stats)
+      : source_(source), filter_(filter), stats_(stats) {}
+
+  StatusOr<std::optional<SourceItem>> ReadNextItem() override {
+    ZENITH_ASSIGN_OR_RETURN(std::optional<SourceItem> item, ReadUncheckedItem());
+    ZENITH_RETURN_IF_ERROR(GetRefusal());
+    return item;
+  }
+
+  void SkipDirectory() override {
+    levels_.pop_back();
+    source_.SkipDirectory();
+  }
+
+  void Rewind() override {
+    levels_.clear();
+    source_.Rewind();
+  }
+
+  // Also returns the items that GetRefusal then reports.
+  StatusOr<std::optional<SourceItem>> ReadUncheckedItem() {
+    while (true) {
+      ZENITH_ASSIGN_OR_RETURN(std::optional<SourceItem> item, source_.ReadNextItem());
+      if (!item) return item;
+      if (item->ends_directory) {
+        levels_.pop_back();
+        return item;
+      }
+      relative_path_.resize(levels_.empty() ? 0 : levels_.back().path_size);
+      if (!levels_.empty()) relative_path_.append("/").append(item->entry.name);
+      if (IsExcluded(*item)) {
+        if (item->OpensDirectory()) source_.SkipDirectory();
+      } else if (item->special_kind == SpecialKind::kWhiteout) {
+        return InvalidArgumentError(
+            "{} is an overlayfs whiteout, which would delete nothing; use `zenith transaction`",
+            Quote(GetPath()));
+      } else if (item->special_kind == SpecialKind::kOther) {
+        stats_.skipped_special_files.AddPath(GetPath());
+      } else {
+        ZENITH_RETURN_IF_ERROR(AcceptItem(*item));
+        return item;
+      }
+    }
+  }
+
+  Status GetRefusal() const {
+    if (type_changes_.GetCount() > 0) {
+      return FailedPreconditionError(
+          "{}; the overlay would change the type of {}; nothing was changed; give the overlay the "
+          "published layout, or use --force to replace these entries",
+          first_type_change_, type_changes_.FormatPaths());
+    }
+    if (unreadable_paths_.GetCount() == 0) return OkStatus();
+    return FailedPreconditionError(
+        "other users cannot read {}: jobs would be locked out, yet anybody could fetch the content "
+        "from a replica; omit these entries with --exclude PATTERN, open them with "
+        "--world-readable, or publish them as they are with --keep-modes",
+        unreadable_paths_.FormatPaths());
+  }
+
+ private:
+  struct Level {
+    size_t path_size = 0;  // The length of its prefix of relative_path_.
+    EntryPtr overlay_base;
+  };
+
+  // Returns the current item's path in the repository.
+  std::string GetPath() const {
+    if (filter_.path.empty() && !relative_path_.empty()) return relative_path_;
+    return FormatTreePath(filter_.path) + relative_path_;
+  }
+
+  bool IsExcluded(const SourceItem& item) const {
+    return !levels_.empty() && !item.is_published &&
+           std::ranges::any_of(filter_.options.exclude_patterns, [&](const std::string& pattern) {
+             return MatchesPattern(pattern, relative_path_, item.entry);
+           });
+  }
+
+  Status AcceptItem(SourceItem& item) {
+    EntryPtr base = filter_.overlay_base;
+    if (!levels_.empty()) {
+      ZENITH_ASSIGN_OR_RETURN(
+          base, filter_.reader.LookUpPath(levels_.back().overlay_base, {&item.entry.name, 1}));
+    }
+    if (base != nullptr) ZENITH_RETURN_IF_ERROR(MatchOverlayBase(item, *base));
+    if (!item.has_published_mode) ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
+    if (item.has_extended_attributes) stats_.dropped_attributes.AddPath(GetPath());
+    if (item.OpensDirectory()) levels_.push_back({relative_path_.size(), std::move(base)});
+    return OkStatus();
+  }
+
+  Status MatchOverlayBase(SourceItem& item, const Entry& base) {
+    Entry& entry = item.entry;
+    if (entry.is_directory() && base.is_directory()) {
+      entry.mode = base.mode;
+      entry.uid = base.uid;
+      entry.gid = base.gid;
+      entry.mtime = base.mtime;
+      item.has_published_mode = true;
+    } else if (item.is_implied) {
+      return FailedPreconditionError("the overlay would write through {}, which is a {}",
+                                     Quote(GetPath()), GetTypeName(base));
+    } else if (entry.type != base.type && !filter_.allows_type_changes) {
+      if (first_type_change_.empty()) {
+        first_type_change_ = fmt::format("{} is a {}, but a {} in the source", Quote(GetPath()),
+                                         GetTypeName(base), GetTypeName(entry));
+      }
+      type_changes_.AddPath(GetPath());
+    }
+    return OkStatus();
+  }
+
+  Status ApplyModePolicy(SourceItem& item) {
+    Entry& entry = item.entry;
+    const FilterOptions& options = filter_.options;
+    // The top directory's mode usually comes from mktemp -d. Only group access shows an intention.
+    const bool is_staging_directory = levels_.empty() && entry.is_directory() &&
+                                      !(options.keeps_modes && (entry.mode & S_IRWXG) != 0);
+    if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
+    if (options.keeps_modes || IsWorldReadable(entry)) return OkStatus();
+    unreadable_paths_.AddPath(GetPath());
+    // No option publishes a key file, so its refusal must not suggest one.
+    if (item.content == nullptr || entry.size > kMaxKeyFileBytes ||
+        unreadable_paths_.GetCount() > PathSample::kMaxKeptCount) {
+      return OkStatus();
+    }
+    std::string content(entry.size, '\0');
+    if (!item.content->Read(0, content).ok()) return OkStatus();
+    return filter_.key_detector.CheckContent(content, *item.content);
+  }
+
+  Source& source_;
+  const SourceFilter& filter_;
+  PublishStats& stats_;
+  std::vector<Level> levels_;
+  std::string relative_path_;  // Of the current item: "" for the top, and else such as "/a/b".
+  PathSample unreadable_paths_;
+  PathSample type_changes_;
+  std::string first_type_change_;
+};
+
+}  // namespace
+
+Status CheckSource(Source& source, const SourceFilter& filter) {
+  PublishStats unused_stats;
+  FilteredSource filtered(source, filter, unused_stats);
+  while (true) {
+    ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, filtered.ReadUncheckedItem());
+    if (!item) break;
+  }
+  filtered.Rewind();
+  return filtered.GetRefusal();
+}
+
+std::unique_ptr<Source> FilterSource(Source& source, const SourceFilter& filter,
+                                     PublishStats& stats) {
+  return std::make_unique<FilteredSource>(source, filter, stats);
+}
+
+}  // namespace zenith

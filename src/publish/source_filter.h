@@ -1,0 +1,44 @@
+// Decides which entries of a source are published, and with which modes.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/tree_reader.h"
+#include "publish/private_key_detector.h"
+#include "publish/publish_stats.h"
+#include "publish/source.h"
+
+namespace zenith {
+
+struct FilterOptions {
+  // Shell patterns. One with a '/' before its end matches a path from the top of the source, and
+  // any other a name at any depth. One that ends in '/' matches only directories.
+  std::vector<std::string> exclude_patterns;
+  // With neither of these, an entry that other users cannot read is an error.
+  bool makes_world_readable = false;
+  bool keeps_modes = false;
+};
+
+// The references must outlive a source that is made from the filter.
+struct SourceFilter {
+  const FilterOptions& options;
+  const TreeReader& reader;
+  const PrivateKeyDetector& key_detector;
+  TreePath path;  // Where the source is published.
+  // For an overlay, the published entry at `path`, if any. Its directories keep their attributes.
+  EntryPtr overlay_base;
+  bool allows_type_changes = false;  // In an overlay.
+};
+
+// Walks `source` without reading the content that it will publish, and rewinds it. Returns an error
+// that names the entries which `filter` refuses.
+Status CheckSource(Source& source, const SourceFilter& filter);
+
+// Returns the items of `source` that are published. It fails at the first one that `filter`
+// refuses, and records in `stats` what a repository cannot hold.
+std::unique_ptr<Source> FilterSource(Source& source, const SourceFilter& filter,
+                                     PublishStats& stats);
+
+}  // namespace zenith

@@ -1,0 +1,266 @@
+"""Changes that would erase releases, lock jobs out or disclose private files."""
+
+import json
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.browsing import describe_published_tree, run_reader_command
+from harness.repositories import list_objects
+from harness.trees import write_tree
+
+RELEASE = {"bin/tool": "tool", "lib/library": "library"}
+
+
+@pytest.fixture(autouse=True)
+def start_origin(cluster):
+    cluster.start_origin()
+
+
+@pytest.fixture(params=["directory", "tar"])
+def make_source(request, tmp_path):
+    """Returns a function that writes a tree with the given modes, as a directory or an archive."""
+
+    def make(contents, modes=None):
+        source = write_tree(tmp_path / f"source{len(list(tmp_path.iterdir()))}", contents)
+        for name, mode in (modes or {}).items():
+            (source / name).chmod(mode)
+        if request.param == "directory":
+            return source
+        subprocess.run(["tar", "-cf", f"{source}.tar", "-C", source, "."], check=True)
+        return f"{source}.tar"
+
+    return make
+
+
+def get_refusal(cluster, *arguments):
+    """Returns the message of a command that must fail, also as a dry run, and change nothing."""
+    revision = cluster.origin.get_revision()
+    cluster.run_publisher_command(*arguments, "--dry-run", expected_exit_code=1)
+    result = cluster.run_publisher_command(*arguments, expected_exit_code=1)
+    assert cluster.origin.get_revision() == revision
+    return result.stderr
+
+
+def list_names(cluster, path):
+    return run_reader_command(cluster, "ls", path).stdout.split()
+
+
+def get_modes(cluster, path):
+    tree = describe_published_tree(cluster, path)
+    return {name.decode(): attributes[0] & 0o7777 for name, attributes in tree.items()}
+
+
+@pytest.mark.parametrize(
+    "releases, path, lost_path",
+    [
+        (["sw/gcc"], "/", "/sw/"),
+        (["nightly/1", "nightly/2"], "nightly/", "/nightly/2/"),
+        (["nightly/1"], "nightly", "/nightly/1/"),
+        (["sw/x86_64/gcc", "sw/x86_64/python"], "sw/", "/sw/x86_64/"),
+    ],
+)
+def test_replacing_the_parent_of_releases_needs_force(
+    cluster, make_source, releases, path, lost_path
+):
+    source = make_source(RELEASE)
+    for release in releases:
+        cluster.publish(source, release)
+    for arguments in ([source, "--path", path], ["--add", f"{path}={source}"]):
+        message = get_refusal(cluster, "publish", *arguments)
+        assert f'"{lost_path}"' in message and "--force" in message
+    cluster.publish(source, path, "--force")
+    assert list_names(cluster, path) == ["bin", "lib"]
+
+
+@pytest.mark.sanitizers
+def test_source_without_files_does_not_replace_files(cluster, make_source):
+    cluster.publish(RELEASE, "app")
+    for contents in ({}, {"bin": None, "lib/empty": None}):
+        for path in ("app", "app/bin/tool", "/"):
+            message = get_refusal(cluster, "publish", make_source(contents), "--path", path)
+            assert "without any file" in message
+
+
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        (RELEASE, {"bin/renamed": "2", "lib64/library": "2"}),
+        ({"a": "1", "b": "1"}, {"c": "2"}),
+        ({"app-1/bin/a": "1", "app-1/lib/a": "1"}, {"app-2/bin/a": "2", "app-2/lib/a": "2"}),
+        ({}, {}),
+    ],
+)
+def test_ordinary_replacement_needs_no_option(cluster, old, new):
+    cluster.publish(old, "app")
+    cluster.publish(new, "app/")
+    assert set(list_names(cluster, "app")) == {name.split("/")[0] for name in new}
+
+
+def test_symlink_replaces_only_a_symlink(cluster):
+    cluster.publish(RELEASE, "app")
+    for path, type_name in (("app/lib", "directory"), ("app/bin/tool", "file")):
+        message = get_refusal(cluster, "publish", "--symlink", f"{path}=target")
+        assert f"is a {type_name}, and would become a symlink" in message
+    cluster.run_publisher_command("publish", "--symlink", "app/lib=bin", "--force")
+    assert run_reader_command(cluster, "cat", "app/lib/tool").stdout == "tool"
+
+
+def test_removal_with_an_empty_path_component_needs_force(cluster):
+    for release in ("nightly/1", "nightly/2", "nightly/3"):
+        cluster.publish(RELEASE, release)
+    for command in (["rm"], ["publish", "--remove"]):
+        assert '"/nightly/3/"' in get_refusal(cluster, *command, "nightly/")
+        assert "whole tree" in get_refusal(cluster, *command, "/")
+    cluster.run_publisher_command("rm", "nightly/1", "nightly/2/lib/")
+    assert list_names(cluster, "nightly") == ["2", "3"]
+
+
+def test_rollback_of_the_whole_tree_does_not_erase_later_releases(cluster):
+    for team in ("a", "b"):
+        cluster.publish(RELEASE, f"sw/{team}/v1", "--tag", f"{team}-v1")
+    cluster.publish(RELEASE, "sw/a/v2")
+    assert "--path" in get_refusal(cluster, "rollback", "b-v1")
+    cluster.publish({**RELEASE, "broken": "1"}, "sw/b/v1")
+    for arguments in (["b-v1"], ["2"], ["2", "--path", "sw/"]):
+        assert "--force" in get_refusal(cluster, "rollback", *arguments)
+    cluster.run_publisher_command("rollback", "b-v1", "--path", "sw/b/v1")
+    assert list_names(cluster, "sw/b/v1") == ["bin", "lib"]
+    assert list_names(cluster, "sw/a") == ["v1", "v2"]
+    cluster.run_publisher_command("rollback", "b-v1", "--force")
+    assert list_names(cluster, "sw/a") == ["v1"]
+
+
+def test_rollback_to_a_tag_does_not_revert_a_hotfix_elsewhere(cluster):
+    cluster.publish(RELEASE, "a")
+    cluster.publish(RELEASE, "b", "--tag", "b-v1")
+    cluster.publish({"bin/tool": "fixed"}, "a", "--overlay")
+    assert '"/a/"' in get_refusal(cluster, "rollback", "b-v1")
+
+
+def test_rollback_of_the_last_change_or_of_one_release_needs_no_option(cluster):
+    for version in "123":
+        cluster.publish({"version": version}, "app", "--tag", f"v{version}")
+    cluster.run_publisher_command("rollback", "v1")
+    assert run_reader_command(cluster, "cat", "app/version").stdout == "1"
+    revision = cluster.publish(RELEASE, "mistake")["revision"]
+    cluster.run_publisher_command("rollback", str(revision - 1))
+    assert list_names(cluster, "/") == ["app"]
+
+
+def test_every_dry_run_shows_counts_and_top_level_paths(cluster, tmp_path):
+    cluster.publish(RELEASE, "app")
+    cluster.publish({"doc/index": "index"}, "app", "--overlay")
+    hotfix = write_tree(tmp_path / "hotfix", {"bin/tool": "fixed"})
+    cases = [
+        (["rm", "app"], (0, 0, 7), "D /app/lib/"),
+        (["cp", "app", "copy"], (7, 0, 0), "A /copy/doc/"),
+        (["rollback", "1", "--path", "app"], (0, 0, 2), "D /app/doc/"),
+        (["publish", hotfix, "--path", "app", "--overlay"], (0, 1, 0), "M /app/bin/"),
+        (["publish", "--symlink", "latest=app"], (1, 0, 0), "A /latest"),
+    ]
+    for arguments, counts, line in cases:
+        lines = cluster.run_publisher_command(*arguments, "-n").stdout.splitlines()
+        assert "{} added, {} modified, {} removed".format(*counts) in lines and line in lines
+        summary = json.loads(cluster.run_publisher_command(*arguments, "-n", "--json").stdout)
+        kinds = ("added", "modified", "removed")
+        assert tuple(summary[kind] for kind in kinds) == counts
+        assert any(line[2:] in summary[f"{kind}_paths"] for kind in kinds)
+
+
+def test_overlay_keeps_the_attributes_of_existing_directories(cluster, make_source):
+    cluster.publish(RELEASE, "app")
+    before = describe_published_tree(cluster, "app")
+    source = make_source({"app/lib/new": "new"}, {".": 0o700, "app": 0o777, "app/lib": 0o700})
+    cluster.publish(source, "/", "--overlay")
+    after = describe_published_tree(cluster, "app")
+    assert after.pop(b"./lib/new") and after == before
+
+
+@pytest.mark.sanitizers
+def test_overlay_changes_a_type_only_with_force(cluster, make_source):
+    cluster.publish({"usr/lib/libc": "libc", "lib": Path("usr/lib"), "file": "1"}, "image")
+    overlays = [{"lib/x": "x"}, {"lib": "x"}, {"usr": "x"}, {"usr": Path("x")}, {"file/x": "x"}]
+    for contents in overlays:
+        source = make_source(contents)
+        message = get_refusal(cluster, "publish", source, "--path", "image", "--overlay")
+        assert "would change the type" in message
+    cluster.publish(source, "image", "--overlay", "--force")
+    assert list_names(cluster, "image/file") == ["x"]
+
+
+@pytest.mark.parametrize(
+    "mode, options, expected_mode",
+    [(0o700, [], 0o755), (0o700, ["--keep-modes"], 0o755), (0o750, ["--keep-modes"], 0o750)],
+)
+def test_top_directory_does_not_lock_jobs_out(cluster, make_source, mode, options, expected_mode):
+    cluster.publish(make_source(RELEASE, {".": mode}), "app", *options)
+    assert get_modes(cluster, "app")["."] == expected_mode
+
+
+def test_unreadable_entries_are_refused_before_any_upload(cluster, make_source):
+    large_source = make_source({"data": random.Random(1).randbytes(20 << 20)})
+    modes = {".netrc": 0o600, "bin/private": 0o750, "secrets": 0o744}
+    source = make_source({".netrc": "1", "bin/private": "2", "secrets/token": "3"}, modes)
+    objects = list_objects(cluster.origin.directory)
+    message = get_refusal(cluster, "publish", large_source, "--path", "a", "--add", f"b={source}")
+    for expected in (*modes, "--exclude PATTERN", "--world-readable", "--keep-modes"):
+        assert expected in message
+    assert list_objects(cluster.origin.directory) == objects
+    assert cluster.origin.get_metric("zenith_origin_uploaded_bytes_total") == 0
+
+    cluster.publish(source, "kept", "--keep-modes")
+    assert [get_modes(cluster, "kept")[f"./{name}"] for name in modes] == list(modes.values())
+    cluster.publish(source, "opened", "--world-readable")
+    assert [get_modes(cluster, "opened")[f"./{name}"] for name in modes] == [0o644, 0o755, 0o755]
+    cluster.publish(source, "excluded", *(f"--exclude={name}" for name in modes))
+    assert set(get_modes(cluster, "excluded")) == {".", "./bin"}
+
+
+def test_unreadable_single_file_is_refused(cluster, tmp_path):
+    (tmp_path / ".netrc").touch(mode=0o600)
+    assert "--keep-modes" in get_refusal(cluster, "publish", tmp_path / ".netrc", "--path", "file")
+
+
+def test_exclude_patterns_match_names_or_paths(cluster, make_source):
+    names = {"a.o", "build", "src/a.o", "src/build/log"}
+    source = make_source(dict.fromkeys(names, "content"))
+    cases = {
+        "*.o": {"a.o", "src/a.o"},
+        "./a.o": {"a.o"},
+        "src/a.*": {"src/a.o"},
+        "*/log": {"src/build/log"},
+        "build": {"build", "src/build/log"},
+        "build/": {"src/build/log"},
+    }
+    for pattern, excluded in cases.items():
+        cluster.publish(source, "app", "--exclude", pattern)
+        assert names - {name[2:] for name in get_modes(cluster, "app")} == excluded, pattern
+
+
+@pytest.mark.parametrize("options", [[], ["--overlay"]])
+def test_publish_id_is_refused_for_other_content(cluster, make_source, options):
+    options = [*options, "--publish-id", "release-1"]
+    cluster.publish(make_source(RELEASE), "app", *options, "--symlink", "latest=app")
+    # Without its id, the repeated publish would now need --force.
+    cluster.publish({"a/1": "1", "b/1": "1", "c/1": "1"}, "app", "--overlay")
+    cluster.origin.stop()
+    cluster.origin.start()
+    repeated = cluster.publish(make_source(RELEASE), "app", *options, "--symlink", "latest=app")
+    assert (repeated["revision"], repeated["already_applied"]) == (1, True)
+    cases = [
+        (make_source({**RELEASE, "bin/tool": "fixed"}), "latest=app", "/app/bin/tool"),
+        (make_source(RELEASE, {"bin/tool": 0o755}), "latest=app", "/app/bin/tool"),
+        (make_source(RELEASE), "latest=other", "/latest"),
+    ]
+    for source, link, path in cases:
+        arguments = ["publish", source, "--path", "app", *options, "--symlink", link]
+        assert f'other content at "{path}"' in get_refusal(cluster, *arguments)
+
+
+def test_publish_with_a_removal_can_be_repeated(cluster):
+    cluster.publish(RELEASE, "v1")
+    for _ in range(2):
+        assert cluster.publish(RELEASE, "v2", "--remove=v1", "--publish-id=v2")["revision"] == 2
