@@ -14,6 +14,10 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 bool IsLogLevelEnabled(LogLevel level);
 void WriteLogLine(LogLevel level, std::string_view message);
 
+// From now on another thread writes the lines, so that a hung disk or a full pipe delays no caller
+// for long. Lines are dropped if too many wait. A child that is forked afterwards must not log.
+void StartLogWriterThread();
+
 #define ZENITH_DEFINE_LOG_FUNCTION(level)                                               \
   template <typename... Args>                                                           \
   void Log##level(fmt::format_string<Args...> format, Args&&... args) {                 \

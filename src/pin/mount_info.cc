@@ -55,9 +55,12 @@ MountInfo ParseMountLine(std::string_view line) {
 std::optional<MountTable> ReadMountTable() {
   const std::optional<std::string> content = ReadProcessFile("mountinfo");
   if (!content) return std::nullopt;
+  return ParseMountTable(*content);
+}
+
+MountTable ParseMountTable(std::string_view text) {
   MountTable table;
-  for (std::string_view text = *content; !text.empty();)
-    table.push_back(ParseMountLine(TakeField(text, "\n")));
+  while (!text.empty()) table.push_back(ParseMountLine(TakeField(text, "\n")));
   return table;
 }
 

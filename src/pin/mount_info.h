@@ -32,6 +32,8 @@ using MountTable = std::vector<MountInfo>;
 
 // Returns the mounts of all types, or nullopt with errno set.
 std::optional<MountTable> ReadMountTable();
+// `text` is the content of a mountinfo file.
+MountTable ParseMountTable(std::string_view text);
 
 // These return null if `table` has no such mount.
 const MountInfo* FindMountById(const MountTable& table, int id);

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/status.h"
@@ -70,8 +71,27 @@ class SegmentedCache final : public DiskCache {
     return OkStatus();
   }
 
-  Status Put(const Hash& hash, std::string_view bytes) override {
-    return Store(MakeKey(hash), bytes);
+  Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) override {
+    if (options_.is_read_only)
+      return FailedPreconditionError("cache {} is read-only", options_.directory);
+    const std::lock_guard write_lock(write_mutex_);
+    const uint64_t max_write_bytes = GetMaxSegmentBytes();
+    std::vector<CacheRecord> records;  // With offsets in `bytes`.
+    uint32_t size = 0;
+    for (const ObjectRef& entry : entries) {
+      const CacheKey key = MakeKey(entry.hash);
+      const std::optional<Location> existing = Find(key);
+      const bool is_stored = existing && IsReadyToSend(*existing);
+      if (is_stored || size + entry.size > max_write_bytes ||
+          records.size() > options_.max_entries / 16) {
+        ZENITH_RETURN_IF_ERROR(Store(std::exchange(records, {}), bytes.substr(0, size)));
+        bytes.remove_prefix(std::exchange(size, 0) + (is_stored ? entry.size : 0));
+      }
+      if (is_stored) continue;
+      records.push_back({key, size, static_cast<uint32_t>(entry.size)});
+      size += entry.size;
+    }
+    return Store(records, bytes);
   }
 
   std::optional<std::string> Get(const Hash& hash) override {
@@ -84,7 +104,7 @@ class SegmentedCache final : public DiskCache {
     const bool is_intact = bytes && ComputeHash(*bytes) == hash;
     RecordVerification(key, location->entry, is_intact);
     if (!is_intact) return std::nullopt;
-    if (location->is_near_eviction) Store(key, *bytes).IgnoreError();
+    if (location->is_near_eviction) Put(hash, *bytes).IgnoreError();
     return bytes;
   }
 
@@ -176,7 +196,7 @@ class SegmentedCache final : public DiskCache {
     return write_lock.owns_lock() && DetectModificationLocked(segment);
   }
 
-  // This and the following functions require `write_mutex_`, except for Store.
+  // This and the following functions require `write_mutex_`.
   bool DetectModificationLocked(CacheSegment& segment) {
     if (segment.HasExpectedAttributes()) return false;
     segment.RecordAttributes();
@@ -187,18 +207,13 @@ class SegmentedCache final : public DiskCache {
     return true;
   }
 
-  Status Store(const CacheKey& key, std::string_view bytes) {
-    if (options_.is_read_only)
-      return FailedPreconditionError("cache {} is read-only", options_.directory);
-    const std::lock_guard write_lock(write_mutex_);
-    if (const auto existing = Find(key); existing && IsReadyToSend(*existing)) {
-      return OkStatus();
-    }
-    Status status = Append(key, bytes);
+  Status Store(const std::vector<CacheRecord>& records, std::string_view bytes) {
+    if (records.empty()) return OkStatus();
+    Status status = Append(records, bytes);
     // A user quota, or a lack of inodes, does not show as a lack of free space.
     if (absl::IsResourceExhausted(status) && unchecked_bytes_ != 0 && EvictOldestSegment()) {
       UpdateCapacity();
-      status = Append(key, bytes);
+      status = Append(records, bytes);
     }
     if (!status.ok()) {
       const std::lock_guard lock(index_mutex_);
@@ -207,9 +222,9 @@ class SegmentedCache final : public DiskCache {
     return status;
   }
 
-  Status Append(const CacheKey& key, std::string_view bytes) {
+  Status Append(std::vector<CacheRecord> records, std::string_view bytes) {
     const uint64_t required_bytes =
-        bytes.size() + sizeof(CacheRecord) + CacheSegment::kOverheadBytes;
+        bytes.size() + records.size() * sizeof(CacheRecord) + CacheSegment::kOverheadBytes;
     if (unchecked_bytes_ + required_bytes > kSpaceCheckIntervalBytes) UpdateCapacity();
     if (Status status = EnsureFreeSpace(required_bytes); !status.ok()) {
       UpdateCapacity();
@@ -223,21 +238,26 @@ class SegmentedCache final : public DiskCache {
     }
     CacheSegment& segment = *segments_.rbegin()->second.segment;
     DetectModificationLocked(segment);
-    ZENITH_ASSIGN_OR_RETURN(const CacheRecord record, segment.Append(key, bytes));
+    ZENITH_RETURN_IF_ERROR(segment.Append(records, bytes));
+    const uint32_t verified_until_seconds = GetSeconds() + kVerifiedIdleSeconds;
     const std::lock_guard lock(index_mutex_);
-    statistics_.used_bytes += bytes.size() + sizeof record;
+    statistics_.used_bytes += bytes.size() + records.size() * sizeof(CacheRecord);
     log_size_ += bytes.size();
-    index_[key] = {segment.number(), record.offset, record.size,
-                   GetSeconds() + kVerifiedIdleSeconds};
+    for (const CacheRecord& record : records) {
+      index_[record.key] = {segment.number(), record.offset, record.size, verified_until_seconds};
+    }
     return OkStatus();
   }
 
   // A cache has about 256 segments; a small one has at least 16, and a huge one has more.
+  uint64_t GetMaxSegmentBytes() const {
+    const uint64_t capacity = GetStatistics().capacity_bytes;
+    return std::clamp(capacity / 256, std::min<uint64_t>(capacity / 16, 8 << 20), kMaxSegmentBytes);
+  }
+
   bool NeedsNewSegment(uint64_t entry_size) const {
     if (segments_.empty()) return true;
-    const uint64_t capacity = GetStatistics().capacity_bytes;
-    const uint64_t limit =
-        std::clamp(capacity / 256, std::min<uint64_t>(capacity / 16, 8 << 20), kMaxSegmentBytes);
+    const uint64_t limit = GetMaxSegmentBytes();
     const CacheSegment& newest = *segments_.rbegin()->second.segment;
     return (newest.data_bytes() > 0 && newest.data_bytes() + entry_size > limit) ||
            newest.record_count() > options_.max_entries / 16;

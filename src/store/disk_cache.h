@@ -5,12 +5,14 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
 #include "base/file_system.h"
 #include "base/hash.h"
+#include "format/object_ref.h"
 
 namespace zenith {
 
@@ -61,7 +63,11 @@ class DiskCache {
   // Stores `bytes`, which the caller has verified to have the SHA-256 `hash`. Does nothing if the
   // entry exists. An error (ResourceExhausted if eviction frees too little) leaves the cache
   // usable.
-  virtual absl::Status Put(const Hash& hash, std::string_view bytes) = 0;
+  absl::Status Put(const Hash& hash, std::string_view bytes) {
+    return PutAll({{{hash, bytes.size()}}}, bytes);
+  }
+  // Like Put, with one write for `entries`, of which `bytes` is the concatenation.
+  virtual absl::Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) = 0;
 
   // Reads and verifies an entry. One that is damaged or unreadable is dropped, and is a miss.
   virtual std::optional<std::string> Get(const Hash& hash) = 0;

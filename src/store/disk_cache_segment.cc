@@ -61,18 +61,18 @@ uint64_t CacheSegment::GetRecordOffset(uint64_t record_index) {
   return kIndexHeader.size() + record_index * sizeof(CacheRecord);
 }
 
-StatusOr<CacheRecord> CacheSegment::Append(const CacheKey& key, std::string_view bytes) {
-  const CacheRecord record{key, static_cast<uint32_t>(data_bytes_),
-                           static_cast<uint32_t>(bytes.size())};
+Status CacheSegment::Append(std::span<CacheRecord> records, std::string_view bytes) {
+  for (CacheRecord& record : records) record.offset += data_bytes_;
   if (record_count_ == 0) ZENITH_RETURN_IF_ERROR(index_->WriteAt(0, kIndexHeader));
-  const Status status = data_->WriteAt(record.offset, bytes);
+  const Status status = data_->WriteAt(data_bytes_, bytes);
   RecordAttributes();
   ZENITH_RETURN_IF_ERROR(status);  // The next entry overwrites what was written.
-  ZENITH_RETURN_IF_ERROR(index_->WriteAt(GetRecordOffset(record_count_),
-                                         {reinterpret_cast<const char*>(&record), sizeof record}));
+  ZENITH_RETURN_IF_ERROR(
+      index_->WriteAt(GetRecordOffset(record_count_),
+                      {reinterpret_cast<const char*>(records.data()), records.size_bytes()}));
   data_bytes_ += bytes.size();
-  ++record_count_;
-  return record;
+  record_count_ += records.size();
+  return OkStatus();
 }
 
 void CacheSegment::RemoveFiles() {

@@ -41,7 +41,8 @@ class CacheSegment {
   // Returns the entries. Files that are missing, or of another version, give an empty segment.
   StatusOr<std::vector<CacheRecord>> Open(bool is_read_only);
 
-  StatusOr<CacheRecord> Append(const CacheKey& key, std::string_view bytes);
+  // Converts the offsets of `records` from positions in `bytes` to positions in the segment.
+  Status Append(std::span<CacheRecord> records, std::string_view bytes);
 
   // Releases the descriptor that only Append needs.
   void Seal() { index_.reset(); }

@@ -18,8 +18,8 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kCatalogCacheBytes = 48 * kMiB;
-constexpr std::chrono::milliseconds kSlowReadTime{20};
-constexpr int kMaxPrefetchThreads = 16;
+constexpr int kMaxDecoderThreads = 4;
+constexpr int kMaxPrefetchThreads = 8;
 constexpr size_t kMaxQueuedPrefetchTasks = 4096;
 
 class ClientImpl final : public Client {
@@ -34,8 +34,9 @@ class ClientImpl final : public Client {
         disk_(std::move(disk)) {}
   ~ClientImpl() override {
     Stop();
+    blocks_.Stop();
     prefetch_pool_.WaitUntilIdle();
-    objects_.WaitForWrites();
+    decoder_pool_.WaitUntilIdle();
   }
 
   Status Start() {
@@ -57,16 +58,20 @@ class ClientImpl final : public Client {
   }
   StatusOr<Revision> FindRevision(uint64_t number) override { return finder_.FindRevision(number); }
   StatusOr<ResolvedTag> FindTag(std::string_view name) override { return finder_.FindTag(name); }
-  const TreeReader& GetTreeReader(FetchMode mode) const override {
-    return mode == FetchMode::kBlocking ? blocking_reader_ : non_blocking_reader_;
+  TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
+  const TreeReader& GetBlockingReader() const override { return catalogs_.blocking_reader(); }
+  const TreeReader& GetLocalReader() const override { return catalogs_.local_reader(); }
+  const TreeReader& GetMemoryReader() const override { return catalogs_.memory_reader(); }
+  Status Read(const Access& read, std::span<char> output, LoadContext& loads) override;
+  Duration GetPinnedRetryTime() const override {
+    const FetcherOptions& fetch = options_.fetch;
+    return fetch.pinned_timeout > fetch.timeout ? fetch.pinned_timeout : Duration::zero();
   }
-  StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
-                        const AccessContext& context, FetchMode mode) override;
+  AccessObserver* GetAccessObserver() override {
+    return options_.enable_speculation ? &speculator_ : nullptr;
+  }
   void SetPreloadHandler(PreloadHandler handler) override {
     preloads_.SetHandler(std::move(handler));
-  }
-  void ObserveListing(const AccessContext& context) override {
-    if (options_.enable_speculation) speculator_.ObserveListing(context);
   }
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override {
     io_errors_.Add();
@@ -81,17 +86,9 @@ class ClientImpl final : public Client {
     return FormatClientStatus(
         {options_, tracker_, *fetcher_, *disk_, files_.counters(), *errors_, io_errors_.value()});
   }
-  void Stop() override {
-    fetcher_->Stop();
-    objects_.WaitForWrites();
-  }
+  void Stop() override { fetcher_->Stop(); }
 
  private:
-  TreeReader MakeTreeReader(FetchMode mode) {
-    return TreeReader([this, mode](const ObjectRef& ref) { return objects_.Load(ref, mode); },
-                      catalog_cache_);
-  }
-
   const ClientOptions options_;
   const std::unique_ptr<ErrorLog> errors_;
   const std::unique_ptr<ReadHealth> read_health_;
@@ -100,51 +97,38 @@ class ClientImpl final : public Client {
   InstanceCounter io_errors_{"zenith_client_io_errors_total", "Errors returned to programs."};
   const std::shared_ptr<CatalogCache> catalog_cache_ =
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
-  ObjectCache objects_{*fetcher_, *disk_, *catalog_cache_, *errors_};
-  BlockFetcher block_fetcher_{*fetcher_, objects_, [this] { preloads_.ReleaseReadyLists(); }};
-  PreloadQueue preloads_{block_fetcher_};
-  BlockCache block_cache_{block_fetcher_, *catalog_cache_};
-  FileReader files_{block_fetcher_, block_cache_};
-  const TreeReader blocking_reader_ = MakeTreeReader(FetchMode::kBlocking);
-  const TreeReader non_blocking_reader_ = MakeTreeReader(FetchMode::kNonBlocking);
-  Prefetcher prefetcher_{*fetcher_, objects_, block_fetcher_, block_cache_};
+  CacheWriter writer_{*disk_, *catalog_cache_, *errors_};
+  BlockStore blocks_{*fetcher_, *disk_, writer_, *errors_, options_.fetch.timeout};
+  ThreadPool decoder_pool_{"decoder", std::min(GetCoreCount(), kMaxDecoderThreads)};
   ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};
-  Speculator speculator_{{.blocking_reader = blocking_reader_,
-                          .non_blocking_reader = non_blocking_reader_,
-                          .objects = objects_,
+  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_};
+  BlockCache block_cache_{*catalog_cache_, decoder_pool_};
+  FileReader files_{blocks_, catalogs_, block_cache_};
+  PreloadQueue preloads_{blocks_};
+  Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_, preloads_};
+  Speculator speculator_{{.blocking_reader = catalogs_.blocking_reader(),
+                          .non_blocking_reader = catalogs_.prefetching_reader(),
+                          .catalogs = catalogs_,
                           .files = files_,
-                          .blocks = block_fetcher_,
+                          .blocks = blocks_,
                           .block_cache = block_cache_,
                           .prefetcher = prefetcher_,
                           .preloads = preloads_,
                           .errors = *errors_,
                           .pool = prefetch_pool_,
                           .max_lookahead_bytes = options_.cache_bytes / 4}};
-  RevisionTracker tracker_{options_, *fetcher_, objects_, *errors_};
-  RevisionFinder finder_{options_, fetcher_->sources(), tracker_, blocking_reader_,
-                         non_blocking_reader_};
+  RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};
+  RevisionFinder finder_{options_, fetcher_->sources(), tracker_, catalogs_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };
 
-StatusOr<size_t> ClientImpl::Read(const Entry& file, uint64_t offset, std::span<char> output,
-                                  const AccessContext& context, FetchMode mode) {
-  if (offset >= file.size || output.empty()) return 0;
-  output = output.first(std::min<uint64_t>(output.size(), file.size - offset));
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
-                          GetTreeReader(mode).GetExtents(file, offset, output.size()));
-  if (options_.enable_speculation && !context.is_preload) {
-    speculator_.ObserveRead(context, file, offset, extents);
+Status ClientImpl::Read(const Access& read, std::span<char> output, LoadContext& loads) {
+  ZENITH_RETURN_IF_ERROR(files_.Read(*read.entry, read.offset, output, loads));
+  preloads_.ReleaseReadyLists();
+  if (options_.recorder != nullptr && !output.empty()) {
+    options_.recorder->RecordRead(read.path, read.entry->size, read.offset, output.size());
   }
-  const MonotonicTime start_time = GetMonotonicTime();
-  ZENITH_RETURN_IF_ERROR(files_.StartLoading(extents, mode));
-  ZENITH_RETURN_IF_ERROR(files_.CopyExtents(extents, offset, output, mode));
-  if (const Duration wait = GetMonotonicTime() - start_time; wait >= kSlowReadTime) {
-    LogDebug("waited {:.3f} s for {} at {}", ToSeconds(wait), Quote(context.path), offset);
-  }
-  if (options_.recorder != nullptr) {
-    options_.recorder->RecordRead(context.path, file.size, offset, output.size());
-  }
-  return output.size();
+  return OkStatus();
 }
 
 }  // namespace

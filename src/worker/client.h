@@ -10,7 +10,8 @@
 
 #include "catalog/tree_reader.h"
 #include "worker/client_options.h"
-#include "worker/content/fetch_mode.h"
+#include "worker/content/load_context.h"
+#include "worker/prefetch/access_observer.h"
 #include "worker/prefetch/preload_list.h"
 #include "worker/revision/revision.h"
 
@@ -21,16 +22,8 @@ struct ResolvedTag {
   std::string warning;  // For the user, if the tag may have moved. Otherwise empty.
 };
 
-// Where an entry was found. It steers speculation and never affects a result.
-struct AccessContext {
-  ObjectRef root;            // The root catalog of the revision.
-  std::string_view path;     // From the root, with no leading slash.
-  bool is_executed = false;  // The file was opened by execve.
-  bool is_preload = false;   // The read comes from a PreloadList, not from a job.
-};
-
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
-// is cached.
+// is cached. A call that takes a LoadContext never blocks, and may return a pending error.
 class Client {
  public:
   // Returns once a revision is adopted: the newest that the replicas offer or, if none answers, the
@@ -61,20 +54,24 @@ class Client {
   virtual StatusOr<Revision> FindRevision(uint64_t number) = 0;
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name) = 0;
 
-  // The two readers share one cache.
-  virtual const TreeReader& GetTreeReader(FetchMode mode) const = 0;
+  // The readers share one cache. See CatalogStore.
+  virtual TreeReader MakeReader(LoadContext& loads) = 0;
+  virtual const TreeReader& GetBlockingReader() const = 0;
+  virtual const TreeReader& GetLocalReader() const = 0;
+  virtual const TreeReader& GetMemoryReader() const = 0;
 
-  // Copies the bytes of `file` at `offset` to `output`. Returns their number, which is less than
-  // output.size() only at the end of the file.
-  virtual StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
-                                const AccessContext& context, FetchMode mode) = 0;
+  // Copies the range of `read` to `output`, which has its length.
+  virtual Status Read(const Access& read, std::span<char> output, LoadContext& loads) = 0;
+
+  // How long the reads of a pinned job are repeated while no source answers.
+  virtual Duration GetPinnedRetryTime() const = 0;
+
+  // Returns what plans prefetches, or null if they are disabled.
+  virtual AccessObserver* GetAccessObserver() = 0;
 
   // `handler` receives the ranges that a job will probably read and whose blocks are local. It may
   // be empty. Replacing it waits for a running call.
   virtual void SetPreloadHandler(PreloadHandler handler) = 0;
-
-  // Tells speculation that a program lists the directory at `context`. Never blocks.
-  virtual void ObserveListing(const AccessContext& context) = 0;
 
   // Call for every error that is returned to a program. Logs it, counts it, and keeps it for
   // GetStatus.

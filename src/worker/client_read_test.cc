@@ -71,7 +71,9 @@ TEST_P(ClientReadTest, WalkingTheTreeFetchesNoPack) {
   SimulateColdProxy();
   ASSERT_OK(OpenClient());
   for (const auto& [path, content] : files_) {
-    client_->ObserveListing({client_->GetAdoptedRevision().root, GetParentPath(path)});
+    const std::string directory = path.substr(0, path.rfind('/') + 1);
+    client_->GetAccessObserver()->ObserveAccess(
+        MakeAccess(Access::Kind::kListing, directory).value());
     EXPECT_EQ(LookUp(path).value()->size, content.size());
   }
   client_.reset();
@@ -93,10 +95,13 @@ TEST_P(ClientReadTest, ReadingOneFileFetchesOnlyItsOwnPack) {
 
 TEST_P(ClientReadTest, NonBlockingReadSucceedsOnlyFromTheCache) {
   ASSERT_OK(OpenClient());
-  const auto read = [&] { return ReadFile("large", 5, 100, FetchMode::kNonBlocking); };
-  EXPECT_TRUE(IsWouldBlock(read().status()));
+  const Access access{.entry = LookUp("large").value(), .offset = 5, .length = 100};
+  std::string content(access.length, '?');
+  const auto read = [&] { return client_->Read(access, content, *LoadContext::Create()); };
+  EXPECT_TRUE(IsPending(read()));
   ASSERT_OK(ReadFile("large", 0, 10));
-  EXPECT_EQ(read().value(), files_.at("large").substr(5, 100));
+  ASSERT_OK(read());
+  EXPECT_EQ(content, files_.at("large").substr(5, 100));
 }
 
 TEST_P(ClientReadTest, ServesCachedDataOfflineAfterARestart) {

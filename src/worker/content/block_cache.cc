@@ -10,80 +10,64 @@ namespace {
 constexpr uint64_t kSharedBudgetBytes = 96 * kMiB;
 constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
 constexpr uint64_t kEntryOverheadBytes = 256;
-constexpr int kMaxDecoderThreads = 8;
 constexpr size_t kBlocksPerTask = 6;
-constexpr size_t kMaxQueuedTasks = 128;
+constexpr size_t kMaxQueuedBlocks = 512;
 
 }  // namespace
 
-BlockCache::BlockCache(BlockFetcher& fetcher, const CatalogCache& catalogs)
-    : fetcher_(fetcher),
-      catalogs_(catalogs),
-      decoded_(kMinCapacityBytes),
-      decoder_pool_("decoder", std::min(GetCoreCount(), kMaxDecoderThreads), kMaxQueuedTasks) {}
+BlockCache::BlockCache(const CatalogCache& catalogs, ThreadPool& decoder_pool)
+    : catalogs_(catalogs), decoder_pool_(decoder_pool), decoded_(kMinCapacityBytes) {}
 
-StatusOr<DecodedBlockPtr> BlockCache::Load(const BlockRef& block, FetchMode mode) {
-  if (DecodedBlockPtr decoded = Find(block)) return decoded;
-  StatusOr<DecodedBlockPtr> decoded = DecodeOnce(block, std::nullopt);
-  if (mode == FetchMode::kNonBlocking || !IsWouldBlock(decoded.status())) return decoded;
-  ZENITH_ASSIGN_OR_RETURN(StoredBlock fetched, fetcher_.WaitForFetch(block));
-  return DecodeOnce(block, std::move(fetched));
-}
-
-StatusOr<DecodedBlockPtr> BlockCache::DecodeOnce(const BlockRef& block,
-                                                 std::optional<StoredBlock> stored) {
+StatusOr<DecodedBlockPtr> BlockCache::Decode(const StoredBlock& stored) {
+  const BlockRef& block = stored.block;
   const Key key = MakeKey(block);
   {
-    std::unique_lock lock(mutex_);
-    decoding_ended_.wait(lock, [&] { return !decoding_.contains(key); });
+    MutexLock lock(mutex_);
+    while (decoding_.contains(key)) decoding_ended_.wait(lock);
     queued_.erase(key);
     if (DecodedBlockPtr decoded = Find(block)) return decoded;
     decoding_.insert(key);
   }
   const absl::Cleanup end_decoding = [&] {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     decoding_.erase(key);
     decoding_ended_.notify_all();
   };
-  if (!stored) stored = fetcher_.LoadLocal(block);
-  if (!stored) return MakeWouldBlockError();
-  if (!stored->is_verified || stored->bytes.size() != block.stored_size) {
-    ZENITH_RETURN_IF_ERROR(VerifyBlock(block, stored->bytes));
-  }
   auto decoded = std::make_shared<DecodedBlock>();
   decoded->content = std::make_unique_for_overwrite<char[]>(block.content_size);
   ZENITH_RETURN_IF_ERROR(
-      DecompressBlock(block, stored->bytes, {decoded->content.get(), block.content_size}));
+      DecompressBlock(block, stored.bytes.view, {decoded->content.get(), block.content_size}));
   decoded_.SetCapacity(kSharedBudgetBytes -
                        std::min(catalogs_.GetTotalCost(), kSharedBudgetBytes - kMinCapacityBytes));
   decoded_.Insert(key, decoded, block.content_size + kEntryOverheadBytes);
   return decoded;
 }
 
-void BlockCache::StartDecoding(std::span<const BlockRef> blocks) {
+void BlockCache::StartDecoding(std::span<const StoredBlock> blocks) {
   // With one core, decoding ahead only adds context switches.
   static const bool kHasSpareCores = GetCoreCount() > 1;
   if (!kHasSpareCores) return;
-  std::vector<BlockRef> batch;
-  const std::lock_guard lock(mutex_);
-  for (const BlockRef& block : blocks) {
-    const Key key = MakeKey(block);
-    if (!decoded_.Contains(key) && !decoding_.contains(key) && queued_.insert(key).second) {
-      batch.push_back(block);
+  std::vector<StoredBlock> batch;
+  const MutexLock lock(mutex_);
+  for (const StoredBlock& stored : blocks) {
+    const Key key = MakeKey(stored.block);
+    if (!stored.bytes.view.empty() && queued_.size() < kMaxQueuedBlocks &&
+        !decoded_.Contains(key) && !decoding_.contains(key) && queued_.insert(key).second) {
+      batch.push_back(stored);
     }
-    if (batch.empty() || (batch.size() < kBlocksPerTask && &block != &blocks.back())) continue;
+    if (batch.empty() || (batch.size() < kBlocksPerTask && &stored != &blocks.back())) continue;
     if (!decoder_pool_.TrySubmit([this, batch] { DecodeQueued(batch); })) {
-      for (const BlockRef& dropped : batch) queued_.erase(MakeKey(dropped));
+      for (const StoredBlock& dropped : batch) queued_.erase(MakeKey(dropped.block));
       return;
     }
     batch.clear();
   }
 }
 
-void BlockCache::DecodeQueued(std::span<const BlockRef> blocks) {
-  for (const BlockRef& block : blocks) {
-    if (const std::lock_guard lock(mutex_); queued_.erase(MakeKey(block)) == 0) continue;
-    DecodeOnce(block, std::nullopt).IgnoreError();  // A reader meets the same error.
+void BlockCache::DecodeQueued(std::span<const StoredBlock> blocks) {
+  for (const StoredBlock& stored : blocks) {
+    if (const MutexLock lock(mutex_); queued_.erase(MakeKey(stored.block)) == 0) continue;
+    Decode(stored).IgnoreError();  // A reader meets the same error.
   }
 }
 

@@ -6,13 +6,20 @@
 #include <atomic>
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
-#include "worker/content/block_fetcher.h"
+#include "base/mutex.h"
+#include "base/thread_pool.h"
+#include "catalog/tree_reader.h"
+#include "worker/content/shared_bytes.h"
 
 namespace zenith {
+
+struct StoredBlock {
+  BlockRef block;
+  SharedBytes bytes;  // Verified.
+};
 
 struct DecodedBlock {
   std::unique_ptr<char[]> content;  // BlockRef::content_size bytes.
@@ -25,19 +32,18 @@ using DecodedBlockPtr = std::shared_ptr<DecodedBlock>;
 class BlockCache {
  public:
   // The cache shares a memory budget with `catalogs`, and uses what those leave.
-  BlockCache(BlockFetcher& fetcher, const CatalogCache& catalogs);
+  BlockCache(const CatalogCache& catalogs, ThreadPool& decoder_pool);
 
   // Returns null unless `block` is in memory.
   DecodedBlockPtr Find(const BlockRef& block) {
     return decoded_.Find(MakeKey(block)).value_or(nullptr);
   }
-  bool Contains(const BlockRef& block) const { return decoded_.Contains(MakeKey(block)); }
 
-  // With kNonBlocking, a block that is not local is a would-block error, and no fetch starts.
-  StatusOr<DecodedBlockPtr> Load(const BlockRef& block, FetchMode mode);
+  // Waits if another thread is decompressing the same block.
+  StatusOr<DecodedBlockPtr> Decode(const StoredBlock& stored);
 
-  // Decompresses those of `blocks` that are local on other cores, in order. Best effort.
-  void StartDecoding(std::span<const BlockRef> blocks);
+  // Decompresses those of `blocks` that have bytes on other cores, in order. Best effort.
+  void StartDecoding(std::span<const StoredBlock> blocks);
 
   // Records that `byte_count` bytes were copied out, and drops the block once all of it has been.
   void Consume(const BlockRef& block, DecodedBlock& decoded, uint64_t byte_count);
@@ -47,20 +53,17 @@ class BlockCache {
   using Key = std::pair<Hash, uint32_t>;
   static Key MakeKey(const BlockRef& block) { return {block.hash, block.content_size}; }
 
-  void DecodeQueued(std::span<const BlockRef> blocks);
-  // Uses `fetched` if it is set, and otherwise the local copy.
-  StatusOr<DecodedBlockPtr> DecodeOnce(const BlockRef& block, std::optional<StoredBlock> fetched);
+  void DecodeQueued(std::span<const StoredBlock> blocks);
 
-  BlockFetcher& fetcher_;
   const CatalogCache& catalogs_;
+  ThreadPool& decoder_pool_;
   LruCache<Key, DecodedBlockPtr> decoded_;
 
-  std::mutex mutex_;  // Guards the two sets.
+  Mutex mutex_;
   std::condition_variable decoding_ended_;
-  absl::flat_hash_set<Key> decoding_;
-  absl::flat_hash_set<Key>
-      queued_;  // Awaiting the pool; a reader that gets there first removes it.
-  ThreadPool decoder_pool_;
+  absl::flat_hash_set<Key> decoding_ ABSL_GUARDED_BY(mutex_);
+  // Awaiting the pool. A reader that gets there first removes its key.
+  absl::flat_hash_set<Key> queued_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -20,44 +20,53 @@ std::vector<BlockRef> ListBlocks(std::span<const FileExtent> extents) {
   return blocks;
 }
 
-Status FileReader::StartLoading(std::span<const FileExtent> extents, FetchMode mode) {
-  std::vector<BlockRef> blocks = ListBlocks(extents);
-  std::erase_if(blocks, [&](const BlockRef& block) { return cache_.Contains(block); });
-  const bool is_local = std::ranges::all_of(blocks, [&](const BlockRef& block) {
-    return fetcher_.Locate(block) == BlockFetcher::Location::kLocal;
-  });
-  if (!is_local) {
-    if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
-    counters_.read_misses.Add();
-    fetcher_.FetchForReader(blocks);
-  }
-  if (blocks.size() > kOwnDecodeCount) {
-    cache_.StartDecoding(std::span(blocks).subspan(blocks.size() / 2));
-  }
-  return OkStatus();
-}
-
-Status FileReader::CopyExtents(std::span<const FileExtent> extents, uint64_t offset,
-                               std::span<char> output, FetchMode mode) {
-  ZENITH_RETURN_IF_ERROR(CopyBlocks(extents, offset, output, mode, true));
+Status FileReader::Read(const Entry& file, uint64_t offset, std::span<char> output,
+                        LoadContext& loads) {
+  ZENITH_RETURN_IF_ERROR(CopyRange(file, offset, output, loads, /*is_for_kernel=*/true));
   counters_.reads.Add();
   counters_.read_bytes.Add(output.size());
   return OkStatus();
 }
 
-StatusOr<std::string> FileReader::ReadRange(const TreeReader& reader, const Entry& file,
-                                            uint64_t offset, uint64_t size) {
-  ZENITH_ASSIGN_OR_RETURN(const auto extents, reader.GetExtents(file, offset, size));
-  std::string bytes(extents.empty() ? 0 : std::min(size, file.size - offset), '\0');
-  fetcher_.StartFetch(ListBlocks(extents), FetchPriority::kSpeculative);
-  ZENITH_RETURN_IF_ERROR(CopyBlocks(extents, offset, bytes, FetchMode::kBlocking, false));
+StatusOr<std::string> FileReader::ReadRange(const Entry& file, uint64_t offset, uint64_t size,
+                                            LoadContext& loads) {
+  std::string bytes(std::min(size, file.size - std::min(offset, file.size)), '\0');
+  ZENITH_RETURN_IF_ERROR(CopyRange(file, offset, bytes, loads, /*is_for_kernel=*/false));
   return bytes;
 }
 
-Status FileReader::CopyBlocks(std::span<const FileExtent> extents, uint64_t offset,
-                              std::span<char> output, FetchMode mode, bool should_consume) {
-  DecodedBlockPtr decoded;
-  const BlockRef* decoded_block = nullptr;
+Status FileReader::CopyRange(const Entry& file, uint64_t offset, std::span<char> output,
+                             LoadContext& loads, bool is_for_kernel) {
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
+                          catalogs_.MakeReader(loads).GetExtents(file, offset, output.size()));
+  // These references keep every block available, whatever the caches evict meanwhile.
+  std::vector<StoredBlock> stored_blocks;
+  std::vector<DecodedBlockPtr> decoded_blocks;
+  std::vector<BlockRef> missing_blocks;
+  for (const BlockRef& block : ListBlocks(extents)) {
+    StoredBlock& stored = stored_blocks.emplace_back(StoredBlock{block});
+    if (decoded_blocks.emplace_back(cache_.Find(block)) != nullptr) continue;
+    if (auto outcome = loads.FindOutcome(block)) {
+      ZENITH_ASSIGN_OR_RETURN(stored.bytes, *std::move(outcome));
+    } else if (auto bytes = blocks_.FindInMemory(block)) {
+      stored.bytes = *std::move(bytes);
+    } else {
+      missing_blocks.push_back(block);
+    }
+  }
+  if (!missing_blocks.empty()) {
+    const auto is_local = [this](const BlockRef& block) {
+      return blocks_.Locate(block) == BlockStore::Location::kLocal;
+    };
+    if (is_for_kernel && !std::ranges::all_of(missing_blocks, is_local))
+      counters_.read_misses.Add();
+    blocks_.Load(std::move(missing_blocks), loads);
+    return MakePendingError();
+  }
+  if (stored_blocks.size() > kOwnDecodeCount) {
+    cache_.StartDecoding(std::span(stored_blocks).subspan(stored_blocks.size() / 2));
+  }
+  size_t block_index = 0;
   for (const auto& [file_offset, extent] : extents) {
     const uint64_t begin = std::max(offset, file_offset);
     const uint64_t end = std::min(offset + output.size(), file_offset + extent.length);
@@ -66,13 +75,14 @@ Status FileReader::CopyBlocks(std::span<const FileExtent> extents, uint64_t offs
       std::memset(destination, 0, end - begin);
       continue;
     }
-    if (decoded_block == nullptr || *decoded_block != *extent.block) {
-      decoded_block = &*extent.block;
-      ZENITH_ASSIGN_OR_RETURN(decoded, cache_.Load(*decoded_block, mode));
+    if (stored_blocks[block_index].block != *extent.block) ++block_index;
+    DecodedBlockPtr& decoded = decoded_blocks[block_index];
+    if (decoded == nullptr) {
+      ZENITH_ASSIGN_OR_RETURN(decoded, cache_.Decode(stored_blocks[block_index]));
     }
     std::memcpy(destination, decoded->content.get() + extent.block_offset + (begin - file_offset),
                 end - begin);
-    if (should_consume) cache_.Consume(*decoded_block, *decoded, end - begin);
+    if (is_for_kernel) cache_.Consume(*extent.block, *decoded, end - begin);
   }
   return OkStatus();
 }

@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "catalog/tree_reader.h"
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
+#include "worker/content/catalog_store.h"
 
 namespace zenith {
 
@@ -20,31 +20,28 @@ struct ReadCounters {
                               "Reads that waited for the network."};
 };
 
-// Thread-safe.
+// Both methods return a pending error while `loads` waits. Thread-safe.
 class FileReader {
  public:
-  FileReader(BlockFetcher& fetcher, BlockCache& cache) : fetcher_(fetcher), cache_(cache) {}
+  FileReader(BlockStore& blocks, CatalogStore& catalogs, BlockCache& cache)
+      : blocks_(blocks), catalogs_(catalogs), cache_(cache) {}
 
-  // Requests all that CopyExtents will need at once. Returns a would-block error instead if `mode`
-  // is kNonBlocking and a block is not local.
-  Status StartLoading(std::span<const FileExtent> extents, FetchMode mode);
+  // Fills `output` for the kernel with the bytes of `file` at `offset`, which must all exist.
+  Status Read(const Entry& file, uint64_t offset, std::span<char> output, LoadContext& loads);
 
-  // Fills `output` with the file's bytes from `offset`, which `extents` cover.
-  Status CopyExtents(std::span<const FileExtent> extents, uint64_t offset, std::span<char> output,
-                     FetchMode mode);
-
-  // Returns up to `size` bytes of `file`, for speculation: it is not counted as a read, and leaves
-  // the blocks in memory for the job. Blocks.
-  StatusOr<std::string> ReadRange(const TreeReader& reader, const Entry& file, uint64_t offset,
-                                  uint64_t size);
+  // Returns up to `size` bytes of `file`, for prefetching: it is not counted as a read, and leaves
+  // the blocks in memory for the job.
+  StatusOr<std::string> ReadRange(const Entry& file, uint64_t offset, uint64_t size,
+                                  LoadContext& loads);
 
   const ReadCounters& counters() const { return counters_; }
 
  private:
-  Status CopyBlocks(std::span<const FileExtent> extents, uint64_t offset, std::span<char> output,
-                    FetchMode mode, bool should_consume);
+  Status CopyRange(const Entry& file, uint64_t offset, std::span<char> output, LoadContext& loads,
+                   bool is_for_kernel);
 
-  BlockFetcher& fetcher_;
+  BlockStore& blocks_;
+  CatalogStore& catalogs_;
   BlockCache& cache_;
   ReadCounters counters_;
 };

@@ -21,8 +21,8 @@ class LayeredCache final : public DiskCache {
                std::vector<std::unique_ptr<DiskCache>> layers)
       : file_system_(std::move(file_system)), layers_(std::move(layers)) {}
 
-  Status Put(const Hash& hash, std::string_view bytes) override {
-    return layers_.front()->Put(hash, bytes);
+  Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) override {
+    return layers_.front()->PutAll(entries, bytes);
   }
 
   std::optional<std::string> Get(const Hash& hash) override {

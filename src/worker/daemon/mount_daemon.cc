@@ -58,6 +58,7 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
   // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
   // held. See journal/speculation.md.
   mallopt(M_ARENA_MAX, 6);
+  StartLogWriterThread();  // The log is usually on the cache disk.
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));

@@ -28,9 +28,9 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       walk_monitor_(&context_.walks, MakePendingRequestLister()),
       switcher_(&context_, &walk_monitor_),
       control_(&context_, &switcher_, options_.hooks),
-      dispatcher_(&context_, &reaper_, &control_),
-      loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling,
-            std::bind_front(&RequestDispatcher::HandleRequest, &dispatcher_), options_.on_unmount),
+      dispatcher_(&context_, &reaper_, &control_, device_number_),
+      loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling, *client,
+            dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
   // On one core, preloading only adds context switches.

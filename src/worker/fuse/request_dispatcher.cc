@@ -4,7 +4,9 @@
 
 #include <cerrno>
 
+#include "base/file_system.h"
 #include "base/metrics.h"
+#include "pin/mount_info.h"
 #include "worker/daemon/control_message.h"
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/walk_guard.h"
@@ -18,6 +20,7 @@ constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
 // Reads that wait for the network must not use up the kernel's slots for other reads.
 constexpr uint16_t kMaxBackgroundRequestCount = 4096;
+constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;
 constexpr uint32_t kBlockBytes = 4096;
 
 fuse_init_out MakeInitReply(const fuse_init_in& offer) {
@@ -53,28 +56,48 @@ void CountRequest(uint32_t opcode) {
 
 }  // namespace
 
-bool RequestDispatcher::HandleRequest(const Request& request, bool may_block) {
-  if (!may_block) CountRequest(request.header().opcode);
-  if (HandleWithoutNode(request)) return true;
+Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& call) {
+  if (call.is_first_attempt()) CountRequest(request.header().opcode);
+  if (HandleWithoutNode(request)) return OkStatus();
   ObserveWalk(context_, request);
-  Node node;
-  Status status;
-  for (;; std::this_thread::sleep_for(kWalkRetryDelay)) {
-    node = context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
-    status =
-        HandleWithNode(request, node, may_block ? FetchMode::kBlocking : FetchMode::kNonBlocking);
-    if (!may_block || !IsWouldBlock(status)) break;
-  }
-  if (status.ok()) return true;
-  if (!may_block) return false;
-  const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
+  return HandleWithNode(request, GetNode(request), call);
+}
+
+bool RequestDispatcher::IsPinnedRequest(const Request& request) {
+  if (context_.preloader.IsOwnRequest(request)) return false;
+  const Node node = GetNode(request);
+  if (!node.is_live() || node.kind != NodeKind::kFile) return !node.is_live();
+  // The trees share the inode of an unchanged file, so the requester's mounts decide.
+  const std::string path = fmt::format("/proc/{}/mountinfo", request.header().pid);
+  const MountTable mounts =
+      ParseMountTable(ReadFile(GetRealFileSystem(), path, kMaxMountTableBytes).value_or(""));
+  return std::ranges::any_of(mounts, [this](const MountInfo& mount) {
+    return mount.device_number == device_number_ &&
+           mount.root.starts_with(fmt::format("/{}/", kRevisionsDirectoryPath));
+  });
+}
+
+void RequestDispatcher::FailRequest(const Request& request, const Status& error) {
   if (!context_.preloader.IsOwnRequest(request)) {
-    context_.client.ReportIoError(
-        "/" + (is_lookup ? JoinPath(node.path, request.GetName()) : node.path), status,
-        request.header().uid);
+    const std::string path = GetNode(request).path;
+    const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
+    context_.client.ReportIoError("/" + (is_lookup ? JoinPath(path, request.GetName()) : path),
+                                  error, request.header().uid);
   }
   context_.channel.SendError(request, EIO);
-  return true;
+}
+
+Status RequestDispatcher::DelayWalk(RequestContext& call) {
+  delay_thread_.Submit(
+      [end_time = GetMonotonicTime() + kWalkRetryDelay, end_wait = call.loads().BeginWait()] {
+        std::this_thread::sleep_until(end_time);
+        end_wait();
+      });
+  return MakePendingError();
+}
+
+Node RequestDispatcher::GetNode(const Request& request) const {
+  return context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
 }
 
 bool RequestDispatcher::HandleWithoutNode(const Request& request) {
@@ -127,61 +150,67 @@ void RequestDispatcher::ForgetBatch(const Request& request) {
   }
 }
 
-Status RequestDispatcher::HandleWithNode(const Request& request, const Node& node, FetchMode mode) {
+Status RequestDispatcher::HandleWithNode(const Request& request, const Node& node,
+                                         RequestContext& call) {
   switch (request.header().opcode) {
     case FUSE_LOOKUP:
       if (node.is_live() && node.path == kRevisionsDirectoryPath)
-        return LookUpRevision(request, node, mode);
-      return LookUp(request, node, mode);
+        return LookUpRevision(request, node, call);
+      return LookUp(request, node, call);
     case FUSE_GETATTR:
-      return GetAttributes(request, node, mode);
+      return GetAttributes(request, node, call);
     case FUSE_READLINK:
-      return UseFileEntry(context_, node, mode, [&](const Entry& link, const Revision&) {
-        context_.channel.SendReply(request, link.symlink_target);
+      return UseFileEntry(context_, node, call, [&](const EntryPtr& link, const Revision&) {
+        context_.ObserveAccess(request, call,
+                               MakeAccess(Access::Kind::kReadLink, request, node, link));
+        context_.channel.SendReply(request, link->symlink_target);
         return OkStatus();
       });
     case FUSE_READ:
-      return ReadFileContent(context_, request, node, mode);
+      return ReadFileContent(context_, request, node, call);
     case FUSE_STATFS:
-      return GetFileSystemStatistics(request, node, mode);
+      return GetFileSystemStatistics(request, node, call);
     case FUSE_IOCTL:
       if (node.kind == NodeKind::kFile) {
         context_.channel.SendError(request, ENOTTY);
-      } else if (mode == FetchMode::kBlocking) {
-        control_.HandleRequest(request, node);
-      } else {
-        return MakeWouldBlockError();
+        return OkStatus();
       }
-      return OkStatus();
+      return call.AwaitAction(
+          "a control command", control_pool_,
+          [this, node, bytes = std::string(request.bytes().begin(), request.bytes().end())] {
+            control_.HandleRequest(Request(bytes), node);
+          });
     default:
-      return lister_.ListDirectory(request, node, mode);
+      return lister_.ListDirectory(request, node, call);
   }
 }
 
-Status RequestDispatcher::LookUp(const Request& request, const Node& parent, FetchMode mode) {
-  const TreeView tree = context_.GetTreeView(parent, mode);
+Status RequestDispatcher::LookUp(const Request& request, const Node& parent, RequestContext& call) {
+  const TreeView tree = context_.GetTreeView(parent, call);
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, tree.FindDirectoryOrObstacle(parent.path));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           tree.FindChild(parent.path, directory, request.GetName()));
   if (entry != nullptr) {
-    context_.preloader.ObserveLookup(parent, *directory->listing,
-                                     context_.client.GetTreeReader(mode));
+    context_.preloader.ObserveLookup(parent, *directory->listing, call.reader());
   }
+  const std::string path = JoinPath(parent.path, request.GetName());
+  Access lookup = MakeAccess(Access::Kind::kLookup, request, parent, entry);
+  lookup.path = path;
+  context_.ObserveAccess(request, call, lookup);
   ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
                           TrySendLookupReply(context_, request, parent, directory, entry));
-  return is_sent ? OkStatus() : MakeWouldBlockError();
+  return is_sent ? OkStatus() : DelayWalk(call);
 }
 
 Status RequestDispatcher::LookUpRevision(const Request& request, const Node& parent,
-                                         FetchMode mode) {
+                                         RequestContext& call) {
   const std::optional<uint64_t> number = ParseUint64(request.GetName());
   StatusOr<Revision> revision = parent.revision;
   // A directory cannot have two names, so "07" is not revision 7.
   if (!number || std::to_string(*number) != request.GetName()) {
     revision = NotFoundError("not a revision number");
   } else if (*number != revision->number) {
-    if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
-    revision = context_.client.FindRevision(*number);
+    revision = context_.FindRevision(*number, call);
   }
   if (absl::IsNotFound(revision.status())) {
     context_.channel.SendError(request, ENOENT);
@@ -189,7 +218,7 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
   }
   ZENITH_RETURN_IF_ERROR(revision.status());
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root,
-                          context_.GetTreeView(*revision, /*is_live=*/false, mode).FindEntry(""));
+                          TreeView(call.reader(), *revision, /*is_live=*/false).FindEntry(""));
   reaper_.RecordUse(revision->number);
   const NodeId id = context_.table.AddRevisionLookup(*revision);
   if (id == 0) return ResourceExhaustedError("the inode table is full");
@@ -199,23 +228,24 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
   return OkStatus();
 }
 
-Status RequestDispatcher::GetAttributes(const Request& request, const Node& node, FetchMode mode) {
+Status RequestDispatcher::GetAttributes(const Request& request, const Node& node,
+                                        RequestContext& call) {
   if (node.kind == NodeKind::kFile) {
-    return UseFileEntry(context_, node, mode, [&](const Entry& entry, const Revision&) {
+    return UseFileEntry(context_, node, call, [&](const EntryPtr& entry, const Revision&) {
       context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
-                                              entry, node.key, /*may_cache=*/true)));
+                                              *entry, node.key, /*may_cache=*/true)));
       return OkStatus();
     });
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
-                          context_.GetTreeView(node, mode).FindDirectoryOrObstacle(node.path));
+                          context_.GetTreeView(node, call).FindDirectoryOrObstacle(node.path));
   const bool is_sent = TrySendDirectoryAttributes(context_, request, node, entry);
-  return is_sent ? OkStatus() : MakeWouldBlockError();
+  return is_sent ? OkStatus() : DelayWalk(call);
 }
 
 Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const Node& node,
-                                                  FetchMode mode) {
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, context_.GetTreeView(node, mode).FindEntry(""));
+                                                  RequestContext& call) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, context_.GetTreeView(node, call).FindEntry(""));
   const SubtreeCounts counts = GetSubtreeCounts(*root);
   fuse_statfs_out reply = {};
   // df hides a file system that has no blocks.

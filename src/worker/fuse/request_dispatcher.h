@@ -1,6 +1,7 @@
 #pragma once
 
 #include "worker/daemon/control_server.h"
+#include "worker/fuse/pending_requests.h"
 #include "worker/vfs/directory_lister.h"
 #include "worker/vfs/mount_context.h"
 #include "worker/vfs/revision_reaper.h"
@@ -9,30 +10,43 @@ namespace zenith {
 
 // Implements the FUSE operations of a read-only file system. It has no open, opendir, flush or
 // extended attributes, so the kernel serves whatever it has cached without a request. Thread-safe.
-class RequestDispatcher {
+class RequestDispatcher final : public RequestHandler {
  public:
-  RequestDispatcher(MountContext* context, RevisionReaper* reaper, ControlServer* control)
-      : context_(*context), reaper_(*reaper), control_(*control), lister_(context) {}
+  RequestDispatcher(MountContext* context, RevisionReaper* reaper, ControlServer* control,
+                    dev_t device_number)
+      : context_(*context),
+        reaper_(*reaper),
+        control_(*control),
+        device_number_(device_number),
+        lister_(context) {}
 
-  // A RequestHandler.
-  bool HandleRequest(const Request& request, bool may_block);
+  Status HandleRequest(const Request& request, RequestContext& call) override;
+  bool IsPinnedRequest(const Request& request) override;
+  void FailRequest(const Request& request, const Status& error) override;
 
  private:
+  Node GetNode(const Request& request) const;
   // Returns false if `request` needs its node.
   bool HandleWithoutNode(const Request& request);
   void ForgetBatch(const Request& request);
 
   // Each of these sends the reply unless it returns an error.
-  Status HandleWithNode(const Request& request, const Node& node, FetchMode mode);
-  Status LookUp(const Request& request, const Node& parent, FetchMode mode);
-  Status LookUpRevision(const Request& request, const Node& parent, FetchMode mode);
-  Status GetAttributes(const Request& request, const Node& node, FetchMode mode);
-  Status GetFileSystemStatistics(const Request& request, const Node& node, FetchMode mode);
+  Status HandleWithNode(const Request& request, const Node& node, RequestContext& call);
+  Status LookUp(const Request& request, const Node& parent, RequestContext& call);
+  Status LookUpRevision(const Request& request, const Node& parent, RequestContext& call);
+  Status GetAttributes(const Request& request, const Node& node, RequestContext& call);
+  Status GetFileSystemStatistics(const Request& request, const Node& node, RequestContext& call);
+
+  // Returns a pending error, which ends after kWalkRetryDelay.
+  Status DelayWalk(RequestContext& call);
 
   MountContext& context_;
   RevisionReaper& reaper_;
   ControlServer& control_;
+  const dev_t device_number_;
   DirectoryLister lister_;
+  ThreadPool delay_thread_{"fuse-delay", 1};
+  ThreadPool control_pool_{"fuse-control", 8};
 };
 
 }  // namespace zenith

@@ -14,9 +14,7 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxBlockedReaderCount = 16;
-constexpr int kMaxBlockedRequestsPerPool = 1024;
-constexpr int kMaxBlockedControlRequests = 32;
+constexpr int kMaxActiveReaderCount = 12;
 constexpr uint32_t kLargeReadBytes = 128 * 1024;
 // A reader that finds another thread's request queued this many times in a row cannot keep up
 // alone.
@@ -33,31 +31,27 @@ bool ContinuesLargeRead(const Request& request, uint64_t& end_offset) {
 }  // namespace
 
 RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
-                         JournalStorage* journal, const SchedulingOptions& options,
-                         RequestHandler handler, std::function<void()> on_disconnect)
+                         JournalStorage* journal, const SchedulingOptions& options, Client& client,
+                         RequestHandler& handler, std::function<void()> on_disconnect)
     : channel_(channel),
       preloader_(preloader),
       journal_(journal),
-      handler_(std::move(handler)),
       on_disconnect_(std::move(on_disconnect)),
-      max_active_reader_count_(
-          std::min<size_t>(GetCoreCount(), kMaxReaderCount - kMaxBlockedReaderCount)),
+      max_active_reader_count_(std::min(GetCoreCount(), kMaxActiveReaderCount)),
       poll_policy_(options.max_poll_time, [] { return HasIdleCore(0); }),
       // The monitor and the follower are runnable, but need no core of their own.
       follower_(channel.descriptor(), options.follow_job_core, [] { return HasIdleCore(2); }),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
-      data_pool_("fuse-data", kMaxBlockedRequestsPerPool),
-      metadata_pool_("fuse-metadata", kMaxBlockedRequestsPerPool),
-      control_pool_("fuse-control", kMaxBlockedControlRequests) {}
+      pending_requests_(channel, journal_, client, handler) {}
 
 RequestLoop::~RequestLoop() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
+  MutexLock lock(mutex_);
+  is_stopping_ = true;
+  std::vector<std::thread> readers = std::move(readers_);
+  lock.unlock();
   reader_needed_.notify_all();
   eventfd_write(stop_event_.get(), 1);
-  for (std::thread& reader : readers_) reader.join();
+  for (std::thread& reader : readers) reader.join();
 }
 
 void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
@@ -77,11 +71,10 @@ void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
   // On a new mount this is INIT, before whose reply the kernel refuses notifications.
   const std::span<char> buffer = journal_.PrepareReceiveBuffer(0);
   if (const size_t size = TryReadRequest(buffer); size > 0) {
-    const Request request(buffer.first(size));
-    if (!handler_(request, /*may_block=*/false)) DeferRequest(request);
+    pending_requests_.HandleRequest(Request(buffer.first(size)));
     RequestJournal::ClearBuffer(buffer);
   }
-  ActivateReader(std::unique_lock(mutex_));
+  ActivateReader();
 }
 
 void RequestLoop::RunReader(size_t reader_index) {
@@ -109,9 +102,9 @@ void RequestLoop::RunReader(size_t reader_index) {
       ++backlog_count;
     if (backlog_count >= kBacklogRequestCount) {
       backlog_count = 0;
-      if (!has_poller_ && sleeper_count_ == 0) ActivateReader(std::unique_lock(mutex_));
+      if (!has_poller_ && sleeper_count_ == 0) ActivateReader();
     }
-    if (!handler_(request, /*may_block=*/false)) HandleBlockingRequest(request);
+    pending_requests_.HandleRequest(request);
     RequestJournal::ClearBuffer(buffer);
   }
   follower_.StopFollowing();
@@ -152,50 +145,24 @@ size_t RequestLoop::SleepUntilRequest(std::span<char> buffer) {
 }
 
 bool RequestLoop::TryParkReader() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (active_reader_count_ == 1) return false;
   --active_reader_count_;
-  reader_needed_.wait(lock, [this] { return pending_wakeup_count_ > 0 || is_stopping_; });
+  while (pending_wakeup_count_ == 0 && !is_stopping_) reader_needed_.wait(lock);
   if (pending_wakeup_count_ > 0) --pending_wakeup_count_;
   return true;
 }
 
-void RequestLoop::ActivateReader(std::unique_lock<std::mutex> lock) {
+void RequestLoop::ActivateReader() {
+  MutexLock lock(mutex_);
   if (is_stopping_ || active_reader_count_ >= max_active_reader_count_) return;
-  if (++active_reader_count_ + blocked_reader_count_ > readers_.size()) {
+  if (++active_reader_count_ > readers_.size()) {
     readers_.emplace_back(&RequestLoop::RunReader, this, readers_.size());
     return;
   }
   ++pending_wakeup_count_;
   lock.unlock();
   reader_needed_.notify_one();
-}
-
-void RequestLoop::HandleBlockingRequest(const Request& request) {
-  std::unique_lock lock(mutex_);
-  if (blocked_reader_count_ == kMaxBlockedReaderCount) {
-    lock.unlock();
-    DeferRequest(request);
-    return;
-  }
-  ++blocked_reader_count_;
-  if (--active_reader_count_ == 0) {
-    ActivateReader(std::move(lock));
-  } else {
-    lock.unlock();
-  }
-  handler_(request, /*may_block=*/true);
-  const std::lock_guard count_lock(mutex_);
-  --blocked_reader_count_;
-  ++active_reader_count_;
-}
-
-void RequestLoop::DeferRequest(const Request& request) {
-  if (const std::optional<size_t> slot_index = journal_.StoreRequest(request)) {
-    SubmitSlot(*slot_index);
-  } else {
-    handler_(request, /*may_block=*/true);
-  }
 }
 
 // The kernel holds a request's node only until the reply, which the previous worker may have sent.
@@ -207,25 +174,14 @@ void RequestLoop::ReplaySlot(size_t slot_index, InodeTable& table) {
   const bool is_control_command = request.header().opcode == FUSE_IOCTL &&
                                   request.GetArgument<fuse_ioctl_in>().cmd == kControlIoctl;
   if (node_id == 0) {
-    SubmitSlot(slot_index);
+    pending_requests_.ReplayRequest(slot_index);
   } else if (!is_control_command && table.RetainNode(node_id)) {
-    SubmitSlot(slot_index, [&table, node_id] { table.ForgetLookups(node_id, 1); });
+    pending_requests_.ReplayRequest(slot_index,
+                                    [&table, node_id] { table.ForgetLookups(node_id, 1); });
   } else {
     channel_.SendError(request, ESTALE);
     journal_.ReleaseSlot(slot_index);
   }
-}
-
-void RequestLoop::SubmitSlot(size_t slot_index, std::function<void()> on_handled) {
-  const uint32_t opcode = journal_.GetRequest(slot_index).header().opcode;
-  ThreadPool& pool = opcode == FUSE_READ    ? data_pool_
-                     : opcode == FUSE_IOCTL ? control_pool_
-                                            : metadata_pool_;
-  pool.Submit([this, slot_index, on_handled = std::move(on_handled)] {
-    handler_(journal_.GetRequest(slot_index), /*may_block=*/true);
-    journal_.ReleaseSlot(slot_index);
-    if (on_handled) on_handled();
-  });
 }
 
 }  // namespace zenith

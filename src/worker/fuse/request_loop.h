@@ -3,7 +3,6 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <span>
 #include <thread>
 #include <vector>
@@ -11,18 +10,14 @@
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/poll_policy.h"
-#include "base/thread_pool.h"
 #include "worker/fuse/channel.h"
 #include "worker/fuse/core_follower.h"
+#include "worker/fuse/pending_requests.h"
 #include "worker/fuse/preloader.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/vfs/inode_table.h"
 
 namespace zenith {
-
-// Answers `request` and returns true. If `may_block` is false and the answer has to wait for the
-// network or a switch, it returns false instead and is called again with `may_block` set.
-using RequestHandler = std::function<bool(const Request& request, bool may_block)>;
 
 // Ways to avoid the wakeups of idle cores, which dominate the cost of a request.
 struct SchedulingOptions {
@@ -33,17 +28,15 @@ struct SchedulingOptions {
 // Reads the requests of a mount and runs the handler on them.
 //
 // A request is handled on the thread that read it, because waking another can cost more than the
-// request. A reader that is about to wait for a fetch leaves another in its place, and beyond 16
-// such readers the requests go to pools, so a slow fetch delays no request that does not need it.
-// One reader is active while that suffices; more join it while the requests of several threads
-// queue up.
+// request. No reader waits: a request that has to becomes pending. One reader is active while that
+// suffices; more join it while the requests of several threads queue up.
 class RequestLoop {
  public:
   // `on_disconnect` is called, on a reader thread, when the file system has been unmounted.
   RequestLoop(const Channel& channel, const Preloader& preloader, JournalStorage* journal,
-              const SchedulingOptions& options, RequestHandler handler,
+              const SchedulingOptions& options, Client& client, RequestHandler& handler,
               std::function<void()> on_disconnect);
-  // Waits for the handlers that are running or queued.
+  // Waits for the pending requests, so stop the client first.
   ~RequestLoop();
 
   // Answers the requests that the previous worker left unanswered, with EIO if
@@ -66,16 +59,12 @@ class RequestLoop {
   size_t SleepUntilRequest(std::span<char> buffer);
   // Waits until the reader is needed. Returns false at once if it is the only active one.
   bool TryParkReader();
-  void ActivateReader(std::unique_lock<std::mutex> lock);
-  void HandleBlockingRequest(const Request& request);
-  void DeferRequest(const Request& request);
+  void ActivateReader();
   void ReplaySlot(size_t slot_index, InodeTable& table);
-  void SubmitSlot(size_t slot_index, std::function<void()> on_handled = nullptr);
 
   const Channel& channel_;
   const Preloader& preloader_;
   RequestJournal journal_;
-  const RequestHandler handler_;
   const std::function<void()> on_disconnect_;
   const size_t max_active_reader_count_;
   PollPolicy poll_policy_;  // Used by the one reader that has set has_poller_.
@@ -85,18 +74,14 @@ class RequestLoop {
   std::atomic<bool> has_poller_ = false;
   std::atomic<int> sleeper_count_ = 0;
 
-  std::mutex mutex_;  // Guards the five members below.
+  Mutex mutex_;
   std::condition_variable reader_needed_;
-  // A reader is active, blocked or parked. At least one is active.
-  std::vector<std::thread> readers_;
-  size_t active_reader_count_ = 0;
-  size_t blocked_reader_count_ = 0;
-  size_t pending_wakeup_count_ = 0;
+  // A reader is active or parked. At least one is active.
+  std::vector<std::thread> readers_ ABSL_GUARDED_BY(mutex_);
+  size_t active_reader_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t pending_wakeup_count_ ABSL_GUARDED_BY(mutex_) = 0;
 
-  // Separate pools, so that stalled reads leave threads for lookups and for `zenith status`.
-  ThreadPool data_pool_;
-  ThreadPool metadata_pool_;
-  ThreadPool control_pool_;
+  PendingRequests pending_requests_;
 };
 
 }  // namespace zenith

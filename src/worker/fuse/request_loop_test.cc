@@ -4,9 +4,27 @@
 
 #include "base/testing/status_matchers.h"
 #include "worker/daemon/shared_state.h"
+#include "worker/testing/fake_client.h"
 
 namespace zenith {
 namespace {
+
+class CallbackHandler final : public RequestHandler {
+ public:
+  explicit CallbackHandler(std::function<void()> on_request) : on_request_(std::move(on_request)) {}
+
+  Status HandleRequest(const Request& /*request*/, RequestContext& /*call*/) override {
+    on_request_();
+    return OkStatus();
+  }
+  bool IsPinnedRequest(const Request& /*request*/) override { return false; }
+  void FailRequest(const Request& /*request*/, const Status& error) override {
+    ADD_FAILURE() << error;
+  }
+
+ private:
+  const std::function<void()> on_request_;
+};
 
 // The state that a worker leaves if it is killed after it has answered a request for a directory,
 // but before it has cleared the request from the journal.
@@ -25,12 +43,10 @@ class RequestReplayTest : public testing::Test {
   // Returns after the replayed request has been handled.
   void ReplayRequests(const std::function<void()>& on_request) {
     const Channel channel(device_.get());
-    const auto handler = [&](const Request&, bool) {
-      on_request();
-      return true;
-    };
+    FakeClient client;
+    CallbackHandler handler(on_request);
     const Preloader preloader;
-    RequestLoop loop(channel, preloader, &state_file_.state().journal, {}, handler, [] {});
+    RequestLoop loop(channel, preloader, &state_file_.state().journal, {}, client, handler, [] {});
     loop.Start(table_, /*fail_pending_requests=*/false);
   }
 

@@ -14,7 +14,7 @@ void PackBudget::Prefetch(std::span<const BlockRef> blocks) {
   const std::lock_guard lock(mutex_);
   for (const BlockRef& block : blocks) {
     if (paid_packs_.Contains(block.pack.hash) || context_.prefetcher.IsPackKnown(block.pack.hash) ||
-        context_.blocks.Locate(block) != BlockFetcher::Location::kAbsent) {
+        context_.blocks.Locate(block) != BlockStore::Location::kAbsent) {
       continue;
     }
     if (!budget_.TrySpend(block.pack.size)) break;

@@ -20,29 +20,52 @@ void SortForMerging(std::vector<BlockRef>& blocks) {
 
 }  // namespace
 
+void Prefetcher::LoadBlocks(std::vector<BlockRef> blocks, bool should_decode,
+                            SpeculationQueue::Done done) {
+  for (const BlockRef& block : blocks) {
+    if (blocks_.Locate(block) == BlockStore::Location::kAbsent) {
+      prefetched_bytes_.Add(block.stored_size);
+    }
+  }
+  const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
+  blocks_.Load(blocks, *loads);
+  loads->SetContinuation([=, this, blocks = std::move(blocks), done = std::move(done)] {
+    std::vector<StoredBlock> stored_blocks;
+    for (const BlockRef& block : blocks) {
+      const LoadContext::Outcome outcome = *loads->FindOutcome(block);
+      if (!outcome.ok()) return done(outcome.status());
+      stored_blocks.push_back({block, *outcome});
+    }
+    if (should_decode) cache_.StartDecoding(stored_blocks);
+    preloads_.ReleaseReadyLists();
+    done(OkStatus());
+  });
+}
+
 void Prefetcher::PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode) {
   SortForMerging(blocks);
-  for (const auto span : SplitIntoRuns(blocks)) {
-    const auto run = std::make_shared<const std::vector<BlockRef>>(span.begin(), span.end());
-    block_queue_.Enqueue([this, run, should_decode](SpeculationQueue::Done done) {
-      prefetched_bytes_.Add(blocks_.StartFetch(
-          *run, FetchPriority::kSpeculative,
-          [this, run, should_decode, done = std::move(done)](const Status& status) {
-            if (status.ok() && should_decode) cache_.StartDecoding(*run);
-            done(status);
-          }));
-    });
+  std::vector<BlockRef> run;
+  const auto enqueue_run = [&] {
+    block_queue_.Enqueue(
+        [this, run = std::exchange(run, {}), should_decode](SpeculationQueue::Done done) {
+          LoadBlocks(run, should_decode, std::move(done));
+        });
+  };
+  for (const BlockRef& block : blocks) {
+    if (!should_decode && blocks_.Locate(block) == BlockStore::Location::kLocal) continue;
+    if (!run.empty() && !CanShareRequest(run, block)) enqueue_run();
+    run.push_back(block);
   }
+  if (!run.empty()) enqueue_run();
 }
 
 void Prefetcher::PrefetchMetadata(const ObjectRef& object, std::function<void()> on_cached) {
   metadata_queue_.Enqueue([=, this](SpeculationQueue::Done done) {
-    if (!objects_.Contains(object.hash)) prefetched_bytes_.Add(object.size);
-    objects_.StartFetch(object, FetchPriority::kSpeculative,
-                        [on_cached, done = std::move(done)](const Status& status) {
-                          if (status.ok() && on_cached) on_cached();
-                          done(status);
-                        });
+    LoadBlocks({MakeWholeObjectBlock(object)}, /*should_decode=*/false,
+               [on_cached, done = std::move(done)](const Status& status) {
+                 if (status.ok() && on_cached) on_cached();
+                 done(status);
+               });
   });
 }
 
@@ -52,8 +75,9 @@ void Prefetcher::PrefetchPacks(std::span<const ObjectRef> packs) {
     if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) continue;
     if (const std::lock_guard lock(mutex_); !prefetched_packs_.Insert(pack.hash)) continue;
     pack_queue_.Enqueue([this, pack](SpeculationQueue::Done done) {
-      if (!objects_.Contains(pack.hash)) prefetched_bytes_.Add(pack.size);
-      objects_.StartFetch(pack, FetchPriority::kSpeculative, std::move(done));
+      const BlockRef block = MakeWholeObjectBlock(pack);
+      if (blocks_.Locate(block) == BlockStore::Location::kLocal) return done(OkStatus());
+      LoadBlocks({block}, /*should_decode=*/false, std::move(done));
     });
   }
   HintPacks(packs);

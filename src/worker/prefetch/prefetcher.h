@@ -8,6 +8,7 @@
 #include "base/recent_map.h"
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
+#include "worker/prefetch/preload_queue.h"
 #include "worker/prefetch/speculation_queue.h"
 
 namespace zenith {
@@ -16,13 +17,13 @@ namespace zenith {
 class Prefetcher {
  public:
   // Stop `fetcher` before destroying this object.
-  Prefetcher(Fetcher& fetcher, ObjectCache& objects, BlockFetcher& blocks, BlockCache& cache)
-      : fetcher_(fetcher), objects_(objects), blocks_(blocks), cache_(cache) {}
+  Prefetcher(Fetcher& fetcher, BlockStore& blocks, BlockCache& cache, PreloadQueue& preloads)
+      : fetcher_(fetcher), blocks_(blocks), cache_(cache), preloads_(preloads) {}
 
   // Brings `blocks` into the disk cache, and with `should_decode` also into memory.
   void PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode);
 
-  // Brings a catalog or an extent page into the disk cache. `on_cached` must not block.
+  // Brings a catalog or an extent page into memory. `on_cached` must not block.
   void PrefetchMetadata(const ObjectRef& object, std::function<void()> on_cached);
 
   // Moves `packs` across the WAN, in order. A Zenith proxy gets hints, so the packs stop there.
@@ -51,10 +52,12 @@ class Prefetcher {
   void Reset();
 
  private:
+  void LoadBlocks(std::vector<BlockRef> blocks, bool should_decode, SpeculationQueue::Done done);
+
   Fetcher& fetcher_;
-  ObjectCache& objects_;
-  BlockFetcher& blocks_;
+  BlockStore& blocks_;
   BlockCache& cache_;
+  PreloadQueue& preloads_;
   InstanceCounter prefetched_bytes_{
       "zenith_client_prefetched_bytes_total",
       "Bytes that this worker requested before any read needed them."};

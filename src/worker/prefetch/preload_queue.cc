@@ -34,7 +34,7 @@ void PreloadQueue::ReleaseReadyLists() {
 
 bool PreloadQueue::TryRelease(PendingList& pending) {
   for (; !pending.blocks.empty(); pending.blocks.pop_back()) {
-    if (fetcher_.Locate(pending.blocks.back()) != BlockFetcher::Location::kLocal) return false;
+    if (fetcher_.Locate(pending.blocks.back()) != BlockStore::Location::kLocal) return false;
   }
   handler_.preload_ranges(pending.root, pending.list);
   return true;

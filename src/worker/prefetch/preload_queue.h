@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "worker/content/block_fetcher.h"
+#include "worker/content/block_store.h"
 #include "worker/prefetch/preload_list.h"
 
 namespace zenith {
@@ -15,7 +15,7 @@ namespace zenith {
 // neither starts a fetch nor waits for one. Best effort. Thread-safe; never blocks.
 class PreloadQueue {
  public:
-  explicit PreloadQueue(const BlockFetcher& fetcher) : fetcher_(fetcher) {}
+  explicit PreloadQueue(const BlockStore& fetcher) : fetcher_(fetcher) {}
 
   // `handler` may be empty. Waits for a running call of the previous one.
   void SetHandler(PreloadHandler handler);
@@ -37,7 +37,7 @@ class PreloadQueue {
   // Requires mutex_.
   bool TryRelease(PendingList& pending);
 
-  const BlockFetcher& fetcher_;
+  const BlockStore& fetcher_;
   std::atomic<bool> is_enabled_ = false;
   std::mutex mutex_;  // Guards every member below.
   PreloadHandler handler_;

@@ -40,11 +40,24 @@ struct ReadEvent {
 };
 
 struct SpeculationContext {
+  // Blocks.
+  StatusOr<std::string> ReadRange(const Entry& file, uint64_t offset, uint64_t size) const {
+    StatusOr<std::string> bytes;
+    RunSynchronously(FetchPriority::kSpeculative, [&](LoadContext& loads) {
+      bytes = files.ReadRange(file, offset, size, loads);
+      return bytes.status();
+    }).IgnoreError();
+    return bytes;
+  }
+  bool IsCached(const ObjectRef& object) const {
+    return blocks.Locate(MakeWholeObjectBlock(object)) == BlockStore::Location::kLocal;
+  }
+
   const TreeReader& blocking_reader;
   const TreeReader& non_blocking_reader;
-  ObjectCache& objects;
+  CatalogStore& catalogs;
   FileReader& files;
-  BlockFetcher& blocks;
+  BlockStore& blocks;
   BlockCache& block_cache;
   Prefetcher& prefetcher;
   PreloadQueue& preloads;

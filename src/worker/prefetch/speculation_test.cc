@@ -143,8 +143,7 @@ TEST_F(SpeculationTest, FetchesTheCatalogsOfTheJobsSubtreeOnly) {
   ExpectContent("app/lib/0000");
   const auto is_cached = [&](const TreePath& path) {
     const Revision revision = client_->GetAdoptedRevision();
-    const EntryPtr directory =
-        FindEntry(client_->GetTreeReader(FetchMode::kBlocking), revision.root, path);
+    const EntryPtr directory = FindEntry(client_->GetBlockingReader(), revision.root, path);
     return proxy_.CountRequests(directory->listing->shards().back().catalog.hash) > 0;
   };
   EXPECT_TRUE(WaitUntil([&] { return is_cached({"app", "share", "deep"}); }));
@@ -191,11 +190,7 @@ TEST_F(SpeculationTest, FollowsTheDependenciesOfALoneFileOnlyIfItIsExecuted) {
   const BlockRef header = GetBlocks("app/lib/liba.so").front();
   EXPECT_FALSE(WasRequested(header));
 
-  ASSERT_OK_AND_ASSIGN(const EntryPtr program, LookUp("app/bin/main.so"));
-  const AccessContext access{
-      .root = client_->GetAdoptedRevision().root, .path = "app/bin/main.so", .is_executed = true};
-  std::string buffer(100, '\0');
-  ASSERT_OK(client_->Read(*program, 100'000, buffer, access, FetchMode::kBlocking));
+  ASSERT_OK(ReadFile("app/bin/main.so", 100'000, 100, /*is_executed=*/true));
   EXPECT_TRUE(WaitUntil([&] { return WasRequested(header); }));
 }
 

@@ -48,32 +48,40 @@ void Speculator::ResetIfIdle() {
   profile_finder_.Reset();
 }
 
-void Speculator::ObserveListing(const AccessContext& access) {
+void Speculator::ObserveAccess(const Access& access) {
+  if (access.kind == Access::Kind::kRead) ObserveRead(access);
+  if (access.kind == Access::Kind::kListing) ObserveListing(access);
+}
+
+void Speculator::ObserveListing(const Access& access) {
   if (!context_.prefetcher.IsSiteCold()) return;
   const TreePath path = ParseTreePath(access.path).value_or(TreePath());
   const std::lock_guard lock(mutex_);
   ResetIfIdle();
   recent_directories_.Add(path);
   if (recent_directories_.size() < RecentPaths::kCapacity) return;
-  catalog_prefetch_.HandleTreeWalk(access.root, path, recent_directories_.GetCommonDepth(path));
+  catalog_prefetch_.HandleTreeWalk(access.tree.revision.root, path,
+                                   recent_directories_.GetCommonDepth(path));
 }
 
-void Speculator::ObserveRead(const AccessContext& access, const Entry& file, uint64_t offset,
-                             std::span<const FileExtent> extents) {
-  ReadEvent event{.root = access.root, .offset = offset, .is_executed = access.is_executed};
+void Speculator::ObserveRead(const Access& access) {
+  const auto extents =
+      context_.non_blocking_reader.GetExtents(*access.entry, access.offset, access.length);
+  if (!extents.ok()) return;
+  ReadEvent event{.root = access.tree.revision.root,
+                  .file = access.entry,
+                  .offset = access.offset,
+                  .is_executed = access.is_executed};
   const std::lock_guard lock(mutex_);
   ResetIfIdle();
-  for (const auto& [file_offset, extent] : extents) {
+  for (const auto& [file_offset, extent] : *extents) {
     event.end_offset = file_offset + extent.length;
     if (extent.block && read_blocks_.Insert(extent.block->hash)) {
       event.new_blocks.push_back(*extent.block);
     }
   }
   if (event.new_blocks.empty()) return;
-  // The caller's entry does not outlive the call, but the predictors' tasks do.
   event.path = ParseTreePath(access.path).value_or(TreePath());
-  event.file = FindEntry(context_.non_blocking_reader, event.root, event.path);
-  if (event.file == nullptr || !event.file->is_file() || event.file->size != file.size) return;
   event.is_first_read = read_files_.Insert(absl::HashOf(event.root, access.path));
   event.implied_blocks = sampler_.RecordRead(event.new_blocks);
   std::erase_if(event.implied_blocks,

@@ -4,7 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "worker/client.h"
+#include "worker/prefetch/access_observer.h"
 #include "worker/prefetch/heuristics/catalog_prefetch.h"
 #include "worker/prefetch/heuristics/directory_read_ahead.h"
 #include "worker/prefetch/heuristics/library_prefetch.h"
@@ -33,18 +33,17 @@ class RecentPaths {
 
 // Filters reads down to those that touch new blocks, and shows these to the predictors. That
 // happens on the reader's thread, because it takes less time than waking another. Thread-safe.
-class Speculator {
+class Speculator final : public AccessObserver {
  public:
   // Before destruction, stop the fetcher and wait until context.pool is idle.
   explicit Speculator(const SpeculationContext& context) : context_(context) {}
 
-  // `extents` cover the read. A repeated call for the same read does nothing. Neither method waits
-  // for the network.
-  void ObserveRead(const AccessContext& access, const Entry& file, uint64_t offset,
-                   std::span<const FileExtent> extents);
-  void ObserveListing(const AccessContext& access);
+  void ObserveAccess(const Access& access) override;
 
  private:
+  void ObserveRead(const Access& access);
+  void ObserveListing(const Access& access);
+
   // These require mutex_.
   void ResetIfIdle();
   void HandleRead(ReadEvent event);

@@ -37,13 +37,8 @@ ResolvedTag MakeUncertainTag(std::string_view name, const Revision& revision,
 }  // namespace
 
 RevisionFinder::RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
-                               RevisionTracker& tracker, const TreeReader& blocking_reader,
-                               const TreeReader& non_blocking_reader)
-    : options_(options),
-      sources_(sources),
-      tracker_(tracker),
-      blocking_reader_(blocking_reader),
-      non_blocking_reader_(non_blocking_reader) {}
+                               RevisionTracker& tracker, CatalogStore& catalogs)
+    : options_(options), sources_(sources), tracker_(tracker), catalogs_(catalogs) {}
 
 StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number) {
   if (number > tracker_.GetRevision().number) {
@@ -59,17 +54,20 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number) {
       offline_manifest_ == manifest && offline_revisions_.contains(number)) {
     return offline_revisions_[number];
   }
-  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
-                          RevisionIndex::Open(blocking_reader_, manifest->manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(
+      const RevisionIndex index,
+      RevisionIndex::Open(catalogs_.blocking_reader(), manifest->manifest.revision_index));
   return LookUpRevision(index, number);
 }
 
 StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
   // If the index is not cached, this starts its fetch, which then overlaps the refresh.
-  const Status cached = LookUpTag(non_blocking_reader_, *tracker_.GetManifest(), name).status();
+  const Status cached =
+      LookUpTag(catalogs_.prefetching_reader(), *tracker_.GetManifest(), name).status();
   const Status refresh_status = limiter_.Refresh(absl::IsNotFound(cached));
-  const StatusOr<Revision> revision = refresh_status.ok() ? FindAndRecordTag(blocking_reader_, name)
-                                                          : UnavailableError("{}", refresh_status);
+  const StatusOr<Revision> revision = refresh_status.ok()
+                                          ? FindAndRecordTag(catalogs_.blocking_reader(), name)
+                                          : UnavailableError("{}", refresh_status);
   if (!IsConclusive(revision)) {
     const StatusOr<Revision> offline = FindTagOffline(name);
     if (offline.ok()) return MakeUncertainTag(name, *offline, GetMessage(revision.status()));
@@ -109,7 +107,7 @@ StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
 StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   StatusOr<Revision> current;
   const auto try_current_index = [&] {
-    current = FindAndRecordTag(non_blocking_reader_, name);
+    current = FindAndRecordTag(catalogs_.prefetching_reader(), name);
     return IsConclusive(current);
   };
   if (PollUntil(try_current_index, kOfflineIndexTimeout, kOfflineIndexTimeout / 10)) return current;
@@ -119,7 +117,8 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   if (!record || CompareManifests(*manifest, *record) == ManifestOrder::kVoidsCurrent) {
     return current;
   }
-  ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(non_blocking_reader_, *record, name));
+  ZENITH_ASSIGN_OR_RETURN(const Revision revision,
+                          LookUpTag(catalogs_.local_reader(), *record, name));
   const std::lock_guard lock(mutex_);
   if (std::exchange(offline_manifest_, manifest) != manifest) offline_revisions_.clear();
   return offline_revisions_[revision.number] = revision;

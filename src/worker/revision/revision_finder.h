@@ -17,8 +17,7 @@ namespace zenith {
 class RevisionFinder {
  public:
   RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
-                 RevisionTracker& tracker, const TreeReader& blocking_reader,
-                 const TreeReader& non_blocking_reader);
+                 RevisionTracker& tracker, CatalogStore& catalogs);
 
   StatusOr<Revision> FindRevision(uint64_t number);
   StatusOr<ResolvedTag> FindTag(std::string_view name);
@@ -32,8 +31,7 @@ class RevisionFinder {
   const ClientOptions& options_;
   const SourceSelector& sources_;
   RevisionTracker& tracker_;
-  const TreeReader& blocking_reader_;
-  const TreeReader& non_blocking_reader_;
+  CatalogStore& catalogs_;
   RefreshLimiter limiter_{std::bind_front(&RevisionFinder::RefreshManifest, this)};
 
   std::mutex mutex_;                    // Guards every member below.

@@ -21,10 +21,10 @@ Revision MakeRevision(const Manifest& manifest) {
 }  // namespace
 
 RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
-                                 ObjectCache& objects, ErrorLog& errors)
+                                 CatalogStore& catalogs, ErrorLog& errors)
     : options_(options),
       fetcher_(fetcher),
-      objects_(objects),
+      catalogs_(catalogs),
       errors_(errors),
       file_system_(MakeConfinedFileSystem(options.cache_directory)),
       trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
@@ -52,7 +52,7 @@ Status RevisionTracker::Refresh(bool bypass_cache) {
       .on_unverified_manifest =
           [&](const Manifest& manifest) {
             if (!current || manifest.revision > current->manifest.revision) {
-              objects_.StartFetch(manifest.root, FetchPriority::kDemand);
+              catalogs_.StartLoad(manifest.root, FetchPriority::kDemand);
             }
           },
       .on_timestamp = [&](const std::string& bytes) { timestamps.push_back(bytes); }};
@@ -129,7 +129,7 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
   }
   const std::string context = fmt::format("cannot adopt revision {}", candidate.manifest.revision);
   ZENITH_RETURN_IF_ERROR(
-      AddContext(objects_.Load(candidate.manifest.root, FetchMode::kBlocking).status(), context));
+      AddContext(catalogs_.WaitForObject(candidate.manifest.root).status(), context));
 
   const std::lock_guard lock(adoption_mutex_);
   // Another thread may have adopted a revision since `candidate` was verified.

@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "worker/client.h"
-#include "worker/content/object_cache.h"
+#include "worker/content/catalog_store.h"
 #include "worker/revision/freshness.h"
 #include "worker/revision/trust_store.h"
 
@@ -17,7 +17,7 @@ namespace zenith {
 // worker that goes offline afterwards can mount it again. Thread-safe.
 class RevisionTracker {
  public:
-  RevisionTracker(const ClientOptions& options, Fetcher& fetcher, ObjectCache& objects,
+  RevisionTracker(const ClientOptions& options, Fetcher& fetcher, CatalogStore& catalogs,
                   ErrorLog& errors);
 
   // Adopts the first revision. Call once, before the other methods.
@@ -62,7 +62,7 @@ class RevisionTracker {
 
   const ClientOptions& options_;
   Fetcher& fetcher_;
-  ObjectCache& objects_;
+  CatalogStore& catalogs_;
   ErrorLog& errors_;
   const std::unique_ptr<FileSystem> file_system_;
   FreshnessRecord freshness_;

@@ -104,19 +104,33 @@ void ClientFixture::SimulateColdProxy() {
 }
 
 StatusOr<EntryPtr> ClientFixture::LookUp(const std::string& path) {
-  const TreeReader& reader = client_->GetTreeReader(FetchMode::kBlocking);
+  const TreeReader& reader = client_->GetBlockingReader();
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(client_->GetAdoptedRevision().root));
   return reader.LookUpPath(root, ParseTreePath(path).value());
 }
 
+StatusOr<Access> ClientFixture::MakeAccess(Access::Kind kind, const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, LookUp(path));
+  if (entry == nullptr) return NotFoundError("no file {}", path);
+  return Access{.kind = kind,
+                .tree = {client_->GetAdoptedRevision()},
+                .path = path,
+                .entry = std::move(entry)};
+}
+
 StatusOr<std::string> ClientFixture::ReadFile(const std::string& path, uint64_t offset,
-                                              uint64_t size, FetchMode mode) {
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, LookUp(path));
-  if (file == nullptr) return NotFoundError("no file {}", path);
-  std::string content(std::min(size, file->size + 1), '?');
-  const AccessContext context{client_->GetAdoptedRevision().root, path};
-  ZENITH_ASSIGN_OR_RETURN(const size_t count, client_->Read(*file, offset, content, context, mode));
-  content.resize(count);
+                                              uint64_t size, bool is_executed) {
+  ZENITH_ASSIGN_OR_RETURN(Access read, MakeAccess(Access::Kind::kRead, path));
+  read.offset = std::min(offset, read.entry->size);
+  read.length = std::min(size, read.entry->size - read.offset);
+  read.is_executed = is_executed;
+  ZENITH_RETURN_IF_ERROR(
+      client_->GetBlockingReader().GetExtents(*read.entry, read.offset, read.length).status());
+  if (AccessObserver* observer = client_->GetAccessObserver()) observer->ObserveAccess(read);
+  std::string content(read.length, '?');
+  ZENITH_RETURN_IF_ERROR(RunSynchronously(FetchPriority::kDemand, [&](LoadContext& loads) {
+    return client_->Read(read, content, loads);
+  }));
   return content;
 }
 

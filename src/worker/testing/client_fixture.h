@@ -38,7 +38,9 @@ class ClientFixture : public ::testing::Test {
 
   StatusOr<EntryPtr> LookUp(const std::string& path);
   StatusOr<std::string> ReadFile(const std::string& path, uint64_t offset = 0,
-                                 uint64_t size = 1 << 26, FetchMode mode = FetchMode::kBlocking);
+                                 uint64_t size = 1 << 26, bool is_executed = false);
+  // Returns the access of a job to `path` in the adopted revision. It refers to `path`.
+  StatusOr<Access> MakeAccess(Access::Kind kind, const std::string& path);
   // The blocks of `path` in the newest revision that was built. Sends no request.
   std::vector<BlockRef> GetBlocks(const std::string& path);
   // True if the proxy has been asked for a range that holds `block`.

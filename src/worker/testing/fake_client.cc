@@ -100,12 +100,31 @@ StatusOr<Revision> FakeClient::FindRevision(uint64_t number) {
   return revisions_.at(number);
 }
 
-StatusOr<size_t> FakeClient::Read(const Entry& file, uint64_t offset, std::span<char> output,
-                                  const AccessContext& context, FetchMode mode) {
-  if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
-  ZENITH_RETURN_IF_ERROR(Fetch(context.root, context.path));
+StatusOr<std::string> FakeClient::LoadCatalog(const ObjectRef& catalog) {
+  ZENITH_RETURN_IF_ERROR(Fetch(catalog, ""));
+  return store_.GetLoader()(catalog);
+}
+
+TreeReader FakeClient::MakeReader(LoadContext& loads) {
+  const auto load = [this, &loads](const ObjectRef& catalog) {
+    return loads.AwaitTask<std::string>(catalog.hash.ToHex(), fetch_pool_,
+                                        [this, catalog] { return LoadCatalog(catalog); });
+  };
+  return TreeReader(load, blocking_reader_.cache());
+}
+
+Status FakeClient::Read(const Access& read, std::span<char> output, LoadContext& loads) {
+  const ObjectRef& root = read.tree.revision.root;
+  const auto fetch = [this, root, path = std::string(read.path)]() -> StatusOr<std::monostate> {
+    ZENITH_RETURN_IF_ERROR(Fetch(root, path));
+    return std::monostate();
+  };
+  ZENITH_RETURN_IF_ERROR(
+      loads.AwaitTask<std::monostate>("content of " + root.hash.ToHex(), fetch_pool_, fetch)
+          .status());
   const std::lock_guard lock(mutex_);
-  return contents_.at(file.content_hash).copy(output.data(), output.size(), offset);
+  contents_.at(read.entry->content_hash).copy(output.data(), output.size(), read.offset);
+  return OkStatus();
 }
 
 void FakeClient::ReportIoError(std::string_view path, const Status& error, uint32_t /*user_id*/) {

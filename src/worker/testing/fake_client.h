@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -29,6 +30,7 @@ class FakeClient : public Client {
   void ExpireRevision(uint64_t number);
   void VoidRevision(uint64_t number);
   void SetFetchHook(FetchHook hook);
+  void SetAccessObserver(AccessObserver* observer) { observer_ = observer; }
   std::vector<std::string> GetIoErrors() const;
 
   Revision GetAdoptedRevision() const override;
@@ -39,13 +41,14 @@ class FakeClient : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name) override {
     return NotFoundError("no tag {}", name);
   }
-  const TreeReader& GetTreeReader(FetchMode mode) const override {
-    return mode == FetchMode::kBlocking ? blocking_reader_ : non_blocking_reader_;
-  }
-  StatusOr<size_t> Read(const Entry& file, uint64_t offset, std::span<char> output,
-                        const AccessContext& context, FetchMode mode) override;
+  TreeReader MakeReader(LoadContext& loads) override;
+  const TreeReader& GetBlockingReader() const override { return blocking_reader_; }
+  const TreeReader& GetLocalReader() const override { return local_reader_; }
+  const TreeReader& GetMemoryReader() const override { return local_reader_; }
+  Status Read(const Access& read, std::span<char> output, LoadContext& loads) override;
+  Duration GetPinnedRetryTime() const override { return Duration::zero(); }
+  AccessObserver* GetAccessObserver() override { return observer_; }
   void SetPreloadHandler(PreloadHandler /*handler*/) override {}
-  void ObserveListing(const AccessContext& /*context*/) override {}
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override;
   Status CheckHealth() override { return OkStatus(); }
   nlohmann::json GetStatus() const override;
@@ -53,14 +56,13 @@ class FakeClient : public Client {
 
  private:
   Status Fetch(const ObjectRef& object, std::string_view path);
+  StatusOr<std::string> LoadCatalog(const ObjectRef& catalog);
 
   MemoryObjectStore store_;
-  const TreeReader blocking_reader_{[this](const ObjectRef& ref) -> StatusOr<std::string> {
-    ZENITH_RETURN_IF_ERROR(Fetch(ref, ""));
-    return store_.GetLoader()(ref);
-  }};
-  const TreeReader non_blocking_reader_{[](const ObjectRef&) { return MakeWouldBlockError(); },
-                                        blocking_reader_.cache()};
+  const TreeReader blocking_reader_{std::bind_front(&FakeClient::LoadCatalog, this)};
+  const TreeReader local_reader_{[](const ObjectRef&) { return UnavailableError("not cached"); },
+                                 blocking_reader_.cache()};
+  std::atomic<AccessObserver*> observer_ = nullptr;
 
   mutable std::mutex mutex_;  // Guards every member below.
   std::map<uint64_t, Revision> revisions_;
@@ -69,6 +71,8 @@ class FakeClient : public Client {
   std::map<Hash, std::string> contents_;
   std::vector<std::string> io_errors_;
   FetchHook fetch_hook_;
+
+  ThreadPool fetch_pool_{"fake-fetch", 1024};  // Runs the hook, which may block.
 };
 
 }  // namespace zenith

@@ -76,19 +76,19 @@ class ListingReply {
 
 // Returns the directory that `cookie` lists, or null if that listing is no longer known.
 StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node, Cookie cookie,
-                                       FetchMode mode) {
+                                       RequestContext& call) {
   std::optional<Revision> revision = node.revision;
   if (node.is_live() && cookie.version != (node.listing_version & kVersionMask)) {
     revision = context.table.FindListingRevision(node.id, cookie.version, kVersionMask);
     if (!revision) return nullptr;
   }
-  ZENITH_ASSIGN_OR_RETURN(
-      EntryPtr entry, context.GetTreeView(*revision, node.is_live(), mode).FindEntry(node.path));
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry,
+                          TreeView(call.reader(), *revision, node.is_live()).FindEntry(node.path));
   return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr;
 }
 
 Status AddEntries(MountContext& context, const Node& node, const Entry& directory,
-                  bool adds_lookups, FetchMode mode, ListingReply& reply) {
+                  bool adds_lookups, RequestContext& call, ListingReply& reply) {
   if (directory.listing->name_count() > kMaxIndex - kDotEntryCount) {
     return ResourceExhaustedError("the directory has more than {} entries",
                                   kMaxIndex - kDotEntryCount);
@@ -96,18 +96,17 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
   if (reply.cookie().index == 0) reply.AddEntry(".", node.key[0], S_IFDIR);
   if (reply.cookie().index == 1) reply.AddEntry("..", node.parent_inode_number, S_IFDIR);
   const uint64_t first_index = reply.cookie().index - kDotEntryCount;
-  return context.client.GetTreeReader(mode).ListDirectory(
-      directory, first_index, [&](const Entry& entry) {
-        if (!reply.HasCapacity(entry.name)) return false;
-        if (node.path.empty() && entry.name == kReservedDirectoryPath) {
-          reply.SkipEntry();
-          return true;
-        }
-        const NodeKey key = ComputeChildKey(node, entry);
-        reply.AddEntry(entry.name, key[0], GetFileType(entry),
-                       adds_lookups ? AddEntryLookup(context, node, entry, key) : fuse_entry_out{});
-        return true;
-      });
+  return call.reader().ListDirectory(directory, first_index, [&](const Entry& entry) {
+    if (!reply.HasCapacity(entry.name)) return false;
+    if (node.path.empty() && entry.name == kReservedDirectoryPath) {
+      reply.SkipEntry();
+      return true;
+    }
+    const NodeKey key = ComputeChildKey(node, entry);
+    reply.AddEntry(entry.name, key[0], GetFileType(entry),
+                   adds_lookups ? AddEntryLookup(context, node, entry, key) : fuse_entry_out{});
+    return true;
+  });
 }
 
 // The kernel marks its cache of a listing complete at the end of that listing, and discards a
@@ -121,24 +120,26 @@ bool MustDiscardListing(const Node& node, Cookie end_cookie) {
 
 }  // namespace
 
-Status DirectoryLister::ListDirectory(const Request& request, const Node& node, FetchMode mode) {
+Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
+                                      RequestContext& call) {
   const auto argument = request.GetArgument<fuse_read_in>();
   auto cookie = std::bit_cast<Cookie>(argument.offset);
   const bool is_start = cookie.index == 0;
   const uint32_t current_version = node.listing_version & kVersionMask;
-  if (is_start) {
-    cookie = {.version = current_version};
-    context_.client.ObserveListing({node.revision.root, node.path});
-  }
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, FindListedDirectory(context_, node, cookie, mode));
+  if (is_start) cookie = {.version = current_version};
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, FindListedDirectory(context_, node, cookie, call));
   if (is_start && directory == nullptr) {
     // The directory was opened before a switch removed it.
     cookie.version = node.previous_listing_version & kVersionMask;
-    ZENITH_ASSIGN_OR_RETURN(directory, FindListedDirectory(context_, node, cookie, mode));
+    ZENITH_ASSIGN_OR_RETURN(directory, FindListedDirectory(context_, node, cookie, call));
   }
   if (directory == nullptr) {
     context_.channel.SendError(request, ESTALE);
     return OkStatus();
+  }
+  if (is_start) {
+    context_.ObserveAccess(request, call,
+                           MakeAccess(Access::Kind::kListing, request, node, directory));
   }
   const bool is_current =
       !node.is_live() || (!node.is_switching && cookie.version == current_version);
@@ -148,18 +149,17 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node, 
   const bool adds_lookups =
       has_attributes && is_current && context_.table.GetNodeCount() < kMaxNodeCountForListings;
   ListingReply reply(argument.size, has_attributes, cookie);
-  const Status status = AddEntries(context_, node, *directory, adds_lookups, mode, reply);
+  const Status status = AddEntries(context_, node, *directory, adds_lookups, call, reply);
   // Entries whose lookups are counted must reach the kernel, which then asks for the rest.
   if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))
     return status;
   if (!status.ok() && reply.bytes().empty()) return status;
   if (reply.bytes().empty() && MustDiscardListing(node, cookie)) {
-    if (mode == FetchMode::kNonBlocking) return MakeWouldBlockError();
-    context_.channel.InvalidateInode(node.id);
+    const auto invalidate = [this, id = node.id] { context_.channel.InvalidateInode(id); };
+    ZENITH_RETURN_IF_ERROR(call.AwaitAction("an invalidation", invalidation_pool_, invalidate));
   }
   if (reply.bytes().empty()) {
-    context_.preloader.ObserveListing(request, node, *directory->listing,
-                                      context_.client.GetTreeReader(FetchMode::kNonBlocking));
+    context_.preloader.ObserveListing(request, node, *directory->listing, call.reader());
   }
   context_.channel.SendReply(request, reply.bytes());
   return OkStatus();

@@ -13,11 +13,12 @@ class DirectoryLister {
   explicit DirectoryLister(MountContext* context) : context_(*context) {}
 
   // Sends the reply unless it returns an error.
-  Status ListDirectory(const Request& request, const Node& node, FetchMode mode);
+  Status ListDirectory(const Request& request, const Node& node, RequestContext& call);
 
  private:
   MountContext& context_;
   std::atomic<uint32_t> next_nonce_ = 0;
+  ThreadPool invalidation_pool_{"fuse-invalidate", 2};
 };
 
 }  // namespace zenith

@@ -3,6 +3,7 @@
 #include "worker/client.h"
 #include "worker/fuse/channel.h"
 #include "worker/fuse/preloader.h"
+#include "worker/fuse/request_context.h"
 #include "worker/vfs/attributes.h"
 #include "worker/vfs/inode_table.h"
 #include "worker/vfs/link_gate.h"
@@ -14,11 +15,24 @@ namespace zenith {
 
 // The thread-safe objects that all parts of a served mount share.
 struct MountContext {
-  TreeView GetTreeView(const Revision& revision, bool is_live, FetchMode mode) const {
-    return {client.GetTreeReader(mode), revision, is_live};
+  static TreeView GetTreeView(const Node& node, const RequestContext& call) {
+    return {call.reader(), node.revision, node.is_live()};
   }
-  TreeView GetTreeView(const Node& node, FetchMode mode) const {
-    return GetTreeView(node.revision, node.is_live(), mode);
+
+  // Tells the planning of prefetches of `access`, unless an earlier attempt has.
+  void ObserveAccess(const Request& request, RequestContext& call, const Access& access) {
+    AccessObserver* observer = client.GetAccessObserver();
+    if (observer == nullptr || preloader.IsOwnRequest(request) || !call.MarkObserved()) return;
+    if (!IsReservedPath(access.path)) observer->ObserveAccess(access);
+  }
+
+  // Like Client::FindRevision, but returns a pending error instead of blocking.
+  StatusOr<Revision> FindRevision(uint64_t number, RequestContext& call) {
+    if (const Revision adopted = client.GetAdoptedRevision(); adopted.number == number)
+      return adopted;
+    return call.loads().AwaitTask<Revision>(fmt::format("the search for revision {}", number),
+                                            revision_pool,
+                                            [this, number] { return client.FindRevision(number); });
   }
 
   Client& client;
@@ -29,7 +43,19 @@ struct MountContext {
   Preloader preloader;
   WalkTracker walks{&table};
   NegativeCache negatives{&table, &channel};
+  ThreadPool revision_pool{"fuse-revision", 4};
 };
+
+// The result refers to the path of `node`.
+inline Access MakeAccess(Access::Kind kind, const Request& request, const Node& node,
+                         EntryPtr entry) {
+  return {.kind = kind,
+          .thread_id = request.header().pid,
+          .user_id = request.header().uid,
+          .tree = {node.revision, node.is_live()},
+          .path = node.path,
+          .entry = std::move(entry)};
+}
 
 inline NodeKey ComputeChildKey(const Node& parent, const Entry& entry) {
   const std::string path = JoinPath(parent.path, entry.name);

@@ -14,6 +14,10 @@ inline constexpr std::string_view kReservedDirectoryPath = kReservedRootName;
 inline constexpr std::string_view kRevisionFilePath = ".zenith/revision";
 inline constexpr std::string_view kRevisionsDirectoryPath = ".zenith/revisions";
 
+inline bool IsReservedPath(std::string_view path) {
+  return path.substr(0, path.find('/')) == kReservedDirectoryPath;
+}
+
 // Paths are relative to the root, which is "". An absent entry is null. Cheap to construct.
 class TreeView {
  public:

@@ -19,11 +19,11 @@ struct EntryChanges {
 };
 
 TreeView GetLocalTree(const MountContext& context, const Revision& revision) {
-  return context.GetTreeView(revision, /*is_live=*/true, FetchMode::kNonBlocking);
+  return {context.client.GetMemoryReader(), revision, /*is_live=*/true};
 }
 
 // Compares `entry`, which is at `path` in the revision of `node` and may be null, with the
-// revisions in which a running walk may have begun. Uses only the catalogs in the local cache.
+// revisions in which a running walk may have begun. Uses only the catalogs in memory.
 EntryChanges FindChanges(const MountContext& context, const Node& node, std::string_view path,
                          const Entry* entry) {
   EntryChanges changes;

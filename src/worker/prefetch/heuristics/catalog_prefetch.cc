@@ -94,8 +94,7 @@ void CatalogPrefetch::HintNestedCatalogs(const Listing& listing) {
 
 void CatalogPrefetch::CollectHints(const Listing& listing, std::vector<ObjectRef>& hints) {
   for (const Shard& shard : listing.shards()) {
-    if (!context_.objects.Contains(shard.catalog.hash) &&
-        hint_budget_.TrySpend(shard.catalog.size)) {
+    if (!context_.IsCached(shard.catalog) && hint_budget_.TrySpend(shard.catalog.size)) {
       hints.push_back(shard.catalog);
     }
   }
@@ -127,7 +126,7 @@ void CatalogPrefetch::PrefetchObject(const ObjectRef& object, std::function<void
   {
     const std::lock_guard lock(mutex_);
     if (requested_.Contains(object.hash) ||
-        (!context_.objects.Contains(object.hash) && !budget_.TrySpend(object.size))) {
+        (!context_.IsCached(object) && !budget_.TrySpend(object.size))) {
       return;
     }
     requested_.Insert(object.hash);

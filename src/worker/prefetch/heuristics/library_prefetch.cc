@@ -50,7 +50,7 @@ void LibraryPrefetch::Submit(const Library& library) {
 void LibraryPrefetch::Visit(const Library& library) {
   const Entry& file = *library.file.entry;
   const auto read = [&](uint64_t offset, uint64_t size) {
-    return context_.files.ReadRange(context_.blocking_reader, file, offset, size).value_or("");
+    return context_.ReadRange(file, offset, size).value_or("");
   };
   const uint64_t size = std::min(file.size, kEndBytes);
   PrefetchSegments(file, {{{.offset = 0, .size = size},

@@ -46,7 +46,7 @@ void SmallFilePrefetch::HandleRead(const ReadEvent& event) {
 
   absl::erase_if(candidates_, [this](const auto& item) {
     return paid_packs_.Contains(item.first) || context_.prefetcher.IsPackKnown(item.first) ||
-           context_.blocks.Locate(item.second.block) != BlockFetcher::Location::kAbsent;
+           context_.blocks.Locate(item.second.block) != BlockStore::Location::kAbsent;
   });
   std::vector<const Candidate*> ranking;
   for (const auto& [hash, candidate] : candidates_) ranking.push_back(&candidate);

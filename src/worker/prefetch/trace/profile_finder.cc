@@ -88,9 +88,8 @@ void ProfileFinder::LoadProfiles(const ObjectRef& root, const TreePath& release)
 }
 
 StatusOr<Profile> ProfileFinder::ReadProfile(const Candidate& candidate) {
-  ZENITH_ASSIGN_OR_RETURN(
-      const std::string text,
-      context_.files.ReadRange(context_.blocking_reader, candidate.file, 0, candidate.file.size));
+  ZENITH_ASSIGN_OR_RETURN(const std::string text,
+                          context_.ReadRange(candidate.file, 0, candidate.file.size));
   return DecodeProfile(text);
 }
 

@@ -99,14 +99,14 @@ void ProfileReplay::LookAhead(ProfileResolver& resolver, const Profile& profile,
   std::vector<Piece> pieces;
   std::erase_if(lookahead.blocked_indexes, [&](size_t later) {
     if (pieces.size() > kResolutionWindow) pieces.resize(kResolutionWindow);
-    return later <= index || !IsWouldBlock(ResolveRange(resolver, context_.non_blocking_reader,
-                                                        profile[later], pieces));
+    return later <= index ||
+           !IsPending(ResolveRange(resolver, context_.non_blocking_reader, profile[later], pieces));
   });
   const std::lock_guard lock(mutex_);
   for (const Piece& piece : pieces) {
     for (const BlockRef& block : piece.blocks) {
       if (packs_.size() >= kMaxUnorderedPackCount) break;
-      if (context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent) AppendPack(block.pack);
+      if (context_.blocks.Locate(block) == BlockStore::Location::kAbsent) AppendPack(block.pack);
     }
   }
   RequestDueItems();
@@ -130,18 +130,19 @@ void ProfileReplay::Run(const Profile& profile) {
     if (pieces.size() >= kPieceBatchSize || !status.ok()) {
       if (!AppendPieces(std::exchange(pieces, {}))) break;
     }
-    for (int depth = 0; IsWouldBlock(status) && depth < kMaxCatalogDepth; ++depth) {
+    for (int depth = 0; IsPending(status) && depth < kMaxCatalogDepth; ++depth) {
       LookAhead(resolver, profile, index, lookahead);
       // Waits for one catalog only, so that the later paths advance in step with this one.
-      FetchMode mode = FetchMode::kBlocking;
+      bool has_waited = false;
       const TreeReader reader(
-          [&](const ObjectRef& object) {
-            return context_.objects.Load(object, std::exchange(mode, FetchMode::kNonBlocking));
+          [&](const ObjectRef& object) -> StatusOr<std::string> {
+            if (std::exchange(has_waited, true)) return MakePendingError();
+            return context_.catalogs.WaitForObject(object);
           },
           context_.blocking_reader.cache());
       status = ResolveRange(resolver, reader, profile[index], pieces);
     }
-    if (!status.ok() && !IsWouldBlock(status)) break;
+    if (!status.ok() && !IsPending(status)) break;
   }
   AppendPieces(pieces);
   set_resolving(false);
@@ -153,7 +154,7 @@ bool ProfileReplay::AppendPieces(std::span<const Piece> pieces) {
     const size_t first_index = blocks_.size();
     if (first_index >= kMaxBlockCount) break;
     for (const BlockRef& block : piece.blocks) {
-      const bool is_absent = context_.blocks.Locate(block) == BlockFetcher::Location::kAbsent;
+      const bool is_absent = context_.blocks.Locate(block) == BlockStore::Location::kAbsent;
       if (!block_sequence_.Append(block.hash, is_absent ? block.stored_size : 0)) continue;
       blocks_.push_back(block);
       is_decoded_.push_back(false);
@@ -190,7 +191,7 @@ void ProfileReplay::DecodeAfter(size_t block_index) {
        ++index) {
     const BlockRef& block = blocks_[index];
     lookahead_bytes += block.content_size;
-    if (is_decoded_[index] || context_.blocks.Locate(block) != BlockFetcher::Location::kLocal) {
+    if (is_decoded_[index] || context_.blocks.Locate(block) != BlockStore::Location::kLocal) {
       continue;
     }
     indexes.push_back(index);
@@ -205,7 +206,7 @@ void ProfileReplay::DecodeAfter(size_t block_index) {
     is_decoded_[index] = true;
     blocks.push_back(blocks_[index]);
   }
-  context_.block_cache.StartDecoding(blocks);
+  context_.prefetcher.PrefetchBlocks(std::move(blocks), true);
 }
 
 std::optional<size_t> ProfileReplay::RecordUse(const BlockRef& block) {

@@ -1,0 +1,273 @@
+#include "worker/content/block_store.h"
+
+#include <utility>
+
+namespace zenith {
+namespace {
+
+// It covers the backlog of the cache writer, so that a block is always in memory or on disk.
+constexpr uint64_t kWindowBytes = CacheWriter::kMaxQueuedBytes;
+// A reader waits for the whole response that holds its block.
+constexpr uint64_t kMaxRequestBytes = kMiB;
+// The failure of a transfer that began this long before a read may be out of date for that read.
+constexpr std::chrono::seconds kMaxFailureAge{1};
+constexpr std::chrono::milliseconds kDiskCheckInterval{500};
+constexpr std::chrono::seconds kMaxDiskLatency{1};
+constexpr int kDiskThreadsPerPool = 4;
+constexpr size_t kMaxQueuedDiskReads = 16384;
+
+StatusOr<SharedBytes> ExtractBlock(const BlockRef& block, const SharedBytes& pack) {
+  const SharedBytes bytes =
+      pack.GetSlice(std::min<size_t>(block.pack_offset, pack.view.size()), block.stored_size);
+  const bool is_whole_pack = block.hash == block.pack.hash && bytes.view.size() == pack.view.size();
+  if (!is_whole_pack) ZENITH_RETURN_IF_ERROR(VerifyBlock(block, bytes.view));
+  return bytes;
+}
+
+// `outcome` has the hash of `block`, but a malformed catalog may give that another size.
+StatusOr<SharedBytes> CheckSize(const BlockRef& block, StatusOr<SharedBytes> outcome) {
+  if (!outcome.ok() || outcome->view.size() == block.stored_size) return outcome;
+  return VerifyBlock(block, outcome->view);
+}
+
+std::optional<std::string> ReadVerifiedBlock(DiskCache& disk, const BlockRef& block) {
+  if (auto bytes = disk.Get(block.hash)) return bytes;
+  auto bytes = disk.ReadRange(block.pack.hash, block.pack_offset, block.stored_size);
+  if (!bytes || VerifyBlock(block, *bytes).ok()) return bytes;
+  disk.Get(block.pack.hash);  // Drops the corrupt pack.
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool CanShareRequest(std::span<const BlockRef> run, const BlockRef& block) {
+  const uint64_t end_offset = run.back().pack_offset + run.back().stored_size;
+  return block.pack == run.back().pack && block.pack_offset == end_offset &&
+         end_offset - run.front().pack_offset < kMaxRequestBytes;
+}
+
+BlockStore::BlockStore(Fetcher& fetcher, DiskCache& disk, CacheWriter& writer, ErrorLog& errors,
+                       Duration disk_timeout)
+    : fetcher_(fetcher),
+      disk_(disk),
+      writer_(writer),
+      errors_(errors),
+      disk_timeout_(disk_timeout),
+      window_(kWindowBytes),
+      demand_disk_pool_("disk-read", kDiskThreadsPerPool, kMaxQueuedDiskReads),
+      prefetch_disk_pool_("disk-prefetch", kDiskThreadsPerPool, kMaxQueuedDiskReads) {}
+
+bool BlockStore::IsOnDisk(const BlockRef& block) const {
+  return disk_.Contains(block.hash) || disk_.Contains(block.pack.hash);
+}
+
+BlockStore::Location BlockStore::Locate(const BlockRef& block) const {
+  const MutexLock lock(mutex_);
+  if (window_.Find(block.hash) || window_.Find(block.pack.hash) || IsOnDisk(block)) {
+    return Location::kLocal;
+  }
+  return transfers_by_block_.contains(block.hash) ? Location::kInFlight : Location::kAbsent;
+}
+
+std::optional<SharedBytes> BlockStore::FindInMemory(const BlockRef& block) const {
+  MutexLock lock(mutex_);
+  const SharedBytes* exact = window_.Find(block.hash);
+  const SharedBytes* found = exact != nullptr ? exact : window_.Find(block.pack.hash);
+  if (found == nullptr) return std::nullopt;
+  const SharedBytes bytes = *found;
+  lock.unlock();
+  const auto outcome = CheckSize(block, exact != nullptr ? bytes : ExtractBlock(block, bytes));
+  return outcome.ok() ? std::optional(*outcome) : std::nullopt;
+}
+
+void BlockStore::Load(std::vector<BlockRef> blocks, LoadContext& loads) {
+  for (size_t index = 0; index < blocks.size(); ++index) loads.BeginLoad();
+  Load(blocks, loads.priority(),
+       [blocks, loads = loads.shared_from_this()](size_t index, const auto& outcome) {
+         loads->EndLoad(blocks[index], outcome);
+       });
+}
+
+void BlockStore::Load(std::span<const BlockRef> blocks, FetchPriority priority, Callback callback) {
+  const auto shared_callback = std::make_shared<const Callback>(std::move(callback));
+  const MonotonicTime now = GetMonotonicTime();
+  std::vector<std::pair<size_t, SharedBytes>> resident_blocks;
+  std::vector<std::pair<size_t, SharedBytes>> resident_packs;
+  std::vector<TransferPtr> new_transfers;
+  std::vector<std::shared_ptr<FetchCall>> promoted_calls;
+  MutexLock lock(mutex_);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const BlockRef& block = blocks[index];
+    if (const SharedBytes* bytes = window_.Find(block.hash)) {
+      resident_blocks.emplace_back(index, *bytes);
+    } else if (const SharedBytes* pack = window_.Find(block.pack.hash)) {
+      resident_packs.emplace_back(index, *pack);
+    } else {
+      Transfer& transfer = FindOrAddTransfer(block, priority, new_transfers);
+      transfer.waiters.push_back({block, index, priority, now, shared_callback});
+      if (priority != FetchPriority::kDemand || transfer.priority == priority) continue;
+      transfer.priority = priority;
+      if (transfer.call != nullptr) promoted_calls.push_back(transfer.call);
+    }
+  }
+  lock.unlock();
+  for (const auto& call : promoted_calls) call->Promote(priority);
+  for (const TransferPtr& transfer : new_transfers) StartTransfer(transfer);
+  for (const auto& [index, bytes] : resident_blocks) {
+    (*shared_callback)(index, CheckSize(blocks[index], bytes));
+  }
+  for (const auto& [index, pack] : resident_packs) {
+    (*shared_callback)(index, CheckSize(blocks[index], ExtractBlock(blocks[index], pack)));
+  }
+}
+
+BlockStore::Transfer& BlockStore::FindOrAddTransfer(const BlockRef& block, FetchPriority priority,
+                                                    std::vector<TransferPtr>& new_transfers) {
+  TransferPtr& transfer = transfers_by_block_[block.hash];
+  if (transfer != nullptr) return *transfer;
+  const bool is_on_disk = IsOnDisk(block);
+  if (is_on_disk || new_transfers.empty() || new_transfers.back()->is_reading_disk ||
+      !CanShareRequest(new_transfers.back()->blocks, block)) {
+    new_transfers.push_back(std::make_shared<Transfer>(Transfer{
+        .start_time = GetMonotonicTime(), .priority = priority, .is_reading_disk = is_on_disk}));
+  }
+  transfer = new_transfers.back();
+  transfer->blocks.push_back(block);
+  return *transfer;
+}
+
+void BlockStore::StartTransfer(const TransferPtr& transfer) {
+  MutexLock lock(mutex_);
+  ThreadPool& pool =
+      transfer->priority == FetchPriority::kDemand ? demand_disk_pool_ : prefetch_disk_pool_;
+  const bool reads_disk = transfer->is_reading_disk && !is_stopped_ &&
+                          pool.TrySubmit([this, transfer] { ReadFromDisk(transfer); });
+  transfer->is_reading_disk = reads_disk;
+  if (reads_disk) disk_reads_.insert(transfer);
+  const bool should_schedule_check = reads_disk && !std::exchange(is_disk_check_scheduled_, true);
+  const bool should_fetch = !reads_disk || is_disk_unresponsive_;
+  lock.unlock();
+  if (should_schedule_check) fetcher_.Schedule(kDiskCheckInterval, [this] { CheckDiskReads(); });
+  if (should_fetch) StartFetch(transfer);
+}
+
+void BlockStore::ReadFromDisk(const TransferPtr& transfer) {
+  if (const MutexLock lock(mutex_); transfer->is_finished) return;
+  std::optional<std::string> bytes = ReadVerifiedBlock(disk_, transfer->blocks.front());
+  {
+    const MutexLock lock(mutex_);
+    if (!bytes) transfer->is_reading_disk = false;
+    if (GetMonotonicTime() - transfer->start_time < kMaxDiskLatency) is_disk_unresponsive_ = false;
+  }
+  if (!bytes) return StartFetch(transfer);
+  FinishTransfer(transfer, SharedBytes::FromString(*std::move(bytes)), /*is_whole_pack=*/false);
+}
+
+void BlockStore::CheckDiskReads() {
+  std::vector<TransferPtr> overdue_reads;
+  const MonotonicTime now = GetMonotonicTime();
+  MutexLock lock(mutex_);
+  for (const TransferPtr& transfer : disk_reads_) {
+    if (now - transfer->start_time >= kMaxDiskLatency) overdue_reads.push_back(transfer);
+  }
+  const bool should_warn = !overdue_reads.empty() && !std::exchange(is_disk_unresponsive_, true);
+  const bool should_repeat = is_disk_check_scheduled_ = !disk_reads_.empty();
+  lock.unlock();
+  if (should_warn) errors_.AddWarning("the cache disk is unresponsive; fetching cached data again");
+  for (const TransferPtr& transfer : overdue_reads) StartFetch(transfer);
+  if (should_repeat) fetcher_.Schedule(kDiskCheckInterval, [this] { CheckDiskReads(); });
+}
+
+void BlockStore::StartFetch(const TransferPtr& transfer) {
+  MutexLock lock(mutex_);
+  if (transfer->is_finished || std::exchange(transfer->is_fetching, true)) return;
+  const FetchPriority priority = transfer->priority;
+  lock.unlock();
+  const ObjectRef& pack = transfer->blocks.front().pack;
+  const auto on_done = [this, transfer](const StatusOr<FetchedBytes>& fetched) {
+    HandleFetchResult(transfer, fetched);
+  };
+  std::vector<BlockRange> ranges;
+  for (const BlockRef& block : transfer->blocks) {
+    ranges.push_back({block.pack_offset, block.stored_size, block.hash});
+  }
+  const std::shared_ptr<FetchCall> call =
+      ranges.front().hash == pack.hash
+          ? fetcher_.FetchObject(pack, priority, on_done)
+          : fetcher_.FetchBlocks(pack, std::move(ranges), priority, on_done);
+  lock.lock();
+  if (transfer->is_finished) return;
+  transfer->call = call;
+  const FetchPriority current_priority = transfer->priority;
+  lock.unlock();
+  if (current_priority != priority) call->Promote(current_priority);
+}
+
+void BlockStore::HandleFetchResult(const TransferPtr& transfer,
+                                   const StatusOr<FetchedBytes>& fetched) {
+  if (!fetched.ok()) {
+    MutexLock lock(mutex_);
+    transfer->is_fetching = false;
+    // A slow disk may still deliver. CheckDiskReads repeats the fetch meanwhile.
+    if (transfer->is_reading_disk && !absl::IsCancelled(fetched.status()) &&
+        GetMonotonicTime() - transfer->start_time < disk_timeout_) {
+      return;
+    }
+    lock.unlock();
+    return FinishTransfer(transfer, fetched.status(), /*is_whole_pack=*/false);
+  }
+  const SharedBytes bytes{fetched->bytes, *fetched->bytes};
+  if (const ObjectRef& object = transfer->blocks.front().pack; fetched->is_whole_object) {
+    // Several transfers may have received the same pack.
+    const MutexLock lock(mutex_);
+    if (window_.Find(object.hash) == nullptr) writer_.QueueObject(object, bytes);
+  }
+  FinishTransfer(transfer, bytes, fetched->is_whole_object);
+  if (!fetched->is_whole_object) writer_.QueueBlocks(transfer->blocks, bytes);
+}
+
+void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<SharedBytes>& bytes,
+                                bool is_whole_pack) {
+  const BlockRef& first = transfer->blocks.front();
+  absl::flat_hash_map<Hash, StatusOr<SharedBytes>> outcomes;
+  for (const BlockRef& block : transfer->blocks) {
+    const uint64_t offset = block.pack_offset - first.pack_offset;
+    outcomes.emplace(block.hash, !bytes.ok()     ? bytes
+                                 : is_whole_pack ? ExtractBlock(block, *bytes)
+                                                 : bytes->GetSlice(offset, block.stored_size));
+  }
+  MutexLock lock(mutex_);
+  if (std::exchange(transfer->is_finished, true)) return;
+  if (is_whole_pack) window_.Insert(first.pack.hash, *bytes);
+  for (const auto& [hash, outcome] : outcomes) {
+    transfers_by_block_.erase(hash);
+    if (outcome.ok() && !is_whole_pack) window_.Insert(hash, *outcome);
+  }
+  disk_reads_.erase(transfer);
+  const std::shared_ptr<FetchCall> call = std::move(transfer->call);
+  const std::vector<Waiter> waiters = std::move(transfer->waiters);
+  lock.unlock();
+  for (const Waiter& waiter : waiters) {
+    const StatusOr<SharedBytes>& outcome = outcomes.at(waiter.block.hash);
+    // The waiter's own copy of the block may be in a pack that garbage collection has kept.
+    const bool may_succeed_alone = waiter.block.pack != first.pack ||
+                                   waiter.start_time - transfer->start_time > kMaxFailureAge;
+    if (outcome.ok() || !may_succeed_alone) {
+      (*waiter.callback)(waiter.index, CheckSize(waiter.block, outcome));
+      continue;
+    }
+    Load({&waiter.block, 1}, waiter.priority,
+         [waiter](size_t, const auto& result) { (*waiter.callback)(waiter.index, result); });
+  }
+}
+
+void BlockStore::Stop() {
+  {
+    const MutexLock lock(mutex_);
+    is_stopped_ = true;
+  }
+  demand_disk_pool_.WaitUntilIdle();
+  prefetch_disk_pool_.WaitUntilIdle();
+}
+
+}  // namespace zenith

@@ -1,0 +1,125 @@
+#include "worker/content/block_store.h"
+
+#include <future>
+
+#include "base/signing.h"
+#include "base/testing/status_matchers.h"
+#include "base/testing/temporary_directory.h"
+#include "fetch/testing/fake_server.h"
+
+namespace zenith {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Reads and writes wait until Resume.
+class HungDiskCache final : public DiskCache {
+ public:
+  explicit HungDiskCache(DiskCache& disk) : disk_(disk) {}
+
+  void Resume() { resume_.set_value(); }
+
+  Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) override {
+    is_resumed_.wait();
+    return disk_.PutAll(entries, bytes);
+  }
+  std::optional<std::string> Get(const Hash& hash) override {
+    is_resumed_.wait();
+    return disk_.Get(hash);
+  }
+  std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset, uint64_t size) override {
+    is_resumed_.wait();
+    return disk_.ReadRange(hash, offset, size);
+  }
+  bool Contains(const Hash& hash) const override { return disk_.Contains(hash); }
+  std::optional<CacheExtent> FindVerified(const Hash& /*hash*/) override { return std::nullopt; }
+  DiskCacheStatistics GetStatistics() const override { return disk_.GetStatistics(); }
+
+ private:
+  DiskCache& disk_;
+  std::promise<void> resume_;
+  const std::shared_future<void> is_resumed_ = resume_.get_future().share();
+};
+
+class BlockStoreTest : public testing::Test {
+ protected:
+  ~BlockStoreTest() override {
+    if (!is_resumed_) ResumeDisk();
+    fetcher_->Stop();
+    store_->Stop();
+  }
+
+  void OpenStore(Duration disk_timeout) {
+    store_.emplace(*fetcher_, hung_disk_, writer_, errors_, disk_timeout);
+  }
+  void ResumeDisk() {
+    hung_disk_.Resume();
+    is_resumed_ = true;
+  }
+
+  std::future<StatusOr<std::string>> StartLoad(const ObjectRef& object) {
+    const auto result = std::make_shared<std::promise<StatusOr<std::string>>>();
+    store_->Load({{MakeWholeObjectBlock(object)}}, FetchPriority::kDemand,
+                 [result](size_t, const StatusOr<SharedBytes>& bytes) {
+                   if (!bytes.ok()) return result->set_value(bytes.status());
+                   result->set_value(std::string(bytes->view));
+                 });
+    return result->get_future();
+  }
+
+  TemporaryDirectory directory_;
+  FakeRepository repository_;
+  FakeServer replica_{repository_};
+  const std::unique_ptr<Fetcher> fetcher_ =
+      Fetcher::Create({.replica_urls = {replica_.url()}, .timeout = 60s}).value();
+  const std::unique_ptr<DiskCache> disk_ =
+      DiskCache::Open({.directory = directory_.path()}).value();
+  HungDiskCache hung_disk_{*disk_};
+  bool is_resumed_ = false;
+  CatalogCache catalogs_{kMiB};
+  ErrorLog errors_;
+  CacheWriter writer_{hung_disk_, catalogs_, errors_};
+  std::optional<BlockStore> store_;
+};
+
+TEST_F(BlockStoreTest, LoadsShareOneRequestAndDoNotWaitForWrites) {
+  OpenStore(60s);
+  const ObjectRef object = repository_.AddObject("content");
+  std::vector<std::future<StatusOr<std::string>>> loads;
+  for (int index = 0; index < 10; ++index) loads.push_back(StartLoad(object));
+  for (auto& load : loads) EXPECT_EQ(load.get().value(), "content");
+  EXPECT_EQ(StartLoad(object).get().value(), "content");
+  EXPECT_EQ(replica_.GetObjectRequests().size(), 1);
+  for (uint64_t size = 0; size < 2 * CacheWriter::kMaxQueuedBytes; size += 8 * kMiB) {
+    ASSERT_OK(StartLoad(repository_.AddObject(GenerateRandomBytes(8 * kMiB))).get());
+  }
+}
+
+TEST_F(BlockStoreTest, FetchesWhatAHungDiskHolds) {
+  OpenStore(60s);
+  std::map<std::string, std::future<StatusOr<std::string>>> loads;
+  for (int index = 0; index < 20; ++index) {
+    const std::string content = fmt::format("content {}", index);
+    ASSERT_OK(disk_->Put(ComputeHash(content), content));
+    loads[content] = StartLoad(repository_.AddObject(content));
+  }
+  for (auto& [content, load] : loads) EXPECT_EQ(load.get().value(), content);
+}
+
+TEST_F(BlockStoreTest, SlowDiskDeliversWhatNoSourceHas) {
+  OpenStore(600s);
+  ASSERT_OK(disk_->Put(ComputeHash("content"), "content"));
+  auto load = StartLoad(MakeObjectRef("content"));
+  ASSERT_TRUE(WaitUntil([&] { return fetcher_->GetStatistics().failed_request_count > 2; }));
+  ResumeDisk();
+  EXPECT_EQ(load.get().value(), "content");
+}
+
+TEST_F(BlockStoreTest, HungDiskWithoutASourceTimesOut) {
+  OpenStore(1s);
+  ASSERT_OK(disk_->Put(ComputeHash("content"), "content"));
+  EXPECT_THAT(StartLoad(MakeObjectRef("content")).get(), HasError(StatusCode::kNotFound, "404"));
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "catalog/tree_reader.h"
+#include "store/disk_cache.h"
+#include "worker/content/error_log.h"
+#include "worker/content/shared_bytes.h"
+
+namespace zenith {
+
+// Writes to the disk cache in batches, on a thread for which no read waits. Thread-safe.
+//
+// Cached blocks are unreachable without their catalogs, which a restarted process can read only
+// from disk during an outage. So the catalogs that are in use are protected from eviction.
+class CacheWriter {
+ public:
+  // Beyond this backlog, writes are dropped, which costs only a later fetch.
+  static constexpr uint64_t kMaxQueuedBytes = 40 * kMiB;
+
+  // `decoded_catalogs` are those in use.
+  CacheWriter(DiskCache& disk, const CatalogCache& decoded_catalogs, ErrorLog& errors);
+  // Writes what is queued.
+  ~CacheWriter();
+
+  // `bytes` are verified. Neither method blocks. An object may be a catalog, so it is written at
+  // once and may exceed the backlog a little.
+  void QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedBytes bytes);
+  void QueueObject(const ObjectRef& object, SharedBytes bytes);
+
+ private:
+  struct Write {
+    std::vector<ObjectRef> entries;
+    SharedBytes bytes;
+  };
+
+  void QueueWrite(Write write, bool is_urgent);
+  void RunWriter();
+  // Waits for a batch. Returns none once the writer has stopped.
+  std::vector<Write> TakeBatch();
+  void WriteToDisk(const Write& write);
+
+  DiskCache& disk_;
+  const CatalogCache& decoded_catalogs_;
+  ErrorLog& errors_;
+  uint64_t bytes_since_retention_ = 0;  // Used by the writer thread only.
+
+  Mutex mutex_;
+  std::condition_variable batch_changed_;
+  std::vector<Write> batch_ ABSL_GUARDED_BY(mutex_);
+  uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Includes the batch that is being written.
+  bool is_batch_due_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::thread thread_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,76 @@
+#include "worker/content/catalog_store.h"
+
+namespace zenith {
+namespace {
+
+StatusOr<std::string> CopyBytes(const StatusOr<SharedBytes>& bytes) {
+  if (!bytes.ok()) return bytes.status();
+  return std::string(bytes->view);
+}
+
+}  // namespace
+
+CatalogStore::CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache,
+                           ThreadPool& pool)
+    : blocks_(blocks),
+      cache_(std::move(cache)),
+      pool_(pool),
+      blocking_reader_([this](const ObjectRef& object) { return WaitForObject(object); }, cache_),
+      local_reader_(
+          [this](const ObjectRef& object) -> StatusOr<std::string> {
+            if (blocks_.Locate(MakeWholeObjectBlock(object)) != BlockStore::Location::kLocal) {
+              return UnavailableError("catalog {} is not cached", object.hash);
+            }
+            return WaitForObject(object);
+          },
+          cache_),
+      memory_reader_(
+          [this](const ObjectRef& object) -> StatusOr<std::string> {
+            const auto bytes = blocks_.FindInMemory(MakeWholeObjectBlock(object));
+            if (!bytes) return UnavailableError("catalog {} is not in memory", object.hash);
+            return CopyBytes(*bytes);
+          },
+          cache_),
+      prefetching_reader_(
+          [this](const ObjectRef& object) {
+            return CopyBytes(LoadObject(object, *LoadContext::Create(FetchPriority::kSpeculative)));
+          },
+          cache_) {}
+
+StatusOr<SharedBytes> CatalogStore::LoadObject(const ObjectRef& object, LoadContext& loads) {
+  const BlockRef block = MakeWholeObjectBlock(object);
+  if (auto outcome = loads.FindOutcome(block)) return *std::move(outcome);
+  if (auto bytes = blocks_.FindInMemory(block)) return *std::move(bytes);
+  blocks_.Load({block}, loads);
+  return MakePendingError();
+}
+
+StatusOr<std::string> CatalogStore::WaitForObject(const ObjectRef& object, FetchPriority priority) {
+  StatusOr<SharedBytes> bytes;
+  RunSynchronously(priority, [&](LoadContext& loads) {
+    bytes = LoadObject(object, loads);
+    return bytes.status();
+  }).IgnoreError();
+  return CopyBytes(bytes);
+}
+
+void CatalogStore::StartLoad(const ObjectRef& object, FetchPriority priority) {
+  LoadObject(object, *LoadContext::Create(priority)).IgnoreError();
+}
+
+TreeReader CatalogStore::MakeReader(LoadContext& loads) {
+  return TreeReader(
+      [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
+      cache_);
+}
+
+void CatalogStore::RunOperation(FetchPriority priority,
+                                std::function<Status(const TreeReader&, LoadContext&)> attempt,
+                                std::function<void(const Status&)> on_done) {
+  const auto run_attempt = [this, attempt = std::move(attempt)](LoadContext& loads) {
+    return attempt(MakeReader(loads), loads);
+  };
+  RunAsynchronously(priority, pool_, run_attempt, std::move(on_done));
+}
+
+}  // namespace zenith

@@ -1,0 +1,53 @@
+// Catalogs and extent pages on a worker: decoded ones in memory, the others from the BlockStore.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "catalog/tree_reader.h"
+#include "worker/content/block_store.h"
+
+namespace zenith {
+
+// All its readers share one cache. Thread-safe.
+class CatalogStore {
+ public:
+  // Attempts that follow a wait run on `pool`.
+  CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache, ThreadPool& pool);
+
+  // Returns the verified bytes of any object, or a pending error.
+  StatusOr<SharedBytes> LoadObject(const ObjectRef& object, LoadContext& loads);
+  // Blocks.
+  StatusOr<std::string> WaitForObject(const ObjectRef& object,
+                                      FetchPriority priority = FetchPriority::kDemand);
+  // Starts to load `object` into memory.
+  void StartLoad(const ObjectRef& object, FetchPriority priority);
+
+  // Returns a reader that returns pending errors. It must not outlive `loads`.
+  TreeReader MakeReader(LoadContext& loads);
+  // Runs an operation as RunAsynchronously does. One attempt may start many loads, and the next
+  // follows when all have ended.
+  void RunOperation(FetchPriority priority,
+                    std::function<Status(const TreeReader& reader, LoadContext& loads)> attempt,
+                    std::function<void(const Status&)> on_done);
+
+  // Waits for the disk and the network.
+  const TreeReader& blocking_reader() const { return blocking_reader_; }
+  // Waits for what the disk cache holds. Anything else is kUnavailable.
+  const TreeReader& local_reader() const { return local_reader_; }
+  // Never waits. What is not in memory is kUnavailable.
+  const TreeReader& memory_reader() const { return memory_reader_; }
+  // Never waits. It starts to load what is not in memory, and returns a pending error.
+  const TreeReader& prefetching_reader() const { return prefetching_reader_; }
+
+ private:
+  BlockStore& blocks_;
+  const std::shared_ptr<CatalogCache> cache_;
+  ThreadPool& pool_;
+  const TreeReader blocking_reader_;
+  const TreeReader local_reader_;
+  const TreeReader memory_reader_;
+  const TreeReader prefetching_reader_;
+};
+
+}  // namespace zenith

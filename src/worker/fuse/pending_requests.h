@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "base/mutex.h"
+#include "worker/fuse/channel.h"
+#include "worker/fuse/request_context.h"
+#include "worker/fuse/request_journal.h"
+
+namespace zenith {
+
+// Thread-safe.
+class RequestHandler {
+ public:
+  virtual ~RequestHandler() = default;
+
+  // Sends the reply unless it returns an error. Never blocks: after a pending error it is called
+  // again, once the waits of `call` have ended.
+  virtual Status HandleRequest(const Request& request, RequestContext& call) = 0;
+  // True if a job sent `request` through a pinned tree. May read /proc.
+  virtual bool IsPinnedRequest(const Request& request) = 0;
+  // Sends the reply for `error`.
+  virtual void FailRequest(const Request& request, const Status& error) = 0;
+};
+
+// Runs the handler on requests, and keeps those that wait in the journal, where they occupy no
+// thread. During an outage it repeats the requests of pinned jobs.
+//
+// The kernel keeps a killed process until its request is answered, so a monitor thread cancels the
+// requests of threads that have a fatal signal. FUSE_INTERRUPT cannot tell which those are: it is
+// sent for any signal, once per request, and an error for a signal with a handler would fail the
+// job. Thread-safe.
+class PendingRequests {
+ public:
+  PendingRequests(const Channel& channel, RequestJournal& journal, Client& client,
+                  RequestHandler& handler);
+  // Waits until every request has ended.
+  ~PendingRequests();
+
+  // On return, `request` is answered or has been copied to the journal.
+  void HandleRequest(const Request& request);
+  // Handles the request in a slot of the journal. `on_done` runs after the reply.
+  void ReplayRequest(size_t slot_index, std::function<void()> on_done = nullptr);
+
+ private:
+  enum class State {
+    kWaiting,   // For its continuation.
+    kRunning,   // Exactly one thread may use the request.
+    kFailed,    // It is pinned, and the monitor will repeat it.
+    kCancelled  // It is answered, but its continuation has yet to run.
+  };
+
+  struct Pending {
+    size_t slot_index = 0;
+    Request request;  // In that slot.
+    RequestContext call;
+    std::function<void()> on_done;
+    MonotonicTime start_time = GetMonotonicTime();
+    MonotonicTime retry_time = start_time;  // Used by the monitor only.
+    State state = State::kRunning;          // Guarded by mutex_.
+    bool is_pinned = false;
+  };
+  using PendingPtr = std::shared_ptr<Pending>;
+
+  PendingPtr AddRequest(size_t slot_index, RequestContext call, std::function<void()> on_done);
+  // Returns false unless `pending` was in the state `from`.
+  bool ChangeState(Pending& pending, State from, State to);
+  // These two take a running request.
+  void HandleResult(const PendingPtr& pending, const Status& result);
+  void ReleaseRequest(const PendingPtr& pending);
+  void ResumeRequest(const PendingPtr& pending);
+  void RetryIfDue(const PendingPtr& pending);
+  void CancelRequest(const PendingPtr& pending);
+  void RunMonitor();
+
+  const Channel& channel_;
+  RequestJournal& journal_;
+  Client& client_;
+  RequestHandler& handler_;
+
+  Mutex mutex_;
+  std::condition_variable monitor_needed_;
+  absl::flat_hash_set<PendingPtr> requests_ ABSL_GUARDED_BY(mutex_);
+  bool is_monitor_idle_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  ThreadPool continuation_pool_;
+  std::thread monitor_;
+};
+
+}  // namespace zenith

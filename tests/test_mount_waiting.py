@@ -1,0 +1,91 @@
+"""Requests that wait for an unreachable source."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.cluster import sum_metric
+from harness.processes import TIMEOUT_SECONDS
+
+FILES = {f"lib/{index}": f"content {index}" for index in range(3000)}
+JOB = """
+import mmap, os, signal, sys
+signal.signal(signal.SIGUSR1, lambda *_: None)
+release, operation = sys.argv[1:]
+if operation == "lookup":
+    os.stat(f"{release}/lib/77")
+elif operation == "direct-read":
+    assert os.read(os.open(f"{release}/data", os.O_RDONLY | os.O_DIRECT), 4096) == b"data"
+else:
+    assert mmap.mmap(os.open(f"{release}/data", os.O_RDONLY), 0, prot=mmap.PROT_READ)[:] == b"data"
+"""
+OPERATIONS = ["lookup", "direct-read", "page-fault"]
+
+
+@pytest.fixture
+def mount(cluster):
+    """A mount whose only source is paused. It knows app/data, but not the names in app/lib."""
+    cluster.start_origin()
+    cluster.publish({**FILES, "data": "data"}, "/app")
+    mount = cluster.start_mount("--timeout", f"{10 * TIMEOUT_SECONDS}s", "--no-prefetch")
+    (mount.path / "app/data").stat()
+    cluster.origin.send_signal(signal.SIGSTOP)
+    yield mount
+    cluster.origin.send_signal(signal.SIGCONT)
+
+
+def wait_for_pending_requests(mount, request_count):
+    def get_pending_count():
+        metrics = run_zenith("status", mount.path, "--metrics").stdout
+        return sum_metric(metrics, "zenith_mount_pending_requests")
+
+    wait_until(lambda: get_pending_count() >= request_count, f"{request_count} pending requests")
+
+
+def start_interrupted_job(mount, operation):
+    """Returns a job that has received a handled signal while it waits."""
+    job = subprocess.Popen([sys.executable, "-c", JOB, mount.path / "app", operation])
+    wait_for_pending_requests(mount, 1)
+    job.send_signal(signal.SIGUSR1)
+    time.sleep(0.6)  # The mount daemon inspects the job several times.
+    assert job.poll() is None
+    return job
+
+
+@pytest.mark.parametrize("operation", OPERATIONS)
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_fatal_signal_ends_a_waiting_job(mount, operation, signal_number):
+    if signal_number == signal.SIGKILL:
+        job = start_interrupted_job(mount, operation)
+    else:
+        job = subprocess.Popen([sys.executable, "-c", JOB, mount.path / "app", operation])
+        wait_for_pending_requests(mount, 1)
+    job.send_signal(signal_number)
+    assert job.wait(TIMEOUT_SECONDS) == -signal_number
+    assert mount.get_status()["io_errors"] == 0
+
+
+@pytest.mark.parametrize("operation", OPERATIONS)
+def test_handled_signal_does_not_fail_a_waiting_job(cluster, mount, operation):
+    job = start_interrupted_job(mount, operation)
+    cluster.origin.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.sanitizers
+def test_waiting_requests_occupy_no_threads(cluster, mount):
+    names = list(FILES)[:300]
+    with ThreadPoolExecutor(len(names)) as executor:
+        contents = executor.map(lambda name: (mount.path / "app" / name).read_text(), names)
+        try:
+            wait_for_pending_requests(mount, len(names))
+            assert len(os.listdir(f"/proc/{mount.get_status()['worker_pid']}/task")) < 64
+        finally:
+            cluster.origin.send_signal(signal.SIGCONT)
+        assert list(contents) == [FILES[name] for name in names]
