@@ -1,5 +1,6 @@
-// Decodes manifests, key lists and trust records, as given and with a valid signature added, so
-// that mutations reach the code behind the signature check.
+// Decodes manifests, key lists, timestamps and trust records, as given and with a valid signature
+// added, so that mutations reach the code behind the signature check.
+#include "format/signed_timestamp.h"
 #include "format/trust.h"
 
 namespace zenith {
@@ -18,6 +19,7 @@ std::string ReplaceSignatures(std::string_view text) {
 }
 
 void CheckText(std::string_view text) {
+  VerifyTimestamp(text, "manifest", {.signing_keys = {GetKey().public_key()}}).IgnoreError();
   if (auto manifest = DecodeManifest(text); manifest.ok()) {
     manifest->signing_key = GetKey().public_key();
     ZENITH_CHECK(DecodeManifest(EncodeManifest(*manifest, GetKey())).value() == *manifest);
