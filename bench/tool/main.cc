@@ -37,6 +37,7 @@ void AddCommands(CLI::App& app, Arguments& arguments) {
   command->add_option("--pattern", arguments.plan.pattern)
       ->transform(CLI::CheckedTransformer(
           std::map<std::string, AccessPattern>{{"packages", AccessPattern::kPackages},
+                                               {"mapped-packages", AccessPattern::kMappedPackages},
                                                {"scatter", AccessPattern::kScatter},
                                                {"sparse-mmap", AccessPattern::kSparseMmap},
                                                {"all", AccessPattern::kAll},

@@ -93,7 +93,9 @@ Plan PlanPackageLoads(std::vector<SourceFile> files, const PlanOptions& options)
     if (random.NextBool(kProbeProbability)) {
       plan.push_back({Operation::Type::kProbe, file.path + ".missing"});
     }
-    plan.push_back({Operation::Type::kRead, file.path});
+    const bool is_mapped =
+        options.pattern == AccessPattern::kMappedPackages && file.path.ends_with(".so");
+    plan.push_back({is_mapped ? Operation::Type::kMap : Operation::Type::kRead, file.path});
   }
   return plan;
 }
@@ -107,7 +109,10 @@ StatusOr<Plan> ChooseOperations(const std::string& root, const PlanOptions& opti
     return plan;
   }
   ZENITH_ASSIGN_OR_RETURN(std::vector<SourceFile> files, ListFiles(root));
-  if (options.pattern == AccessPattern::kPackages) return PlanPackageLoads(files, options);
+  if (options.pattern == AccessPattern::kPackages ||
+      options.pattern == AccessPattern::kMappedPackages) {
+    return PlanPackageLoads(files, options);
+  }
   Operation::Type type = Operation::Type::kRead;
   if (options.pattern == AccessPattern::kScatter) {
     SelectFiles(files, options.file_count, [&](const SourceFile& file) {

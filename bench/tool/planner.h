@@ -12,6 +12,8 @@ enum class AccessPattern {
   // Loads packages (top-level directories) drawn by Zipf's law: most files of each, directory by
   // directory in no particular order, with listings and probes for missing names in between.
   kPackages,
+  // The same, but maps the libraries and touches few of their pages, as real programs do.
+  kMappedPackages,
   kScatter,     // Reads small files drawn uniformly from the whole tree.
   kSparseMmap,  // Maps the largest files and touches few of their pages.
   kAll,         // Reads every file.

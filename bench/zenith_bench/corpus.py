@@ -21,6 +21,17 @@ ENVIRONMENTS = {
     "java": ["openjdk", "maven"],
 }
 
+# Older releases of those environments, with other versions of the language and of the packages.
+PREDECESSORS = {
+    "scipy-old": ["python=3.11", "numpy<2.1", "scipy<1.15", "matplotlib-base<3.10", "sympy<1.14",
+                  "h5py<3.13", "pandas<2.3", "scikit-learn<1.6"],
+    "torch-old": ["python=3.11", "pytorch-cpu<2.8"],
+    "root-old": ["root_base<6.36"],
+    "gcc-old": ["gxx_linux-64<14", "libboost-headers<1.87", "eigen", "cmake<4"],
+    "r-old": ["r-base<4.4", "r-ggplot2", "r-dplyr"],
+}
+PACKAGES = ENVIRONMENTS | PREDECESSORS
+
 
 def compile_bytecode(prefix: Path) -> None:
     """Rewrites every .pyc file, because installation leaves some with a stale source mtime."""
@@ -42,7 +53,7 @@ def install_corpus(corpus_directory: Path, names: list[str]) -> None:
             subprocess.run(
                 ["micromamba", "create", "--yes", "--quiet", "--always-copy", "--no-pyc",
                  "--override-channels", "--channel", "conda-forge",
-                 "--prefix", corpus_directory / name, *ENVIRONMENTS[name]],
+                 "--prefix", corpus_directory / name, *PACKAGES[name]],
                 env={**os.environ, "MAMBA_ROOT_PREFIX": package_cache}, check=True)
             compilations.append(executor.submit(compile_bytecode, corpus_directory / name))
             print(f"installed {corpus_directory / name}", flush=True)
@@ -52,9 +63,12 @@ def install_corpus(corpus_directory: Path, names: list[str]) -> None:
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("directory", type=Path, help="install prefix; it cannot be moved later")
-    parser.add_argument("--environment", action="append", choices=ENVIRONMENTS,
+    parser.add_argument("--environment", action="append", choices=PACKAGES,
                         help="install only this environment (repeatable; default: all)")
+    parser.add_argument("--predecessors", action="store_true",
+                        help="by default, install the older releases that `successor` needs")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    install_corpus(arguments.directory.resolve(), arguments.environment or list(ENVIRONMENTS))
+    default_names = list(PREDECESSORS if arguments.predecessors else ENVIRONMENTS)
+    install_corpus(arguments.directory.resolve(), arguments.environment or default_names)

@@ -31,7 +31,7 @@ def add_publish_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_publish(arguments: argparse.Namespace) -> None:
     paths = workspace.isolate_run(arguments, private_network=False)
-    publish_releases(arguments.zenith.binary, arguments.origin_url, arguments.key,
+    publish_releases([arguments.zenith.binary], arguments.origin_url, arguments.key,
                      jobs.create_job(paths, arguments.job, arguments).tree)
 
 

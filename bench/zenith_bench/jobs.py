@@ -5,6 +5,7 @@ import dataclasses
 import os
 import random
 import re
+import zlib
 from pathlib import Path
 
 from . import trees
@@ -33,6 +34,9 @@ REAL_JOBS: dict[str, Command] = {
 CORPUS_PLANS = {"scatter": ["--pattern=scatter", "--files=300"],
                 "sparse-mmap": ["--pattern=sparse-mmap", "--files=12"]}
 
+# The same for jobs that read a generated release.
+GENERATED_PLANS = {"synthetic": "--pattern=packages", "mapped": "--pattern=mapped-packages"}
+
 # Maps a job to a pipeline whose output is compared with local disk's. CernVM-FS lists its markers.
 SHELL_JOBS = {
     "find": "find . ! -name .cvmfscatalog | wc -l",
@@ -40,7 +44,7 @@ SHELL_JOBS = {
     "large-file": "cksum torch/lib/libtorch_cpu.so",
 }
 
-JOB_NAMES = [*REAL_JOBS, *CORPUS_PLANS, *SHELL_JOBS, "synthetic", "open-rate"]
+JOB_NAMES = [*REAL_JOBS, *CORPUS_PLANS, *SHELL_JOBS, *GENERATED_PLANS, "open-rate"]
 
 OPENED_PATH = re.compile(r'= \d+<(.*)>$|execve\("([^"]*)"', re.MULTILINE)
 
@@ -79,13 +83,13 @@ def build_job_environment(home_directory: Path) -> dict[str, str]:
             "TMPDIR": str(home_directory), "PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
 
 
-def create_real_job(workspace: Workspace, name: str) -> Job:
-    tree = trees.open_corpus(workspace)
-    prefix = tree.directory / name
-    if name not in tree.releases:
-        raise BenchmarkError(f"{prefix} is missing; run: bench/run corpus {tree.directory}")
-    command = ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}",
-               *REAL_JOBS[name]]
+def create_real_job(workspace: Workspace, name: str, tree: Tree, release: str,
+                    program: Command) -> Job:
+    prefix = tree.directory / release
+    if not prefix.is_dir():
+        raise BenchmarkError(f"{prefix} is missing; run: bench/run corpus {tree.directory} "
+                             f"--environment {release}")
+    command = ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}", *program]
 
     def record_reference(directory: Path) -> None:
         home_directory = workspace.make_directory("home")
@@ -100,8 +104,9 @@ def create_real_job(workspace: Workspace, name: str) -> Job:
         (directory / "plan").write_text(
             run_checked([workspace.tool, "plan", prefix, "--pattern=listed"], listing))
 
-    reference = workspace.get_cached(f"references/{name}", record_reference)
-    return Job(name, tree, [command], name,
+    checksum = zlib.crc32(repr(command).replace(str(PROGRAMS), "").encode())
+    reference = workspace.get_cached(f"references/{release}-{checksum:08x}", record_reference)
+    return Job(name, tree, [command], release,
                [workspace.tool, "job", prefix, reference / "plan", "--threads=16"],
                (reference / "output").read_text())
 
@@ -111,7 +116,7 @@ def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Name
         tree, release, options = trees.open_corpus(workspace), None, CORPUS_PLANS[name]
     else:
         tree = trees.open_generated_tree(workspace, arguments)
-        release, options = tree.releases[0], ["--pattern=packages", f"--files={arguments.files}"]
+        release, options = tree.releases[0], [GENERATED_PLANS[name], f"--files={arguments.files}"]
     directory = tree.directory / (release or "")
     commands: list[Command] = []
     for variant in range(arguments.variants):
@@ -125,7 +130,7 @@ def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Name
 
 def create_job(workspace: Workspace, name: str, arguments: argparse.Namespace) -> Job:
     if name in REAL_JOBS:
-        return create_real_job(workspace, name)
+        return create_real_job(workspace, name, trees.open_corpus(workspace), name, REAL_JOBS[name])
     if name in SHELL_JOBS:
         tree = trees.open_corpus(workspace)
         command: Command = ["env", "-C", tree.directory, "bash", "-o", "pipefail", "-c",

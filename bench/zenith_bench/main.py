@@ -4,11 +4,13 @@ import argparse
 import sys
 
 from . import (corpus, distributed, month, plot, proxy_load, publishing, replica_sync, report,
-               results, roofline, scale, start, suite, verify, wan_miss)
+               results, roofline, scale, start, successor, suite, verify, wan_miss)
 from .processes import BenchmarkError
 
 COMMANDS = {
     "start": (start.add_arguments, start.run_command, "measure job start on this machine"),
+    "successor": (successor.add_arguments, successor.run_command,
+                  "measure the first job on a new release, after jobs on its predecessor"),
     "suite": (suite.add_arguments, suite.run_command, "run the cases of docs/performance.md"),
     "report": (results.add_arguments, report.run_command,
                "compare the suite's results with the targets"),

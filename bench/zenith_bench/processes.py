@@ -105,6 +105,12 @@ class ProcessGroup:
                 pass
         return len(pids)
 
+    def stop_roles(self, roles: list[str]) -> None:
+        """Sends SIGTERM to each role in turn, and waits for its processes to exit."""
+        for role in roles:
+            self.send_signal(role, signal.SIGTERM)
+            wait_until(lambda: self.send_signal(role, 0) == 0, f"{role} to stop")
+
     def get_cpu_seconds(self) -> dict[str, float]:
         """Returns user plus system time by role, with that of children that have exited."""
         totals: dict[str, float] = {}

@@ -1,7 +1,6 @@
 """Records an access profile and publishes it with a release, as a release manager would."""
 
 import argparse
-import subprocess
 import sys
 
 from . import jobs
@@ -36,8 +35,7 @@ def create_wrong_job(workspace: Workspace, job: Job, arguments: argparse.Namespa
 def publish_profile(workspace: Workspace, system: Zenith, job: Job,
                     arguments: argparse.Namespace) -> None:
     """Changes only this run's copy of the repository."""
-    if subprocess.run([system.binary, "profile", "record", "--help"], check=False,
-                      capture_output=True).returncode != 0:
+    if not system.has_command("profile", "record"):
         print(f"{system.label} has no `profile` command and runs without one", file=sys.stderr)
         return
     if job.release is None:

@@ -28,9 +28,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="repeatable (default: synthetic)")
     parser.add_argument("--state", action="append", choices=STATES,
                         help="repeatable (default: all); cold-proxy always runs first")
-    parser.add_argument("--repeats", type=int, default=1, help="systems alternate in each repeat")
     parser.add_argument("--previous-job", choices=jobs.JOB_NAMES,
                         help="run this job on each mount first, untimed")
+    parser.add_argument("--fault", choices=FAULT_SIGNALS,
+                        help="applied to the first proxy during cold-proxy")
+    parser.add_argument("--fault-time", type=float, default=1, metavar="SECONDS")
+    profiles.add_arguments(parser)
+    add_comparison_arguments(parser)
+
+
+def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--repeats", type=int, default=1, help="systems alternate in each repeat")
     parser.add_argument("--case", default="", help="a name for these results in reports")
     parser.add_argument("--json", type=Path, help="append one JSON object per measurement here")
     group = parser.add_argument_group("systems (default: --local --zenith build/zenith)")
@@ -44,10 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--squid-processes", type=int, default=1)
     group.add_argument("--republish", action="store_true",
                        help="replace the cached Zenith repositories")
-    group.add_argument("--fault", choices=FAULT_SIGNALS,
-                       help="applied to the first proxy during cold-proxy")
-    group.add_argument("--fault-time", type=float, default=1, metavar="SECONDS")
-    for module in (deployment, workers, jobs, profiles, workspace):
+    for module in (deployment, workers, jobs, workspace):
         module.add_arguments(parser)
 
 

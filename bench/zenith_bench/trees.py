@@ -6,7 +6,7 @@ import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from .corpus import ENVIRONMENTS
+from .corpus import PACKAGES
 from .processes import BenchmarkError, run_checked
 from .workspace import Workspace
 
@@ -42,14 +42,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                        help="publish all earlier releases first")
 
 
-def open_corpus(workspace: Workspace) -> Tree:
-    directory = (workspace.root / "corpus").resolve()
-    releases = [name for name in ENVIRONMENTS if (directory / name).is_dir()]
+def open_corpus(workspace: Workspace, corpus_name: str = "corpus") -> Tree:
+    directory = (workspace.root / corpus_name).resolve()
+    releases = [name for name in PACKAGES if (directory / name).is_dir()]
     if not releases:
         raise BenchmarkError(f"{directory} has no corpus; run: bench/run corpus {directory}")
     # Programs write caches into their prefix if they can. The mount is private to this run.
     run_checked(["mount", "--bind", "--read-only", directory, directory])
-    return Tree("corpus", directory, releases)
+    return Tree(corpus_name, directory, releases)
 
 
 def open_generated_tree(workspace: Workspace, arguments: argparse.Namespace) -> Tree:

@@ -7,7 +7,7 @@ import os
 import re
 import shlex
 import shutil
-import signal
+import subprocess
 import sys
 import time
 from collections.abc import Iterator
@@ -54,10 +54,10 @@ def clone_repository(source: Path, destination: Path) -> None:
     shutil.copytree(source, destination, copy_function=copy_file)
 
 
-def publish_releases(binary: Path, origin_url: str, key: Path, tree: Tree) -> None:
+def publish_releases(program: Command, origin_url: str, key: Path, tree: Tree) -> None:
     for release, source in tree.iterate_sources():
         start = time.monotonic()
-        run_checked([binary, "publish", origin_url, source, "--path", f"/{release}", "--key", key])
+        run_checked([*program, "publish", origin_url, source, f"--path=/{release}", "--key", key])
         print(f"published /{release} in {time.monotonic() - start:.1f} s", file=sys.stderr)
 
 
@@ -104,6 +104,7 @@ class Zenith(ZenithClient):
     def __init__(self, workspace: Workspace, variant: Variant, pinned: bool, republish: bool,
                  squid_process_count: int = 0) -> None:
         super().__init__(workspace, variant, pinned)
+        self.restores_proxy_caches = True
         self._workspace = workspace
         self._republish = republish
         self._squid_process_count = squid_process_count
@@ -152,9 +153,7 @@ class Zenith(ZenithClient):
             self._start_origin(group, namespace, directory)
             yield
             self._start_replica(group, namespace, directory)
-            for role in ("replica", "origin"):
-                group.send_signal(role, signal.SIGTERM)
-                wait_until(lambda: group.send_signal(role, 0) == 0, f"the {role} to stop")
+            group.stop_roles(["replica", "origin"])
 
     def publish_directory(self, source: Path, path: str) -> None:
         """Publishes into this run's copy of the current repository."""
@@ -166,12 +165,36 @@ class Zenith(ZenithClient):
         run_checked([self.binary, "init", directory / "origin", "--name", "bench.example.org",
                      "--keys", directory / "keys"])
         with self._serve_origin(directory):
-            publish_releases(self.binary, ORIGIN_URL, directory / "keys" / "publisher.key", tree)
+            publish_releases([self.binary], ORIGIN_URL, directory / "keys" / "publisher.key", tree)
         # The replica's verified objects equal the origin's, so one copy on disk is enough.
         for replica_file in (directory / "replica").glob("objects/*/*"):
             origin_file = directory / "origin" / replica_file.relative_to(directory / "replica")
             replica_file.unlink()
             os.link(origin_file, replica_file)
+
+    def publish_to_site(self, site: Site, tree: Tree) -> None:
+        """Publishes `tree` to the running origin of `site`."""
+        publish_releases(site.network.servers.wrap_command([self.binary]), ORIGIN_URL,
+                         self.repository / "keys" / "publisher.key", tree)
+
+    def repack_release(self, site: Site, release: str) -> None:
+        run_checked(site.network.servers.wrap_command([
+            self.binary, "repack", ORIGIN_URL, f"/{release}",
+            "--key", self.repository / "keys" / "publisher.key"]))
+
+    def has_command(self, *words: str) -> bool:
+        return subprocess.run([self.binary, *words, "--help"], check=False, text=True,
+                              capture_output=True).stdout.count(" ".join(words)) > 0
+
+    def save_site(self, site: Site) -> None:
+        """Stops the servers of `site`. Later deployments start from a copy of their state."""
+        proxy_roles = [f"proxy-{index}" for index in range(site.proxy_count)
+                       if not self._squid_process_count]
+        site.group.stop_roles([*proxy_roles, "replica", "origin"])
+        self.repository = self._workspace.make_directory("saved") / "repository"
+        (site.directory / "repository").rename(self.repository)
+        for role in proxy_roles:
+            (site.directory / role).rename(self.repository.parent / role)
 
     def start_servers(self, site: Site) -> None:
         directory = site.directory / "repository"
@@ -182,6 +205,9 @@ class Zenith(ZenithClient):
             start_squid(site, self._squid_process_count)
             return
         for index in range(site.proxy_count):
+            saved_cache = self.repository.parent / f"proxy-{index}"
+            if self.restores_proxy_caches and saved_cache.exists():
+                run_checked(["cp", "--archive", saved_cache, site.directory])
             address = f"{site.network.proxy_address}:{FIRST_PROXY_PORT + index}"
             site.group.start_server(f"proxy-{index}", site.network.proxies.wrap_command([
                 self.binary, "proxy", site.directory / f"proxy-{index}", "--listen", address,

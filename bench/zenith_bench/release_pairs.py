@@ -1,0 +1,54 @@
+"""Pairs of a release and its predecessor, with the programs that run on both."""
+
+import argparse
+import concurrent.futures
+import dataclasses
+import tomllib
+
+from . import jobs, trees
+from .jobs import Job
+from .workspace import Workspace
+
+# Maps the name of a pair to the corpus that holds the predecessor, the predecessor and the release.
+REAL_PAIRS = {
+    "scipy-minor": ("corpus", "scipy-previous", "scipy"),
+    **{name: ("predecessors", f"{name}-old", name)
+       for name in ("scipy", "torch", "root", "gcc", "r")},
+}
+PAIR_NAMES = [*REAL_PAIRS, *jobs.GENERATED_PLANS]
+
+
+@dataclasses.dataclass
+class ReleasePair:
+    """The same programs, most popular first, on each release. Each job's tree has one release."""
+    old_jobs: list[Job]
+    new_jobs: list[Job]
+
+
+def create_real_jobs(workspace: Workspace, environment: str, corpus_name: str,
+                     release: str) -> list[Job]:
+    definition = tomllib.loads((jobs.PROGRAMS / "programs.toml").read_text())[environment]
+    tree = dataclasses.replace(trees.open_corpus(workspace, corpus_name), name=release,
+                               releases=[release])
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        return list(executor.map(
+            lambda name: jobs.create_real_job(
+                workspace, name, tree, release,
+                [*definition["command"], definition["programs"][name]]), definition["programs"]))
+
+
+def create_generated_jobs(workspace: Workspace, name: str, release: int,
+                          arguments: argparse.Namespace) -> list[Job]:
+    job = jobs.create_job(workspace, name,
+                          argparse.Namespace(**{**vars(arguments), "release": release}))
+    return [dataclasses.replace(job, name=f"variant-{index}", commands=[command])
+            for index, command in enumerate(job.commands)]
+
+
+def create_pair(workspace: Workspace, name: str, arguments: argparse.Namespace) -> ReleasePair:
+    if name in jobs.GENERATED_PLANS:
+        return ReleasePair(*(create_generated_jobs(workspace, name, release, arguments)
+                             for release in (arguments.release, arguments.release + 1)))
+    corpus_name, predecessor, environment = REAL_PAIRS[name]
+    return ReleasePair(create_real_jobs(workspace, environment, corpus_name, predecessor),
+                       create_real_jobs(workspace, environment, "corpus", environment))

@@ -1,0 +1,135 @@
+"""Measures the first job on a new release, after a site has run jobs on its predecessor."""
+
+import argparse
+import collections
+import shutil
+import statistics
+import sys
+import time
+from collections.abc import Iterator
+
+from . import release_pairs, results, start, workers, workspace
+from .deployment import Deployment, deploy_system
+from .jobs import Job
+from .processes import BenchmarkError
+from .release_pairs import ReleasePair
+from .system import System
+from .zenith import Zenith
+
+# seen: the site ran this program before. unseen: it ran only others. other-site: another site ran
+# this program, so the proxy is empty. no-history: nobody has run anything.
+SCENARIOS = ["no-history", "seen", "unseen", "other-site"]
+# The time for a report to reach the origin, and for what was learned to come back.
+REPORT_DELAY_S = 3
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--pair", action="append", choices=release_pairs.PAIR_NAMES, required=True,
+                        help="a release and its predecessor; repeatable")
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS,
+                        help="repeatable (default: all)")
+    parser.add_argument("--max-programs", type=int, help="measure only this many per scenario")
+    parser.add_argument("--publish-delay", type=float, default=15, metavar="SECONDS",
+                        help="from the publish to the first job (default: %(default)s)")
+    parser.add_argument("--repack", action="store_true",
+                        help="run the earlier jobs on the release itself, then `zenith repack` it")
+    start.add_comparison_arguments(parser)
+
+
+def count_seen_programs(pair: ReleasePair) -> int:
+    """The least popular third of the programs never runs before it is measured."""
+    return len(pair.new_jobs) - len(pair.new_jobs) // 3
+
+
+def run_history(deployed: Deployment, history_jobs: list[Job]) -> None:
+    """Runs the job of rank r about 3 / r times and at least once, each time on a new worker."""
+    for round_number in (1, 2, 3):
+        for job in history_jobs if round_number == 1 else history_jobs[:3 // round_number]:
+            worker = deployed.add_workers()[0]
+            if error := workers.run_storm([worker], job, 0)[0].error:
+                raise BenchmarkError(f"{job.name} failed on {job.release}: {error}")
+            worker.unmount()
+            time.sleep(REPORT_DELAY_S)
+            shutil.rmtree(worker.directory, ignore_errors=True)
+
+
+def prepare_history(paths: workspace.Workspace, system: System, pair: ReleasePair,
+                    arguments: argparse.Namespace) -> None:
+    """Leaves `system` in its state of --publish-delay seconds after the new release's publish."""
+    new_tree = pair.new_jobs[0].tree
+    if not isinstance(system, Zenith):
+        return system.publish_tree(new_tree)
+    history_jobs = pair.new_jobs if arguments.repack else pair.old_jobs
+    system.publish_tree(history_jobs[0].tree)
+    with deploy_system(paths, system, arguments) as deployed:
+        run_history(deployed, history_jobs[:count_seen_programs(pair)])
+        wan_bytes = deployed.site.network.get_counters()["wan_bytes"]
+        if not arguments.repack:
+            system.publish_to_site(deployed.site, new_tree)
+        elif system.has_command("repack"):
+            system.repack_release(deployed.site, new_tree.releases[0])
+        time.sleep(arguments.publish_delay)
+        pushed_bytes = deployed.site.network.get_counters()["wan_bytes"] - wan_bytes
+        print(f"{system.label}: the proxy fetched {pushed_bytes / 1e6:.0f} MB of {new_tree.name} "
+              "before its first job")
+        system.save_site(deployed.site)
+
+
+def measure_scenario(paths: workspace.Workspace, systems: list[System], pair: ReleasePair,
+                     scenario: str, arguments: argparse.Namespace) -> Iterator[results.Record]:
+    seen_count = count_seen_programs(pair)
+    selected = pair.new_jobs[seen_count:] if scenario == "unseen" else pair.new_jobs[:seen_count]
+    for job in selected[:arguments.max_programs] * arguments.repeats:
+        for system in systems:
+            if isinstance(system, Zenith):
+                system.restores_proxy_caches = scenario != "other-site"
+            with deploy_system(paths, system, arguments) as deployed:
+                measurement = start.measure_states(deployed, job, None, arguments)["cold-proxy"]
+            print(f"{arguments.case}, {scenario}, {job.name}, {system.label}: "
+                  f"{measurement['p99_s']:.2f} s, {measurement['lan_bytes'] / 1e6:.0f} MB",
+                  file=sys.stderr)
+            yield results.create_record(arguments, system.label, job.name, scenario, measurement)
+
+
+def format_summary(records: list[results.Record]) -> str:
+    """Sums each program's median over the programs, and compares the time with local disk's."""
+    fields = {"p99_s": 1, "lan_bytes": 1e6, "wan_bytes": 1e6, "lan_requests": 1, "client_cpu_s": 1}
+    sums: dict[tuple[str, ...], dict[str, float]] = {}
+    for repeats in results.group_records(records).values():
+        total = sums.setdefault(tuple(repeats[0][name] for name in ("case", "state", "system")),
+                                collections.defaultdict(float))
+        for field, divisor in fields.items():
+            total[field] += statistics.median(record[field] for record in repeats) / divisor
+        total["worst"] += max(record["p99_s"] for record in repeats)
+    rows = [["pair", "scenario", "system", "sum s", "LAN MB", "WAN MB", "LAN req", "client CPU s",
+             "sum of worst s", "times local"]]
+    for key, total in sums.items():
+        local = sums.get((*key[:2], "local"))
+        rows.append([*key, *(f"{value:.1f}" for value in total.values()),
+                     f"{total['p99_s'] / local['p99_s']:.2f}" if local else ""])
+    return results.format_markdown(rows)
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    paths = workspace.isolate_run(arguments)
+    arguments.state, arguments.fault = ["cold-proxy"], None
+    records: list[results.Record] = []
+    for arguments.case in arguments.pair:
+        pair = release_pairs.create_pair(paths, arguments.case, arguments)
+        systems = start.create_systems(paths, arguments)
+        has_history = False
+        for scenario in sorted(arguments.scenario or SCENARIOS, key=SCENARIOS.index):
+            for system in systems:
+                if scenario == "no-history":
+                    system.publish_tree(pair.new_jobs[0].tree)
+                elif not has_history:
+                    prepare_history(paths, system, pair, arguments)
+            has_history = scenario != "no-history"
+            for record in measure_scenario(paths, systems, pair, scenario, arguments):
+                records.append(record)
+                results.append_record(arguments.json, record)
+        for directory in paths.run_directory.glob("saved-*"):
+            shutil.rmtree(directory)
+    print(format_summary(records))
+    if any(record["failed_jobs"] for record in records):
+        raise BenchmarkError("at least one job failed")
