@@ -13,6 +13,8 @@ constexpr std::string_view kHeaderPrefix = "zenith-profile ";
 constexpr std::string_view kVersion = "1";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMaxLineBytes = 64 * kKiB;
+// By StepKind. A reader that knows only reads skips the other steps as comments.
+constexpr std::array<std::string_view, 4> kStepKeywords = {"", "#lookup", "#absent", "#list"};
 
 // Removes and returns the text before the first `separator`, or all of it.
 std::string_view TakeField(std::string_view& text, char separator) {
@@ -21,12 +23,26 @@ std::string_view TakeField(std::string_view& text, char separator) {
   return field;
 }
 
-bool IsValidRelativePath(std::string_view path) {
-  while (path.starts_with("../")) path.remove_prefix(3);
-  return std::ranges::all_of(SplitText(path, '/'), IsValidName);
+// Returns std::nullopt if `line`, which starts with '#', is a comment.
+std::optional<ProfileStep> DecodeMetadataStep(std::string_view line) {
+  const auto keyword = std::ranges::find(kStepKeywords, TakeField(line, ' '));
+  if (keyword == kStepKeywords.end()) return std::nullopt;
+  const auto kind = static_cast<StepKind>(keyword - kStepKeywords.begin());
+  if (kind == StepKind::kListing && line == ".") return ProfileStep{.kind = kind};
+  std::optional<std::string> path = PercentDecode(line);
+  if (!path || !IsValidStepPath(*path)) return std::nullopt;
+  return ProfileStep{.path = *std::move(path), .kind = kind};
 }
 
-StatusOr<ProfileRange> DecodeRange(std::string_view line) {
+std::string EncodeStep(const ProfileStep& step) {
+  const std::string path = step.path.empty() ? "." : PercentEncode(step.path);
+  if (step.kind == StepKind::kRead) {
+    return fmt::format("{} {} {} {}\n", step.offset, step.length, step.file_size, path);
+  }
+  return fmt::format("{} {}\n", kStepKeywords.at(static_cast<size_t>(step.kind)), path);
+}
+
+StatusOr<ProfileStep> DecodeRange(std::string_view line) {
   if (line.size() > kMaxLineBytes) return DataLossError("longer than {} bytes", kMaxLineBytes);
   std::array<uint64_t, 3> numbers{};
   for (uint64_t& number : numbers) {
@@ -40,18 +56,21 @@ StatusOr<ProfileRange> DecodeRange(std::string_view line) {
     return DataLossError("offset {} and length {} do not fit size {}", offset, length, file_size);
   }
   std::optional<std::string> path = PercentDecode(line);
-  if (!path || !IsValidRelativePath(*path)) return DataLossError("invalid path {}", Quote(line));
-  return ProfileRange{*std::move(path), file_size, offset, length};
+  if (!path || !IsValidStepPath(*path)) return DataLossError("invalid path {}", Quote(line));
+  return ProfileStep{*std::move(path), file_size, offset, length};
 }
 
 }  // namespace
 
+bool IsValidStepPath(std::string_view path) {
+  while (path.starts_with("../")) path.remove_prefix(3);
+  return std::ranges::all_of(SplitText(path, '/'), IsValidName);
+}
+
 std::string EncodeProfile(const Profile& profile) {
   std::string text = fmt::format("{}{}\n", kHeaderPrefix, kVersion);
-  for (size_t index = 0; index < std::min(profile.size(), kMaxProfileRanges); ++index) {
-    const ProfileRange& range = profile[index];
-    const std::string line = fmt::format("{} {} {} {}\n", range.offset, range.length,
-                                         range.file_size, PercentEncode(range.path));
+  for (size_t index = 0; index < std::min(profile.size(), kMaxProfileSteps); ++index) {
+    const std::string line = EncodeStep(profile[index]);
     if (text.size() + line.size() > kMaxProfileBytes) break;
     if (line.size() <= kMaxLineBytes) text += line;
   }
@@ -68,7 +87,14 @@ StatusOr<Profile> DecodeProfile(std::string_view text) {
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     std::string_view line = TakeField(text, '\n');
     line = line.substr(0, line.find_last_not_of(" \t\r") + 1);  // Paths encode their spaces.
-    if (line.empty() || line.starts_with('#')) continue;
+    if (line.empty()) continue;
+    if (line.starts_with('#')) {
+      std::optional<ProfileStep> step = DecodeMetadataStep(line);
+      if (step && line.size() <= kMaxLineBytes && profile.size() < kMaxProfileSteps) {
+        profile.push_back(*std::move(step));
+      }
+      continue;
+    }
     if (line.starts_with(kHeaderPrefix)) {
       // The header may repeat, so that concatenated profiles are a profile.
       line.remove_prefix(kHeaderPrefix.size());
@@ -79,10 +105,10 @@ StatusOr<Profile> DecodeProfile(std::string_view text) {
       continue;
     }
     if (!has_header) break;
-    if (profile.size() == kMaxProfileRanges) {
-      return DataLossError("profile has more than {} ranges", kMaxProfileRanges);
+    if (profile.size() == kMaxProfileSteps) {
+      return DataLossError("profile has more than {} steps", kMaxProfileSteps);
     }
-    StatusOr<ProfileRange> range = DecodeRange(line);
+    StatusOr<ProfileStep> range = DecodeRange(line);
     if (!range.ok()) return AddContext(range.status(), fmt::format("line {}", line_number));
     profile.push_back(*std::move(range));
   }

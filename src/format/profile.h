@@ -1,4 +1,4 @@
-// Access profiles: the ranges that a job read, in order. docs/prefetch.md describes the text form.
+// Access profiles: what a job first touched, in order. docs/prefetch.md describes the text form.
 #pragma once
 
 #include <cstdint>
@@ -15,24 +15,39 @@ namespace zenith {
 inline constexpr std::string_view kProfileDirectoryName = ".zenith-profiles";
 
 inline constexpr uint64_t kMaxProfileBytes = 32 * kMiB;
-inline constexpr size_t kMaxProfileRanges = 250'000;
+inline constexpr size_t kMaxProfileSteps = 250'000;
 
-struct ProfileRange {
-  // Relative to the release: valid names separated by slashes, after any number of "../".
+enum class StepKind : uint8_t {
+  kRead = 0,
+  kLookup = 1,  // Of an entry that the job does not read. For a symlink, includes its target.
+  kAbsent = 2,  // A lookup of a name that does not exist.
+  kListing = 3,
+};
+
+struct ProfileStep {
+  // Relative to the release: valid names separated by slashes, after any number of "../". Empty
+  // for a listing of the release itself.
   std::string path;
+  // The three numbers are 0 unless `kind` is kRead.
   uint64_t file_size = 0;  // When it was recorded.
   uint64_t offset = 0;
   uint64_t length = 0;  // Not 0, and offset + length is at most file_size.
+  StepKind kind = StepKind::kRead;
 
-  friend bool operator==(const ProfileRange&, const ProfileRange&) = default;
+  friend bool operator==(const ProfileStep&, const ProfileStep&) = default;
 };
 
-using Profile = std::vector<ProfileRange>;
+using ProfileRange = ProfileStep;
+inline constexpr size_t kMaxProfileRanges = kMaxProfileSteps;
+using Profile = std::vector<ProfileStep>;
 
-// Leaves out the ranges at the end that would exceed either limit.
+// True if `path` is a non-empty value of ProfileStep::path.
+bool IsValidStepPath(std::string_view path);
+
+// Leaves out the steps at the end that would exceed either limit.
 std::string EncodeProfile(const Profile& profile);
 
-// Ignores a byte-order mark, carriage returns, empty lines and lines that start with '#'. Errors
+// Ignores a byte-order mark, carriage returns, empty lines and comments. Errors
 // name the line.
 StatusOr<Profile> DecodeProfile(std::string_view text);
 

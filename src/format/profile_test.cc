@@ -23,6 +23,16 @@ TEST(ProfileTest, AcceptsEditedAndConcatenatedText) {
             (Profile{{"a b", 2, 0, 1}, {"c", 2, 1, 1}}));
 }
 
+TEST(ProfileTest, KeepsMetadataStepsInLinesThatLookLikeComments) {
+  const Profile profile = {{.kind = StepKind::kListing},
+                           {.path = "a b", .kind = StepKind::kAbsent},
+                           {"c", 2, 0, 1},
+                           {.path = "../d", .kind = StepKind::kLookup}};
+  const std::string text = "zenith-profile 1\n#list .\n#absent a%20b\n0 1 2 c\n#lookup ../d\n";
+  EXPECT_EQ(EncodeProfile(profile), text);
+  EXPECT_EQ(DecodeProfile(text + "# list x\n#listing x\n").value(), profile);
+}
+
 TEST(ProfileTest, NamesTheLineOfAMalformedRange) {
   for (const char* line : {"0 1 2", "0 0 2 a", "2 1 2 a", "-1 1 2 a", "0 1 2 /a", "0 1 2 a/../b",
                            "0 1 2 a//b", "0 1 2 %zz", "0 1 2 ..", "18446744073709551615 2 2 a"}) {
@@ -39,8 +49,8 @@ TEST(ProfileTest, RefusesOtherFilesAndVersions) {
 }
 
 TEST(ProfileTest, EncodingStaysWithinTheLimits) {
-  const Profile profile(kMaxProfileRanges + 1, {"a", 1, 0, 1});
-  EXPECT_EQ(DecodeProfile(EncodeProfile(profile)).value().size(), kMaxProfileRanges);
+  const Profile profile(kMaxProfileSteps + 1, {"a", 1, 0, 1});
+  EXPECT_EQ(DecodeProfile(EncodeProfile(profile)).value().size(), kMaxProfileSteps);
 }
 
 }  // namespace

@@ -1,0 +1,83 @@
+// Compares the traces of a release with each other.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "format/trace.h"
+
+namespace zenith {
+
+// The granularity at which traces are compared.
+inline constexpr uint64_t kTracePageBytes = 4 * kKiB;
+
+inline uint64_t RoundUpToPage(uint64_t offset) {
+  return (offset + kTracePageBytes - 1) / kTracePageBytes * kTracePageBytes;
+}
+
+// Bit i stands for the trace with index i.
+using TraceMask = uint32_t;
+static_assert(kMaxTracesPerSet <= 32);
+
+// A metadata step, or a run of pages of a file, that each trace holds either whole or not at all.
+struct TraceUnit {
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  uint32_t path_index = 0;
+  TraceMask traces = 0;  // Never 0.
+  StepKind kind = StepKind::kRead;
+};
+
+// Cuts traces into units. Immutable. Takes 24 bytes per unit, and up to 8 more for each trace.
+class TraceModel {
+ public:
+  // Units do not cross a multiple of this offset.
+  static constexpr uint64_t kMaxUnitBytes = 256 * kKiB;
+  // The steps of a trace that follow this many bytes of reads are ignored.
+  static constexpr uint64_t kMaxBytesPerTrace = 16 * kGiB;
+
+  // Ignores the last traces of a set whose model would exceed about 100 MB.
+  explicit TraceModel(TraceSet set);
+
+  // In ascending order of path, kind and offset.
+  const std::vector<TraceUnit>& units() const { return units_; }
+  const std::vector<TraceSet::Path>& paths() const { return paths_; }
+  size_t trace_count() const { return traces_.size(); }
+
+  const TraceAttributes& GetAttributes(size_t trace) const { return traces_[trace].attributes; }
+
+  // Returns the indexes of the units of `trace`, in the order in which it first touches them.
+  std::span<const uint32_t> GetOrder(size_t trace) const { return traces_[trace].order; }
+
+  // Returns the index of `unit` in GetOrder(trace), which must hold it.
+  uint32_t GetPosition(size_t trace, uint32_t unit) const { return traces_[trace].positions[unit]; }
+
+  std::optional<uint32_t> FindPath(std::string_view path) const;
+
+  // Returns the first index and the end index of the units that overlap `step`.
+  std::pair<uint32_t, uint32_t> FindUnits(const TraceSet::Step& step) const;
+
+  ProfileStep GetStep(uint32_t unit) const;
+
+  uint64_t EstimateMemoryBytes() const;
+
+ private:
+  struct TraceOrder {
+    TraceAttributes attributes;
+    std::vector<uint32_t> order;
+    std::vector<uint32_t> positions;  // By unit.
+  };
+
+  void CutUnits(const TraceSet& set);
+  void AddOrder(const TraceSet::Member& trace);
+
+  std::vector<TraceSet::Path> paths_;
+  std::vector<TraceUnit> units_;
+  std::vector<uint32_t> first_units_;  // By path, followed by the number of units.
+  std::vector<TraceOrder> traces_;
+};
+
+}  // namespace zenith
