@@ -95,7 +95,8 @@ def create_real_job(workspace: Workspace, name: str, tree: Tree, release: str,
         home_directory = workspace.make_directory("home")
         trace = home_directory / "trace"
         (directory / "output").write_text(run_checked(
-            ["strace", "-fzy", "--seccomp-bpf", "--trace=open,openat,execve", "-o", trace,
+            ["env", "-C", home_directory,
+             "strace", "-fzy", "--seccomp-bpf", "--trace=open,openat,execve", "-o", trace,
              *command], environment=build_job_environment(home_directory)))
         paths = {Path(os.path.realpath(opened or executed))
                  for opened, executed in OPENED_PATH.findall(trace.read_text())}
