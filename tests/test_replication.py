@@ -249,6 +249,7 @@ def test_dead_replica_is_replaced(cluster):
     replacement = cluster.start_replica()
     replacement.wait_for_revision(1)
     cluster.origin.arguments[cluster.origin.arguments.index(third.url)] = replacement.url
+    cluster.origin.arguments.append("--allow-replica-removal")
     cluster.origin.restart()
     wait_for_voters([replacement])
     first.kill()

@@ -10,6 +10,7 @@ namespace {
 
 constexpr char kRevisionsDirectory[] = "revisions";
 constexpr char kTagsDirectory[] = "tags";
+constexpr char kUntaggedLink[] = "untagged";
 
 // Zero-padded, so that names sort as numbers do.
 std::string GetRevisionName(uint64_t revision) { return fmt::format("{:020}", revision); }
@@ -32,6 +33,7 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr details, reader.LookUp(entry, "details"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr message, reader.LookUp(entry, "message"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree, reader.LookUp(entry, "tree"));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr untagged, reader.LookUp(entry, kUntaggedLink));
   const std::optional<uint64_t> revision = ParseUint64(entry.name);
   if (revision && details && tree && tree->is_directory() && tree->listing->shards().size() == 1) {
     std::vector<std::string> fields;
@@ -39,13 +41,15 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
       fields.push_back(PercentDecode(field).value_or(std::string(field)));
     }
     if (fields.size() >= 3) {
-      return RevisionRecord{*revision,
+      RevisionRecord record{*revision,
                             tree->listing->shards().front().catalog,
                             entry.mtime.seconds,
                             fields[0],
                             fields[1],
                             fields[2],
                             message != nullptr ? message->symlink_target : ""};
+      if (untagged) record.untagged_by = ParseUint64(untagged->symlink_target).value_or(0);
+      return record;
     }
   }
   return DataLossError("the revision index has an invalid record {}", Quote(entry.name));
@@ -154,6 +158,16 @@ Status RevisionIndex::RemoveTag(const ObjectWriter& writer, const std::string& n
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, FindEntry(path));
   if (entry == nullptr) return NotFoundError("tag {} does not exist", Quote(name));
   ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Remove(root_, path));
+  return OkStatus();
+}
+
+Status RevisionIndex::RecordTagLoss(const ObjectWriter& writer, const std::string& name,
+                                    uint64_t revision) {
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> tagged_revision, FindTag(name));
+  if (!tagged_revision) return OkStatus();
+  const TreePath path = {kRevisionsDirectory, GetRevisionName(*tagged_revision), kUntaggedLink};
+  const Entry link = MakeSymlinkEntry(kUntaggedLink, std::to_string(revision));
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Put(root_, path, link));
   return OkStatus();
 }
 

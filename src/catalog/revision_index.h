@@ -19,7 +19,8 @@ struct RevisionRecord {
   std::string publisher;
   std::string publish_id;
   std::string description;
-  std::string message;  // The publisher's own text: up to 4,095 bytes other than NUL.
+  std::string message;       // The publisher's own text: up to 4,095 bytes other than NUL.
+  uint64_t untagged_by = 0;  // The latest revision that took a tag from this one, or 0.
 };
 
 // A tag name is a valid file name without control characters that is not a number.
@@ -50,6 +51,10 @@ class RevisionIndex {
   Status SetTag(const ObjectWriter& writer, const std::string& name, uint64_t revision);
   // Returns kNotFound if there is no such tag.
   Status RemoveTag(const ObjectWriter& writer, const std::string& name);
+
+  // Call before `revision` moves or removes tag `name`: sets `untagged_by` of the revision that the
+  // tag names, if there is such a tag.
+  Status RecordTagLoss(const ObjectWriter& writer, const std::string& name, uint64_t revision);
 
   // Returns the reference for Manifest::revision_index.
   StatusOr<ObjectRef> Write(const ObjectWriter& writer) const;

@@ -74,7 +74,7 @@ void DefineGcCommand(Command& command) {
       .SetValueName("FILE");
   RequireUnit(command.AddOption(
       "--keep", options->gc.retention_period,
-      "At an origin's URL: keep tags and every revision current within this period"));
+      "At an origin's URL: keep every revision current or tagged within this period"));
   RequireUnit(command.AddOption("--grace", options->gc.grace_period,
                                 "How long an object stays after it has become unreachable"));
   command.AddFlag("-n,--dry-run", client.dry_run, "Report what would happen, and change nothing");

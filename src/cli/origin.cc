@@ -45,6 +45,12 @@ void DefineOriginCommand(Command& command) {
   AddLifetimeOption(command, server.lifetime_seconds, "that of the current manifest");
   command.AddFlag("--force-recovery", server.force_recovery,
                   "Recover from the replicas that answer, even if a confirmed publish may be lost");
+  command.AddFlag("--allow-replica-removal", server.allow_replica_removal,
+                  "Remove the confirming replicas that --replica no longer names");
+  command
+      .AddOption("--accept-recovered", server.accepted_revision,
+                 "Declare the revisions recovered from the replicas genuine, up to this one")
+      .SetValueName("REVISION");
   command.AddFlag("--allow-unlisted-key", server.allow_unlisted_key,
                   "Start with a key that the key list does not name yet, to replace a lost one");
   command.EnableConfigFile();

@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "origin/named_content.h"
 #include "origin/revision_builder.h"
 
 namespace zenith {
@@ -80,6 +81,11 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
       BuildRevision(std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
                     {request.change_set, principal, request.publish_id, revision, GetUnixSeconds(),
                      request.dry_run, base_root}));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> content,
+                          ListNamedContent(std::bind_front(&Committer::LoadObject, this),
+                                           request.change_set, draft, request.dry_run));
+  ZENITH_RETURN_IF_ERROR(replication_.get()->EnsureReadable(content));
+  ZENITH_RETURN_IF_ERROR(replication_.get()->CheckKeyChange(draft.key_list));
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey signing_key, signing_keys_.SelectKey(draft.key_list));
   const bool tree_changed = draft.manifest.root != head->manifest.root;
   if (request.dry_run) {

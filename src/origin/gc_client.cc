@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "http/url.h"
 #include "origin/retention_clock.h"
@@ -110,9 +111,13 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
     if (time <= cutoff) expired_count = index;
   }
   for (size_t index = 0; index < expired_count; ++index) {
-    const uint64_t revision = records[index].revision;
-    if (records[index + 1].publish_unix_seconds <= cutoff && !tagged_revisions.contains(revision)) {
-      expired_revisions.push_back(revision);
+    const RevisionRecord& record = records[index];
+    // The first retained revision as of which `record` was neither current nor tagged.
+    const auto successor = std::ranges::lower_bound(
+        records, std::max(record.revision + 1, record.untagged_by), {}, &RevisionRecord::revision);
+    if (std::cmp_less_equal(successor - records.begin(), expired_count) &&
+        successor->publish_unix_seconds <= cutoff && !tagged_revisions.contains(record.revision)) {
+      expired_revisions.push_back(record.revision);
     }
   }
   return expired_revisions;

@@ -16,7 +16,7 @@ namespace zenith {
 
 struct GcOptions {
   OriginClientOptions client;  // Its url may also name a replica, which expires nothing.
-  // Every revision that was current during this period stays, so that pinned jobs can finish.
+  // Every revision that was current or tagged during this period stays, for pinned jobs.
   Duration retention_period = std::chrono::days(14);
   Duration grace_period = kDefaultGracePeriod;
 };
@@ -30,7 +30,7 @@ struct GcResult {
   CollectReport report;
 };
 
-// Returns the revisions of `records`, which ascend, that are not tagged and were replaced at least
+// Returns the revisions of `records`, which ascend, that were neither current nor tagged within
 // `retention_period` before `now_unix_seconds`.
 std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
                                              const std::map<std::string, uint64_t>& tags,

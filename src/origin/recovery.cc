@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "origin/revision_review.h"
 
 namespace zenith {
 namespace {
@@ -15,61 +16,151 @@ constexpr uint64_t kSkippedEpochCount = 100;
 // Fits the integers of every JSON reader.
 uint64_t GenerateEpochId() { return ComputeHash(GenerateRandomBytes(16)).GetPrefix() >> 11; }
 
-// `highest_number` is the highest revision number that is known to have been reserved.
-Status ValidateResponse(const NodeStatus& status, uint64_t highest_number) {
-  if (status.role != kReplicaRole) return FailedPreconditionError("the node is no replica");
-  if (status.revision > highest_number + kMaxLimitIncrease / 2) {
-    return UnauthenticatedError(
-        "no origin has reserved its revision {}; the signing key may be stolen", *status.revision);
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
-Recovery::Recovery(Dependencies dependencies, std::vector<std::string> replica_urls, bool is_forced)
+Recovery::Recovery(Dependencies dependencies, Options options)
     : dependencies_(std::move(dependencies)),
-      replica_urls_(std::move(replica_urls)),
-      is_forced_(is_forced) {
-  if (const auto stored = dependencies_.epochs.GetEpoch()) seen_epochs_.push_back(*stored);
+      options_(std::move(options)),
+      is_intact_(dependencies_.repository.GetHead() && !dependencies_.repository.IsRestoredCopy()),
+      own_epoch_(dependencies_.epochs.GetEpoch()),
+      lists_(options_.replica_urls) {
+  if (own_epoch_) seen_epochs_.push_back(*own_epoch_);
+  lists_.AddRecord(own_epoch_, dependencies_.epochs.GetReplicaUrls());
 }
 
-void Recovery::AdoptResponses(StatusQueryResult& query) {
+std::optional<uint64_t> Recovery::GetHeadRevision() const {
   const auto head = dependencies_.repository.GetHead();
-  uint64_t highest_number = head ? head->manifest.revision : 0;
-  for (const NodeResponse& response : query.responses) {
-    highest_number = std::max(highest_number, response.status.epoch.value_or(Epoch()).limit);
-  }
+  return head ? std::optional(head->manifest.revision) : std::nullopt;
+}
+
+StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists,
+                                       const StatusRequest& request, const QuorumRule& rule) const {
+  const auto is_sufficient = [&](std::span<const NodeResponse> responses) {
+    return HasQuorumInEach(lists, responses, rule);
+  };
+  // A replica takes an offer as proof that it belongs to the offer's list.
+  const ReplicaUrls urls =
+      request.epoch_offer.empty() ? MergeLists(lists_.ListAll()) : MergeLists(lists);
+  StatusQueryResult query =
+      QueryNodes(dependencies_.http, urls, request, is_sufficient, dependencies_.stop_token);
   std::erase_if(query.responses, [&](const NodeResponse& response) {
-    const Status status = ValidateResponse(response.status, highest_number);
-    if (!status.ok()) query.errors.push_back(fmt::format("{}: {}", response.url, status));
-    return !status.ok();
+    if (response.status.role == kReplicaRole) return false;
+    query.errors.push_back(fmt::format("{}: the node is no replica", response.url));
+    return true;
   });
+  return query;
+}
+
+void Recovery::SkipRevision(uint64_t revision) {
+  // Whoever steals a signing key must not be able to use up the revision numbers.
+  const Epoch next = PlanEpoch(0, seen_epochs_, GetHeadRevision().value_or(0), 0);
+  if (revision <= skipped_revision_ || revision > next.limit + kMaxLimitIncrease / 2) return;
+  skipped_revision_ = revision;
+  LogWarning("not recovering revision {}, which is unconfirmed or forged", revision);
+}
+
+void Recovery::RejectForgedRevisions(StatusQueryResult& query) {
+  const uint64_t last_issued =
+      PlanEpoch(0, seen_epochs_, GetHeadRevision().value_or(0), 0).first_revision - 1;
+  // A forced recovery of a lost directory may know none of the latest epochs.
+  const bool is_exact = lists_.WereNumbersReserved() && (is_intact_ || !options_.is_forced);
+  const uint64_t max_revision = last_issued + (is_exact ? 0 : kMaxLimitIncrease / 2);
+  for (NodeResponse& response : std::exchange(query.responses, {})) {
+    NodeStatus& status = response.status;
+    if (const uint64_t revision = status.revision.value_or(0); revision > max_revision) {
+      query.errors.push_back(
+          fmt::format("{}: no origin has issued its revision {}; the signing key may be stolen",
+                      response.url, revision));
+      SkipRevision(revision);
+      // The forged manifest has replaced a genuine one, which only an intact directory has too.
+      if (!is_intact_) continue;
+      status.revision.reset();
+      status.manifest.clear();
+    }
+    query.responses.push_back(std::move(response));
+  }
+}
+
+// Such a revision may be forged, and nobody was promised that it stays. To the protocol, this is
+// the same as if those responses had been lost.
+void Recovery::RejectUnconfirmedRevisions(StatusQueryResult& query, const QuorumRule& rule) {
+  std::vector<NodeResponse>& responses = query.responses;
+  const auto get_revision = [](const NodeResponse& response) { return response.status.revision; };
+  const auto get_key_list_number = [](const NodeResponse& response) {
+    return DecodeManifest(response.status.manifest).value_or(Manifest()).key_list_number;
+  };
+  std::ranges::sort(responses, {}, get_revision);
+  while (!responses.empty() && get_revision(responses.back()) > GetHeadRevision()) {
+    const auto newest =
+        std::ranges::lower_bound(responses, get_revision(responses.back()), {}, get_revision);
+    const std::span<const NodeResponse> others(responses.begin(), newest);
+    // Only the root key can sign a new key list, and workers that have seen one insist on it.
+    if (others.empty() || !get_revision(others.back()) ||
+        get_key_list_number(*newest) > get_key_list_number(others.back()) ||
+        !HasQuorumInEach(lists_.ListPrevious(), others, rule)) {
+      return;
+    }
+    SkipRevision(get_revision(*newest).value_or(0));
+    responses.erase(newest, responses.end());
+  }
+}
+
+Status Recovery::RequireReviewIfUnexpected(const NodeStatus& status) {
+  if (!is_intact_ || !own_epoch_ || status.revision <= GetHeadRevision() ||
+      status.revision < own_epoch_->first_revision) {
+    return OkStatus();
+  }
+  const auto head = dependencies_.repository.GetHead();
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
+  const bool can_be_adopted = head->key_list.HasSigningKey(manifest.signing_key) ||
+                              manifest.key_list_number > head->key_list.number;
+  if (!can_be_adopted) return OkStatus();
+  return RequireReview(dependencies_.repository, head->manifest.revision, manifest.revision);
+}
+
+Status Recovery::AdoptResponses(StatusQueryResult& query, const QuorumRule& overlap_rule) {
+  // An origin without replicas confirmed its revisions alone.
+  if (lists_.WereNumbersReserved()) RejectUnconfirmedRevisions(query, overlap_rule);
+  for (const NodeResponse& response : query.responses) {
+    ZENITH_RETURN_IF_ERROR(RequireReviewIfUnexpected(response.status));
+  }
   const size_t response_count = query.responses.size();
   dependencies_.synchronizer.SyncToResponses(query);
   is_behind_ = query.responses.size() < response_count;
+  return OkStatus();
 }
 
 Status Recovery::QueryReplicas() {
-  const auto has_overlap = [&](std::span<const NodeResponse> responses) {
-    return HasOverlap(replica_urls_.size(), responses);
-  };
-  StatusQueryResult query =
-      QueryNodes(dependencies_.http, replica_urls_, {}, has_overlap, dependencies_.stop_token);
-  AdoptResponses(query);
-  for (const NodeResponse& response : query.responses) {
-    const std::optional<Epoch>& epoch = response.status.epoch;
-    const bool is_own = epoch && proposal_ && epoch->id == proposal_->id;
-    if (epoch && !is_own && std::ranges::count(seen_epochs_, *epoch) == 0) {
-      seen_epochs_.push_back(*epoch);
-    }
+  const ReplicaUrls queried_urls = MergeLists(lists_.ListAll());
+  StatusQueryResult query = QueryLists(lists_.ListPrevious(), {}, HasOverlap);
+  is_behind_ = false;
+  for (const auto& [url, status] : query.responses) {
+    is_behind_ |= status.revision > GetHeadRevision();
+    const std::optional<Epoch>& epoch = status.epoch;
+    if (epoch && proposal_ && epoch->id == proposal_->id) continue;
+    lists_.AddRecord(epoch, status.replica_urls);
+    if (epoch && std::ranges::count(seen_epochs_, *epoch) == 0) seen_epochs_.push_back(*epoch);
   }
-  has_overlap_ = has_overlap(query.responses);
-  if (!has_overlap_ && !is_forced_) {
+  const std::vector<ReplicaUrls> lists = lists_.ListPrevious();
+  if (!options_.allows_replica_removal) {
+    ZENITH_RETURN_IF_ERROR(CheckNoReplicaIsRemoved(MergeLists(lists), lists_.configured()));
+  }
+  if (!std::ranges::includes(queried_urls, MergeLists(lists))) {
+    return UnavailableError("an epoch names replicas that have not been asked yet");
+  }
+  // Without an overlap, a later epoch may still show that a revision is genuine.
+  const auto can_proceed = [&] {
+    has_overlap_ = HasQuorumInEach(lists, query.responses, HasOverlap);
+    return has_overlap_ || options_.is_forced;
+  };
+  if (can_proceed()) RejectForgedRevisions(query);
+  if (can_proceed()) ZENITH_RETURN_IF_ERROR(AdoptResponses(query, HasOverlap));
+  if (!can_proceed()) {
     return UnavailableError(
-        "recovery needs all {} replicas, or {} that have not restarted since an origin last "
+        "recovery needs all {} replicas{}, or {} that have not restarted since an origin last "
         "reached them: {}",
-        replica_urls_.size(), GetMajority(replica_urls_.size()), fmt::join(query.errors, "; "));
+        lists.front().size(), lists_.HasChanged() ? " of the previous list" : "",
+        GetMajority(lists.front().size()), fmt::join(query.errors, "; "));
   }
   if (dependencies_.repository.GetHead() == nullptr) {
     return UnavailableError("neither {} nor a replica holds a manifest; run `zenith init` first",
@@ -81,10 +172,12 @@ Status Recovery::QueryReplicas() {
 Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
   Repository& repository = dependencies_.repository;
   Synchronizer& synchronizer = dependencies_.synchronizer;
-  const Status completeness = synchronizer.CompleteHead(replica_urls_);
+  const ReplicaUrls source_urls = MergeLists(lists_.ListAll());
+  const Status completeness =
+      source_urls.empty() ? OkStatus() : synchronizer.CompleteHead(source_urls);
   if (completeness.ok()) return OkStatus();
   const auto head = repository.GetHead();
-  if (is_forced_) return repository.Commit(head->text, {.ignore_lost_objects = true});
+  if (options_.is_forced) return repository.Commit(head->text, {.ignore_lost_objects = true});
 
   // The answers overlap every confirmation, so what follows the newest of them is unconfirmed.
   const NodeStatus& newest = query.responses.front().status;
@@ -92,7 +185,7 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
       newest.revision >= head->manifest.revision) {
     return completeness;
   }
-  ZENITH_RETURN_IF_ERROR(synchronizer.ResetTo(newest.manifest, replica_urls_));
+  ZENITH_RETURN_IF_ERROR(synchronizer.ResetTo(newest.manifest, source_urls));
   LogError("abandoned the unconfirmed revisions after {}, because {}", *newest.revision,
            completeness);
   // Garbage collection could not mark from the abandoned manifests.
@@ -102,8 +195,9 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
 // Keeps the proposal of an earlier attempt if it is still valid, since a new one skips its numbers.
 Status Recovery::PlanProposal() {
   const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
+  const uint64_t last_revision = std::max(head_revision, skipped_revision_);
   if (proposal_) {
-    const bool is_valid = head_revision < proposal_->first_revision &&
+    const bool is_valid = last_revision < proposal_->first_revision &&
                           std::ranges::all_of(seen_epochs_, [&](const Epoch& seen) {
                             return CanReplaceEpoch(seen, *proposal_);
                           });
@@ -118,37 +212,77 @@ Status Recovery::PlanProposal() {
                head_revision);
   }
   const Epoch epoch =
-      PlanEpoch(GenerateEpochId(), seen_epochs_, head_revision, kReservedRevisionCount);
-  ZENITH_RETURN_IF_ERROR(dependencies_.epochs.Store({epoch, replica_urls_}));
+      PlanEpoch(GenerateEpochId(), seen_epochs_, last_revision, kReservedRevisionCount);
+  ZENITH_RETURN_IF_ERROR(dependencies_.epochs.Store({epoch, lists_.ListPrevious().front()}));
   proposal_ = epoch;
   return OkStatus();
 }
 
-Status Recovery::EstablishProposal() {
-  const StatusOr<std::string> offer = dependencies_.make_offer(*proposal_, "");
+Status Recovery::StoreOnMajorities(const EpochOffer& offer, std::span<const ReplicaUrls> lists) {
+  const StatusOr<std::string> message = dependencies_.sign_offer(offer);
   // Without a listed signing key there is no offer until a publish has changed the key list.
-  if (!offer.ok()) return is_forced_ ? OkStatus() : offer.status();
-  const auto has_majority = [&](std::span<const NodeResponse> responses) {
+  if (!message.ok()) return options_.is_forced ? OkStatus() : message.status();
+  const auto has_majority = [&](size_t replica_count, std::span<const NodeResponse> responses) {
     const size_t count = std::ranges::count_if(responses, [&](const NodeResponse& response) {
-      return response.status.epoch == proposal_;
+      const Epoch stored = response.status.epoch.value_or(Epoch());
+      return stored.id == offer.epoch.id && stored.limit >= offer.epoch.limit;
     });
-    return count >= GetMajority(replica_urls_.size());
+    return count >= GetMajority(replica_count);
   };
-  StatusQueryResult query = QueryNodes(dependencies_.http, replica_urls_, {.epoch_offer = *offer},
-                                       has_majority, dependencies_.stop_token);
-  // An origin that is still running may have had a publish confirmed until this moment.
-  AdoptResponses(query);
-  if (has_majority(query.responses) || is_forced_) return OkStatus();
-  return UnavailableError("fewer than {} replicas have stored the new epoch: {}",
-                          GetMajority(replica_urls_.size()), fmt::join(query.errors, "; "));
+  StatusQueryResult query = QueryLists(lists, {.epoch_offer = *message}, has_majority);
+  if (!is_head_current_) {
+    // An origin that is still running may have had a publish confirmed until this moment.
+    RejectForgedRevisions(query);
+    ZENITH_RETURN_IF_ERROR(
+        AdoptResponses(query, [&](size_t replica_count, std::span<const NodeResponse> responses) {
+          return CountEpochHolders(responses, offer.epoch) == responses.size() &&
+                 HasOverlap(replica_count, responses);
+        }));
+  }
+  if (HasQuorumInEach(lists, query.responses, has_majority) || options_.is_forced)
+    return OkStatus();
+  return UnavailableError("no majority of the replicas has stored the new epoch: {}",
+                          fmt::join(query.errors, "; "));
+}
+
+StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
+  // Once a record names the new list, a later recovery may ask only that list.
+  const std::optional<uint64_t> head_revision = GetHeadRevision();
+  const auto holds_head = [&](size_t replica_count, std::span<const NodeResponse> responses) {
+    const size_t count = std::ranges::count_if(responses, [&](const NodeResponse& response) {
+      return response.status.revision >= head_revision;
+    });
+    return count >= GetMajority(replica_count);
+  };
+  const ReplicaUrls& urls = lists_.configured();
+  const StatusQueryResult query = QueryLists({&urls, 1}, {}, holds_head);
+  if (!HasQuorumInEach({&urls, 1}, query.responses, holds_head) && !options_.is_forced) {
+    return UnavailableError("waiting for {} replicas of the new list to hold revision {}: {}",
+                            GetMajority(urls.size()), head_revision.value_or(0),
+                            fmt::join(query.errors, "; "));
+  }
+  ++epoch.limit;  // Of two records, the one with the higher limit has the later list.
+  ZENITH_RETURN_IF_ERROR(StoreOnMajorities({epoch, urls}, lists_.ListAll()));
+  epoch.replaceable_limit = epoch.limit;
+  ZENITH_RETURN_IF_ERROR(dependencies_.epochs.Store({epoch, urls}));
+  // This is the last record that the removed replicas receive.
+  StoreOnMajorities({epoch, urls}, lists_.ListAll()).IgnoreError();
+  LogInfo("the confirming replicas are now [{}]", fmt::join(urls, ", "));
+  return epoch;
 }
 
 StatusOr<RecoveryResult> Recovery::TryToRecover() {
+  is_head_current_ = false;
   ZENITH_RETURN_IF_ERROR(QueryReplicas());
   ZENITH_RETURN_IF_ERROR(PlanProposal());
-  ZENITH_RETURN_IF_ERROR(EstablishProposal());
   Epoch epoch = *proposal_;
+  const std::vector<ReplicaUrls> lists = lists_.ListPrevious();
+  ZENITH_RETURN_IF_ERROR(StoreOnMajorities({epoch, lists.front()}, lists));
+  is_head_current_ = true;
   epoch.replaceable_limit = epoch.limit;
+  if (lists_.HasChanged()) {
+    ZENITH_ASSIGN_OR_RETURN(epoch, ChangeReplicaList(epoch));
+  }
   const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
   return RecoveryResult{epoch, GetFirstConfirmableRevision(epoch, seen_epochs_, head_revision)};
 }

@@ -15,6 +15,9 @@ constexpr Duration kIdlePollInterval = milliseconds(1000);
 constexpr Duration kFirstRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(250);
 constexpr Duration kExtensionTimeout = milliseconds(3000);
+// An epoch that follows a gap commits an empty revision unless a publish arrives within this time,
+// as it does if a publisher is still retrying.
+constexpr Duration kGapRevisionDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -30,6 +33,7 @@ void ReplicaMonitor::Start(const Epoch& epoch, uint64_t head_revision,
   if (head_revision < head_revision_)
     abandoned_ranges_.emplace_back(head_revision + 1, head_revision_);
   epoch_ = epoch;
+  gap_deadline_ = GetMonotonicTime() + kGapRevisionDelay;
   head_revision_ = head_revision;
   first_confirmable_revision_ = first_confirmable_revision;
   for (Replica& replica : replicas_) {
@@ -63,6 +67,11 @@ std::vector<PeerStatus> ReplicaMonitor::GetPeers() const {
 Status ReplicaMonitor::CheckEpochIsCurrent() const {
   const std::lock_guard lock(mutex_);
   return takeover_error_;
+}
+
+bool ReplicaMonitor::HasQuorumSince(MonotonicTime time) const {
+  return takeover_error_.ok() && CountReplicas([](const NodeStatus&) { return true; }, time) >=
+                                     GetConfirmationQuorum(replicas_.size());
 }
 
 Epoch ReplicaMonitor::GetEpoch() const {
@@ -111,6 +120,9 @@ ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
   actions.empty_revision = is_old_revision_awaited_ && head_revision_ < first_confirmable_revision_;
   actions.empty_revision |=
       !abandoned_ranges_.empty() && head_revision_ < abandoned_ranges_.back().second;
+  // A worker may be the only node left with a revision in the gap, and be unable to read it.
+  actions.empty_revision |=
+      head_revision_ + 1 < epoch_.first_revision && GetMonotonicTime() >= gap_deadline_;
   uint64_t rival_limit = 0;
   for (const Replica& replica : replicas_) {
     if (!replica.status) continue;
@@ -153,12 +165,13 @@ void ReplicaMonitor::ProposeExtension(const Epoch& extension) {
 }
 
 // Counts processes, so that two URLs of one replica count once.
-size_t ReplicaMonitor::CountReplicas(
-    const std::function<bool(const NodeStatus&)>& predicate) const {
+size_t ReplicaMonitor::CountReplicas(const std::function<bool(const NodeStatus&)>& predicate,
+                                     MonotonicTime min_request_time) const {
   std::set<std::string_view> instances;
   for (const Replica& replica : replicas_) {
     const std::optional<NodeStatus>& status = replica.status;
-    if (status && status->epoch && status->epoch->id == epoch_.id && predicate(*status)) {
+    if (status && status->epoch && status->epoch->id == epoch_.id &&
+        replica.request_time >= min_request_time && predicate(*status)) {
       instances.insert(status->instance);
     }
   }
@@ -204,6 +217,7 @@ void ReplicaMonitor::RecordStatus(Replica& replica, StatusOr<NodeStatus> status)
   }
   if (std::exchange(replica.instance, status->instance) != status->instance) {
     replica.admission_revision = head_revision_;
+    replica.first_response_time = GetMonotonicTime();
   }
   const std::optional<Epoch>& other = status->epoch;
   if (other && other->id != epoch_.id && other->IsEstablished() &&
@@ -221,8 +235,9 @@ void ReplicaMonitor::RecordStatus(Replica& replica, StatusOr<NodeStatus> status)
 }
 
 bool ReplicaMonitor::CanAdmit(const Replica& replica) const {
-  return replica.status && replica.status->is_serving &&
-         replica.status->revision >= replica.admission_revision;
+  // A replica that serves has established by itself that it holds every confirmed revision.
+  return replica.status && replica.status->revision >= replica.admission_revision &&
+         (replica.status->is_serving || HasQuorumSince(replica.first_response_time));
 }
 
 bool ReplicaMonitor::NeedsOffer(const Replica& replica) const {
@@ -269,6 +284,7 @@ void ReplicaMonitor::WatchReplica(Replica& replica, const std::stop_token& stop_
     std::unique_lock lock(mutex_);
     const auto previous = summarize(replica.status);
     const bool had_error = !replica.error.empty();
+    replica.request_time = start_time;
     RecordStatus(replica, std::move(status));
     const auto has_work = [&] { return NeedsOffer(replica) || IsLagging(replica); };
     const bool has_progressed =

@@ -68,11 +68,17 @@ class ReplicaMonitor {
     // that an earlier process may have confirmed.
     uint64_t admission_revision = 0;
     std::string instance;
+    MonotonicTime first_response_time;  // Of the current process.
+    MonotonicTime request_time;         // When the request for `status` began.
   };
 
   // These need mutex_.
   uint64_t ComputeNextRevision() const;
-  size_t CountReplicas(const std::function<bool(const NodeStatus&)>& predicate) const;
+  size_t CountReplicas(const std::function<bool(const NodeStatus&)>& predicate,
+                       MonotonicTime min_request_time = {}) const;
+  // Whether a confirmation quorum has held this epoch at `time` or later, which proves that no
+  // other origin had taken over by `time`.
+  bool HasQuorumSince(MonotonicTime time) const;
   bool CanAdmit(const Replica& replica) const;
   bool NeedsOffer(const Replica& replica) const;
   bool IsLagging(const Replica& replica) const;
@@ -91,6 +97,7 @@ class ReplicaMonitor {
   std::condition_variable_any changed_;
   std::vector<Replica> replicas_;
   Epoch epoch_;
+  MonotonicTime gap_deadline_;
   uint64_t head_revision_ = 0;
   uint64_t first_confirmable_revision_ = 0;
   bool is_old_revision_awaited_ = false;

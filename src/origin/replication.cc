@@ -8,6 +8,7 @@
 #include "origin/loss_detector.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
+#include "origin/revision_review.h"
 #include "replica/error_log_throttle.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
@@ -22,14 +23,31 @@ constexpr Duration kRetryDelay = milliseconds(200);
 constexpr milliseconds kTimestampIssueInterval{1'000};
 constexpr milliseconds kCloseTimeout{1'000};
 
+// Refuses at once what the directory alone shows to be a removal. Recovery checks the rest.
+Status CheckReplicaList(Repository& repository, const ReplicationOptions& options) {
+  EpochStore epochs(&repository);
+  const bool has_replicas = !options.replica_urls.empty();
+  if (epochs.was_damaged() && !has_replicas) {
+    if (options.allow_replica_removal && options.force_recovery) return epochs.Store({});
+    return FailedPreconditionError(
+        "the stored list of replicas is damaged: pass the previous --replica options, or else "
+        "--allow-replica-removal and --force-recovery");
+  }
+  // A backup may predate a change of the list.
+  if (options.allow_replica_removal || (has_replicas && repository.IsRestoredCopy())) {
+    return OkStatus();
+  }
+  return CheckNoReplicaIsRemoved(epochs.GetReplicaUrls(), options.replica_urls);
+}
+
 class ReplicationImpl final : public Replication {
  public:
   ReplicationImpl(Repository* repository, ReplicationOptions options,
                   std::unique_ptr<HttpClient> http)
       : repository_(*repository), options_(std::move(options)), http_(std::move(http)) {
-    if (HasReplicas()) {
+    if (HasReplicas() || !epochs_.GetReplicaUrls().empty()) {
       thread_ = std::jthread([this] {
-        while (Recover() && MaintainEpoch()) EndEpochAfterLoss();
+        while (Recover() && HasReplicas() && MaintainEpoch()) EndEpochAfterLoss();
       });
     } else {
       if (options_.force_recovery) {
@@ -55,7 +73,8 @@ class ReplicationImpl final : public Replication {
   StatusOr<uint64_t> AllocateRevision() override {
     ZENITH_RETURN_IF_ERROR(CheckReady());
     if (HasReplicas()) return monitor_.GetNextRevision();
-    return repository_.GetHead()->manifest.revision + 1;
+    return std::max(repository_.GetHead()->manifest.revision + 1,
+                    epochs_.GetEpoch().value_or(Epoch()).first_revision);
   }
 
   Status Commit(std::string_view manifest_text) override {
@@ -65,7 +84,14 @@ class ReplicationImpl final : public Replication {
     if (manifest.revision != revision) {
       return UnavailableError("revision {} was allocated in an earlier epoch", manifest.revision);
     }
-    ZENITH_RETURN_IF_ERROR(repository_.Commit(manifest_text));
+    // A rewritten catalog also references the content of unchanged entries.
+    const auto repair_object = [this](const ObjectRef& object) -> StatusOr<std::string> {
+      if (repairer_.Repair(object.hash).ok()) return repository_.objects().Get(object);
+      return NotFoundError("object {} is absent or damaged, and no reachable replica has it",
+                           object.hash);
+    };
+    ZENITH_RETURN_IF_ERROR(repository_.Commit(
+        manifest_text, {.fetch_object = repair_object, .ignore_irreparable_objects = true}));
     if (HasReplicas()) monitor_.SetHeadRevision(revision);
     IssueTimestamp();
     service_.StartServing();
@@ -78,6 +104,22 @@ class ReplicationImpl final : public Replication {
   }
 
   Status RepairObject(const Hash& hash) override { return repairer_.Repair(hash); }
+
+  Status EnsureReadable(std::span<const Reference> content) override {
+    const Status status = scrubber_.RepairReachable(content, Scrubber::IrreparablePolicy::kFail);
+    if (status.ok()) return OkStatus();
+    if (stop_token_.stop_requested()) return UnavailableError("the origin is stopping");
+    return NotFoundError(
+        "the content is damaged at the origin; publish it again from its source: {}", status);
+  }
+
+  Status CheckKeyChange(const KeyList& next_list) const override {
+    const auto head = repository_.GetHead();
+    const bool has_same_keys =
+        next_list.signing_keys == head->key_list.signing_keys &&
+        next_list.revoked_signing_keys == head->key_list.revoked_signing_keys;
+    return has_same_keys ? OkStatus() : CheckNoReviewIsPending(repository_);
+  }
 
   void Stop() override {
     if (!stop_source_.request_stop()) return;
@@ -116,10 +158,14 @@ class ReplicationImpl final : public Replication {
   }
 
   StatusOr<std::string> MakeOffer(const Epoch& epoch, const std::string& admitted_instance) const {
+    return SignOffer({epoch, options_.replica_urls, admitted_instance});
+  }
+
+  StatusOr<std::string> SignOffer(const EpochOffer& offer) const {
     const auto head = repository_.GetHead();
     for (const PrivateKey& key : options_.get_signing_keys()) {
       if (!head->key_list.HasSigningKey(key.public_key())) continue;
-      return EncodeEpochOffer({epoch, options_.replica_urls, admitted_instance}, repository_, key);
+      return EncodeEpochOffer(offer, repository_, key);
     }
     return FailedPreconditionError("no --key is a signing key of key list {}",
                                    head->key_list.number);
@@ -134,9 +180,11 @@ class ReplicationImpl final : public Replication {
 
   // Returns false after a stop.
   bool Recover() {
-    Recovery recovery({repository_, synchronizer_, epochs_, *http_, make_offer_, stop_token_,
+    Recovery recovery({repository_, synchronizer_, epochs_, *http_,
+                       std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_,
                        loss_detector_.confirmed_revision()},
-                      options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0);
+                      {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
+                       options_.allow_replica_removal});
     ErrorLogThrottle log_throttle;
     do {
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
@@ -147,6 +195,9 @@ class ReplicationImpl final : public Replication {
         BecomeReady();
         LogInfo("recovered at revision {}; the next revision is {}", head->manifest.revision,
                 result->epoch.first_revision);
+        if (const Status review = CheckNoReviewIsPending(repository_); !review.ok()) {
+          LogWarning("{}", review);
+        }
         return true;
       }
       SetReadiness(UnavailableError("the origin is recovering: {}", result.status()));
@@ -154,8 +205,10 @@ class ReplicationImpl final : public Replication {
         LogWarning("not accepting publishes yet: {}", result.status());
       }
       // Nothing suggests that the disk is old, so readers and new replicas need not wait.
-      if (has_intact_directory_ && revision_before_loss_ == 0 && !recovery.is_behind()) {
+      if (revision_before_loss_ == 0 && recovery.CanServeManifest()) {
         service_.StartServing();
+      } else {
+        service_.StopServing();
       }
     } while (SleepUnlessStopped(kRetryDelay, stop_token_));
     return false;
@@ -167,6 +220,7 @@ class ReplicationImpl final : public Replication {
     while (!stop_token_.stop_requested()) {
       const ReplicaMonitor::RequiredActions actions = monitor_.WaitForRequiredActions();
       loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
+      if (!monitor_.CheckEpochIsCurrent().ok()) service_.StopServing();
       if (loss_detector_.DetectLoss(actions.missing_objects)) return true;
       Status status;
       if (actions.extension) {
@@ -189,7 +243,12 @@ class ReplicationImpl final : public Replication {
     service_.StopServing();
     monitor_.Stop();
     loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
-    repairer_.ClearDamageRecords();
+    // No catalog counts as complete any more, so a commit notices an absent object without a mark.
+    ObjectStore& objects = repository_.objects();
+    for (const Hash& hash : objects.ListDamaged()) {
+      if (absl::IsNotFound(objects.GetObjectInfo(hash).status()))
+        objects.Remove(hash).IgnoreError();
+    }
     revision_before_loss_ = repository_.GetHead()->manifest.revision;
   }
 
@@ -209,7 +268,6 @@ class ReplicationImpl final : public Replication {
   Repository& repository_;
   const ReplicationOptions options_;
   const std::unique_ptr<HttpClient> http_;
-  const bool has_intact_directory_ = repository_.GetHead() && !repository_.IsRestoredCopy();
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
   const ReplicaMonitor::OfferFactory make_offer_ =
@@ -223,7 +281,8 @@ class ReplicationImpl final : public Replication {
   EpochStore epochs_{&repository_};
   ReplicaMonitor monitor_{http_.get(), options_.replica_urls, make_offer_, stop_token_};
   ObjectRepairer repairer_{&repository_.objects(), http_.get(),
-                           [this] { return options_.replica_urls; }, stop_token_};
+                           [this] { return options_.replica_urls; }, /*is_origin=*/true,
+                           stop_token_};
   RepositoryService service_{&repository_, &repairer_, kOriginRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
   Synchronizer synchronizer_{&repository_,
@@ -254,6 +313,10 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
     return FailedPreconditionError(
         "{} holds no manifest; run `zenith init`, or pass --replica to recover from replicas",
         Quote(repository->directory()));
+  }
+  ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
+  if (options.accepted_revision) {
+    ZENITH_RETURN_IF_ERROR(AcceptRevisions(*repository, *options.accepted_revision));
   }
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
   return std::make_unique<ReplicationImpl>(repository, std::move(options), std::move(http));

@@ -32,6 +32,12 @@ struct ReplicationOptions {
   // the loss of a confirmed publish.
   bool force_recovery = false;
 
+  // --allow-replica-removal: `replica_urls` may lack replicas that have confirmed publishes so far.
+  bool allow_replica_removal = false;
+
+  // --accept-recovered: the operator has reviewed the recovered revisions up to this one.
+  std::optional<uint64_t> accepted_revision;
+
   // Commits a revision that changes nothing, under the origin's commit lock. Called on a thread of
   // Replication, to supersede unconfirmed revisions that an earlier origin may have left behind.
   std::function<Status()> commit_empty_revision;
@@ -69,6 +75,12 @@ class Replication {
 
   // Fetches an object that is absent or damaged here from a replica, durably. Blocks.
   virtual Status RepairObject(const Hash& hash) = 0;
+
+  // Repairs the damaged objects that `content` reaches, or returns kNotFound. Blocks.
+  virtual Status EnsureReadable(std::span<const Reference> content) = 0;
+
+  // Refuses a change of the signing keys while recovered revisions await the operator's review.
+  virtual Status CheckKeyChange(const KeyList& next_list) const = 0;
 
   // Releases the unused revision numbers and joins the threads. Later commits fail. Idempotent.
   // Do not hold the commit lock.

@@ -77,6 +77,7 @@ class RevisionBuilder {
       return ExpireRevisions(operation.expired_revisions);
     }
     ZENITH_RETURN_IF_ERROR(CheckTagChange(operation));
+    ZENITH_RETURN_IF_ERROR(index_.RecordTagLoss(writer_, operation.tag, request_.revision));
     if (operation.type == Type::kRemoveTag) return index_.RemoveTag(writer_, operation.tag);
     const uint64_t revision = operation.revision.value_or(request_.revision);
     ZENITH_RETURN_IF_ERROR(index_.GetRevision(revision).status());
@@ -108,6 +109,13 @@ class RevisionBuilder {
     ZENITH_ASSIGN_OR_RETURN(const auto tags, index_.ListTags());
     absl::flat_hash_set<uint64_t> tagged_revisions;
     for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
+    for (const uint64_t revision : revisions) {
+      // The client selected `revisions` before this tag was set and removed again.
+      ZENITH_ASSIGN_OR_RETURN(const auto record, index_.FindRevision(revision));
+      if (record && record->untagged_by > request_.change_set.base_revision) {
+        tagged_revisions.insert(revision);
+      }
+    }
     std::erase_if(revisions, [&](uint64_t revision) {
       return revision >= head_.manifest.revision || tagged_revisions.contains(revision);
     });

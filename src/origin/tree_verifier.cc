@@ -45,6 +45,7 @@ TreeVerifier::~TreeVerifier() {
 StatusOr<bool> TreeVerifier::LeaseObject(const ObjectRef& object) {
   if (const std::lock_guard lock(mutex_); present_objects_.contains(object)) return true;
   lease_.Add(object.hash);
+  if (!storage_.objects.Verify(object.hash).ok()) return false;
   ZENITH_ASSIGN_OR_RETURN(const bool is_present, storage_.objects.Contains(object));
   if (const std::lock_guard lock(mutex_); is_present) present_objects_.insert(object);
   return is_present;
@@ -161,7 +162,7 @@ Status TreeVerifier::RequireObject(const ObjectRef& object,
   if (is_present) return OkStatus();
   absent_object = object;
   return NotFoundError(
-      "object {} of {} bytes is missing: it was not uploaded, or the origin lost it in a restart; "
+      "object {} of {} bytes is missing: it was not uploaded, or the origin has lost it; "
       "publish again",
       object.hash, object.size);
 }

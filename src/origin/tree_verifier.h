@@ -32,7 +32,7 @@ class TreeVerifier {
   // Cancels the verification and waits for its threads.
   ~TreeVerifier();
 
-  // Leases `object`, and returns whether it is present.
+  // Leases `object`, and returns whether it is present and intact.
   StatusOr<bool> LeaseObject(const ObjectRef& object);
 
   // Checks `bytes` against `object`, leases and stores them, and starts what they make verifiable.

@@ -5,6 +5,17 @@
 #include <algorithm>
 
 namespace zenith {
+namespace {
+
+bool AppearsCurrent(const NodeStatus& status) {
+  return status.is_serving && status.error.empty() &&
+         (status.role == kOriginRole ||
+          std::ranges::any_of(status.peers, [&](const PeerStatus& upstream) {
+            return upstream.error.empty() && upstream.revision >= status.revision;
+          }));
+}
+
+}  // namespace
 
 std::vector<std::string> CatchUp::ListSourceUrls() const {
   std::vector<std::string> urls = upstream_urls_;
@@ -14,64 +25,113 @@ std::vector<std::string> CatchUp::ListSourceUrls() const {
   return urls;
 }
 
-// Returns the replicas that confirm publishes, as the origin or else the highest epoch has them.
-std::vector<std::string> CatchUp::DiscoverReplicaUrls(
-    std::span<const NodeResponse> upstream_responses) const {
-  std::vector<std::string> urls = epochs_.GetReplicaUrls();
-  uint64_t highest_limit = epochs_.GetEpoch().value_or(Epoch()).limit;
-  for (const NodeResponse& response : upstream_responses) {
-    const NodeStatus& status = response.status;
-    if (status.role == kOriginRole) return status.replica_urls;
-    if (status.epoch && status.epoch->limit > highest_limit) {
-      highest_limit = status.epoch->limit;
-      urls = status.replica_urls;
-    }
-  }
-  return urls;
+std::vector<std::string> CatchUp::GetDiscoveredUrls() const {
+  const std::lock_guard lock(mutex_);
+  return replica_urls_limit_ > 0 ? replica_urls_ : std::vector<std::string>();
 }
 
-Status CatchUp::CatchUpWithoutOrigin(const FollowerProgress& progress, const NodeStatus& self,
-                                     const std::stop_token& stop_token) {
-  const auto is_sufficient = [&](std::span<const NodeResponse>) { return self.epoch.has_value(); };
-  const StatusQueryResult upstreams =
-      QueryNodes(http_, upstream_urls_, {}, is_sufficient, stop_token);
-  for (const auto& [url, status] : upstreams.responses) {
-    // A status proves its freshness in its body, so it also passes a gateway that drops headers.
-    const bool is_serving_origin = status.role == kOriginRole && status.is_serving;
-    if (is_serving_origin && !self.manifest.empty() && status.manifest == self.manifest)
-      return OkStatus();
+void CatchUp::DiscoverReplicas(const NodeStatus& status) {
+  const bool is_origin = status.role == kOriginRole;
+  // A mirror passes on a list without its epoch, so any epoch takes precedence.
+  const uint64_t mirror_limit = is_origin || status.replica_urls.empty() ? 0 : 1;
+  const uint64_t limit = status.epoch ? status.epoch->limit : mirror_limit;
+  // Until an origin has recovered, its list is only what its options say.
+  const bool is_unverified = is_origin && !AppearsCurrent(status);
+  const std::lock_guard lock(mutex_);
+  if (is_unverified ? replica_urls_limit_ == 0
+                    : limit > replica_urls_limit_ || (is_origin && limit == replica_urls_limit_)) {
+    replica_urls_ = status.replica_urls;
+    replica_urls_limit_ = is_unverified ? 0 : limit;
   }
-  const std::vector<std::string> replica_urls = DiscoverReplicaUrls(upstreams.responses);
-  const auto has_overlap = [&](std::span<const NodeResponse> responses) {
-    return HasOverlap(replica_urls.size(), responses);
-  };
-  StatusQueryResult query = QueryNodes(http_, replica_urls, {}, has_overlap, stop_token);
-  const bool has_own_response = std::ranges::any_of(
-      query.responses,
-      [&](const NodeResponse& response) { return response.status.instance == self.instance; });
-  const bool is_listed = has_own_response || (self.epoch && self.replica_urls == replica_urls);
-  if (!is_listed) {
-    const bool is_intact = self.revision && !repository_.IsRestoredCopy();
-    return progress.has_reached_copy || is_intact
-               ? OkStatus()
-               : UnavailableError("waiting for an upstream that serves a manifest");
-  }
-  synchronizer_.SyncToResponses(query);
-  // Its public URL may be unreachable from the replica itself.
-  if (!has_own_response) query.responses.push_back({"", self});
-  if (has_overlap(query.responses)) return OkStatus();
-  return UnavailableError("waiting for the origin, or for more than {} of {} replicas: {}",
-                          query.responses.size(), replica_urls.size(),
-                          fmt::join(query.errors, "; "));
+}
+
+bool CatchUp::HoldsManifestOf(const NodeResponse& upstream, const NodeStatus& self) const {
+  return AppearsCurrent(upstream.status) &&
+         self.revision >= first_statuses_.at(upstream.url).revision;
+}
+
+Status CatchUp::CatchUpAsMirror(const FollowerProgress& progress, const NodeStatus& self,
+                                std::span<const NodeResponse> upstreams) const {
+  const bool has_reached_upstream =
+      (replica_urls_.empty() && (progress.has_reached_origin || progress.has_reached_copy)) ||
+      std::ranges::any_of(
+          upstreams, [&](const NodeResponse& upstream) { return HoldsManifestOf(upstream, self); });
+  // With an epoch, it may be a confirming replica that cannot reach its own URL.
+  const bool is_intact_mirror =
+      self.revision && !repository_.IsRestoredCopy() && (!self.epoch || replica_urls_.empty());
+  return has_reached_upstream || is_intact_mirror
+             ? OkStatus()
+             : UnavailableError("waiting for an upstream that serves a current manifest");
 }
 
 Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus& self,
                              const std::stop_token& stop_token) {
-  if (!progress.has_reached_origin) {
-    if (!progress.has_tried_every_upstream) return UnavailableError("syncing with the upstreams");
-    ZENITH_RETURN_IF_ERROR(CatchUpWithoutOrigin(progress, self, stop_token));
+  if (!progress.has_reached_origin && !progress.has_tried_every_upstream) {
+    return UnavailableError("syncing with the upstreams");
   }
-  return synchronizer_.CompleteHead(upstream_urls_);
+  const auto has_replica_list = [&](std::span<const NodeResponse> responses) {
+    return (self.epoch && !progress.has_reached_origin) ||
+           std::ranges::any_of(responses, [](const NodeResponse& response) {
+             return response.status.role == kOriginRole;
+           });
+  };
+  const StatusQueryResult upstreams =
+      QueryNodes(http_, upstream_urls_, {}, has_replica_list, stop_token);
+  DiscoverReplicas(self);
+  const NodeStatus* origin = nullptr;
+  for (const NodeResponse& upstream : upstreams.responses) {
+    const NodeStatus& status = upstream.status;
+    DiscoverReplicas(status);
+    NodeStatus& first = first_statuses_[upstream.url];
+    const bool is_first = first.instance != status.instance || first.epoch != status.epoch;
+    if (is_first && AppearsCurrent(status)) first = status;
+    if (status.role == kOriginRole && status.epoch && HoldsManifestOf(upstream, self) &&
+        (origin == nullptr || status.epoch->limit > origin->epoch.value_or(Epoch()).limit)) {
+      origin = &status;
+    }
+  }
+
+  const std::vector<std::string> replica_urls = replica_urls_;
+  if (replica_urls.empty()) return CatchUpAsMirror(progress, self, upstreams.responses);
+  bool is_listed = self.epoch && self.replica_urls == replica_urls;
+  const auto is_own = [&](const NodeResponse& response) {
+    return response.status.instance == self.instance;
+  };
+  // Its public URL may be unreachable from the replica itself.
+  const auto add_self = [&](std::span<const NodeResponse> responses) {
+    std::vector<NodeResponse> result(responses.begin(), responses.end());
+    if (is_listed && std::ranges::none_of(result, is_own)) result.push_back({"", self});
+    return result;
+  };
+  const auto is_origin_current = [&](std::span<const NodeResponse> responses) {
+    return origin != nullptr && origin->epoch &&
+           CountEpochHolders(add_self(responses), *origin->epoch) >=
+               GetConfirmationQuorum(replica_urls.size());
+  };
+  const auto is_sufficient = [&](std::span<const NodeResponse> responses) {
+    return is_origin_current(responses) || HasOverlap(replica_urls.size(), add_self(responses));
+  };
+  StatusQueryResult query = QueryNodes(http_, replica_urls, {}, is_sufficient, stop_token);
+  is_listed |= std::ranges::any_of(query.responses, is_own);
+  for (const NodeResponse& response : query.responses) DiscoverReplicas(response.status);
+  if (replica_urls_ != replica_urls) return UnavailableError("the list of replicas has changed");
+  if (is_origin_current(query.responses)) return OkStatus();
+  const size_t response_count = query.responses.size();
+  synchronizer_.SyncToResponses(query);
+  if (is_sufficient(query.responses)) return OkStatus();
+  if (query.responses.size() == response_count) {
+    // Before the first epoch, no replica has confirmed anything.
+    const bool has_epoch =
+        replica_urls_limit_ > 0 ||
+        std::ranges::any_of(upstreams.responses, [](const NodeResponse& upstream) {
+          return upstream.status.epoch.has_value();
+        });
+    if (!has_epoch && progress.has_reached_origin) return OkStatus();
+    if (!is_listed) return CatchUpAsMirror(progress, self, upstreams.responses);
+  }
+  return UnavailableError("waiting for the origin, or for more than {} of {} replicas: {}",
+                          add_self(query.responses).size(), replica_urls.size(),
+                          fmt::join(query.errors, "; "));
 }
 
 }  // namespace zenith

@@ -1,6 +1,8 @@
 // Decides when a replica that has just started may serve its manifest.
 #pragma once
 
+#include <map>
+#include <mutex>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -13,10 +15,14 @@
 
 namespace zenith {
 
-// A replica has caught up once it has reached the origin's manifest. While it cannot:
-//   - One that confirms publishes must hear from enough of its siblings to overlap every
-//     confirmation. Statuses are always served, so siblings never wait for each other.
-//   - A mirror, which confirms nothing, must reach any upstream, or else have an intact directory.
+// No single node can tell that it is current: an origin may be recovering, or fenced without
+// knowing it. So a replica has caught up once it holds:
+//   - the manifest of a ready origin whose epoch a confirmation quorum still has; or
+//   - the manifests of enough confirming replicas to overlap every confirmation. Statuses are
+//   always
+//     served, so siblings never wait for each other.
+// A mirror, which confirms nothing and may be unable to reach those replicas, can also rely on an
+// upstream that shows no sign of being stale, or on an intact directory.
 class CatchUp {
  public:
   CatchUp(Repository* repository, Synchronizer* synchronizer, const EpochStore* epochs,
@@ -34,17 +40,29 @@ class CatchUp {
   // Returns the upstreams, and then the siblings that an epoch names. Thread-safe.
   std::vector<std::string> ListSourceUrls() const;
 
+  // Returns the confirming replicas, as other nodes know them from an epoch. Thread-safe.
+  std::vector<std::string> GetDiscoveredUrls() const;
+
  private:
-  std::vector<std::string> DiscoverReplicaUrls(
-      std::span<const NodeResponse> upstream_responses) const;
-  Status CatchUpWithoutOrigin(const FollowerProgress& progress, const NodeStatus& self,
-                              const std::stop_token& stop_token);
+  // Takes over the list of confirming replicas from `status` if it is of a later epoch.
+  void DiscoverReplicas(const NodeStatus& status);
+  bool HoldsManifestOf(const NodeResponse& upstream, const NodeStatus& self) const;
+  Status CatchUpAsMirror(const FollowerProgress& progress, const NodeStatus& self,
+                         std::span<const NodeResponse> upstreams) const;
 
   Repository& repository_;
   Synchronizer& synchronizer_;
   const EpochStore& epochs_;
   HttpClient& http_;
   const std::vector<std::string> upstream_urls_;
+
+  // By URL, the first status of each upstream that showed no sign of being stale. Its latest
+  // revision would be out of reach for as long as publishes follow each other closely.
+  std::map<std::string, NodeStatus> first_statuses_;
+
+  mutable std::mutex mutex_;  // Guards writes to the two members below, and other threads' reads.
+  std::vector<std::string> replica_urls_;
+  uint64_t replica_urls_limit_ = 0;  // Of the epoch that named replica_urls_.
 };
 
 }  // namespace zenith

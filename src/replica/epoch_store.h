@@ -43,6 +43,7 @@ class EpochStore {
 
   std::optional<Epoch> GetEpoch() const;
   std::vector<std::string> GetReplicaUrls() const;
+  bool was_damaged() const { return was_damaged_; }
 
   // Durably replaces the record if CanReplaceEpoch allows it, and returns whether it does.
   StatusOr<bool> Accept(const EpochOffer& offer);
@@ -54,6 +55,7 @@ class EpochStore {
 
   FileSystem& file_system_;
   const std::string path_;
+  bool was_damaged_ = false;
   std::mutex write_mutex_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::optional<Epoch> epoch_;

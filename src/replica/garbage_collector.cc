@@ -129,7 +129,11 @@ class GarbageCollector {
 
   Status SweepObject(const Hash& hash, bool is_leased) {
     const StatusOr<FileInfo> info = repository_.objects().GetObjectInfo(hash);
-    if (!info.ok()) return absl::IsNotFound(info.status()) ? OkStatus() : info.status();
+    if (absl::IsNotFound(info.status())) {
+      if (!options_.dry_run && !is_leased) repository_.objects().ClearDamage(hash);
+      return OkStatus();
+    }
+    ZENITH_RETURN_IF_ERROR(info.status());
     if (is_leased || info->mtime_ns >= mtime_cutoff_ns_) {
       ++report_.deferred_objects;
       report_.deferred_bytes += info->size;
@@ -144,6 +148,12 @@ class GarbageCollector {
   Status SweepBucket(size_t bucket) {
     if (stop_token_.stop_requested()) return CancelledError("the server is stopping");
     ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> candidates, repository_.objects().ListBucket(bucket));
+    // Of garbage that another process has removed, only the damage mark is left to sweep.
+    for (const Hash& hash : repository_.objects().ListDamaged()) {
+      if (hash.bytes[0] == bucket && !repository_.objects().GetObjectInfo(hash).ok()) {
+        candidates.push_back(hash);
+      }
+    }
     ZENITH_RETURN_IF_ERROR(MarkRecentManifests());  // Most of this work needs no lock.
     std::erase_if(candidates, [&](const Hash& hash) { return walker_.HasVisited(hash); });
     // Short batches bound how long a commit waits for the lock.

@@ -11,6 +11,10 @@ std::string ComputeChecksum(const nlohmann::json& value, std::string_view nonce)
   return ComputeHash(fmt::format("{}\n{}", nonce, SerializeJson(value))).ToHex();
 }
 
+const char* GetPeersKey(const NodeStatus& status) {
+  return status.role == kOriginRole ? "replicas" : "upstreams";
+}
+
 StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   NodeStatus status;
   value.at("role").get_to(status.role);
@@ -29,6 +33,11 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   if (value.contains("missing_object")) {
     ZENITH_ASSIGN_OR_RETURN(status.missing_object,
                             Hash::FromHex(value.at("missing_object").get<std::string>()));
+  }
+  for (const nlohmann::json& peer : value.at(GetPeersKey(status))) {
+    status.peers.push_back({peer.at("url").get<std::string>(),
+                            DecodeOptionalNumber(peer.at("revision")),
+                            peer.at("problem").get<std::string>()});
   }
   if (!status.manifest.empty()) {
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
@@ -59,7 +68,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;
   }
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
-  nlohmann::json& peers = value[status.role == kOriginRole ? "replicas" : "upstreams"];
+  nlohmann::json& peers = value[GetPeersKey(status)];
   peers = nlohmann::json::array();
   for (const PeerStatus& peer : status.peers) {
     peers.push_back({{"url", peer.url},

@@ -37,11 +37,11 @@ struct NodeStatus {
   bool is_voter = false;               // An origin has found this replica process up to date.
   std::string error;                   // Why it does not serve, or does not accept publishes.
   std::optional<Hash> missing_object;  // What made a replica's last sync fail.
+  std::vector<PeerStatus> peers;
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.
   uint64_t damaged_object_count = 0;
-  std::vector<PeerStatus> peers;
 };
 
 // The query parameter by which a node tells a fresh response from a cached or replayed one.

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <stop_token>
@@ -20,6 +21,8 @@ namespace zenith {
 // "1" on an object request that is itself a repair. The server answers from its own disk, so that
 // two nodes that lack an object do not ask each other in a cycle.
 inline constexpr std::string_view kRepairHeader = "Zenith-Repair";
+// "1" on the error response for an object that the origin and all its confirming replicas lack.
+inline constexpr std::string_view kIrreparableHeader = "Zenith-Irreparable";
 
 // A reader's request names only a hash, so this downloads by hash, with no known size. Thread-safe.
 class ObjectRepairer {
@@ -27,41 +30,45 @@ class ObjectRepairer {
   using SourceLister = std::function<std::vector<std::string>()>;
   using Callback = std::function<void(const Status&)>;
 
+  // With `is_origin`, the sources are all confirming replicas.
   // Request a stop through `stop_token` before destroying this.
   ObjectRepairer(ObjectStore* objects, HttpClient* http, SourceLister list_source_urls,
-                 std::stop_token stop_token)
+                 bool is_origin, std::stop_token stop_token)
       : objects_(*objects),
         http_(*http),
         list_source_urls_(std::move(list_source_urls)),
+        is_origin_(is_origin),
         stop_token_(std::move(stop_token)) {}
 
   // Durably stores a verified copy. Returns kNotFound only if every source denies having one.
+  // After a failure, the store knows whether a damaged object is irreparable.
   Status Repair(const Hash& hash);
 
   // Calls `callback` with the result of Repair, on another thread unless too many are queued.
-  // Concurrent calls for one hash share a download.
+  // Concurrent calls for one hash share a download. Anybody can cause these calls, so the sources
+  // are asked for absent objects only at a limited rate.
   void StartRepair(const Hash& hash, Callback callback);
 
-  // Records an object that this node must hold. It counts as damaged until a repair succeeds.
-  void ReportDamage(const Hash& hash, const Status& error);
-  void RetryRepairs();
-  uint64_t GetDamagedCount() const;
-
-  // For the start of a scrub, which reports again whatever is still reachable.
-  void ClearDamageRecords();
+  // Whether, since the previous call, StartRepair has failed for an object without a damage mark.
+  // Only a walk of the catalogs can tell whether this node must hold it.
+  bool TakeUnexplainedAbsence() { return has_unexplained_absence_.exchange(false); }
 
  private:
-  StatusOr<std::string> Download(const std::string& url, const Hash& hash);
+  StatusOr<std::string> Download(const std::string& url, const Hash& hash, bool& is_irreparable);
+  bool ShouldAskSources(const Hash& hash);  // Needs mutex_.
   void FinishRepair(const Hash& hash, const Status& status);
 
   ObjectStore& objects_;
   HttpClient& http_;
   const SourceLister list_source_urls_;
+  const bool is_origin_;
   const std::stop_token stop_token_;
+  std::atomic<bool> has_unexplained_absence_ = false;
 
-  mutable std::mutex mutex_;  // Guards the two members below.
+  mutable std::mutex mutex_;  // Guards the three members below.
   absl::flat_hash_map<Hash, std::vector<Callback>> callbacks_;
-  absl::flat_hash_set<Hash> damaged_objects_;
+  absl::flat_hash_set<Hash> absent_objects_;  // Those that every source denied in this period.
+  MonotonicTime absence_period_end_;
   ThreadPool pool_{"repair", /*max_threads=*/16, /*max_queued_tasks=*/256};
 };
 

@@ -76,15 +76,18 @@ class ReplicaServerImpl final : public ReplicaServer {
     ZENITH_ASSIGN_OR_RETURN(const EpochOffer offer,
                             VerifyEpochOffer(message, *repository_, options_.trusted_root));
     ZENITH_ASSIGN_OR_RETURN(const bool is_accepted, epochs_.Accept(offer));
-    if (is_accepted && offer.admitted_instance == service_.instance()) is_voter_ = true;
+    if (is_accepted && offer.admitted_instance == service_.instance() &&
+        !is_admitted_.exchange(true)) {
+      NotifyProgress();
+    }
     return OkStatus();
   }
 
   void AddStatus(NodeStatus& status) const {
-    status.is_voter = is_voter_;
+    status.is_voter = is_admitted_ && status.is_serving;
     status.missing_object = synchronizer_.GetMissingObject();
     status.epoch = epochs_.GetEpoch();
-    status.replica_urls = epochs_.GetReplicaUrls();
+    status.replica_urls = status.epoch ? epochs_.GetReplicaUrls() : catch_up_.GetDiscoveredUrls();
     status.error = GetMessage(GetCatchUpStatus());
     FollowerProgress progress = follower_.GetProgress();
     status.lag_seconds = ToSeconds(progress.lag);
@@ -105,20 +108,33 @@ class ReplicaServerImpl final : public ReplicaServer {
             (service_.IsServing() && progress.lag < std::chrono::seconds(1)));
   }
 
-  void NotifySyncAttempt() {
+  void NotifyProgress() {
     const std::lock_guard lock(mutex_);
-    has_new_progress_ |= follower_.GetProgress().has_reached_origin;
+    has_new_progress_ |= is_admitted_ || follower_.GetProgress().has_reached_origin;
     progress_changed_.notify_all();
   }
 
+  Status RepairObjects(const Manifest& manifest) {
+    // The publish that made `manifest` may have uploaded a lost object again.
+    for (const Hash& hash : repository_->objects().ListDamaged()) {
+      if (repository_->objects().IsIrreparable(hash)) repairer_.Repair(hash).IgnoreError();
+    }
+    return scrubber_.RepairReachable(ListReferences(manifest),
+                                     Scrubber::IrreparablePolicy::kIgnore);
+  }
+
   Status TryToCatchUp(const FollowerProgress& progress) {
-    ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
-    if (repairer_.GetDamagedCount() > 0) scrubber_.RepairKnownDamage();
-    // What an upstream lacks too is lost, and waiting for it would only take the rest offline.
-    const uint64_t damaged_count = repairer_.GetDamagedCount();
-    if (damaged_count == 0 || progress.has_reached_origin || progress.has_reached_copy)
-      return OkStatus();
-    return UnavailableError("waiting for a source of {} absent or damaged objects", damaged_count);
+    // An origin admits only a replica that holds every confirmed revision.
+    if (!is_admitted_) {
+      ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
+    }
+    ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(options_.upstream_urls));
+    const SweepBlocker sweep_blocker(&repository_->leases());
+    const Status repair = RepairObjects(repository_->GetHead()->manifest);
+    // What every source lacks too is lost, and waiting for it would only take the rest offline.
+    if (repair.ok() || absl::IsNotFound(repair)) return OkStatus();
+    return UnavailableError("waiting for a source of {} absent or damaged objects: {}",
+                            repository_->objects().GetDamagedCount(), repair);
   }
 
   void CatchUpAndServe() {
@@ -155,7 +171,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::unique_ptr<HttpClient> http_;
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
-  std::atomic<bool> is_voter_ = false;
+  std::atomic<bool> is_admitted_ = false;
 
   mutable std::mutex mutex_;  // Guards the two members below.
   Status catch_up_status_ = UnavailableError("syncing with the upstreams");
@@ -164,21 +180,24 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{repository_.get()};
-  Synchronizer synchronizer_{repository_.get(),
-                             {.trusted_root = options_.trusted_root,
-                              .parallel_request_count = options_.parallel_request_count,
-                              .stop_token = stop_token_,
-                              .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
+  Synchronizer synchronizer_{
+      repository_.get(),
+      {.trusted_root = options_.trusted_root,
+       .parallel_request_count = options_.parallel_request_count,
+       .stop_token = stop_token_,
+       .on_head_changed = [this] { service_.NotifyHeadChanged(); },
+       .check_objects = std::bind_front(&ReplicaServerImpl::RepairObjects, this)}};
   CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_, http_.get(),
                     options_.upstream_urls};
   ObjectRepairer repairer_{&repository_->objects(), http_.get(),
-                           [this] { return catch_up_.ListSourceUrls(); }, stop_token_};
+                           [this] { return catch_up_.ListSourceUrls(); }, /*is_origin=*/false,
+                           stop_token_};
   RepositoryService service_{repository_.get(), &repairer_, kReplicaRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
   UpstreamFollower follower_{
-      &synchronizer_,         &service_.timestamps(),          http_.get(), options_.upstream_urls,
-      options_.sync_interval, [this] { NotifySyncAttempt(); }, stop_token_};
+      &synchronizer_,         &service_.timestamps(),       http_.get(), options_.upstream_urls,
+      options_.sync_interval, [this] { NotifyProgress(); }, stop_token_};
   ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
                               [this] { return CanCollectGarbage(); }, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};

@@ -56,7 +56,7 @@ StatusOr<std::unique_ptr<Repository>> Repository::Open(FileSystem* file_system,
   ZENITH_RETURN_IF_ERROR(repository->CreateLayout());
   ZENITH_RETURN_IF_ERROR(repository->LoadHead());
   ZENITH_RETURN_IF_ERROR(repository->DetectRestoredCopy());
-  ZENITH_RETURN_IF_ERROR(repository->DetectChangesSinceCommit());
+  ZENITH_RETURN_IF_ERROR(repository->ReadCommitTime());
   return repository;
 }
 
@@ -140,13 +140,11 @@ void Repository::MarkCaughtUp() {
   }
 }
 
-Status Repository::DetectChangesSinceCommit() {
+Status Repository::ReadCommitTime() {
   if (head_ == nullptr) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const struct stat info, GetAttributes(manifest_path_));
   // ReplaceManifest may have advanced the mtime, and a later chmod the ctime.
-  const int64_t commit_time_ns = std::min(ToNanoseconds(info.st_mtim), ToNanoseconds(info.st_ctim));
-  ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects_->GetLastChangeTimeNs());
-  has_changed_since_commit_ = is_restored_copy_ || change_time_ns > commit_time_ns;
+  initial_commit_time_ns_ = std::min(ToNanoseconds(info.st_mtim), ToNanoseconds(info.st_ctim));
   return OkStatus();
 }
 
@@ -166,10 +164,14 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
   } else {
     bytes = objects_->Get(object);
   }
-  if (options.fetch_object && IsAbsentOrDamaged(bytes.status())) {
-    ZENITH_ASSIGN_OR_RETURN(bytes, options.fetch_object(object));
-    ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, *bytes));
+  const auto may_be_absent = [&] {
+    return options.ignore_irreparable_objects && objects_->IsIrreparable(object.hash);
+  };
+  if (options.fetch_object && IsAbsentOrDamaged(bytes.status()) && !may_be_absent()) {
+    bytes = options.fetch_object(object);
+    if (bytes.ok()) ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, *bytes));
   }
+  if (!bytes.ok() && may_be_absent()) return std::vector<Reference>();
   if (options.ignore_lost_objects && IsAbsentOrDamaged(bytes.status())) {
     LogError("continuing without a lost object: {}", bytes.status());
     return std::vector<Reference>();
@@ -205,6 +207,7 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
   };
   ZENITH_RETURN_IF_ERROR(
       ObjectWalker(options.thread_count).Walk(ListReferences(manifest), visit, is_complete));
+  if (options.check_objects) ZENITH_RETURN_IF_ERROR(options.check_objects(manifest));
   ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
 
   ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<const RepositoryHead> head, MakeHead(manifest_text));

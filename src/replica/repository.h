@@ -36,6 +36,10 @@ struct RepositoryCommitOptions {
   std::stop_token stop_token;
   // Only for the current manifest, when an operator accepts that some of its objects are lost.
   bool ignore_lost_objects = false;
+  // Accepts the lack of objects that are marked as irreparable, which would block every commit.
+  bool ignore_irreparable_objects = false;
+  // If set, runs once the new objects are stored. Its error prevents the commit.
+  std::function<Status(const Manifest&)> check_objects;
 };
 
 // DIRECTORY/manifest and DIRECTORY/objects/ are static files that any web server can serve.
@@ -73,8 +77,8 @@ class Repository {
   bool IsRestoredCopy() const { return is_restored_copy_; }
   void MarkCaughtUp();
 
-  // Whether objects were added or removed after the manifest was written, as of Open.
-  bool HasChangedSinceCommit() const { return has_changed_since_commit_; }
+  // When the manifest that Open found was written, in Unix nanoseconds; 0 if there was none.
+  int64_t initial_commit_time_ns() const { return initial_commit_time_ns_; }
 
  private:
   Repository(FileSystem* file_system, const std::string& directory);
@@ -82,7 +86,7 @@ class Repository {
   Status CreateLayout();
   Status LoadHead();
   Status DetectRestoredCopy();
-  Status DetectChangesSinceCommit();
+  Status ReadCommitTime();
   StatusOr<std::shared_ptr<const RepositoryHead>> MakeHead(std::string_view manifest_text);
   StatusOr<std::vector<Reference>> EnsurePresent(const Reference& reference,
                                                  const RepositoryCommitOptions& options);
@@ -97,7 +101,7 @@ class Repository {
   ObjectLeases leases_;
   RetiredManifests retired_manifests_;
   std::atomic<bool> is_restored_copy_ = false;
-  bool has_changed_since_commit_ = false;
+  int64_t initial_commit_time_ns_ = 0;
 
   std::mutex commit_mutex_;
   mutable std::mutex head_mutex_;

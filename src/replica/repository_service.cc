@@ -7,8 +7,7 @@ namespace zenith {
 namespace {
 
 constexpr int kObjectThreadCount = 32;
-constexpr uint64_t kMaxCachedVerifications = 65536;
-// A file whose size and mtime are unchanged is not hashed again for this long.
+// A file whose inode is unchanged is not hashed again for this long.
 constexpr Duration kVerificationLifetime = std::chrono::minutes(1);
 
 void SendObject(const HttpHeaders& headers, const HttpBody& body, const HttpResponder& responder) {
@@ -20,21 +19,21 @@ void SendObject(const HttpHeaders& headers, const HttpBody& body, const HttpResp
   responder.Send(std::move(response));
 }
 
-HttpBody MakeFileBody(const std::shared_ptr<File>& file, uint64_t size) {
+StatusOr<HttpBody> OpenObjectBody(ObjectStore& objects, const Hash& hash) {
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, objects.OpenObject(hash));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   return HttpBody::FromDescriptor(file->descriptor(), {0, size}, file);
 }
 
-StatusOr<HttpBody> OpenRepairedObject(ObjectStore& objects, const Hash& hash) {
-  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, objects.OpenObject(hash));
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-  return MakeFileBody(file, size);
-}
-
 // Names no local path.
-HttpResponse MakeObjectErrorResponse(const Hash& hash, const Status& error) {
-  return MakeErrorResponse(absl::IsNotFound(error)
-                               ? NotFoundError("no object {}", hash)
-                               : DataLossError("object {} is damaged or unreadable here", hash));
+HttpResponse MakeObjectErrorResponse(const ObjectStore& objects, const Hash& hash,
+                                     const Status& error) {
+  HttpResponse response =
+      MakeErrorResponse(absl::IsNotFound(error) || objects.IsIrreparable(hash)
+                            ? NotFoundError("no object {}", hash)
+                            : DataLossError("object {} is damaged or unreadable here", hash));
+  if (objects.IsIrreparable(hash)) response.headers.Add(kIrreparableHeader, "1");
+  return response;
 }
 
 }  // namespace
@@ -52,7 +51,6 @@ RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* rep
       role_(role),
       instance_(GenerateNonce()),
       add_status_(std::move(add_status)),
-      verifications_(kMaxCachedVerifications),
       object_pool_("serve", kObjectThreadCount) {
   NotifyHeadChanged();
 }
@@ -109,7 +107,7 @@ NodeStatus RepositoryService::GetStatus() const {
   status.instance = instance_;
   status.unix_seconds = GetUnixSeconds();
   status.is_serving = is_serving_;
-  status.damaged_object_count = repairer_.GetDamagedCount();
+  status.damaged_object_count = repository_.objects().GetDamagedCount();
   if (const auto head = repository_.GetHead()) {
     status.revision = head->manifest.revision;
     status.manifest = head->text;
@@ -170,21 +168,9 @@ void RepositoryService::RespondOrWait(const HttpRequest& request, const Waiter& 
 }
 
 StatusOr<HttpBody> RepositoryService::OpenVerifiedObject(const Hash& hash, bool must_verify) {
-  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, repository_.objects().OpenObject(hash));
-  ZENITH_ASSIGN_OR_RETURN(const FileInfo info, repository_.objects().GetObjectInfo(hash));
-  const MonotonicTime now = GetMonotonicTime();
-  const std::optional<Verification> last = verifications_.Find(hash);
-  if (must_verify || !last || now - last->time > kVerificationLifetime ||
-      last->info.size != info.size || last->info.mtime_ns != info.mtime_ns) {
-    const Status status = VerifyObjectFile(*file, hash);
-    if (!status.ok()) {
-      verifications_.Erase(hash);
-      repairer_.ReportDamage(hash, status);
-      return status;
-    }
-    verifications_.Insert(hash, {info, now}, 1);
-  }
-  return MakeFileBody(file, info.size);
+  ObjectStore& objects = repository_.objects();
+  ZENITH_RETURN_IF_ERROR(objects.Verify(hash, must_verify ? Duration(0) : kVerificationLifetime));
+  return OpenObjectBody(objects, hash);
 }
 
 void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers,
@@ -193,14 +179,14 @@ void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers
       OpenVerifiedObject(hash, headers.GetCacheDirective("no-cache").has_value());
   if (body.ok()) return SendObject(headers, *body, responder);
   if (headers.Contains(kRepairHeader)) {
-    return responder.Send(MakeObjectErrorResponse(hash, body.status()));
+    return responder.Send(MakeObjectErrorResponse(repository_.objects(), hash, body.status()));
   }
   // The repair may outlive this service, but not the repository.
   repairer_.StartRepair(hash, [&objects = repository_.objects(), hash, headers, responder,
                                error = body.status()](const Status& repair) {
-    const StatusOr<HttpBody> repaired = repair.ok() ? OpenRepairedObject(objects, hash) : repair;
+    const StatusOr<HttpBody> repaired = repair.ok() ? OpenObjectBody(objects, hash) : repair;
     if (repaired.ok()) return SendObject(headers, *repaired, responder);
-    responder.Send(MakeObjectErrorResponse(hash, error));
+    responder.Send(MakeObjectErrorResponse(objects, hash, error));
   });
 }
 

@@ -10,7 +10,6 @@
 #include <string_view>
 
 #include "base/clock.h"
-#include "base/lru_cache.h"
 #include "base/thread_pool.h"
 #include "http/protocol.h"
 #include "http/server.h"
@@ -62,10 +61,6 @@ class RepositoryService {
     bool is_status_request = false;
     std::string nonce;
   };
-  struct Verification {
-    FileInfo info;
-    MonotonicTime time;
-  };
 
   uint64_t GetQuorumSize() const;  // See ManifestEvidence.
   HttpResponse BuildManifestResponse(std::string_view nonce) const;
@@ -86,7 +81,6 @@ class RepositoryService {
   std::map<uint64_t, Waiter> waiters_;
   uint64_t next_waiter_id_ = 0;
 
-  LruCache<Hash, Verification> verifications_;
   ThreadPool object_pool_;
 };
 

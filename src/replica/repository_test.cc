@@ -146,7 +146,6 @@ TEST_F(RepositoryTest, RestoredCopyIsDetectedAndCheckedAgain) {
   ASSERT_OK(Sync(manifest));
   Reopen();
   EXPECT_FALSE(repository_->IsRestoredCopy());
-  EXPECT_FALSE(repository_->HasChangedSinceCommit());
 
   std::filesystem::copy(repository_->directory(), directory_.GetPath("copy"),
                         std::filesystem::copy_options::recursive);

@@ -1,7 +1,10 @@
 #include "replica/scrubber.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "replica/object_walker.h"
 
 namespace zenith {
 namespace {
@@ -9,6 +12,11 @@ namespace {
 constexpr Duration kStartupCheckTimeout = std::chrono::seconds(5);
 constexpr Duration kTickInterval = std::chrono::seconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(1);
+// Commits and requests look for changed files themselves, so this only bounds an idle node's delay.
+constexpr Duration kDetectionInterval = std::chrono::seconds(15);
+// Anybody can request absent objects, so the resulting checks take 1% of the time at most.
+constexpr int kCheckPauseFactor = 100;
+constexpr uint64_t kMaxMarksFileBytes = 256 * kMiB;
 // Readers come first.
 constexpr int kCheckThreadCount = 2;
 
@@ -20,9 +28,14 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
       repairer_(*repairer),
       stop_token_(std::move(stop_token)),
       startup_deadline_(GetMonotonicTime() + kStartupCheckTimeout),
+      marks_path_(repository->state_directory() + "/damaged"),
       scrub_task_(&repository->file_system(), repository->state_directory() + "/last-scrub",
-                  scrub_interval),
-      thread_([this] { Run(); }) {}
+                  scrub_interval) {
+  if (const Status status = repository_.objects().watcher().Start(); !status.ok()) {
+    LogWarning("damage by other processes will be found only by requests and scrubs: {}", status);
+  }
+  thread_ = std::jthread([this] { Run(); });
+}
 
 void Scrubber::WaitForStartupCheck() const { startup_check_.wait_until(startup_deadline_); }
 
@@ -40,11 +53,15 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
     options.check_pack = [&](const ObjectRef& pack) -> Status {
       if (pack.hash == hash_to_verify) return objects.Get(pack).status();
       ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
-      return is_present ? OkStatus() : NotFoundError("the file is absent or has the wrong size");
+      if (!is_present) return NotFoundError("the file is absent or has the wrong size");
+      ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects.GetChangeTimeNs(pack.hash));
+      const bool has_changed = change_time_ns >= repository_.initial_commit_time_ns();
+      return has_changed ? objects.Verify(pack.hash) : OkStatus();
     };
   }
   options.handle_error = [&](const ObjectRef& object, const Status& error) {
-    repairer_.ReportDamage(object.hash, error);
+    objects.MarkDamaged(object.hash, error);
+    objects.SetUnreachable(object.hash, false);
     return repairer_.Repair(object.hash);
   };
   options.thread_count = kCheckThreadCount;
@@ -61,10 +78,98 @@ bool Scrubber::HasIrreparableDamage(const Hash& hash_to_verify) {
   return report.ok() && report->damaged_count > 0;
 }
 
-bool Scrubber::RepairKnownDamage() {
-  const uint64_t damaged_count = repairer_.GetDamagedCount();
-  repairer_.RetryRepairs();
-  if (repairer_.GetDamagedCount() >= damaged_count) return false;
+Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy) {
+  WaitForStartupCheck();
+  DetectDamage();
+  ObjectStore& objects = repository_.objects();
+  const auto is_ignored = [&](const Hash& hash) {
+    return policy == IrreparablePolicy::kIgnore && objects.IsIrreparable(hash);
+  };
+  if (std::ranges::all_of(objects.ListDamaged(), is_ignored)) return OkStatus();
+
+  const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
+    const Hash& hash = reference.object.hash;
+    if (objects.IsDamaged(hash) && !objects.Verify(hash).ok()) {
+      objects.SetUnreachable(hash, false);
+      const Status repair = is_ignored(hash) ? OkStatus() : repairer_.Repair(hash);
+      if (is_ignored(hash)) return std::vector<Reference>();
+      ZENITH_RETURN_IF_ERROR(AddContext(repair, fmt::format("cannot repair object {}", hash)));
+    }
+    return ReadReferences(reference);
+  };
+  return ObjectWalker(kCheckThreadCount).Walk(roots, visit);
+}
+
+void Scrubber::VerifyHeldObject(const Hash& hash) {
+  ObjectStore& objects = repository_.objects();
+  if (const Status status = objects.Verify(hash); !status.ok()) objects.MarkDamaged(hash, status);
+}
+
+void Scrubber::DetectDamage() {
+  const std::lock_guard lock(detection_mutex_);
+  const SweepBlocker sweep_blocker(&repository_.leases());  // What a sweep removes is no damage.
+  const ObjectWatcher::Changes changes = repository_.objects().watcher().TakeChanges();
+  for (const Hash& hash : changes.hashes) VerifyHeldObject(hash);
+  if (changes.is_incomplete) CheckRepository(/*verify_packs=*/false).IgnoreError();
+  // A repair is cheaper than the walk that tells whether the object is needed. Run does the rest.
+  const MonotonicTime deadline = GetMonotonicTime() + kTickInterval;
+  for (const Hash& hash : changes.hashes) {
+    if (GetMonotonicTime() >= deadline) break;
+    if (repository_.objects().IsDamaged(hash)) repairer_.Repair(hash).IgnoreError();
+  }
+  if (!changes.hashes.empty()) ClassifyDamage();
+  SaveDamageMarks();
+}
+
+void Scrubber::ClassifyDamage() {
+  ObjectStore& objects = repository_.objects();
+  const std::vector<Hash> hashes = objects.ListDamaged();
+  const auto head = repository_.GetHead();
+  if (hashes.empty() || head == nullptr) return;
+  const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
+    if (objects.IsDamaged(reference.object.hash)) return std::vector<Reference>();
+    return ReadReferences(reference);
+  };
+  ObjectWalker walker(kCheckThreadCount);
+  if (!walker.Walk(ListReferences(head->manifest), visit).ok()) return;
+  for (const Hash& hash : hashes) objects.SetUnreachable(hash, !walker.HasVisited(hash));
+}
+
+StatusOr<std::vector<Reference>> Scrubber::ReadReferences(const Reference& reference) {
+  if (stop_token_.stop_requested()) return CancelledError("the server is stopping");
+  if (reference.kind == ObjectKind::kPack) return std::vector<Reference>();
+  const StatusOr<std::string> bytes = repository_.objects().Get(reference.object);
+  if (bytes.ok()) return ListReferences(reference.kind, *bytes);
+  repository_.objects().MarkDamaged(reference.object.hash, bytes.status());
+  return bytes.status();
+}
+
+void Scrubber::LoadDamageMarks() {
+  const std::lock_guard lock(marks_mutex_);
+  saved_marks_ = ReadFile(repository_.file_system(), marks_path_, kMaxMarksFileBytes).value_or("");
+  for (const std::string_view line : SplitText(saved_marks_, '\n')) {
+    if (const StatusOr<Hash> hash = Hash::FromHex(line); hash.ok()) VerifyHeldObject(*hash);
+  }
+}
+
+void Scrubber::SaveDamageMarks() {
+  const std::lock_guard lock(marks_mutex_);
+  std::string marks;
+  for (const Hash& hash : repository_.objects().ListDamaged()) marks += hash.ToHex() + "\n";
+  if (marks != saved_marks_ &&
+      WriteFileDurably(repository_.file_system(), marks_path_, marks).ok()) {
+    saved_marks_ = std::move(marks);
+  }
+}
+
+bool Scrubber::RetryRepairs() {
+  bool has_repaired = false;
+  for (const Hash& hash : repository_.objects().ListDamaged()) {
+    if (stop_token_.stop_requested()) return false;
+    // `zenith check` may have replaced it.
+    has_repaired |= repository_.objects().Verify(hash).ok() || repairer_.Repair(hash).ok();
+  }
+  if (!has_repaired) return false;
   // A repaired catalog may reach further damage that no check could see so far.
   CheckRepository(/*verify_packs=*/false).IgnoreError();
   return true;
@@ -73,20 +178,31 @@ bool Scrubber::RepairKnownDamage() {
 void Scrubber::Run() {
   static Gauge& damaged_objects =
       GetGauge("zenith_damaged_objects", "Stored objects that are known to need repair.");
-  if (repository_.HasChangedSinceCommit()) CheckRepository(/*verify_packs=*/false).IgnoreError();
+  LoadDamageMarks();
+  CheckRepository(/*verify_packs=*/false).IgnoreError();
+  ClassifyDamage();
   startup_check_done_.set_value();
 
   Duration retry_delay = kTickInterval;
   MonotonicTime next_retry_time = GetMonotonicTime();
+  MonotonicTime next_check_time = next_retry_time;
+  MonotonicTime next_detection_time = next_retry_time + kDetectionInterval;
   while (SleepUnlessStopped(kTickInterval, stop_token_)) {
-    if (scrub_task_.IsDue()) {
-      repairer_.ClearDamageRecords();
-      if (CheckRepository(/*verify_packs=*/true).ok()) scrub_task_.RecordRun();
+    if (scrub_task_.IsDue() && CheckRepository(/*verify_packs=*/true).ok()) scrub_task_.RecordRun();
+    const MonotonicTime now = GetMonotonicTime();
+    if (now >= next_check_time && repairer_.TakeUnexplainedAbsence()) {
+      CheckRepository(/*verify_packs=*/false).IgnoreError();
+      next_check_time = now + kDetectionInterval + kCheckPauseFactor * (GetMonotonicTime() - now);
     }
-    const uint64_t damaged_count = repairer_.GetDamagedCount();
+    if (now >= next_detection_time) {
+      DetectDamage();
+      next_detection_time = now + kDetectionInterval;
+    }
+    SaveDamageMarks();
+    const uint64_t damaged_count = repository_.objects().GetDamagedCount();
     damaged_objects.Set(static_cast<double>(damaged_count));
     if (damaged_count == 0 || GetMonotonicTime() < next_retry_time) continue;
-    retry_delay = RepairKnownDamage() ? kTickInterval : std::min(2 * retry_delay, kMaxRetryDelay);
+    retry_delay = RetryRepairs() ? kTickInterval : std::min(2 * retry_delay, kMaxRetryDelay);
     next_retry_time = GetMonotonicTime() + retry_delay;
   }
 }

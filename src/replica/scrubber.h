@@ -2,6 +2,8 @@
 #pragma once
 
 #include <future>
+#include <mutex>
+#include <span>
 #include <stop_token>
 #include <thread>
 
@@ -14,9 +16,13 @@ namespace zenith {
 
 inline constexpr Duration kDefaultScrubInterval = std::chrono::days(7);
 
-// On its own thread: checks at start that every object is present if the directory has changed
-// since its last commit, verifies all content once per `scrub_interval` (zero: never), and retries
-// failed repairs. Request a stop through `stop_token` before destroying this.
+// On its own thread, it:
+//   - checks the presence of every object, and the content of changed ones, at the start and after
+//     a request has failed for an object that is not known to be needed;
+//   - verifies the files that other processes change;
+//   - verifies all content once per `scrub_interval` (zero: never);
+//   - retries failed repairs, and keeps the damage marks in state/damaged across restarts.
+// Request a stop through `stop_token` before destroying this.
 class Scrubber {
  public:
   Scrubber(Repository* repository, ObjectRepairer* repairer, Duration scrub_interval,
@@ -26,8 +32,12 @@ class Scrubber {
   // a restart may. Thread-safe.
   void WaitForStartupCheck() const;
 
-  // Retries the repairs that have failed, and returns whether any succeeded. Thread-safe.
-  bool RepairKnownDamage();
+  enum class IrreparablePolicy { kIgnore, kFail };
+
+  // Returns OK if `roots` reach no object that is known to be damaged, or that another process has
+  // damaged before this call, after trying to repair those. The error is kNotFound if no source has
+  // such an object. Reads no catalog while there is no damage. Thread-safe.
+  Status RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy);
 
   // Checks the presence of all objects, and the content of `hash_to_verify`. Returns whether damage
   // remains after repairs. Thread-safe.
@@ -35,6 +45,17 @@ class Scrubber {
 
  private:
   void Run();
+  // Marks and tries to repair the damage among the files that have changed since the last call.
+  void DetectDamage();
+  void VerifyHeldObject(const Hash& hash);
+  // Marks a catalog that it cannot read.
+  StatusOr<std::vector<Reference>> ReadReferences(const Reference& reference);
+  // Notes which damaged objects are garbage, so that they raise no alert.
+  void ClassifyDamage();
+  // Returns whether any repair succeeded.
+  bool RetryRepairs();
+  void LoadDamageMarks();
+  void SaveDamageMarks();
   // Fails if it was stopped, or there is nothing to check yet.
   StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& hash_to_verify = Hash());
 
@@ -42,6 +63,10 @@ class Scrubber {
   ObjectRepairer& repairer_;
   const std::stop_token stop_token_;
   const MonotonicTime startup_deadline_;
+  const std::string marks_path_;
+  std::mutex detection_mutex_;  // Held while DetectDamage has changes that it has not yet verified.
+  std::mutex marks_mutex_;
+  std::string saved_marks_;  // The content of marks_path_. Guarded by marks_mutex_.
   PeriodicTask scrub_task_;
   std::promise<void> startup_check_done_;
   const std::shared_future<void> startup_check_ = startup_check_done_.get_future();

@@ -97,6 +97,12 @@ StatusQueryResult QueryNodes(
   return result;
 }
 
+size_t CountEpochHolders(std::span<const NodeResponse> responses, const Epoch& epoch) {
+  return std::ranges::count_if(responses, [&](const NodeResponse& response) {
+    return response.status.epoch && response.status.epoch->id == epoch.id;
+  });
+}
+
 bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses) {
   const size_t voter_count = std::ranges::count_if(
       responses, [](const NodeResponse& response) { return response.status.is_voter; });

@@ -43,6 +43,9 @@ StatusQueryResult QueryNodes(
     const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
     const std::stop_token& stop_token);
 
+// Returns how many of `responses` have a record of `epoch`, whatever its limit.
+size_t CountEpochHolders(std::span<const NodeResponse> responses, const Epoch& epoch);
+
 // Applies OverlapsEveryConfirmation to the responses of some of `replica_count` replicas.
 bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses);
 

@@ -44,7 +44,6 @@ class ByteBudget {
 FetcherOptions MakeBulkFetcherOptions(std::vector<std::string> urls, int parallel_request_count) {
   FetcherOptions options;
   options.replica_urls = std::move(urls);
-  options.min_bytes_per_second = 2 * kKiB;
   options.max_concurrent_fetches = parallel_request_count;
   return options;
 }
@@ -141,9 +140,13 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
     total_bytes.Increment(static_cast<double>(object.size));
     return bytes;
   };
-  ZENITH_RETURN_IF_ERROR(repository_.Commit(
-      manifest_text, {fetch_object, options_.parallel_request_count, options_.stop_token}));
   const bool has_changed = previous_head == nullptr || previous_head->text != manifest_text;
+  ZENITH_RETURN_IF_ERROR(repository_.Commit(
+      manifest_text, {.fetch_object = fetch_object,
+                      .thread_count = options_.parallel_request_count,
+                      .stop_token = options_.stop_token,
+                      .ignore_irreparable_objects = options_.check_objects != nullptr,
+                      .check_objects = has_changed ? options_.check_objects : nullptr}));
   if (has_changed) {
     const std::lock_guard lock(missing_object_mutex_);
     missing_object_.reset();

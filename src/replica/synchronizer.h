@@ -31,6 +31,8 @@ struct SynchronizerOptions {
   std::stop_token stop_token;
   // Called after each commit.
   std::function<void()> on_head_changed;
+  // See RepositoryCommitOptions. If set, it alone decides about irreparable objects.
+  std::function<Status(const Manifest&)> check_objects;
 };
 
 // Thread-safe; syncs run one at a time.

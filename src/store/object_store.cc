@@ -1,10 +1,14 @@
 #include "store/object_store.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <optional>
 #include <utility>
 
 #include "base/logging.h"
+#include "base/metrics.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -15,6 +19,12 @@ constexpr int kFlushThreadCount = 32;
 // Each waiting object holds a file descriptor.
 constexpr size_t kMaxQueuedFlushCount = 256;
 constexpr size_t kVerifyBufferBytes = 256 * kKiB;
+
+StatusOr<int64_t> ReadChangeTimeNs(const File& file) {
+  struct stat info {};
+  if (fstat(file.descriptor(), &info) != 0) return ErrnoError(errno, "cannot stat an object");
+  return info.st_ctim.tv_sec * 1'000'000'000 + info.st_ctim.tv_nsec;
+}
 
 }  // namespace
 
@@ -73,13 +83,13 @@ auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
 Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
   if (const auto existing = OpenObject(hash); existing.ok()) {
     if (VerifyObjectFile(**existing, hash).ok()) {
-      SetDamaged(hash, false);
+      ClearDamage(hash);
       return OkStatus();
     }
   }
   const uint64_t sequence_number = next_sequence_number_++;
   const std::string path = GetStagingPath(sequence_number);
-  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+  ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<File> file,
                           file_system_.OpenFile(path, OpenMode::kTruncate));
   const Status status = file->WriteAt(0, bytes);
   bool is_staged = false;
@@ -87,11 +97,12 @@ Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
     const std::lock_guard lock(mutex_);
     is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
     if (is_staged) staged_sequence_numbers_.insert(sequence_number);
-    damaged_objects_.erase(hash);
+    staged_repairs_.insert(damaged_objects_.extract(hash));
   }
   if (is_staged) {
-    flush_pool_.Submit(
-        [this, hash, sequence_number, file] { Flush(hash, sequence_number, *file); });
+    flush_pool_.Submit([this, hash, sequence_number, file = std::move(file)]() mutable {
+      Flush(hash, sequence_number, std::move(file));
+    });
   } else {
     file_system_.RemoveFile(path).IgnoreError();  // The next Open removes it otherwise.
   }
@@ -105,10 +116,15 @@ Status ObjectStore::MoveToBucket(const Hash& hash, const std::string& staging_pa
   return file_system_.RenameFile(staging_path, GetFinalPath(hash));
 }
 
-void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, File& file) {
+void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, std::shared_ptr<File> file) {
   const std::string staging_path = GetStagingPath(sequence_number);
-  Status status = file.Sync();
-  if (status.ok()) status = MoveToBucket(hash, staging_path);
+  const Status status = watcher_.RunUnreported(hash, [&]() -> Status {
+    ZENITH_RETURN_IF_ERROR(file->Sync());
+    ZENITH_RETURN_IF_ERROR(MoveToBucket(hash, staging_path));
+    verifications_.Insert(hash, {ReadChangeTimeNs(*file).value_or(0), GetMonotonicTime()}, 1);
+    file.reset();  // Closing the file is an event too.
+    return OkStatus();
+  });
   if (!status.ok()) {
     LogError("cannot store object {}: {}", hash, status);
     file_system_.RemoveFile(staging_path).IgnoreError();
@@ -121,9 +137,11 @@ void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, File& file) 
     dirty_buckets_.set(bucket);
   } else {
     ++lost_object_count_;
+    damaged_objects_.insert(staged_repairs_.extract(hash));
     last_flush_error_ = AddContext(status, fmt::format("cannot store object {}", hash));
   }
   staged_objects_.erase(hash);
+  staged_repairs_.erase(hash);
   staged_sequence_numbers_.erase(sequence_number);
   flush_finished_.notify_all();
 }
@@ -179,17 +197,85 @@ StatusOr<FileInfo> ObjectStore::GetObjectInfo(const Hash& hash) {
                       [&](const std::string& path) { return file_system_.GetFileInfo(path); });
 }
 
-void ObjectStore::SetDamaged(const Hash& hash, bool is_damaged) {
-  const std::lock_guard lock(mutex_);
-  if (is_damaged) {
-    damaged_objects_.insert(hash);
-  } else {
-    damaged_objects_.erase(hash);
+Status ObjectStore::Verify(const Hash& hash, Duration max_age) {
+  const auto verify_file = [&](File& file) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, ReadChangeTimeNs(file));
+    const MonotonicTime now = GetMonotonicTime();
+    const auto is_verified = [&] {
+      const std::optional<Verification> last = verifications_.Find(hash);
+      return last && last->change_time_ns == change_time_ns && now - last->time < max_age;
+    };
+    if (is_verified()) return OkStatus();
+    const std::lock_guard lock(verification_mutexes_[hash.bytes[0]]);
+    if (is_verified()) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(VerifyObjectFile(file, hash));
+    verifications_.Insert(hash, {change_time_ns, now}, 1);
+    return OkStatus();
+  };
+  const auto file = OpenObject(hash);
+  Status status = file.ok() ? verify_file(**file) : file.status();
+  if (status.ok()) {
+    ClearDamage(hash);
+  } else if (file.ok() || watcher_.HasChanged(hash)) {
+    MarkDamaged(hash, status);
   }
+  return status;
+}
+
+void ObjectStore::MarkDamaged(const Hash& hash, const Status& error) {
+  static Counter& damage_count = GetCounter("zenith_object_damage_total",
+                                            "Stored objects found absent, damaged or unreadable.");
+  verifications_.Erase(hash);
+  if (const std::lock_guard lock(mutex_); !damaged_objects_.try_emplace(hash).second) return;
+  damage_count.Increment();
+  LogError("stored object {} needs repair: {}", hash, error);
+}
+
+void ObjectStore::ClearDamage(const Hash& hash) {
+  const std::lock_guard lock(mutex_);
+  damaged_objects_.erase(hash);
+}
+
+bool ObjectStore::IsDamaged(const Hash& hash) const {
+  const std::lock_guard lock(mutex_);
+  return damaged_objects_.contains(hash);
+}
+
+std::vector<Hash> ObjectStore::ListDamaged() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Hash> hashes;
+  hashes.reserve(damaged_objects_.size());
+  for (const auto& [hash, mark] : damaged_objects_) hashes.push_back(hash);
+  return hashes;
+}
+
+uint64_t ObjectStore::GetDamagedCount() const {
+  const std::lock_guard lock(mutex_);
+  return staged_repairs_.size() + std::ranges::count_if(damaged_objects_, [](const auto& entry) {
+           return !entry.second.is_unreachable;
+         });
+}
+
+void ObjectStore::SetUnreachable(const Hash& hash, bool is_unreachable) {
+  const std::lock_guard lock(mutex_);
+  const auto found = damaged_objects_.find(hash);
+  if (found != damaged_objects_.end()) found->second.is_unreachable = is_unreachable;
+}
+
+void ObjectStore::SetIrreparable(const Hash& hash, bool is_irreparable) {
+  const std::lock_guard lock(mutex_);
+  const auto found = damaged_objects_.find(hash);
+  if (found != damaged_objects_.end()) found->second.is_irreparable = is_irreparable;
+}
+
+bool ObjectStore::IsIrreparable(const Hash& hash) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = damaged_objects_.find(hash);
+  return found != damaged_objects_.end() && found->second.is_irreparable;
 }
 
 StatusOr<bool> ObjectStore::Contains(const ObjectRef& object) {
-  if (const std::lock_guard lock(mutex_); damaged_objects_.contains(object.hash)) return false;
+  if (IsDamaged(object.hash)) return false;
   const StatusOr<FileInfo> info = GetObjectInfo(object.hash);
   if (info.ok()) return !info->is_directory && info->size == object.size;
   if (absl::IsNotFound(info.status())) return false;
@@ -228,18 +314,17 @@ StatusOr<std::vector<Hash>> ObjectStore::ListBucket(size_t bucket) {
   return hashes;
 }
 
-StatusOr<int64_t> ObjectStore::GetLastChangeTimeNs() {
-  ZENITH_ASSIGN_OR_RETURN(const FileInfo top_info, file_system_.GetFileInfo(objects_directory_));
-  int64_t change_time_ns = top_info.mtime_ns;
-  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-    const StatusOr<FileInfo> info = file_system_.GetFileInfo(GetBucketPath(bucket));
-    if (info.ok()) change_time_ns = std::max(change_time_ns, info->mtime_ns);
-    if (!info.ok() && !absl::IsNotFound(info.status())) return info.status();
-  }
-  return change_time_ns;
+StatusOr<int64_t> ObjectStore::GetChangeTimeNs(const Hash& hash) {
+  ZENITH_ASSIGN_OR_RETURN(const auto file, OpenObject(hash));
+  return ReadChangeTimeNs(*file);
 }
 
-Status ObjectStore::Remove(const Hash& hash) { return file_system_.RemoveFile(GetFinalPath(hash)); }
+Status ObjectStore::Remove(const Hash& hash) {
+  Status status =
+      watcher_.RunUnreported(hash, [&] { return file_system_.RemoveFile(GetFinalPath(hash)); });
+  if (status.ok() || absl::IsNotFound(status)) ClearDamage(hash);
+  return status;
+}
 
 Status VerifyObjectFile(File& file, const Hash& hash) {
   ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <atomic>
 #include <bitset>
 #include <condition_variable>
@@ -17,9 +17,11 @@
 
 #include "base/file_system.h"
 #include "base/hash.h"
+#include "base/lru_cache.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "format/object_ref.h"
+#include "store/object_watcher.h"
 
 namespace zenith {
 
@@ -32,6 +34,8 @@ class ObjectStore {
  public:
   // Objects are spread over this many subdirectories by the first byte of their hash.
   static constexpr size_t kBucketCount = 256;
+  // Decay of the medium, which changes no inode, goes unnoticed by Verify for this long.
+  static constexpr Duration kVerificationLifetime = std::chrono::hours(24);
 
   // Both directories must exist on one file system. Files in `staging_directory` are removed.
   static StatusOr<std::unique_ptr<ObjectStore>> Open(FileSystem* file_system,
@@ -51,9 +55,28 @@ class ObjectStore {
   // Whether a file of the right size is present, and not marked as damaged. Does not read it.
   StatusOr<bool> Contains(const ObjectRef& object);
 
-  // Keeps deduplication and sync from relying on a file that failed verification. The mark is in
-  // memory, and Put clears it. The file stays, since the failure may have been that of one read.
-  void SetDamaged(const Hash& hash, bool is_damaged);
+  // Hashes the file, unless it was written or hashed within `max_age` and its inode is unchanged.
+  // Sets or clears its damage mark. An absent object gets one only if its removal was observed.
+  Status Verify(const Hash& hash, Duration max_age = kVerificationLifetime);
+
+  // A damage mark says that the store has held an object, and that its file is now absent, corrupt
+  // or unreadable. Marks are in memory; Put and Remove clear them. A marked file stays, since the
+  // failure may have been that of one read.
+  void MarkDamaged(const Hash& hash, const Status& error);
+  void ClearDamage(const Hash& hash);
+  bool IsDamaged(const Hash& hash) const;
+  std::vector<Hash> ListDamaged() const;
+  // Omits the objects that are noted as unreachable. Includes repairs that are not yet flushed.
+  uint64_t GetDamagedCount() const;
+
+  // These note whether the manifest does not reach an object, and whether no node has an intact
+  // copy. They have no effect on an object without a damage mark.
+  void SetUnreachable(const Hash& hash, bool is_unreachable);
+  void SetIrreparable(const Hash& hash, bool is_irreparable);
+  bool IsIrreparable(const Hash& hash) const;
+
+  // Once started, it reports the changes that other processes make.
+  ObjectWatcher& watcher() { return watcher_; }
 
   // Returns the verified bytes, or kDataLoss if they are damaged.
   StatusOr<std::string> Get(const ObjectRef& object);
@@ -66,13 +89,24 @@ class ObjectStore {
   // Returns the flushed objects of one bucket. Ignores files whose name is no hash.
   StatusOr<std::vector<Hash>> ListBucket(size_t bucket);
 
-  // Returns when an object was last added or removed, by any process, in Unix nanoseconds.
-  StatusOr<int64_t> GetLastChangeTimeNs();
+  // Returns the ctime of the file in Unix nanoseconds. Unlike the mtime, no tool can preserve it.
+  StatusOr<int64_t> GetChangeTimeNs(const Hash& hash);
 
   // Not durable: the object may be back after a power loss.
   Status Remove(const Hash& hash);
 
  private:
+  struct DamageMark {
+    bool is_unreachable = false;
+    bool is_irreparable = false;
+  };
+  struct Verification {
+    int64_t change_time_ns = 0;
+    MonotonicTime time;
+  };
+
+  static constexpr uint64_t kMaxVerificationCount = 262'144;  // About 150 bytes each.
+
   ObjectStore(FileSystem* file_system, std::string objects_directory,
               std::string staging_directory);
 
@@ -85,7 +119,7 @@ class ObjectStore {
   auto AccessObject(const Hash& hash, const Function& access);
 
   Status MoveToBucket(const Hash& hash, const std::string& staging_path);
-  void Flush(const Hash& hash, uint64_t sequence_number, File& file);
+  void Flush(const Hash& hash, uint64_t sequence_number, std::shared_ptr<File> file);
   Status SyncDirectories();
 
   FileSystem& file_system_;
@@ -93,12 +127,18 @@ class ObjectStore {
   const std::string staging_directory_;
   std::atomic<uint64_t> next_sequence_number_ = 0;
 
+  ObjectWatcher watcher_{objects_directory_};
+  LruCache<Hash, Verification> verifications_{kMaxVerificationCount};
+  // By bucket. Concurrent calls of Verify hash an object once.
+  std::array<std::mutex, kBucketCount> verification_mutexes_;
+
   std::mutex directory_sync_mutex_;  // Held while dirty directories are flushed.
 
   mutable std::mutex mutex_;  // Guards the members below, except flush_pool_.
   std::condition_variable flush_finished_;
   absl::flat_hash_map<Hash, uint64_t> staged_objects_;  // Values are sequence numbers.
-  absl::flat_hash_set<Hash> damaged_objects_;
+  absl::flat_hash_map<Hash, DamageMark> damaged_objects_;
+  absl::flat_hash_map<Hash, DamageMark> staged_repairs_;  // A failed flush restores these marks.
   std::set<uint64_t> staged_sequence_numbers_;
   std::bitset<kBucketCount> existing_buckets_;
   std::bitset<kBucketCount> dirty_buckets_;

@@ -115,5 +115,34 @@ TEST_F(ObjectStoreTest, PutReplacesDamagedCopy) {
   EXPECT_OK(store_->Get(object));
 }
 
+TEST_F(ObjectStoreTest, WatcherReportsOnlyChangesByOthers) {
+  ASSERT_OK(store_->watcher().Start());
+  for (const char* content : {"kept", "swept", "deleted"}) ASSERT_OK(Put(content));
+  ASSERT_OK(store_->Sync(0));
+  const Hash swept = ComputeHash("swept");
+  const Hash deleted = ComputeHash("deleted");
+  ASSERT_OK(store_->Remove(swept));
+  ASSERT_OK(file_system_.RemoveFile(directory_.GetPath(GetObjectPath(deleted))));
+  EXPECT_FALSE(store_->Verify(swept).ok());
+  EXPECT_FALSE(store_->Verify(deleted).ok());
+  EXPECT_THAT(store_->ListDamaged(), testing::ElementsAre(deleted));
+  const ObjectWatcher::Changes changes = store_->watcher().TakeChanges();
+  EXPECT_THAT(changes.hashes, testing::ElementsAre(deleted));
+  EXPECT_FALSE(changes.is_incomplete);
+}
+
+TEST_F(ObjectStoreTest, VerifyReadsAnUnchangedFileOnlyAfterMaxAge) {
+  const ObjectRef object = MakeObjectRef("content");
+  ASSERT_OK(Put("content"));
+  ASSERT_OK(store_->Sync(0));
+  FailOperation("read");
+  EXPECT_OK(store_->Verify(object.hash));
+  EXPECT_FALSE(store_->Verify(object.hash, Duration(0)).ok());
+  EXPECT_FALSE(store_->Contains(object).value());
+  file_system_.SetFaultHook(nullptr);
+  EXPECT_OK(store_->Verify(object.hash));
+  EXPECT_TRUE(store_->Contains(object).value());
+}
+
 }  // namespace
 }  // namespace zenith

@@ -5,11 +5,11 @@ import collections
 from typing import Iterator, Optional
 
 from . import model
-from .events import ServedManifest, StoredRevision, Update
+from .events import Fault, ServedManifest, StoredRevision, Update
 from .timeline import Counts, Timeline, Violation
 
 # While one of these faults lasts, the audited directory may not be the one that was served.
-DISK_REPLACING_FAULTS = frozenset({"old_disk", "empty_disk"})
+DISK_REPLACING_FAULTS = frozenset({"old_disk", "empty_disk", "fewer_replicas"})
 
 
 def check_stored_revisions(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
@@ -99,9 +99,28 @@ def check_confirmations(timeline: Timeline, counts: Counts) -> Iterator[Violatio
         yield from _check_area_durability(timeline, area)
 
 
+def _list_excused_objects(timeline: Timeline, served: ServedManifest, fault: Fault,
+                          update_start: float) -> set[str]:
+    """Returns the objects that `fault` damaged and that the server of `served` may lack.
+
+    A replica must repair them before it serves a revision whose command started, at `update_start`,
+    after the damage, unless the origin has lost them too.
+    """
+    damaged = set(fault.damaged_objects)
+    if (not served.is_replica or fault.damage_time is None
+            or update_start <= fault.damage_time + timeline.clock_skew_s):
+        return damaged
+    return {name for other in timeline.faults.get("origin", ())
+            for name in other.damaged_objects if name in damaged}
+
+
 def check_served_manifests(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that a served manifest is authentic and complete, and not stale after a restart."""
     index = ConfirmationIndex(timeline)
+    update_starts: dict[Optional[int], float] = {}
+    for update in timeline.history.get_events(Update):
+        if update.operation == "publish":
+            update_starts[update.revision] = update.start
     for served in timeline.history.get_events(ServedManifest):
         counts["manifest_audits"] += 1
         context = f"{served.server} served revision {served.revision} at {served.end}"
@@ -109,8 +128,9 @@ def check_served_manifests(timeline: Timeline, counts: Counts) -> Iterator[Viola
             yield Violation("integrity", f"{context}: {served.verification_error}")
             continue
         faults = timeline.list_faults(served.server, served.start, served.audit_end)
-        missing = set(served.missing_objects).difference(
-            *(fault.damaged_objects for fault in faults))
+        missing = set(served.missing_objects).difference(*(
+            _list_excused_objects(timeline, served, fault, update_starts.get(served.revision, 0.0))
+            for fault in faults))
         if missing and not any(fault.kind in DISK_REPLACING_FAULTS for fault in faults):
             yield Violation("complete replica" if served.is_replica else "durable publish",
                             f"{context} without objects {sorted(missing)[:3]}")

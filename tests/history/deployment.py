@@ -1,6 +1,7 @@
 """A local cluster in which every link is a relay and every node has its own disk and clock."""
 
 import contextlib
+import shutil
 import threading
 from dataclasses import dataclass
 from pathlib import Path
@@ -56,6 +57,9 @@ class Deployment(contextlib.ExitStack):
         self.routes: list[Route] = []
         self.origin_url = ""  # As publishers reach it.
         self._clock_library = build_clock_library(directory)
+        # It stays at revision 0 and never reaches a replica. Faults do not apply to it.
+        self.stale_origin = Node("stale-origin", "origin", directory, self._clock_library)
+        self.callback(self.stale_origin.close)
 
     def list_nodes(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.role in roles]
@@ -73,6 +77,7 @@ class Deployment(contextlib.ExitStack):
         self._set_server_arguments(
             origin, *repeat_option("--key", [self.keys / name for name in SIGNING_KEY_FILES]),
             *repeat_option("--replica", self._add_links([origin.name], replicas, WAN_ROUND_TRIP_S)))
+        shutil.copytree(origin.data_directory, self.stale_origin.data_directory)
         for replica in replicas:
             upstreams = [origin, *(sibling for sibling in replicas if sibling is not replica)]
             self._set_server_arguments(
@@ -87,6 +92,7 @@ class Deployment(contextlib.ExitStack):
         """Starts the servers, and the auditors of the origin and the replicas."""
         stop = threading.Event()
         self.callback(stop.set)
+        self._start_stale_origin()
         for node in self.list_nodes("origin", "replica", "proxy"):
             node.start()
         for node in self.list_nodes("origin", "replica"):
@@ -97,6 +103,15 @@ class Deployment(contextlib.ExitStack):
                 node.name, node.role == "replica", node.data_directory, self.trust_key, AREA_COUNT,
                 self.log)
             self.log.start_recorder(node.name, auditor.run, get_address, stop)
+
+    def _start_stale_origin(self) -> None:
+        self._set_server_arguments(self.stale_origin, "--key", self.keys / SIGNING_KEY_FILES[0])
+        # After one start, its directory no longer counts as a restored copy.
+        self.stale_origin.start().shut_down(graceful=True)
+        dead_link = Relay([], "no-replica", lambda: None)
+        self.callback(dead_link.close)
+        self.stale_origin.arguments += ["--replica", dead_link.url]
+        self.stale_origin.start()
 
     def _add_node(self, name: str, role: str) -> Node:
         self.nodes[name] = node = Node(name, role, self.directory, self._clock_library)

@@ -148,6 +148,7 @@ class Fault:
     start: float
     end: float
     damaged_objects: list[str] = field(default_factory=list)
+    damage_time: Optional[float] = None  # By when all of `damaged_objects` were damaged.
 
 
 @dataclass

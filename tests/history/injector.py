@@ -96,6 +96,11 @@ class FaultInjector:
         elif plan.kind == "damaged_disk" and node.name in self._deployment.auditors:
             paths = node.damage_files(generator, DAMAGED_OBJECT_COUNT, "objects")
             event.damaged_objects = [path.parent.name + path.name for path in paths]
+            event.damage_time = get_time()
+        elif plan.kind == "stale_origin":
+            self._restart_with_stale_origin(node, plan)
+        elif plan.kind == "fewer_replicas":
+            self._restart_with_fewer_replicas(node, plan, generator)
         elif plan.kind in DISKS_BY_RESTART_FAULT:
             self._restart_node(node, plan, generator)
         else:
@@ -134,6 +139,35 @@ class FaultInjector:
             node.save_snapshot()
         time.sleep(0 if plan.kind == "damaged_disk" else plan.duration_s)
         self.start_node(node, DISKS_BY_RESTART_FAULT[plan.kind])
+
+    def _restart_with_stale_origin(self, replica: Node, plan: PlannedFault) -> None:
+        """Makes `replica` miss publishes, and then find a recovering origin at the origin's URL."""
+        deployment = self._deployment
+        link = next(link for link in deployment.list_links(replica.name) if link.callee == "origin")
+        self.stop_node(replica)
+        time.sleep(plan.duration_s)
+        link.get_callee_port = deployment.stale_origin.get_port
+        self.start_node(replica)
+        time.sleep(plan.duration_s)
+        link.get_callee_port = deployment.nodes["origin"].get_port
+
+    def _restart_with_fewer_replicas(self, origin: Node, plan: PlannedFault,
+                                     generator: random.Random) -> None:
+        """Runs `origin` on an old disk with no or one --replica, unless it refuses to start."""
+        self.stop_node(origin)
+        self._deployment.auditors[origin.name].record_stored_manifest()
+        origin.restore_snapshot()
+        arguments = origin.arguments
+        origin.arguments = arguments[:arguments.index("--replica") + generator.choice((0, 2))]
+        try:
+            origin.start()
+        except AssertionError:
+            if origin.process.returncode != 1:
+                raise
+        time.sleep(plan.duration_s)
+        origin.shut_down()
+        origin.arguments = arguments
+        self.start_node(origin, "old")
 
     def _wait_for_recovery(self, node: Node, event: Fault) -> None:
         """Waits until a server is complete and no longer stale, and extends `event` to then."""

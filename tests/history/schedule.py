@@ -7,7 +7,8 @@ from .network_faults import LINK_FAULTS
 
 NODE_FAULTS = ("kill", "terminate", "pause", "old_disk", "empty_disk", "damaged_disk", "full_disk",
                "clock_jump")
-DATA_LOSS_FAULTS = frozenset({"old_disk", "empty_disk", "damaged_disk"})
+SERVER_FAULT_CASES = [("origin", "fewer_replicas"), ("replica", "stale_origin")]
+DATA_LOSS_FAULTS = frozenset({"old_disk", "empty_disk", "damaged_disk", "fewer_replicas"})
 # A confirmed publish is on the origin and two of three replicas, so two of them may lose data.
 CONCURRENT_DATA_LOSS_COUNT_MAX = 2
 CONCURRENT_FAULT_COUNT_MAX = 4
@@ -26,6 +27,7 @@ class PlannedFault(NamedTuple):
 def list_fault_cases(roles: set[str]) -> list[tuple[str, str]]:
     """Returns every (role, kind) pair that a schedule contains."""
     cases = [(role, kind) for role in sorted(roles) for kind in (*NODE_FAULTS, *LINK_FAULTS)]
+    cases += SERVER_FAULT_CASES
     return cases + [("mount", "worker_kill"), ("mount", "worker_kill"), ("mount", "reload")]
 
 

@@ -112,6 +112,9 @@ PLANTED_VIOLATIONS = {
     "two trees under one number": ("unique revision", [
         dataclasses.replace(make_stored(3, 3), root_hash="other")]),
     "premature manifest": ("complete replica", [make_served(25, 2, missing_objects=["ab"])]),
+    "new manifest on a damaged replica": ("complete replica", [
+        Fault("replica", "damaged_disk", 18, 26, ["ab"], damage_time=19),
+        make_served(25, 2, missing_objects=["ab"])]),
     "stale manifest after a restart": ("catch-up", [
         Restart("replica", 35, "old"), make_served(36, 2)]),
     "late adoption": ("freshness", [*FOURTH_PUBLISH, RevisionRead("mount", 46, 46.1, 3)]),
@@ -140,6 +143,9 @@ PERMITTED_BEHAVIOURS = {
         RevisionRead("mount", 52, 52.1, 2)],
     "late adoption behind a paused proxy": [
         *FOURTH_PUBLISH, RevisionRead("mount", 46, 46.1, 3), Fault("proxy", "pause", 42, 43)],
+    "earlier manifest on a damaged replica": [
+        Fault("replica", "damaged_disk", 22, 26, ["ab"], damage_time=23),
+        make_served(25, 2, missing_objects=["ab"])],
     "unconfirmed publish that is lost": [
         Update(40, 41, "publish", False, area=0, version=4), make_stored(4, 4),
         make_stored(1004, 3)],

@@ -75,6 +75,18 @@ def test_retention_counts_from_the_replacement_of_a_revision(cluster, set_origin
     assert collect_garbage(cluster, "--grace", "0") == [second]
 
 
+@pytest.mark.parametrize("option", ["--force", "--delete"])
+def test_retention_counts_from_the_loss_of_a_tag(cluster, set_origin_clock, option):
+    tagged = cluster.publish(generate_release(0), "release", "--tag", "stable")["revision"]
+    cluster.publish(generate_release(1), "release")
+    set_origin_clock(100)
+    cluster.run_publisher_command("tag", "stable", option)
+    set_origin_clock(113)
+    assert collect_garbage(cluster, "--grace", "0") == [0]
+    set_origin_clock(115)
+    assert tagged in collect_garbage(cluster, "--grace", "0")
+
+
 @pytest.mark.parametrize("offsets_days", [(0, 400), (-400, 0)])
 def test_clock_step_does_not_shorten_the_grace_period(cluster, set_origin_clock, offsets_days):
     set_origin_clock(offsets_days[0])

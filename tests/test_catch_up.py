@@ -1,0 +1,85 @@
+"""A restarted replica takes no stale node's manifest as proof that it has caught up."""
+
+import pytest
+
+from harness import find_free_port, wait_until
+from harness.fault_relay import FaultRelay
+from harness.replication import create_origin, pause, publish, start_group
+from harness.repositories import destroy_disk, get_status, wait_for_problem, wait_for_voters
+
+
+@pytest.mark.parametrize("role", ["confirming", "empty", "mirror"])
+def test_fenced_origin_is_no_proof(cluster, role):
+    voters = start_group(cluster)
+    stale = cluster.start_replica() if role == "mirror" else voters.pop()
+    stale.wait_for_revision(publish(cluster, "first"))
+    destroy_disk(stale) if role == "empty" else stale.kill()
+    old_origin = cluster.origin
+    new_origin = create_origin(cluster, cluster.replicas[:3], "new-origin")
+    for replica in voters:
+        replica.arguments += ["--upstream", new_origin.url]
+        wait_for_voters([replica.restart()])
+    try:
+        cluster.origin = new_origin.start()
+        revision = publish(cluster, "second")
+        assert wait_until(stale.start().get_revision) == revision
+        wait_until(lambda: old_origin.get_revision() is None, "the fenced origin to stop serving")
+    finally:
+        old_origin.stop()
+
+
+@pytest.mark.parametrize("state", ["ready", "recovering"])
+def test_origin_that_does_not_know_of_its_successor_is_no_proof(cluster, state):
+    stale, *voters = start_group(cluster)
+    stale.wait_for_revision(publish(cluster, "first"))
+    stale.kill()
+    old_origin = cluster.origin
+    new_origin = create_origin(cluster, cluster.replicas, "new-origin")
+    for replica in voters:
+        replica.arguments += ["--upstream", new_origin.url]
+        wait_for_voters([replica.restart()])
+    try:
+        with pause(old_origin):
+            cluster.origin = new_origin.start()
+            revision = publish(cluster, "second")
+            for server in (new_origin, *voters):
+                server.kill()
+        if state == "recovering":
+            old_origin.restart()
+        old_origin.wait_for_revision(1)
+        wait_for_problem(stale.start(), "waiting for the origin")
+        assert stale.get_revision() is None
+    finally:
+        old_origin.kill()
+    for replica in voters:
+        replica.start()
+    assert wait_until(stale.get_revision) == revision
+
+
+def test_stale_mirror_is_no_proof_for_an_empty_confirming_replica(cluster):
+    first, *others = start_group(cluster)
+    revision = publish(cluster, "first")
+    with FaultRelay(cluster.origin.port) as relay:
+        mirror = cluster.start_replica(upstreams=[relay.url])
+        mirror.wait_for_revision(revision)
+        relay.is_cut = True
+        publish(cluster, "second")
+        for server in (cluster.origin, *others):
+            server.kill()
+        destroy_disk(first)
+        first.arguments += ["--upstream", mirror.url]
+        wait_for_problem(first.start(), "waiting for the origin")
+        assert first.get_revision() is None
+
+
+def test_origin_vouches_for_replica_that_gets_no_status_from_it(cluster):
+    ports = [find_free_port() for _ in range(3)]
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports]).start()
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.rewrite = lambda path, status, body: (403 if "status" in path else status, body)
+        replicas = [cluster.start_replica(upstreams=[relay.url], port=port) for port in ports]
+        wait_for_voters(replicas)
+        replicas[2].kill()
+        replicas[0].restart()
+        assert publish(cluster, "first") == replicas[0].get_revision()
+        assert get_status(replicas[0])["voter"]

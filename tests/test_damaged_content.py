@@ -1,0 +1,150 @@
+"""Damage that no reader has met yet must not end up in a confirmed change."""
+
+import os
+
+import pytest
+
+from harness import find_free_port, run_zenith, wait_until
+from harness.fault_relay import FaultRelay
+from harness.replication import create_origin, publish, publish_unconfirmed, start_group
+from harness.repositories import (
+    check_directory,
+    find_largest_object,
+    generate_release,
+    get_status,
+    list_root,
+)
+
+
+def corrupt_file(path):
+    """Flips one bit, and preserves the size and the mtime."""
+    attributes, content = path.stat(), bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+
+
+DAMAGE_FUNCTIONS = pytest.mark.parametrize("damage_file", [os.unlink, corrupt_file])
+
+
+def read_published_file(cluster, server, path):
+    return run_zenith("cat", server.url, path, "--trust", cluster.trust_key, text=False).stdout
+
+
+@pytest.fixture
+def upstream_relay(cluster):
+    """Starts an origin and one confirming replica, which follows it through this relay."""
+    port = find_free_port()
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}"]).start()
+    with FaultRelay(cluster.origin.port) as relay:
+        cluster.start_replica(upstreams=[relay.url], port=port)
+        # Enough entries for catalogs of their own, which later commits do not rewrite.
+        cluster.publish({f"lib/{index}": os.urandom(100) for index in range(3000)}, "first")
+        yield relay
+
+
+@pytest.mark.sanitizers
+@DAMAGE_FUNCTIONS
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_replica_confirms_nothing_until_it_has_repaired_a_pack(
+    cluster, upstream_relay, damage_file, is_stopped
+):
+    (replica,) = cluster.replicas
+    pack = find_largest_object(replica)
+    upstream_relay.rewrite = lambda path, status, body: (404 if pack.name in path else status, body)
+    if is_stopped:
+        replica.stop()
+    damage_file(pack)
+    if is_stopped:
+        replica.start()
+    publish_unconfirmed(cluster, "second")
+    wait_until(lambda: pack.name in get_status(replica)["upstreams"][0]["problem"])
+    assert get_status(replica)["revision"] == 1
+    upstream_relay.rewrite = lambda path, *reply: reply
+    publish(cluster, "second")
+    assert check_directory(cluster, replica)["damaged"] == 0
+
+
+def test_failed_request_leads_to_a_repair(cluster, upstream_relay):
+    (replica,) = cluster.replicas
+    pack = find_largest_object(replica)
+    upstream_relay.is_cut = True
+    pack.unlink()
+    with pytest.raises(OSError):
+        replica.fetch(pack.relative_to(replica.directory))
+    assert get_status(replica)["damaged_objects"] == 1
+    upstream_relay.is_cut = False
+    wait_until(pack.exists)
+
+
+def test_replica_notices_a_moved_directory_of_objects(cluster, upstream_relay):
+    (replica,) = cluster.replicas
+    find_largest_object(replica).parent.rename(cluster.directory / "moved")
+    cluster.run_publisher_command("cp", "first", "copy")
+    assert check_directory(cluster, replica)["damaged"] == 0
+
+
+@pytest.mark.parametrize("distinct_count", [1, 500])
+def test_requests_for_absent_objects_do_not_each_reach_the_origin(
+    cluster, upstream_relay, distinct_count
+):
+    for index in range(500):
+        with pytest.raises(OSError, match="404"):
+            cluster.replicas[0].fetch(f"objects/00/{index % distinct_count:062}")
+    assert 0 < sum("/objects/00/0000" in path for path in upstream_relay.paths) < 500
+    assert get_status(cluster.replicas[0])["damaged_objects"] == 0
+
+
+@DAMAGE_FUNCTIONS
+@pytest.mark.parametrize("replica_count, path", [(0, "first"), (0, "second"), (1, "second")])
+def test_publish_does_not_reuse_a_pack_that_every_node_has_lost(
+    cluster, damage_file, replica_count, path
+):
+    servers = [*start_group(cluster, replica_count), cluster.origin]
+    publish(cluster, "first")
+    for server in servers:
+        damage_file(find_largest_object(server))
+    files = {**generate_release("first"), "notes": "makes the new pack differ"}
+    cluster.publish(files, path)
+    assert read_published_file(cluster, servers[0], f"{path}/data") == files["data"]
+
+
+def test_replica_fetches_a_lost_pack_that_a_publish_has_uploaded_again(cluster):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    for server in (replica, cluster.origin):
+        find_largest_object(server).unlink()
+    cluster.publish({"file": "confirmed although a pack is lost"}, "unrelated")
+    cluster.publish(generate_release("first"), "first")
+    assert check_directory(cluster, replica)["damaged"] == 0
+
+
+@DAMAGE_FUNCTIONS
+def test_lost_content_gets_no_new_name_and_blocks_no_other_change(cluster, damage_file):
+    cluster.start_origin()
+    publish(cluster, "first")
+    damage_file(find_largest_object(cluster.origin))
+
+    def assert_refused(*arguments):
+        result = cluster.run_publisher_command(*arguments, expected_exit_code=1)
+        assert "the content is damaged" in result.stderr
+
+    assert_refused("cp", "first", "copy")
+    assert_refused("cp", "first/data", "copy", "--dry-run")
+    assert_refused("tag", "stable")
+    cluster.run_publisher_command("rm", "first", "--force")
+    publish(cluster, "second")
+    cluster.origin.restart()
+    assert_refused("rollback", "1", "--path", "first")
+    assert_refused("tag", "stable", "1")
+    cluster.run_publisher_command("cp", "second", "copy")
+    assert list_root(cluster, cluster.origin) == ["copy", "second"]
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    assert get_status(cluster.origin)["damaged_objects"] == 0
+
+
+@DAMAGE_FUNCTIONS
+def test_origin_repairs_content_before_it_copies_it(cluster, upstream_relay, damage_file):
+    damage_file(find_largest_object(cluster.origin))
+    cluster.run_publisher_command("cp", "first", "copy")
+    assert check_directory(cluster, cluster.origin)["damaged"] == 0
