@@ -4,8 +4,8 @@
 set(mount_sources src/pin/mount_info.cc src/pin/revision_mount.cc)
 add_executable(zenith-launcher src/launcher/main.cc ${mount_sources})
 target_link_options(zenith-launcher PRIVATE -static)
-add_library(zenith-slurm MODULE src/slurm/plugin.cc src/slurm/pin_record.cc src/slurm/subprocess.cc
-            ${mount_sources})
+file(GLOB slurm_sources CONFIGURE_DEPENDS src/slurm/*.cc)
+add_library(zenith-slurm MODULE ${slurm_sources} ${mount_sources})
 set_target_properties(zenith-slurm PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden)
 target_link_options(zenith-slurm PRIVATE -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL)
 zenith_link_against_sysroot(zenith-slurm)

@@ -67,7 +67,8 @@ def test_payloads_of_a_pilot_get_the_newest_or_the_named_revision(node, caller):
         assert pilot.run("cd /mnt/sw/app; zenith run /mnt/sw -- cat file") == "three"
         assert pilot.run(f"zenith run --all -- {read}") == "three"
         assert pilot.run(f"zenith run /mnt/sw --tag next -- {read}") == "two"
-        assert pilot.run(f"zenith run /mnt/sw -- zenith run /mnt/sw --revision 1 -- {read}") == "one"
+        payload = f"zenith run /mnt/sw --revision 1 -- {read}"
+        assert pilot.run(f"zenith run /mnt/sw -- {payload}") == "one"
         assert pilot.run(f"{read}; echo $ZENITH_REVISION") == "one 1"
         assert node.run("grep /mnt/sw /proc/self/mountinfo") == host_mounts
 
@@ -115,7 +116,7 @@ def test_launcher_keeps_identity_environment_and_limits(node):
     """)
     prologue = """
         ulimit -s unlimited; ulimit -Sn 300; umask 027; trap '' PIPE HUP XFSZ
-        $AS_USER setarch -R env LD_LIBRARY_PATH=/mnt/sw/app LD_PRELOAD=libm.so.6 TMPDIR=/mnt/shared \
+        $AS_USER setarch -R env LD_LIBRARY_PATH=/mnt/sw/app LD_PRELOAD=libm.so.6 TMPDIR=/dev/shm \
             GLIBC_TUNABLES=glibc.malloc.check=1 MALLOC_TRACE=x LOCPATH=/x +PLUS=1 EMPTY="""
     expected = node.run(f"{prologue} ./describe")
     assert "LD_LIBRARY_PATH=/mnt/sw/app" in expected and "Groups: 4100 4101" in expected

@@ -72,10 +72,15 @@ def test_batch_job_has_one_revision_in_all_steps_and_a_job_that_it_submits_has_i
     ("-N2", "srun -N1 -w second"),
     ("-N2", "env -i /usr/bin/srun --jobid=$SLURM_JOB_ID -N1 -w second"),
     ("-w first : -w second", "srun --het-group=1"),
-], ids=["salloc", "jobid_option", "heterogeneous"])
+    ("-N2", "srun -N1 -w first true : -N1 -w second"),
+], ids=["salloc", "jobid_option", "heterogeneous_job", "heterogeneous_step"])
 def test_node_that_joins_an_allocation_late_gets_its_revision(nodes, allocation, late_step):
     login, *workers = nodes
-    login.write_script("job", f"srun -N1 -w first {READ}; wait_for_publish; {late_step} /bin/{READ}")
+    login.write_script("job", f"""
+        srun -N1 -w first {READ}
+        wait_for_publish
+        {late_step} /bin/{READ}
+    """)
     job = login.start(f"$AS_USER salloc --quiet {allocation} ./job")
     publish_during_job(*workers, process=job)
     assert job.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["one"] * 2

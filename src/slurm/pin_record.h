@@ -8,6 +8,9 @@
 
 namespace zenith {
 
+// srun passes on variables that start with SLURM_ even with --export=NONE.
+inline constexpr const char* kRecordVariable = "SLURM_ZENITH_PINS";
+
 struct PinRecord {
   uint32_t job_id = 0;  // 0 if there is no record.
   Pins pins;

@@ -18,14 +18,13 @@
 
 #include "base/file_descriptor.h"
 #include "slurm/pin_record.h"
+#include "slurm/record_exchange.h"
 #include "slurm/spank_api.h"
 #include "slurm/subprocess.h"
 
 namespace zenith {
 namespace {
 
-// srun passes on variables that start with SLURM_ even with --export=NONE.
-constexpr const char* kRecordVariable = "SLURM_ZENITH_PINS";
 constexpr const char* kOptOutVariable = "ZENITH_PIN";
 constexpr const char* kOptOutPath = "/etc/zenith/no-job-pinning";
 constexpr int kMaxVariableBytes = 128 << 10;
@@ -104,35 +103,9 @@ std::optional<std::string> PinTask() {
   return MountRevisions(step.pins);
 }
 
-// Runs in srun. Copies the record of the job's first node to the environment, and then, with
-// `should_distribute`, to all nodes of the job. Returns an error message, or nullopt.
-std::optional<std::string> FetchRecord(spank_t spank, bool should_distribute) {
-  const std::string job_id = GetJobVariable(spank, "SLURM_JOB_ID");
-  const int component_count = std::atoi(GetJobVariable(spank, "SLURM_HET_SIZE").c_str());
-  const bool is_heterogeneous = component_count > 1;
-  if (job_id.empty() || IsPinningDisabled(spank) || IsAuxiliaryStep() ||
-      GetInheritedRecord(spank) ||
-      (!is_heterogeneous && GetJobVariable(spank, "SLURM_JOB_NUM_NODES") == "1")) {
-    return std::nullopt;
-  }
-  const std::string marker = std::string(kRecordVariable) + "=";
-  const std::string script = "printf '%s\\n' \"" + marker + "$" + kRecordVariable + "\"";
-  std::vector<const char*> arguments = {"--nodes=1", "--ntasks=1", "--relative=0",
-                                        "/bin/sh",   "-c",         script.c_str()};
-  if (is_heterogeneous) arguments.insert(arguments.begin(), "--het-group=0");
-  std::string output;
-  if (!RunAuxiliaryStep(job_id, arguments, output) || output.find(marker) == std::string::npos)
-    return "the step on the job's first node failed: " + output;
-  output.erase(0, output.find(marker) + marker.size());
-  setenv(kRecordVariable, output.substr(0, output.find('\n')).c_str(), 1);
-  if (!should_distribute) return std::nullopt;
-
-  const std::string group_option = "--het-group=0-" + std::to_string(component_count - 1);
-  arguments = {"--ntasks-per-node=1", "/bin/true"};
-  if (is_heterogeneous) arguments.insert(arguments.begin(), group_option.c_str());
-  output.clear();
-  if (RunAuxiliaryStep(job_id, arguments, output)) return std::nullopt;
-  return "the step on all nodes of the job failed: " + output;
+bool IsSrunWithoutRecord(spank_t spank) {
+  return spank_context() == kSpankContextSrun && !IsAuxiliaryStep() && !IsPinningDisabled(spank) &&
+         !GetInheritedRecord(spank);
 }
 
 void LogFailure(const std::string& message) {
@@ -158,8 +131,7 @@ int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** argument
         zenith::SelectStepPins(spank, argument_count > 0 ? arguments[0] : "/usr/bin/zenith");
   }
   // After a failure, slurm_spank_local_user_init tries again.
-  if (spank_context() == zenith::kSpankContextSrun)
-    zenith::FetchRecord(spank, /*should_distribute=*/false);
+  if (zenith::IsSrunWithoutRecord(spank)) zenith::FetchRecord();
   return zenith::kSpankSuccess;
 }
 
@@ -174,7 +146,8 @@ int slurm_spank_task_init_privileged(spank_t, int, char**) {
 // An srun that creates the job, or has --jobid, knows the job only now, when it has already copied
 // the environment for its tasks.
 int slurm_spank_local_user_init(spank_t spank, int, char**) {
-  const std::optional<std::string> error = zenith::FetchRecord(spank, /*should_distribute=*/true);
+  if (!zenith::IsSrunWithoutRecord(spank)) return zenith::kSpankSuccess;
+  const std::optional<std::string> error = zenith::SynchronizeRecords();
   if (error) zenith::LogFailure(*error);
   return error ? zenith::kSpankFailure : zenith::kSpankSuccess;
 }

@@ -2,6 +2,7 @@
 // it, so declaring it here lets one binary serve Slurm 20.11 and later, and be built without Slurm.
 #pragma once
 
+struct hostlist;
 struct spank_handle;
 using spank_t = spank_handle*;
 
@@ -34,4 +35,7 @@ int spank_setenv(spank_t spank, const char* name, const char* value, int overwri
 int spank_unsetenv(spank_t spank, const char* name);
 void slurm_error(const char* format, ...) __attribute__((format(printf, 1, 2)));
 long slurm_api_version();
+hostlist* slurm_hostlist_create(const char* node_list);
+char* slurm_hostlist_shift(hostlist* nodes);  // The caller frees the name.
+void slurm_hostlist_destroy(hostlist* nodes);
 }
