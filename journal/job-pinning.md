@@ -1,0 +1,87 @@
+# Pinning every batch job
+
+## The problem
+
+A job that sourced `/sw/latest/setup.sh` and ran across a publish printed 0.09119 instead of 91.19, with exit code 0. Only
+`zenith run` prevented that. It was optional, it needed a user namespace, and it had three faults of its own: a job lost its pin
+when the host recreated the mount point, a daemon in its own PID namespace dropped trees in use, and a nested call got the outer
+revision.
+
+## Privileges
+
+With two ranks pinned separately in user namespaces, Open MPI aborts when it is told to use `process_vm_readv`. The package
+therefore has a static set-user-ID launcher: about 380 lines with the mount code, 790 KB stripped. `zenith run` talks to the
+daemon, and the launcher only mounts. It returns to the caller's user ID first and keeps `CAP_SYS_ADMIN` alone, which also lets it
+enter a mount that the user made with `fusermount3`.
+
+Set-user-ID execution changes more than the environment. The kernel lowers the stack limit to 8 MiB, which matters to Fortran jobs,
+and clears the personality and the parent-death signal. The caller passes these as arguments. Reading the environment back from
+`/proc/self/environ` was rejected, because libc edits `GLIBC_TUNABLES` in place. A prefix on every variable needs no list of names.
+Ambient capabilities are not restored: the launcher would have to believe its caller. `zenith` itself turned an ignored `SIGPIPE`
+into the default disposition, and no longer does.
+
+| `zenith run /sw -- true`, 100 alternating runs, load average 36 on 32 cores | Median | 90th percentile |
+|---|---|---|
+| 19ae344, root | 29.5 ms | 36.4 ms |
+| 19ae344, user namespace | 32.4 ms | 44.2 ms |
+| `zenith --version`, for comparison | 8.3 ms | 12.1 ms |
+| Root | 16.0 ms | 24.5 ms |
+| User namespace | 19.0 ms | 29.9 ms |
+| Launcher | 21.0 ms | 33.1 ms |
+
+The ordinary user's rows include 3.5 ms for `setpriv`. The gain over 19ae344 comes from static linking, not from this work.
+
+## Keeping the mount point
+
+`rmdir` detaches the mounts on a directory in all other namespaces. These options were considered; only the chosen ones were built.
+
+| Option | Verdict |
+|---|---|
+| Rebuild the parent directory on a tmpfs | Survives everything, but loses files that the job creates there, and breaks other autofs entries. |
+| A file in the covered directory | autofs does not allow it, and a crash leaves it behind. |
+| A process that keeps the host's mount busy | It exits after the job, so `zenith run ...; umount` would sometimes fail. |
+| A descriptor that the job inherits | Released with the job, but a job can close it. |
+| Both, with the process taking over when the descriptor is closed | Chosen. The process has 1.4 MB of proportional memory. |
+
+Nothing prevents `umount --lazy` followed by `rmdir`. The parent mount is made private, so that the job then gets `ENOENT` and not
+the next mount's live tree. An autofs parent cannot be private, so there a forced removal still exposes the live tree.
+
+The job also inherits a descriptor of its namespace. Without it, a relocated Apptainer failed to find its session directory. It was
+the only process of the namespace, so the namespace ended when Apptainer made its own, and `/proc/self/exe` no longer resolved.
+
+## Nesting
+
+A pinned tree cannot list other revisions as directories of its own: a directory inode has one dentry, so the kernel would move
+trees into each other. Unmounting the outer pin is forbidden in a nested user namespace. So each pinned tree has an empty
+`.zenith/revisions`, on which the job mounts the live one, and a nested call is the same code as the first.
+
+## Unused trees
+
+Invalidating a tree detaches the mounts inside it, so the daemon used to search `/proc` for users, which it cannot do from a PID
+namespace. Leases would miss Docker's bind mounts and killed holders. Reconfiguring the superblock makes the kernel drop exactly what
+is unused, and the inode limit used that already. The price is the page cache of all files that are not open, so it happens once per
+33 revisions that a worker's jobs have used. A mount by `fusermount3` cannot do it, and relies on memory pressure.
+
+## Slurm
+
+The batch step selects the revisions and exports them. An allocation without a batch step took three attempts.
+
+1. `setenv` in `slurm_spank_local_user_init` has no effect, because `srun` has copied its environment by then. The first test passed
+   all the same; it now names the node of each step.
+2. A step with `--relative=0` asked the first node. That passed with Slurm 22.05, and returned two revisions with 24.11, which rotates
+   such steps over the nodes.
+3. The step now names the node. An `srun` that learns of its job too late runs it on all nodes, and repeats it if they differ.
+
+Selecting by the job's start time needs no step, but nodes disagree about a publish that is still being replicated.
+
+Slurm loads a plugin only if it names the running release, and one package must serve all. The plugin uses a few functions that have
+not changed, and computes the release when it is loaded. `slurm_api_version()` was assumed to return it, but returns 38 for 22.05.
+The formula that maps one to the other matches Slurm's source from 20.02 to 27.05. That failure also showed that an `optional`
+plugin leaves jobs unpinned, so it is `required`. The tests pass with 22.05, also with `job_container/tmpfs`, and with 24.11.
+
+## HTCondor
+
+Chaining `USER_JOB_WRAPPER` was the plan. But `condor_config.local` is read after any drop-in and would silently replace it, and
+`DISABLE_SETUID` would disable the launcher. The starter runs as root, once per job, so `STARTD.STARTER` wraps that instead.
+
+conda-forge's HTCondor has no daemons (10.1, 23.0, 24.12 and 25.7 were checked), so the test uses 23.9 from Debian 13.
