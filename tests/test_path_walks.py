@@ -31,7 +31,7 @@ def make_release(name, is_nested):
     """With `is_nested`, each directory is large enough for a catalog of its own."""
     contents = {f"{name}/a/b/file": "live"}
     for directory in ("", "a/", "a/b/") if is_nested else ():
-        contents |= {f"{name}/{directory}{os.urandom(120).hex()}": "" for _ in range(150)}
+        contents |= {f"{name}/{directory}{os.urandom(120).hex()}": "" for _ in range(200)}
     return contents
 
 
@@ -61,9 +61,9 @@ def publish_version(cluster, mount_path, version, is_nested=False):
     return revision
 
 
-def delay_objects(relay, delay_s):
+def delay_large_objects(relay, delay_s):
     def rewrite(path, status, body):
-        time.sleep(0 if "manifest" in path else delay_s)
+        time.sleep(delay_s if len(body) > 10_000 else 0)
         return status, body
 
     relay.rewrite = rewrite
@@ -89,7 +89,7 @@ def test_system_calls_stay_in_one_revision(cluster, tmp_path, scenario):
         source = cluster.start_origin()
         if "cold" in scenario:
             source = stack.enter_context(FaultRelay(cluster.origin.port))
-            delay_objects(source, 0.03)
+            delay_large_objects(source, 0.15)
         mount = cluster.start_mount("--switch", "manual", sources=[source])
 
         def switch_to(version):
@@ -147,7 +147,7 @@ def test_cold_walk_from_outside_the_pid_namespace_of_the_mount(cluster, tmp_path
         cluster.publish({"blue/a/b/file": "unreleased", "green/a/b/file": "live",
                          "current": Path("green")}, "/cold")
         run_zenith("run", mount_path, "--revision=3", "--", "find", mount_path)
-        delay_objects(relay, 0.5)
+        delay_large_objects(relay, 0.5)
         content = pool.submit((mount_path / "cold/current/a/b/file").read_text)
         run_zenith("switch", mount_path)
         assert content.result() == "live"

@@ -9,6 +9,7 @@
 #include "pin/mount_info.h"
 #include "worker/daemon/control_message.h"
 #include "worker/vfs/file_reader.h"
+#include "worker/vfs/sparse_file.h"
 #include "worker/vfs/walk_guard.h"
 
 namespace zenith {
@@ -113,7 +114,14 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
     case FUSE_READDIR:
     case FUSE_READDIRPLUS:
     case FUSE_STATFS:
+    case FUSE_LSEEK:
       return false;
+    case FUSE_LISTXATTR: {
+      const fuse_getxattr_out list_size = {};
+      const bool is_size_query = request.GetArgument<fuse_getxattr_in>().size == 0;
+      context_.channel.SendReply(request, is_size_query ? GetStructureBytes(list_size) : "");
+      return true;
+    }
     case FUSE_IOCTL:
       if (request.GetArgument<fuse_ioctl_in>().cmd == kControlIoctl) return false;
       context_.channel.SendError(request, ENOTTY);
@@ -168,6 +176,10 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
       });
     case FUSE_READ:
       return ReadFileContent(context_, request, node, call);
+    case FUSE_LSEEK:
+      return UseFileEntry(context_, node, call, [&](const EntryPtr& file, const Revision&) {
+        return SendSeekReply(context_.channel, request, call.reader(), *file);
+      });
     case FUSE_STATFS:
       return GetFileSystemStatistics(request, node, call);
     case FUSE_IOCTL:
@@ -222,8 +234,9 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
   reaper_.RecordUse(revision->number);
   const NodeId id = context_.table.AddRevisionLookup(*revision);
   if (id == 0) return ResourceExhaustedError("the inode table is full");
+  const Node node = context_.table.GetNode(id);
   const fuse_entry_out reply =
-      context_.attributes.EncodeEntry(*root, context_.table.GetNode(id).key, {id, true, true});
+      context_.attributes.EncodeEntry(*root, node.key, {id, true, true, node.inode_number});
   context_.channel.SendReply(request, GetStructureBytes(reply));
   return OkStatus();
 }
@@ -233,7 +246,7 @@ Status RequestDispatcher::GetAttributes(const Request& request, const Node& node
   if (node.kind == NodeKind::kFile) {
     return UseFileEntry(context_, node, call, [&](const EntryPtr& entry, const Revision&) {
       context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
-                                              *entry, node.key, /*may_cache=*/true)));
+                                              *entry, node.inode_number, /*may_cache=*/true)));
       return OkStatus();
     });
   }

@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "worker/vfs/sparse_file.h"
+
 namespace zenith {
 namespace {
 
@@ -36,14 +38,15 @@ uint32_t AttributeEncoder::IdMap::MapId(uint32_t id) const {
 AttributeEncoder::AttributeEncoder()
     : user_ids_("/proc/self/uid_map", geteuid()), group_ids_("/proc/self/gid_map", getegid()) {}
 
-fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, const NodeKey& key,
+fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, uint64_t inode_number,
                                                  bool may_cache) const {
   fuse_attr_out reply = {};
   reply.attr_valid = GetTimeoutSeconds(may_cache);
   fuse_attr& attributes = reply.attr;
-  attributes.ino = key[0];
+  attributes.ino = inode_number;
   attributes.size = entry.is_directory() ? kBlockBytes : entry.size;
-  attributes.blocks = (attributes.size + kSectorBytes - 1) / kSectorBytes;
+  attributes.blocks =
+      entry.is_directory() ? kBlockBytes / kSectorBytes : CountAllocatedSectors(entry);
   attributes.atime = attributes.mtime = attributes.ctime =
       static_cast<uint64_t>(entry.mtime.seconds);
   attributes.atimensec = attributes.mtimensec = attributes.ctimensec = entry.mtime.nanoseconds;
@@ -63,7 +66,7 @@ fuse_entry_out AttributeEncoder::EncodeEntry(const Entry& entry, const NodeKey& 
   reply.generation = static_cast<uint32_t>(key[1]);
   reply.entry_valid = GetTimeoutSeconds(result.may_cache_entry);
   reply.attr_valid = GetTimeoutSeconds(result.may_cache_attributes);
-  reply.attr = EncodeAttributes(entry, key, result.may_cache_attributes).attr;
+  reply.attr = EncodeAttributes(entry, result.inode_number, result.may_cache_attributes).attr;
   return reply;
 }
 

@@ -19,7 +19,7 @@ class AttributeEncoder {
  public:
   AttributeEncoder();
 
-  fuse_attr_out EncodeAttributes(const Entry& entry, const NodeKey& key, bool may_cache) const;
+  fuse_attr_out EncodeAttributes(const Entry& entry, uint64_t inode_number, bool may_cache) const;
   fuse_entry_out EncodeEntry(const Entry& entry, const NodeKey& key,
                              const LookupResult& result) const;
   static fuse_entry_out EncodeAbsence(bool may_cache);

@@ -3,35 +3,36 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <bit>
-
+#include "worker/vfs/listing_cookie.h"
 #include "worker/vfs/walk_guard.h"
 
 namespace zenith {
 namespace {
 
-// The offset that the kernel passes back to continue a listing. 0 starts one.
-struct Cookie {
-  uint64_t index : 27;  // Of the next entry; "." and ".." are the first two.
-  // How full the last page of the kernel's cache of this listing is, in 8-byte words.
-  uint64_t page_word_count : 13;
-  // Not 0 if the kernel must not keep the listing. The kernel caches a chain of matching cookies,
-  // so the value keeps two such listings from completing each other's chain.
-  uint64_t nonce : 7;
-  uint64_t version : 16;  // The low bits of the directory's listing version.
-  uint64_t sign : 1;
-};
-constexpr uint64_t kMaxIndex = (1 << 27) - 1;
-constexpr uint32_t kMaxNonce = (1 << 7) - 1;
-constexpr uint32_t kVersionMask = (1 << 16) - 1;
 constexpr uint64_t kDotEntryCount = 2;
 
 // A listing creates no inodes beyond this many. A lookup still does.
 constexpr size_t kMaxNodeCountForListings = 500'000;
 
+size_t GetDirentSize(std::string_view name) {
+  return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
+}
+
+// Returns ListingCookie::page_word_count after the kernel has appended `name` to its cache.
+uint32_t AppendToCachePage(uint32_t page_word_count, std::string_view name) {
+  static const size_t kPageBytes = sysconf(_SC_PAGESIZE);
+  const size_t size = GetDirentSize(name);
+  const size_t page_size_used = page_word_count * size_t{8} + size;
+  return (page_size_used > kPageBytes ? size : page_size_used % kPageBytes) / 8;
+}
+
+bool IsHidden(const Node& directory, const Entry& entry) {
+  return directory.path.empty() && entry.name == kReservedDirectoryPath;
+}
+
 class ListingReply {
  public:
-  ListingReply(size_t max_size, bool has_attributes, Cookie cookie)
+  ListingReply(size_t max_size, bool has_attributes, ListingCookie cookie)
       : max_size_(max_size),
         prefix_size_(has_attributes ? sizeof(fuse_entry_out) : 0),
         cookie_(cookie) {}
@@ -43,14 +44,11 @@ class ListingReply {
 
   void AddEntry(std::string_view name, uint64_t inode_number, uint32_t file_type,
                 const fuse_entry_out& lookup = {}) {
-    static const size_t kPageBytes = sysconf(_SC_PAGESIZE);
     const size_t size = GetDirentSize(name);
-    const size_t page_size_used = cookie_.page_word_count * size_t{8} + size;
-    cookie_.page_word_count =
-        (page_size_used > kPageBytes ? size : page_size_used % kPageBytes) / 8;
+    cookie_.page_word_count = AppendToCachePage(cookie_.page_word_count, name);
     ++cookie_.index;
     const fuse_dirent dirent = {.ino = inode_number,
-                                .off = std::bit_cast<uint64_t>(cookie_),
+                                .off = cookie_.Encode(),
                                 .namelen = static_cast<uint32_t>(name.size()),
                                 .type = file_type >> 12};
     const size_t end = bytes_.size() + prefix_size_ + size;
@@ -60,26 +58,22 @@ class ListingReply {
     bytes_.resize(end);
   }
 
-  const Cookie& cookie() const { return cookie_; }
+  const ListingCookie& cookie() const { return cookie_; }
   const std::string& bytes() const { return bytes_; }
 
  private:
-  static size_t GetDirentSize(std::string_view name) {
-    return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
-  }
-
   size_t max_size_;
   size_t prefix_size_;
-  Cookie cookie_;
+  ListingCookie cookie_;
   std::string bytes_;
 };
 
 // Returns the directory that `cookie` lists, or null if that listing is no longer known.
-StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node, Cookie cookie,
-                                       RequestContext& call) {
+StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node,
+                                       ListingCookie cookie, RequestContext& call) {
   std::optional<Revision> revision = node.revision;
-  if (node.is_live() && cookie.version != (node.listing_version & kVersionMask)) {
-    revision = context.table.FindListingRevision(node.id, cookie.version, kVersionMask);
+  if (node.is_live() && !cookie.HasVersion(node.listing_version)) {
+    revision = context.table.FindListingRevision(node.id, cookie.version, cookie.version_mask);
     if (!revision) return nullptr;
   }
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry,
@@ -89,22 +83,25 @@ StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& 
 
 Status AddEntries(MountContext& context, const Node& node, const Entry& directory,
                   bool adds_lookups, RequestContext& call, ListingReply& reply) {
-  if (directory.listing->name_count() > kMaxIndex - kDotEntryCount) {
+  if (directory.listing->name_count() > ListingCookie::kMaxIndex - kDotEntryCount) {
     return ResourceExhaustedError("the directory has more than {} entries",
-                                  kMaxIndex - kDotEntryCount);
+                                  ListingCookie::kMaxIndex - kDotEntryCount);
   }
-  if (reply.cookie().index == 0) reply.AddEntry(".", node.key[0], S_IFDIR);
+  if (reply.cookie().index == 0) reply.AddEntry(".", node.inode_number, S_IFDIR);
   if (reply.cookie().index == 1) reply.AddEntry("..", node.parent_inode_number, S_IFDIR);
   const uint64_t first_index = reply.cookie().index - kDotEntryCount;
   return call.reader().ListDirectory(directory, first_index, [&](const Entry& entry) {
     if (!reply.HasCapacity(entry.name)) return false;
-    if (node.path.empty() && entry.name == kReservedDirectoryPath) {
+    if (IsHidden(node, entry)) {
       reply.SkipEntry();
       return true;
     }
     const NodeKey key = ComputeChildKey(node, entry);
-    reply.AddEntry(entry.name, key[0], GetFileType(entry),
-                   adds_lookups ? AddEntryLookup(context, node, entry, key) : fuse_entry_out{});
+    const fuse_entry_out lookup =
+        adds_lookups ? AddEntryLookup(context, node, entry, key) : fuse_entry_out{};
+    const uint64_t inode_number =
+        lookup.nodeid != 0 ? lookup.attr.ino : context.table.FindInodeNumber(key);
+    reply.AddEntry(entry.name, inode_number, GetFileType(entry), lookup);
     return true;
   });
 }
@@ -113,9 +110,25 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
 // complete cache whose pages are missing. Besides listings with a nonce, it must not keep one that
 // ends exactly at a page boundary: a reader of an older listing that searches such a cache for its
 // cookie takes the end of the search for the end of the directory.
-bool MustDiscardListing(const Node& node, Cookie end_cookie) {
-  return node.is_live() &&
-         (end_cookie.nonce != 0 || (end_cookie.page_word_count == 0 && node.listing_version > 0));
+bool MustDiscardListing(const Node& node, const Entry& directory, ListingCookie end_cookie,
+                        const TreeReader& local_reader) {
+  if (!node.is_live()) return false;
+  if (end_cookie.nonce != 0) return true;
+  if (node.listing_version == 0) return false;
+  if (end_cookie.format == ListingCookie::Format::kWide) return end_cookie.page_word_count == 0;
+  uint32_t page_word_count = AppendToCachePage(AppendToCachePage(0, "."), "..");
+  const Status status = local_reader.ListDirectory(directory, 0, [&](const Entry& entry) {
+    if (!IsHidden(node, entry)) page_word_count = AppendToCachePage(page_word_count, entry.name);
+    return true;
+  });
+  return !status.ok() || page_word_count == 0;
+}
+
+ListingCookie::Format ChooseCookieFormat(const Node& node, const Entry& directory) {
+  if (!node.is_live()) return ListingCookie::Format::kPinned;
+  const bool is_small =
+      directory.listing->name_count() <= ListingCookie::kMaxCompactIndex - kDotEntryCount;
+  return is_small ? ListingCookie::Format::kCompact : ListingCookie::Format::kWide;
 }
 
 }  // namespace
@@ -123,14 +136,13 @@ bool MustDiscardListing(const Node& node, Cookie end_cookie) {
 Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
                                       RequestContext& call) {
   const auto argument = request.GetArgument<fuse_read_in>();
-  auto cookie = std::bit_cast<Cookie>(argument.offset);
+  auto cookie = ListingCookie::Decode(argument.offset, node.is_live());
   const bool is_start = cookie.index == 0;
-  const uint32_t current_version = node.listing_version & kVersionMask;
-  if (is_start) cookie = {.version = current_version};
+  if (is_start) cookie = {.version = node.listing_version & ListingCookie::kFullVersionMask};
   ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, FindListedDirectory(context_, node, cookie, call));
   if (is_start && directory == nullptr) {
     // The directory was opened before a switch removed it.
-    cookie.version = node.previous_listing_version & kVersionMask;
+    cookie.version = node.previous_listing_version & ListingCookie::kFullVersionMask;
     ZENITH_ASSIGN_OR_RETURN(directory, FindListedDirectory(context_, node, cookie, call));
   }
   if (directory == nullptr) {
@@ -142,8 +154,9 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
                            MakeAccess(Access::Kind::kListing, request, node, directory));
   }
   const bool is_current =
-      !node.is_live() || (!node.is_switching && cookie.version == current_version);
-  if (is_start && !is_current) cookie.nonce = 1 + next_nonce_++ % kMaxNonce;
+      !node.is_live() || (!node.is_switching && cookie.HasVersion(node.listing_version));
+  if (is_start) cookie.format = ChooseCookieFormat(node, *directory);
+  if (is_start && !is_current) cookie.nonce = 1 + next_nonce_++ % ListingCookie::kMaxNonce;
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
   const bool adds_lookups =
@@ -154,7 +167,8 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))
     return status;
   if (!status.ok() && reply.bytes().empty()) return status;
-  if (reply.bytes().empty() && MustDiscardListing(node, cookie)) {
+  if (reply.bytes().empty() &&
+      MustDiscardListing(node, *directory, cookie, context_.client.GetLocalReader())) {
     const auto invalidate = [this, id = node.id] { context_.channel.InvalidateInode(id); };
     ZENITH_RETURN_IF_ERROR(call.AwaitAction("an invalidation", invalidation_pool_, invalidate));
   }

@@ -35,7 +35,8 @@ Node InodeTable::GetNode(NodeId id) const {
   node.kind = record.kind;
   node.key = record.key;
   node.path = graph_.BuildPath(id);
-  node.parent_inode_number = graph_.GetRecord(record.parent_id == 0 ? id : record.parent_id).key[0];
+  node.inode_number = graph_.GetInodeNumber(id);
+  node.parent_inode_number = graph_.GetInodeNumber(record.parent_id == 0 ? id : record.parent_id);
   node.revision_id = record.kind == NodeKind::kRevision ? id : record.revision_id;
   node.sequence = storage_.sequence;
   node.revision =
@@ -66,6 +67,12 @@ std::optional<Revision> InodeTable::FindLiveRevision(uint32_t sequence) const {
 NodeId InodeTable::FindNode(const NodeKey& key) const {
   const std::lock_guard lock(mutex_);
   return graph_.FindNode(key);
+}
+
+uint64_t InodeTable::FindInodeNumber(const NodeKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const NodeId id = graph_.FindNode(key);
+  return id == 0 ? ComputeInodeNumber(key) : graph_.GetInodeNumber(id);
 }
 
 size_t InodeTable::GetNodeCount() const {
@@ -101,14 +108,14 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   if (kind == NodeKind::kFile) {
     // A switch may not learn of an uncached file, so such a file cannot follow the live revision.
     graph_.SetRevision(id, is_cacheable ? parent.revision_id : FindOrAddRevision(parent.revision));
-    return {id, is_cacheable, true};
+    return {id, is_cacheable, true, graph_.GetInodeNumber(id)};
   }
   if (!is_cacheable) {
     record.is_settling = true;
     // The plan of the running switch may predate the node, so assume that the directory changes.
     if (is_caching_suspended_ && !record.is_cached) MarkDirectoryChanged(id);
   }
-  return {id, is_cacheable, !record.is_settling};
+  return {id, is_cacheable, !record.is_settling, graph_.GetInodeNumber(id)};
 }
 
 NodeId InodeTable::AddRevisionLookup(const Revision& revision) {

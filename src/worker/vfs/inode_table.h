@@ -20,6 +20,7 @@ struct Node {
   NodeKind kind = NodeKind::kFree;
   NodeKey key = {};
   std::string path;  // From the root of its tree, without a leading slash.
+  uint64_t inode_number = 0;
   uint64_t parent_inode_number = 0;
   Revision revision;       // The revision to read it from.
   NodeId revision_id = 0;  // 0 if it follows the live revision.
@@ -47,6 +48,7 @@ struct LookupResult {
   NodeId id = 0;
   bool may_cache_entry = false;
   bool may_cache_attributes = false;
+  uint64_t inode_number = 0;
 };
 
 // Records what the kernel knows of the mount: every inode, and every name that it caches as absent
@@ -68,6 +70,8 @@ class InodeTable {
   std::optional<Revision> FindLiveRevision(uint32_t sequence) const;
   // Returns 0 if there is no such node.
   NodeId FindNode(const NodeKey& key) const;
+  // Returns the inode number of the node with `key`, or the one that it will most likely get.
+  uint64_t FindInodeNumber(const NodeKey& key) const;
   size_t GetNodeCount() const;
   size_t GetNegativeCount() const;
 

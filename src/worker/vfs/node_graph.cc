@@ -26,6 +26,12 @@ NodeGraph::NodeGraph(NodeStorage* storage)
   for (const NodeId id : ids) FreeIfUnused(id);
 }
 
+uint64_t NodeGraph::GetInodeNumber(NodeId id) const {
+  const NodeRecord& record = GetRecord(id);
+  if (record.numbering == InodeNumbering::kHashed) return ComputeInodeNumber(record.key);
+  return record.numbering == InodeNumbering::kNodeId ? id : record.key[0];
+}
+
 std::string NodeGraph::BuildPath(NodeId id) const {
   absl::InlinedVector<std::string_view, 16> names;
   size_t size = 0;
@@ -60,8 +66,10 @@ NodeId NodeGraph::FindNode(const NodeKey& key) const {
   return found == ids_by_key_.end() ? 0 : *found;
 }
 
-NodeId NodeGraph::FindOrAddNode(const NodeRecord& record, std::string_view name) {
+NodeId NodeGraph::FindOrAddNode(NodeRecord record, std::string_view name) {
   if (const NodeId id = FindNode(record.key)) return id;
+  const bool is_collision = ids_by_key_.contains(HashedInodeNumber{ComputeInodeNumber(record.key)});
+  record.numbering = is_collision ? InodeNumbering::kNodeId : InodeNumbering::kHashed;
   const NodeId id = allocator_.AllocateRecord(record, name);
   if (id != 0) IndexNode(id);
   return id;

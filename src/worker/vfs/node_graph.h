@@ -20,6 +20,7 @@ class NodeGraph {
   explicit NodeGraph(NodeStorage* storage);
 
   NodeRecord& GetRecord(NodeId id) const { return allocator_.GetRecord(id); }
+  uint64_t GetInodeNumber(NodeId id) const;
   // Returns the path from the root of the node's tree, without a leading slash.
   std::string BuildPath(NodeId id) const;
   std::vector<NodeId> ListChildren(NodeId id) const;
@@ -29,7 +30,7 @@ class NodeGraph {
   NodeId FindNode(const NodeKey& key) const;
   // Returns the node with the key of `record`, which is added if there is none. Returns 0 if the
   // storage is full.
-  NodeId FindOrAddNode(const NodeRecord& record, std::string_view name);
+  NodeId FindOrAddNode(NodeRecord record, std::string_view name);
   void SetParent(NodeId id, NodeId parent_id);
   void SetRevision(NodeId id, NodeId revision_id);
 
@@ -47,12 +48,20 @@ class NodeGraph {
   size_t negative_count() const { return negative_count_; }
 
  private:
-  // Hashes and compares node IDs by the keys of their records.
+  struct HashedInodeNumber {
+    uint32_t value;
+  };
+
+  // Finds node IDs by the keys of their records, or by the inode numbers that those hash to.
   struct KeyTraits {
     using is_transparent = void;
     const NodeKey& GetKey(NodeId id) const { return allocator->GetRecord(id).key; }
     static const NodeKey& GetKey(const NodeKey& key) { return key; }
-    size_t operator()(const auto& node) const { return GetKey(node)[0]; }
+    size_t operator()(HashedInodeNumber number) const { return MixBits(number.value); }
+    size_t operator()(const auto& node) const { return MixBits(ComputeInodeNumber(GetKey(node))); }
+    bool operator()(NodeId id, HashedInodeNumber number) const {
+      return ComputeInodeNumber(GetKey(id)) == number.value;
+    }
     bool operator()(const auto& left, const auto& right) const {
       return GetKey(left) == GetKey(right);
     }

@@ -16,7 +16,7 @@ namespace zenith {
 using NodeId = uint32_t;
 inline constexpr NodeId kRootNodeId = 1;
 
-// A digest of what makes an inode distinct; its first word is the inode number that users see.
+// A digest of what makes an inode distinct.
 using NodeKey = std::array<uint64_t, 2>;
 
 static_assert(std::is_trivially_copyable_v<Revision> && sizeof(Revision) == 56,
@@ -31,6 +31,14 @@ enum class NodeKind : uint8_t {
   kVariable,  // No inode. Holds a value of InodeTable::SetVariable as its lookup count.
 };
 
+// How the inode number that users see is derived. Numbers have 32 bits, for 32-bit programs, and
+// no two inodes that the kernel holds have the same.
+enum class InodeNumbering : uint8_t {
+  kKey,     // The first word of the key: the root, and nodes from before a reload.
+  kHashed,  // ComputeInodeNumber, which stays the same when the kernel drops the inode.
+  kNodeId,  // Another node had the hashed number.
+};
+
 // Followed by `name_size` bytes of name. Each field is updated by a single store, and every state
 // between two stores is valid, so a kill at any instruction leaves a usable table.
 struct NodeRecord {
@@ -43,6 +51,7 @@ struct NodeRecord {
   bool is_settling;
   bool is_regular_file;   // If set, no path walk continues after this node.
   bool is_free_deferred;  // Reset by each worker.
+  InodeNumbering numbering;
   NodeId parent_id;
   NodeId revision_id;  // The kRevision node that it is read from, or 0 for the live revision.
   // The switch sequence numbers since which a live directory has had its last two listings.
@@ -73,6 +82,13 @@ struct NodeStorage {
   std::array<Revision, kHistorySize> history;
   std::array<uint64_t, kMaxWordCount> words;
 };
+
+static_assert(sizeof(NodeRecord) == 64, "NodeRecord is part of the shared state's layout");
+
+// Returns a 32-bit number that is above every node ID.
+inline uint32_t ComputeInodeNumber(const NodeKey& key) {
+  return NodeStorage::kMaxWordCount + key[0] % (UINT32_MAX - NodeStorage::kMaxWordCount);
+}
 
 // Allocates records in a NodeStorage, with one free list per record size. Not thread-safe.
 class NodeAllocator {

@@ -182,7 +182,7 @@ bool TrySendDirectoryAttributes(MountContext& context, const Request& request, c
                          !context.walks.IsRestartDirectory(node.id);
   context.walks.RecordReply(request, WalkTracker::Reply::kIntermediate);
   context.channel.SendReply(request, GetStructureBytes(context.attributes.EncodeAttributes(
-                                         *directory, node.key, may_cache)));
+                                         *directory, node.inode_number, may_cache)));
   return true;
 }
 
