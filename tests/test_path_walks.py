@@ -56,7 +56,7 @@ def publish_version(cluster, mount_path, version, is_nested=False):
         (source / slot / "a/b/program").chmod(0o755)
         os.utime(source / slot / "alias", (1, 1), follow_symlinks=False)
     os.utime(source / live / "a/b", (0, path_walker.LIVE_MTIME_S))
-    revision = cluster.publish(source, "/tree")["revision"]
+    revision = cluster.publish(source, "/tree", "--force")["revision"]
     shutil.rmtree(source)
     return revision
 

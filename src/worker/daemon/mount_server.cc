@@ -23,6 +23,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                Channel(device_descriptor),
                InodeTable(&state->nodes, first_revision),
                LinkGate(options_.mount_point, options_.drain_time, MakePendingRequestLister()),
+               ReplyBarrier(MakePendingRequestLister()),
                {},
                {}},
       walk_monitor_(&context_.walks, MakePendingRequestLister()),
@@ -37,9 +38,6 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
   if (options_.enable_preloading && GetCoreCount() > 1) StartPreloading();
   loop_.Start(context_.table, options_.fail_pending_requests);
   walk_thread_ = std::jthread(std::bind_front(&WalkMonitor::Run, &walk_monitor_));
-  background_thread_.Submit([this] { context_.negatives.ProbeKernel(); });
-  // After a restart, the probe may have to wait for a LOOKUP that needs the network.
-  if (state->restart_count == 0) background_thread_.WaitUntilIdle();
   client->SetAdoptionCallback([this](const Revision&) {
     if (options_.switch_automatically) ScheduleBackgroundWork();
   });

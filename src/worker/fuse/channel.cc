@@ -1,19 +1,22 @@
 #include "worker/fuse/channel.h"
 
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
+#include <cstring>
 
 #include "base/logging.h"
 #include "base/process.h"
-#include "format/path.h"
 #include "worker/fuse/core_follower.h"
 
 namespace zenith {
 namespace {
 
+// No dentry has this name, because the VFS resolves it without a lookup.
+constexpr std::string_view kBarrierName = "..";
 constexpr size_t kMaxBatchMessageCount = 32768;
 
 std::string EncodeNotification(fuse_notify_code code, std::string_view payload) {
@@ -37,6 +40,17 @@ int WriteNotification(int descriptor, const std::string& message) {
 
 }  // namespace
 
+std::string GetKernelRelease() {
+  utsname names = {};
+  uname(&names);
+  return names.release;
+}
+
+bool InvalidatesOnlyPositiveEntries(const std::string& kernel_release) {
+  return strverscmp(kernel_release.c_str(), "6.19") >= 0 &&
+         strverscmp(kernel_release.c_str(), "7.2") < 0;
+}
+
 void InvalidationBatch::AddEntry(uint64_t parent_id, std::string_view name) {
   fuse_notify_inval_entry_out argument = {};
   argument.parent = parent_id;
@@ -46,14 +60,7 @@ void InvalidationBatch::AddEntry(uint64_t parent_id, std::string_view name) {
   messages_.push_back(EncodeNotification(FUSE_NOTIFY_INVAL_ENTRY, payload));
 }
 
-void InvalidationBatch::AddBarrier(uint64_t directory_id) {
-  AddEntry(directory_id, GetBarrierName());
-}
-
-const std::string& InvalidationBatch::GetBarrierName() {
-  static const std::string kName = std::string(kMaxNameBytes, '.') + "zenith-barrier";
-  return kName;
-}
+void InvalidationBatch::AddBarrier(uint64_t directory_id) { AddEntry(directory_id, kBarrierName); }
 
 void InvalidationBatch::AddInode(uint64_t node_id) {
   messages_.push_back(EncodeInodeInvalidation(node_id));

@@ -10,6 +10,13 @@
 
 namespace zenith {
 
+// Returns the output of `uname -r`.
+std::string GetKernelRelease();
+
+// Returns true for Linux 6.19 to 7.1, which may ignore an entry invalidation unless the name is a
+// positive dentry. They keep negative dentries, and a barrier has no effect there.
+bool InvalidatesOnlyPositiveEntries(const std::string& kernel_release);
+
 // Kernel cache invalidations, in the order in which they are to be applied.
 class InvalidationBatch {
  public:
@@ -19,8 +26,6 @@ class InvalidationBatch {
   // Waits for the lookups and listings that hold the lock of `directory_id`, so
   // that their replies reach the kernel's caches before later invalidations.
   void AddBarrier(uint64_t directory_id);
-  // A barrier invalidates this name, which is too long for any entry.
-  static const std::string& GetBarrierName();
 
   // Drops the attributes and the cached listing of `node_id`.
   void AddInode(uint64_t node_id);

@@ -105,7 +105,6 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
   switch (request.header().opcode) {
     case FUSE_LOOKUP:
       if (request.GetName().size() <= kMaxNameBytes) return false;
-      context_.negatives.ObserveOverlongName(request.GetName());
       context_.channel.SendError(request, ENAMETOOLONG);
       return true;
     case FUSE_GETATTR:

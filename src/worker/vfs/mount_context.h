@@ -8,6 +8,7 @@
 #include "worker/vfs/inode_table.h"
 #include "worker/vfs/link_gate.h"
 #include "worker/vfs/negative_cache.h"
+#include "worker/vfs/reply_barrier.h"
 #include "worker/vfs/tree_view.h"
 #include "worker/vfs/walk_tracker.h"
 
@@ -39,10 +40,11 @@ struct MountContext {
   Channel channel;
   InodeTable table;
   LinkGate gate;
+  ReplyBarrier barrier;
   AttributeEncoder attributes;
   Preloader preloader;
   WalkTracker walks{&table};
-  NegativeCache negatives{&table, &channel};
+  NegativeCache negatives{&table, &channel, GetKernelRelease()};
   ThreadPool revision_pool{"fuse-revision", 4};
 };
 

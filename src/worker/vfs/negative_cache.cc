@@ -13,18 +13,6 @@ constexpr std::chrono::milliseconds kTimeoutTolerance{50};
 
 }  // namespace
 
-// The affected kernels find the dentry to invalidate as unlink does: they send a LOOKUP for a name
-// that they have not cached, and stop if the name is absent. All others search their cache only.
-void NegativeCache::ProbeKernel() {
-  InvalidationBatch batch;
-  batch.AddBarrier(kRootNodeId);
-  if (channel_.ApplyInvalidations(batch).ok()) needs_timeout_ = has_seen_barrier_lookup_.load();
-}
-
-void NegativeCache::ObserveOverlongName(std::string_view name) {
-  if (name == InvalidationBatch::GetBarrierName()) has_seen_barrier_lookup_ = true;
-}
-
 fuse_entry_out NegativeCache::AddLookup(const Node& parent, std::string_view name,
                                         const NodeKey& key) {
   const bool may_cache = table_.AddNegativeLookup(parent, name, key);
@@ -46,11 +34,7 @@ Status NegativeCache::EvictEntries() {
   InvalidationBatch batch;
   for (const NodeId id : ids) {
     const KnownChild child = table_.GetKnownChild(id);
-    if (needs_timeout_) {
-      batch.AddBarrier(child.parent_id);  // An invalidation would look the name up again.
-    } else {
-      batch.AddEntry(child.parent_id, child.name);
-    }
+    batch.AddEntry(child.parent_id, child.name);
     ZENITH_RETURN_IF_ERROR(channel_.FlushIfFull(batch));
   }
   ZENITH_RETURN_IF_ERROR(channel_.ApplyInvalidations(batch));

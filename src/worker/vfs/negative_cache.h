@@ -2,7 +2,6 @@
 
 #include <linux/fuse.h>
 
-#include <atomic>
 #include <string_view>
 
 #include "worker/fuse/channel.h"
@@ -12,17 +11,14 @@ namespace zenith {
 
 // Manages the names that the kernel caches as absent from the live tree.
 //
-// Linux 6.19 to 7.1 ignore the invalidation of a negative dentry. Such a kernel, which is detected
-// by its behaviour, gets negative dentries with a timeout, and a switch waits until they have
-// expired. Thread-safe.
+// A kernel that cannot invalidate negative dentries gets them with a timeout, and a switch waits
+// until they have expired. Thread-safe.
 class NegativeCache {
  public:
-  NegativeCache(InodeTable* table, const Channel* channel) : table_(*table), channel_(*channel) {}
-
-  // Tests the kernel; until then, negative dentries have a timeout. Waits for requests in flight.
-  void ProbeKernel();
-  // Call for each LOOKUP of a name over kMaxNameBytes.
-  void ObserveOverlongName(std::string_view name);
+  NegativeCache(InodeTable* table, const Channel* channel, const std::string& kernel_release)
+      : table_(*table),
+        channel_(*channel),
+        needs_timeout_(InvalidatesOnlyPositiveEntries(kernel_release)) {}
 
   // Returns the reply to a LOOKUP of `name`, which `parent` lacks, and records it if it is cached.
   fuse_entry_out AddLookup(const Node& parent, std::string_view name, const NodeKey& key);
@@ -39,8 +35,7 @@ class NegativeCache {
  private:
   InodeTable& table_;
   const Channel& channel_;
-  std::atomic<bool> has_seen_barrier_lookup_ = false;
-  std::atomic<bool> needs_timeout_ = true;
+  const bool needs_timeout_;
 };
 
 }  // namespace zenith

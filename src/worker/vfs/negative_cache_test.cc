@@ -19,17 +19,22 @@ class NegativeCacheTest : public testing::Test {
   InodeTable table_{&state_file_.state().nodes, {.number = 1, .root = MakeObjectRef("root")}};
   FileDescriptor device_{open("/dev/null", O_WRONLY | O_CLOEXEC)};
   Channel channel_{device_.get()};
-  NegativeCache cache_{&table_, &channel_};
+  NegativeCache cache_{&table_, &channel_, "6.1.0-50-amd64"};
 };
 
-TEST_F(NegativeCacheTest, KernelThatLooksUpInvalidatedNamesGetsATimeout) {
-  cache_.ObserveOverlongName(InvalidationBatch::GetBarrierName());
-  cache_.ProbeKernel();
-  EXPECT_EQ(GetTimeoutSeconds(0), 1);
+TEST_F(NegativeCacheTest, OnlyKernelsThatCannotInvalidateGetATimeout) {
+  const auto has_timeout = [&](const std::string& release) {
+    NegativeCache cache(&table_, &channel_, release);
+    return cache.AddLookup(table_.GetNode(kRootNodeId), "name", {9, 9}).entry_valid == 1;
+  };
+  for (const char* release : {"6.19.0-rc1", "7.0.13+deb13-amd64", "7.1.3"})
+    EXPECT_TRUE(has_timeout(release)) << release;
+  for (const char* release :
+       {"5.14.0-570.el9.x86_64", "6.2.0", "6.18.30", "7.2.0", "7.10.1", "10.0"})
+    EXPECT_FALSE(has_timeout(release)) << release;
 }
 
 TEST_F(NegativeCacheTest, CachingResumesAfterEviction) {
-  cache_.ProbeKernel();
   for (uint64_t index = 0; index < InodeTable::kMaxNegativeCount; ++index)
     ASSERT_GT(GetTimeoutSeconds(index), 1);
   EXPECT_EQ(GetTimeoutSeconds(InodeTable::kMaxNegativeCount), 0);

@@ -53,6 +53,13 @@ TEST_F(RevisionSwitchTest, EveryKindOfChangeBecomesVisible) {
   }
 }
 
+TEST_F(RevisionSwitchTest, AddedFileReplacesItsNegativeDentry) {
+  Mount({{"d/other", ""}});
+  EXPECT_EQ(ReadPath("d/added"), "ENOENT");
+  SwitchTo({{"d/other", ""}, {"d/added", "content"}});
+  EXPECT_EQ(ReadPath("d/added"), "content");
+}
+
 TEST_F(RevisionSwitchTest, OpenFileKeepsItsBytesAndUnchangedFileStaysCached) {
   Mount({{"d/changed", "old"}, {"d/same", "same"}});
   const FileDescriptor unread_file = OpenPath("d/changed");

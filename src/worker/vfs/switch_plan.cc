@@ -111,7 +111,8 @@ StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& nex
   return plan;
 }
 
-Status ApplySwitchPlan(const MountContext& context, const SwitchPlan& plan) {
+Status ApplySwitchPlan(MountContext& context, const SwitchPlan& plan) {
+  context.barrier.WaitForReplies(plan.changed_directory_ids);
   InvalidationBatch batch;
   // Parents come first. The barrier in the parent has let any lookup of a directory finish, so the
   // kernel has the inode that is invalidated.

@@ -24,6 +24,6 @@ struct SwitchPlan {
 StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next, int max_threads);
 
 // Returns once the kernel has forgotten all that `plan` names. Waits for requests in flight.
-Status ApplySwitchPlan(const MountContext& context, const SwitchPlan& plan);
+Status ApplySwitchPlan(MountContext& context, const SwitchPlan& plan);
 
 }  // namespace zenith

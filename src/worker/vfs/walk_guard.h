@@ -15,6 +15,7 @@ inline constexpr Duration kWalkRetryDelay = std::chrono::milliseconds(1);
 inline void ObserveWalk(MountContext& context, const Request& request) {
   context.walks.ObserveRequest(request);
   context.gate.ObserveRequest(request);
+  context.barrier.ObserveRequest(request);
 }
 
 // These answer a LOOKUP, and a GETATTR of a directory, without a fetch. If they return false, they

@@ -1,0 +1,94 @@
+#include "worker/vfs/reply_barrier.h"
+
+#include "worker/fuse/channel.h"
+#include "worker/vfs/walk_tracker.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxThreadCount = 65536;
+constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+// The time that a thread gets to store its reply, if it can be observed and if not.
+constexpr Duration kStoreTimeout = std::chrono::seconds(10);
+constexpr Duration kAnonymousStoreTime = std::chrono::milliseconds(200);
+
+bool LocksDirectory(const fuse_in_header& header) {
+  return header.opcode == FUSE_LOOKUP || header.opcode == FUSE_READDIR ||
+         header.opcode == FUSE_READDIRPLUS;
+}
+
+ThreadId GetSenderId(const fuse_in_header& header) {
+  return IsAnonymousRequest(header) ? 0 : header.pid;
+}
+
+}  // namespace
+
+ReplyBarrier::ReplyBarrier(PendingRequestLister list_pending_requests)
+    : is_enabled_(InvalidatesOnlyPositiveEntries(GetKernelRelease())),
+      list_pending_requests_(std::move(list_pending_requests)) {}
+
+void ReplyBarrier::ObserveRequest(const Request& request) {
+  const fuse_in_header& header = request.header();
+  if (!is_enabled_) return;
+  // The sender of a control command may be waiting for the switch.
+  const bool is_command = header.opcode == FUSE_IOCTL && !IsAnonymousRequest(header);
+  if (!LocksDirectory(header) && !is_command) return;
+  const std::lock_guard lock(mutex_);
+  last_requests_[GetSenderId(header)] = header;
+  if (last_requests_.size() <= kMaxThreadCount) return;
+  absl::erase_if(last_requests_, [&](const auto& item) {
+    return item.second.unique + kMaxThreadCount / 2 < header.unique;
+  });
+}
+
+void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
+  if (!is_enabled_) return;
+  const absl::flat_hash_set<uint64_t> ids(directory_ids.begin(), directory_ids.end());
+  std::vector<fuse_in_header> headers;
+  uint64_t max_unique = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [thread_id, header] : last_requests_) {
+      max_unique = std::max<uint64_t>(max_unique, header.unique);
+      if (thread_id == 0 || ids.contains(header.nodeid)) headers.push_back(header);
+    }
+  }
+  const auto are_answered = [&] {
+    const std::optional<std::vector<fuse_in_header>> pending = list_pending_requests_();
+    return pending && std::ranges::none_of(*pending, [&](const fuse_in_header& header) {
+             return LocksDirectory(header) && header.unique <= max_unique &&
+                    ids.contains(header.nodeid);
+           });
+  };
+  // Each request has a timeout of its own.
+  PollUntil(are_answered, Duration::max(), kPollInterval);
+  for (const fuse_in_header& header : headers) WaitUntilStored(header);
+}
+
+// The reply has woken the thread, which stores it before it next sleeps or sends a request.
+void ReplyBarrier::WaitUntilStored(const fuse_in_header& header) {
+  using enum SchedulerState::Activity;
+  const ThreadId thread_id = GetSenderId(header);
+  const auto find_request = [&] {  // Requires mutex_.
+    const auto found = last_requests_.find(thread_id);
+    const bool is_last = found != last_requests_.end() && found->second.unique == header.unique;
+    return is_last ? found : last_requests_.end();
+  };
+  if (thread_id == 0) {
+    std::this_thread::sleep_for(kAnonymousStoreTime);
+  } else {
+    const Duration cpu_deadline = ReadCpuTime(thread_id) + WalkTracker::kMaxWalkCpuTime;
+    const auto is_stored = [&] {
+      const SchedulerState::Activity activity = ReadSchedulerState(thread_id).activity;
+      if (activity == kSleeping || activity == kExited || ReadCpuTime(thread_id) > cpu_deadline)
+        return true;
+      const std::lock_guard lock(mutex_);
+      return find_request() == last_requests_.end();
+    };
+    PollUntil(is_stored, kStoreTimeout, kPollInterval);
+  }
+  const std::lock_guard lock(mutex_);
+  if (const auto found = find_request(); found != last_requests_.end()) last_requests_.erase(found);
+}
+
+}  // namespace zenith

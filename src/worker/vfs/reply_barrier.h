@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <span>
+
+#include "worker/fuse/request_journal.h"
+#include "worker/vfs/node_storage.h"
+#include "worker/vfs/thread_inspection.h"
+
+namespace zenith {
+
+// Does the job of InvalidationBatch::AddBarrier on a kernel that ignores it, by observing the
+// threads that have sent requests. Does nothing on other kernels. Thread-safe.
+class ReplyBarrier {
+ public:
+  explicit ReplyBarrier(PendingRequestLister list_pending_requests);
+
+  // Call for every request before answering it. Idempotent.
+  void ObserveRequest(const Request& request);
+
+  // Returns once the kernel has stored the replies to all earlier lookups and listings in
+  // `directory_ids`.
+  void WaitForReplies(std::span<const NodeId> directory_ids);
+
+ private:
+  // `header` must have been answered.
+  void WaitUntilStored(const fuse_in_header& header);
+
+  const bool is_enabled_;
+  const PendingRequestLister list_pending_requests_;
+  std::mutex mutex_;
+  absl::flat_hash_map<ThreadId, fuse_in_header> last_requests_;  // Guarded by mutex_.
+};
+
+}  // namespace zenith
