@@ -135,6 +135,17 @@ def test_launcher_works_without_user_namespaces_and_with_another_libstdcxx(node)
     assert node.run(f"{confine} zenith run /mnt/sw --tag stable -- cat /mnt/sw/app/file") == "one"
 
 
+def test_mount_of_an_ordinary_user_is_pinned_only_in_that_user_s_jobs(node):
+    node.run(f"""
+        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+        $AS_USER mkdir own; install -m 644 {node.cluster.trust_key} root.pub
+        $AS_USER zenith mount {node.cluster.origin.url} own --trust root.pub --cache cache
+    """)
+    assert node.run("zenith pins") == "/mnt/sw 1"
+    script = "ls own/.zenith; stat -c %U /etc/passwd"
+    assert node.run(f"$AS_USER zenith run --all -- sh -c '{script}'") == "revision root"
+
+
 def test_launcher_is_static_and_refuses_bad_arguments(node):
     assert node.run(f"stat -c '%a %U' {LAUNCHER}") == "4755 root"
     assert "INTERP" not in node.run(f"readelf --program-headers {LAUNCHER}")
