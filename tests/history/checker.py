@@ -4,7 +4,7 @@ import bisect
 import itertools
 from dataclasses import dataclass, field
 
-from . import check_liveness, check_reads, check_servers
+from . import check_liveness, check_reads, check_servers, check_workers
 from .events import Fault, History, ProbeCount, RevisionRead, Session, Update
 from .timeline import Counts, Timeline, Violation, group_by
 
@@ -18,6 +18,9 @@ CHECKS = (
     check_liveness.check_freshness,
     check_liveness.check_failures,
     check_liveness.check_phases,
+    check_workers.check_remounts,
+    check_workers.check_reported_ages,
+    check_workers.check_reported_health,
 )
 PRINTED_VIOLATIONS_PER_PROMISE = 5
 

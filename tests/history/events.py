@@ -131,6 +131,18 @@ class SwitchCommand:
 
 
 @dataclass
+class StatusReport:
+    """What one run of `zenith status` said about a mount."""
+
+    mount: str
+    start: float
+    end: float
+    adopted_revision: int
+    origin_age_s: float
+    problem: str
+
+
+@dataclass
 class ProbeCount:
     """Probes run since the previous count, including repeats that were not recorded."""
 
@@ -193,6 +205,7 @@ EVENT_TYPES: dict[str, type] = {
     for event_type in (
         Update, StoredRevision, ServedManifest, Session, RevisionRead, Observation, Job,
         ReadFailure, SwitchCommand, ProbeCount, Fault, Restart, Phase, Route, ProcessFailure,
+        StatusReport,
     )
 }
 

@@ -9,6 +9,7 @@ from typing import Callable, Iterator
 from .relay import Exchange, Filter, Relay, flip_random_bit
 from .signed_format import forge_manifest
 
+LATE_REPLY_RANGE_S = (0.1, 0.4)
 FilterPlacement = tuple[list[Filter], Filter]
 
 
@@ -26,6 +27,9 @@ class LinkFault:
         self.healed.wait()
         if self.generator.random() < 0.5:
             raise ConnectionResetError("the connection timed out during the partition")
+
+    def delay_reply(self, exchange: Exchange) -> None:
+        self.healed.wait(self.generator.uniform(*LATE_REPLY_RANGE_S))
 
     def corrupt_reply(self, exchange: Exchange) -> None:
         exchange.reply_body = flip_random_bit(exchange.reply_body, self.generator)
@@ -74,6 +78,7 @@ LINK_FAULTS: dict[str, Callable[[LinkFault, Relay], list[FilterPlacement]]] = {
     "corrupt_reply": lambda fault, link: [(link.reply_filters, fault.corrupt_reply),
                                           (link.request_filters, fault.corrupt_request)],
     "truncated_reply": lambda fault, link: [(link.reply_filters, fault.truncate_reply)],
+    "late_reply": lambda fault, link: [(link.reply_filters, fault.delay_reply)],
     "stalled_reply": lambda fault, link: [(link.reply_filters, fault.stall_reply)],
     "error_reply": lambda fault, link: [(link.reply_filters, fault.replace_with_error)],
     "replayed_manifest": lambda fault, link: [(link.reply_filters, fault.replay_manifest)],

@@ -14,7 +14,7 @@ from harness.processes import SANITIZER_REPORT
 from . import commands, model
 from .events import (
     EventLog, Job, Observation, ProbeCount, ProcessFailure, ReadFailure, RevisionRead, Session,
-    SwitchCommand, get_time,
+    StatusReport, SwitchCommand, get_time,
 )
 from .probes import (
     REVISION_PATH, OpenFile, capture_result, get_error_name, is_failure, list_probes,
@@ -25,6 +25,7 @@ PROBES_PER_BATCH = 40
 HELD_FILE_COUNT_MAX = 8
 HOLD_PROBABILITY = 0.01
 REVISION_SAMPLE_INTERVAL_S = 0.2
+STATUS_INTERVAL_S = 0.3
 RECENT_REVISION_COUNT = 4
 
 
@@ -216,7 +217,7 @@ class MountReader:
         self._session: Optional[LiveSession] = None
 
     def run(self) -> None:
-        loops: list[Callable[[random.Random], None]] = [self._run_sessions]
+        loops: list[Callable[[random.Random], None]] = [self._run_sessions, self._run_statuses]
         if self._options.job_interval_s > 0:
             loops.append(self._run_jobs)
         if self._options.manual_switch:
@@ -252,6 +253,16 @@ class MountReader:
                 recent = list(self._session.recent_revisions)
                 revision = generator.choice(recent) if recent and generator.random() < 0.3 else None
                 record_job(self._options, self._log, revision, generator.uniform(0, 1.5))
+
+    def _run_statuses(self, generator: random.Random) -> None:
+        while not self._stop.wait(STATUS_INTERVAL_S):
+            start = get_time()
+            result = commands.try_zenith("status", self._options.mountpoint, "--json")
+            if result.returncode == 0:
+                status = json.loads(result.stdout)
+                self._log.append(StatusReport(
+                    self._options.name, start, get_time(), status["adopted_revision"],
+                    status["origin_age_seconds"], status["problem"]))
 
     def _run_switches(self, generator: random.Random) -> None:
         while not self._stop.wait(generator.uniform(0, 1)):

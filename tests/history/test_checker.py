@@ -138,7 +138,8 @@ PERMITTED_BEHAVIOURS = {
     "disconnection after a kill of the mount": [
         Fault("mount", "kill", 14, 17), Restart("mount", 16.5, "kept"),
         ReadFailure("mount", 15, 16, "", "ENOTCONN")],
-    "older revision after losing the cache": [
+    "older revision after losing the cache and the current replica": [
+        Fault("replica", "partition", 49, 53),
         Fault("mount", "empty_disk", 49, 51), Restart("mount", 50, "empty"), Session("mount", 51),
         RevisionRead("mount", 52, 52.1, 2)],
     "late adoption behind a paused proxy": [

@@ -1,0 +1,55 @@
+"""`zenith run --tag` gets the current revision, works offline, and costs few requests."""
+
+import time
+
+from harness import find_free_port, run_zenith
+from harness.fault_relay import FaultRelay
+from harness.third_party import run_squid
+
+
+def publish_tagged(cluster, content):
+    revision = cluster.publish({"file": content}, "app")["revision"]
+    cluster.run_publisher_command("tag", "stable", revision, "--force")
+
+
+def run_tagged_job(mount, tag="stable", **options):
+    return run_zenith("run", mount.path, "--tag", tag, "--", "cat", mount.path / "app/file",
+                      **options)
+
+
+def test_moved_tag_resolves_at_once_behind_squid(cluster, tmp_path):
+    origin, port = cluster.start_origin(), find_free_port()
+    with run_squid([origin.port], tmp_path, port):
+        mount = cluster.start_mount(proxies=[f"http://127.0.0.1:{port}"])
+        for content in map(str, range(5)):
+            publish_tagged(cluster, content)
+            for _ in range(2):
+                result = run_tagged_job(mount)
+                assert (result.stdout, result.stderr) == (content, "")
+
+
+def test_cached_tag_resolves_offline_with_a_warning_after_a_later_publish(cluster):
+    cluster.start_origin()
+    publish_tagged(cluster, "tagged")
+    mount = cluster.start_mount()
+    assert run_tagged_job(mount).stdout == "tagged"
+    mount.wait_for_revision(cluster.publish({"file": "later"}, "app")["revision"])
+    cluster.origin.stop()
+    for _ in range(2):
+        result = run_tagged_job(mount)
+        assert result.stdout == "tagged"
+        assert "may have moved" in result.stderr
+        mount.restart()
+    assert "cannot resolve tag" in run_tagged_job(mount, "other", expected_exit_code=1).stderr
+
+
+def test_mistyped_names_share_their_requests(cluster):
+    with FaultRelay(cluster.start_origin().port) as relay:
+        publish_tagged(cluster, "tagged")
+        mount = cluster.start_mount(sources=[relay])
+        start_time = time.monotonic()
+        for number in range(900, 1200):
+            assert not (mount.path / f".zenith/revisions/{number}").exists()
+        for index in range(30):
+            assert "no tag" in run_tagged_job(mount, f"typo{index}", expected_exit_code=1).stderr
+        assert relay.paths.count("/manifest") <= 6 + (time.monotonic() - start_time)
