@@ -32,8 +32,8 @@ after a cache loss and never read `zenith status`.
 ## How long a new mount waits
 
 The first idea was to stop waiting at a recent timestamp. It is wrong: a replica that was cut off a moment before the publish
-has a recent one too. A majority of the configured URLs, the old rule, proves nothing if some are mirrors. Only the origin, or
-a majority of its voters, covers every confirmed publish, so servers now say in a header whether they count. The 250 ms after
+has a recent one too. A majority of the configured URLs, the old rule, proves nothing if some are mirrors. Only a majority of the voters,
+or an origin that has none, covers every confirmed publish, so servers now say in a header whether they count. The 250 ms after
 a quorum are for an unconfirmed revision, which a single replica may hold.
 
 Median time of `zenith mount` with an empty cache, five alternating runs, on a loaded machine. Round trips were 20, 100 and

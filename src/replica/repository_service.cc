@@ -119,7 +119,8 @@ NodeStatus RepositoryService::GetStatus() const {
 uint64_t RepositoryService::GetQuorumSize() const {
   const NodeStatus status = GetStatus();
   if (!status.error.empty()) return 0;
-  if (role_ == kOriginRole) return 1;
+  // An origin with replicas may have been replaced without knowing it.
+  if (role_ == kOriginRole) return status.replica_urls.empty() ? 1 : 0;
   return status.is_voter ? status.replica_urls.size() / 2 + 1 : 0;
 }
 

@@ -34,7 +34,7 @@ def test_empty_cache_waits_for_a_slow_current_replica_behind_two_stale_mirrors(
         assert mount.get_revision() == revision
 
 
-def test_only_voters_and_the_origin_count_towards_a_quorum(cluster, start_relay):
+def test_only_voters_count_towards_a_quorum(cluster, start_relay):
     voter, *_ = start_group(cluster)
     mirror = cluster.start_replica()
     mirror.wait_for_revision(0)
@@ -49,7 +49,7 @@ def test_only_voters_and_the_origin_count_towards_a_quorum(cluster, start_relay)
     servers = [cluster.origin, voter, mirror]
     cluster.start_mount(sources=servers, proxies=[link])
     wait_until(lambda: len(sizes) == len(servers))
-    assert [sizes[f"{server.url}/manifest"] for server in servers] == ["1", "2", "0"]
+    assert [sizes[f"{server.url}/manifest"] for server in servers] == ["0", "2", "0"]
 
 
 def add_key_unconfirmed(cluster, name):
