@@ -28,6 +28,7 @@ struct SharedState {
 };
 
 // A SharedState mapped from an anonymous, sparse memory file: only the pages in use cost memory.
+// Under `ulimit -v` or `-f`, the file ends early and the inode table is that much smaller.
 class SharedStateFile {
  public:
   static StatusOr<SharedStateFile> Create();
@@ -40,10 +41,11 @@ class SharedStateFile {
  private:
   struct Unmapper {
     void operator()(SharedState* state) const;
+    size_t size_bytes;
   };
 
-  SharedStateFile(FileDescriptor descriptor, SharedState* state)
-      : descriptor_(std::move(descriptor)), state_(state) {}
+  SharedStateFile(FileDescriptor descriptor, SharedState* state, size_t size_bytes)
+      : descriptor_(std::move(descriptor)), state_(state, {size_bytes}) {}
 
   FileDescriptor descriptor_;
   std::unique_ptr<SharedState, Unmapper> state_;
