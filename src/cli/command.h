@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,9 @@ inline constexpr int kExitUnconfirmed = 3;  // Committed, but not yet confirmed 
 inline constexpr int kExitConflict = 4;     // A concurrent change prevented the commit.
 
 inline constexpr char kConfigOptionHelp[] = "TOML file of options; the command line overrides it";
+
+// The values on a command line, by Option::names or "--config".
+using ArgumentMap = std::map<std::string, std::vector<std::string>>;
 
 struct Option {
   Option& SetRequired() {
@@ -94,6 +98,8 @@ class Command {
   // Adds --config FILE: a TOML file whose keys are the long option names without dashes, and the
   // positional names in lower case (MOUNTPOINT is mountpoint, CACHE_DIR is cache-dir).
   void EnableConfigFile() { has_config_file_ = true; }
+  // Fills `target` from the command line, but not from the configuration file.
+  void CaptureArguments(ArgumentMap& target) { captured_arguments_ = &target; }
   void AddExample(std::string command_line) { examples_.push_back(std::move(command_line)); }
   Command& AddSubcommand(std::string name, std::string summary) {
     return subcommands_.emplace_back(std::move(name), std::move(summary));
@@ -117,6 +123,7 @@ class Command {
   const std::list<Option>& options() const { return options_; }
   const std::list<Command>& subcommands() const { return subcommands_; }
   const std::vector<std::string>& examples() const { return examples_; }
+  ArgumentMap* captured_arguments() const { return captured_arguments_; }
   bool has_config_file() const { return has_config_file_; }
   const std::function<StatusOr<int>()>& action() const { return action_; }
 
@@ -127,6 +134,7 @@ class Command {
   std::list<Command> subcommands_;
   std::vector<std::string> examples_;
   std::string synopsis_;
+  ArgumentMap* captured_arguments_ = nullptr;
   bool has_config_file_ = false;
   std::function<Status()> validator_;
   std::function<StatusOr<int>()> action_;

@@ -116,15 +116,19 @@ class CommandLineParser {
   // Values are stored after parsing, because a required one may come from the configuration file.
   Status StoreOptions(const Command& command) {
     std::set<const Option*> given_options;
+    ArgumentMap arguments;
     for (const Option& option : command.options()) {
       for (const std::string& value : options_.at(&option)->results()) {
         ZENITH_RETURN_IF_ERROR(AddContext(option.store(value), option.names));
         given_options.insert(&option);
+        arguments[option.names].push_back(value);
       }
     }
     if (!config_path_.empty()) {
       ZENITH_RETURN_IF_ERROR(ApplyConfigFile(config_path_, command, given_options));
+      arguments["--config"] = {config_path_};
     }
+    if (command.captured_arguments() != nullptr) *command.captured_arguments() = arguments;
     for (const Option& option : command.options()) {
       if (!option.required || given_options.contains(&option)) continue;
       if (config_path_.empty()) return InvalidArgumentError("{} is required", option.names);

@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "base/file_system.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
 #include "worker/daemon/mount_daemon.h"
@@ -7,10 +8,24 @@
 namespace zenith {
 namespace {
 
+// Returns a text that changes with any option, also in the files that options name.
+std::string DescribeSettings(const ArgumentMap& arguments, const ClientOptions& client) {
+  std::string text = client.trusted_root.ToHex() + Quote(client.cache_directory);
+  for (const auto& [name, values] : arguments) {
+    for (const std::string& value : values) text += name + Quote(value);
+    if (name == "--config")
+      text += ReadFile(GetRealFileSystem(), values.front(), kMiB).value_or("");
+  }
+  return text;
+}
+
 const CommandRegistration kRegistration("mount", "Mount a repository", [](Command& command) {
   auto options = std::make_shared<MountOptions>();
   auto switch_mode = std::make_shared<std::string>("auto");
   auto is_core_sharing_off = std::make_shared<bool>(false);
+  auto flag_states = std::make_shared<std::array<bool, kMountFlags.size()>>();
+  auto arguments = std::make_shared<ArgumentMap>();
+  command.CaptureArguments(*arguments);
   LaunchOptions& launch = options->launch;
   AddClientOptions(command, options->client);
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
@@ -18,8 +33,14 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
                           "Move to each new revision at once, or only on `zenith switch`");
   command.AddFlag("--foreground", launch.stay_in_foreground,
                   "Stay in the foreground and log to standard error");
-  command.AddFlag("--allow-other", launch.allow_other_users,
+  command.AddFlag("--allow-other", launch.kernel.allow_other_users,
                   "Let other users read an ordinary user's mount; root's mounts always do");
+  for (size_t index = 0; index < kMountFlags.size(); ++index) {
+    command.AddFlag(fmt::format("--{}", kMountFlags[index].name), (*flag_states)[index],
+                    "As in mount(8)");
+  }
+  command.AddOption("--context", launch.kernel.selinux_context,
+                    "The SELinux context of every file");
   command
       .AddOption("--log-file", launch.log_path,
                  "Log of a background mount (default: mount.log in --cache)")
@@ -36,7 +57,12 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.AddExample(
       "zenith mount http://replica1:8000,http://replica2:8000 /sw --trust root.pub --cache "
       "/var/cache/zenith --proxy http://proxy:3128");
-  command.SetAction([options, switch_mode, is_core_sharing_off] {
+  command.SetAction([options, switch_mode, is_core_sharing_off, flag_states, arguments] {
+    options->arguments = *arguments;
+    options->launch.settings = DescribeSettings(*arguments, options->client);
+    for (size_t index = 0; index < kMountFlags.size(); ++index) {
+      if ((*flag_states)[index]) options->launch.kernel.flags |= kMountFlags[index].value;
+    }
     options->server.scheduling.follow_job_core = !*is_core_sharing_off;
     options->server.switch_automatically = *switch_mode == "auto";
     return RunMountDaemon(*options);

@@ -1,13 +1,94 @@
+#include <algorithm>
 #include <memory>
 
+#include "base/text.h"
 #include "cli/command.h"
+#include "cli/config_file.h"
+#include "worker/fuse/mount_point.h"
 #include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {
 
-Status RunReload(const std::string& mount_point) {
-  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, ReloadMount(mount_point));
+// These take effect only when mounting, or a wrong value would leave running jobs without a daemon.
+constexpr std::array kFixedOptions = {
+    "MOUNTPOINT",   "--allow-other", "--cache",          "--config",      "--context",
+    "--foreground", "--log-file",    "--metrics-listen", "--peer-listen", "--trust"};
+
+struct ReloadOptions {
+  std::string mount_point;
+  ArgumentMap changes;
+};
+
+// Parses NAME or NAME=VALUE as an option of `zenith mount`.
+Status AddChange(const std::string& text, ArgumentMap& changes) {
+  const size_t separator = text.find('=');
+  const std::string name = text.substr(0, separator);
+  const bool has_value = separator != std::string::npos;
+  const std::string value = has_value ? text.substr(separator + 1) : "true";
+  if (name == "config" || name == "trust") {  // Relative to the daemon's first working directory.
+    changes["--" + name] = {value};
+    return OkStatus();
+  }
+  const Command root = BuildRootCommand();
+  const auto& options = std::ranges::find(root.subcommands(), "mount", &Command::name)->options();
+  const auto option = std::ranges::find(options, name, GetConfigKey);
+  if (option == options.end())
+    return InvalidArgumentError("`zenith mount` has no option {}", Quote(name));
+  if (value.empty() || (!has_value && !option->is_flag))
+    return InvalidArgumentError("{} needs a value", name);
+  std::vector<std::string>& values = changes[option->names];
+  if (!option->is_repeatable) values.clear();
+  values.push_back(value);
+  return AddContext(option->store(value), name);
+}
+
+std::vector<std::string> FormatMountArguments(const ArgumentMap& arguments) {
+  std::vector<std::string> words = {"mount"};
+  for (const char* positional_name : {"URL", "MOUNTPOINT"}) {
+    if (arguments.contains(positional_name)) words.push_back(arguments.at(positional_name).front());
+  }
+  for (const auto& [name, values] : arguments) {
+    if (!name.starts_with("--")) continue;
+    for (const std::string& value : values) words.push_back(fmt::format("{}={}", name, value));
+  }
+  return words;
+}
+
+// Returns the status of the new daemon.
+StatusOr<nlohmann::json> ReloadWithChanges(const std::string& mount_point,
+                                           const ArgumentMap& changes) {
+  ZENITH_ASSIGN_OR_RETURN(nlohmann::json status, FetchMountStatus(mount_point));
+  if (!status.contains("arguments")) {
+    return FailedPreconditionError(
+        "the running daemon is too old to change options; first run `zenith reload {}`",
+        mount_point);
+  }
+  auto arguments = status["arguments"].get<ArgumentMap>();
+  for (const auto& [name, values] : changes) {
+    if (name == "URL" && status["source"] == values.front()) continue;
+    if (std::exchange(arguments[name], values) != values &&
+        std::ranges::count(kFixedOptions, name) > 0) {
+      return FailedPreconditionError("{} of a running mount cannot change; unmount and mount again",
+                                     name);
+    }
+  }
+  ZENITH_ASSIGN_OR_RETURN(status, ReloadMount(mount_point, FormatMountArguments(arguments)));
+  if (status.value("arguments", ArgumentMap()) != arguments)
+    return AbortedError("another reload of {} intervened; try again", Quote(mount_point));
+  for (const auto& [name, flag] : kMountFlags) {
+    const auto change = changes.find(fmt::format("--{}", name));
+    if (change == changes.end()) continue;
+    ZENITH_RETURN_IF_ERROR(ChangeMountFlags(mount_point, flag, change->second.front() == "true"));
+  }
+  return status;
+}
+
+Status RunReload(const ReloadOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status,
+                          options.changes.empty()
+                              ? ReloadMount(options.mount_point)
+                              : ReloadWithChanges(options.mount_point, options.changes));
   fmt::print("reloaded at revision {}\n", status.value("revision", uint64_t{0}));
   return OkStatus();
 }
@@ -15,10 +96,16 @@ Status RunReload(const std::string& mount_point) {
 const CommandRegistration kRegistration(
     "reload", "Hand a mount to the installed program and reread its options, without unmounting",
     [](Command& command) {
-      auto mount_point = std::make_shared<std::string>();
-      command.AddOption("MOUNTPOINT", *mount_point, "A Zenith mount").SetRequired();
+      auto options = std::make_shared<ReloadOptions>();
+      command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount").SetRequired();
+      command
+          .AddCustomOption(
+              "--set", "NAME[=VALUE]", "Change an option of `zenith mount`",
+              [options](const std::string& text) { return AddChange(text, options->changes); })
+          .is_repeatable = true;
       command.AddExample("zenith reload /sw");
-      command.SetAction([mount_point] { return RunReload(*mount_point); });
+      command.AddExample("zenith reload /sw --set cache-size=50G");
+      command.SetAction([options] { return RunReload(*options); });
     });
 
 }  // namespace

@@ -79,7 +79,11 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   }
   if (name == "switch") return SwitchRevision(node);
   nlohmann::json status = GetStatus(node, user_id);
-  hooks_.request_reload();
+  std::vector<std::string> arguments;
+  for (const nlohmann::json& argument : command.value("arguments", nlohmann::json::array())) {
+    if (argument.is_string()) arguments.push_back(argument);
+  }
+  hooks_.request_reload(arguments);
   return status;
 }
 

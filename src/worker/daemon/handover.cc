@@ -32,35 +32,44 @@ std::optional<Handover> TakeHandover() {
   const auto get_path = [&](size_t index) { return PercentDecode(fields[index]).value_or(""); };
   Handover handover = {get_number(0), get_number(1), get_number(2), get_number(3) != 0,
                        get_path(4),   get_path(5),   get_path(6)};
+  if (fields.size() > kFieldCount) handover.previous_arguments = get_path(kFieldCount);
   fcntl(handover.device_descriptor, F_SETFD, FD_CLOEXEC);
   fcntl(handover.state_descriptor, F_SETFD, FD_CLOEXEC);
   return handover;
 }
 
-Status ExecuteWithHandover(const std::string& program, const Handover& handover) {
-  ZENITH_ASSIGN_OR_RETURN(std::string command_line,
+StatusOr<std::string> ReadOwnArguments() {
+  ZENITH_ASSIGN_OR_RETURN(const std::string text,
                           ReadFile(GetRealFileSystem(), "/proc/self/cmdline", kMiB));
-  std::vector<char*> arguments;
+  return text.substr(text.find('\0') + 1);
+}
+
+Status ExecuteWithHandover(const std::string& program, const Handover& handover,
+                           std::string_view arguments) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string own_arguments, ReadOwnArguments());
+  std::string command_line = std::string(program_invocation_name) + '\0';
+  command_line += arguments.empty() ? own_arguments : arguments;
+  std::vector<char*> words;
   for (size_t start = 0; start < command_line.size(); start = command_line.find('\0', start) + 1) {
-    arguments.push_back(&command_line[start]);
+    words.push_back(&command_line[start]);
   }
-  arguments.push_back(nullptr);
-  std::string variable =
-      fmt::format("{}={} {} {} {:d} {} {} {}", kVariableName, handover.device_descriptor,
-                  handover.state_descriptor, handover.worker_pid, handover.is_trial,
-                  PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
-                  PercentEncode(handover.start_directory));
+  words.push_back(nullptr);
+  std::string variable = fmt::format(
+      "{}={} {} {} {:d} {} {} {} {}", kVariableName, handover.device_descriptor,
+      handover.state_descriptor, handover.worker_pid, handover.is_trial,
+      PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
+      PercentEncode(handover.start_directory), PercentEncode(handover.previous_arguments));
   std::vector<char*> environment = {variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);
 
   // A start directory that is gone matters only to relative paths, which then fail by themselves.
   std::ignore = chdir(handover.start_directory.c_str());
-  // libcurl opens its sockets without SOCK_CLOEXEC.
+  // A library may have opened a descriptor without O_CLOEXEC.
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   fcntl(handover.device_descriptor, F_SETFD, 0);
   fcntl(handover.state_descriptor, F_SETFD, 0);
-  execve(program.c_str(), arguments.data(), environment.data());
+  execve(program.c_str(), words.data(), environment.data());
   return ErrnoError(errno, fmt::format("execute {}", Quote(program)));
 }
 

@@ -20,13 +20,19 @@ struct Handover {
   std::string mount_point;      // Canonical.
   std::string program_path;     // Where an upgrade installs the program.
   std::string start_directory;  // Against which the command line's relative paths resolve.
+  // If a reload has changed the arguments, those to go back to should no worker start.
+  std::string previous_arguments;
 };
 
 // Returns the handover that this process was executed with, and removes it from the environment.
 std::optional<Handover> TakeHandover();
 
-// Executes `program` with this process's command line and `handover`. Returns only on failure.
-// Other threads may be running.
-Status ExecuteWithHandover(const std::string& program, const Handover& handover);
+// Returns this process's arguments after the program name, each ending with a NUL.
+StatusOr<std::string> ReadOwnArguments();
+
+// Executes `program` with `handover` and `arguments`, or this process's own if those are empty.
+// Each argument ends with a NUL. Returns only on failure. Other threads may be running.
+Status ExecuteWithHandover(const std::string& program, const Handover& handover,
+                           std::string_view arguments = {});
 
 }  // namespace zenith

@@ -10,8 +10,7 @@ StatusOr<std::unique_ptr<InProcessMount>> InProcessMount::Start(Client* client,
                                                                 MountServerOptions options) {
   ZENITH_ASSIGN_OR_RETURN(SharedStateFile state_file, SharedStateFile::Create());
   SharedState& state = state_file.state();
-  ZENITH_ASSIGN_OR_RETURN(FileDescriptor device, MountFileSystem("zenith", options.mount_point,
-                                                                 /*allow_other_users=*/false));
+  ZENITH_ASSIGN_OR_RETURN(FileDescriptor device, MountFileSystem(options.mount_point, {}));
   ZENITH_ASSIGN_OR_RETURN(state.device_number, GetDeviceNumber(options.mount_point));
   std::unique_ptr<InProcessMount> mount(
       new InProcessMount(options.mount_point, std::move(state_file), std::move(device)));

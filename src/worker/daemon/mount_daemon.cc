@@ -9,8 +9,10 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/resource_limits.h"
 #include "http/server.h"
 #include "worker/daemon/mount_health.h"
+#include "worker/daemon/reattachment.h"
 
 namespace zenith {
 namespace {
@@ -39,26 +41,29 @@ StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& addr
       });
 }
 
-ControlHooks MakeControlHooks(const WorkerProcess& process, bool switch_automatically,
+ControlHooks MakeControlHooks(const WorkerProcess& process, const MountOptions& options,
                               std::string metrics_url) {
-  const auto add_status = [&process, switch_automatically,
+  const auto add_status = [&process, switch_automatically = options.server.switch_automatically,
+                           arguments = options.arguments, source = options.launch.kernel.source,
                            metrics_url = std::move(metrics_url)](nlohmann::json& status) {
     status["mount_point"] = process.mount_point();
     status["switch_mode"] = switch_automatically ? "auto" : "manual";
+    status["arguments"] = arguments;
+    status["source"] = source;
     status["supervisor_pid"] = process.supervisor_pid();
     status["worker_pid"] = getpid();
     status["restart_count"] = process.state().restart_count;
     status["failed_reload_count"] = std::atomic_ref(process.state().failed_reload_count).load();
     if (!metrics_url.empty()) status["metrics_url"] = metrics_url;
   };
-  return {add_status, [&process] { process.RequestReload(); }};
+  return {add_status, std::bind_front(&WorkerProcess::RequestReload, &process)};
 }
 
 Status RunWorker(MountOptions options, const WorkerProcess& process) {
   // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
   // held. See journal/speculation.md.
-  mallopt(M_ARENA_MAX, 6);
   StartLogWriterThread();  // The log is usually on the cache disk.
+  LimitMemoryReservations(/*max_arena_count=*/6);
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
@@ -78,12 +83,15 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
   options.server.mount_point = process.mount_point();
   options.server.fail_pending_requests = process.is_crash_looping();
   options.server.on_unmount = &WorkerProcess::ReportUnmount;
-  options.server.hooks =
-      MakeControlHooks(process, options.server.switch_automatically,
-                       metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
+  options.server.hooks = MakeControlHooks(
+      process, options, metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
   MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(),
                      &process.state(), std::move(options.server));
   health.SetCheck([&] { return CheckMountHealth(*client, server.table(), server.switcher()); });
+  const ReattachmentServer reattachment_server(
+      GetReattachmentName(options.launch, process.mount_point(), STDERR_FILENO),
+      process.device_descriptor(),
+      [&] { return !client->IsRevisionVoided(server.table().GetLiveRevision()); });
   LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
           Quote(process.mount_point()));
   process.WaitForUnmount([&] {
@@ -106,11 +114,11 @@ Status RunMountDaemon(MountOptions options) {
                               : std::filesystem::absolute(log_path, error).string();
   if (options.launch.mount_point.empty()) return InvalidArgumentError("the mount point is empty");
   options.launch.cache_directory = options.client.cache_directory;
-  options.launch.source = options.client.fetch.replica_urls.empty()
-                              ? "zenith"
-                              : options.client.fetch.replica_urls.front();
-  return LaunchMount(options.launch,
-                     [&](const WorkerProcess& process) { return RunWorker(options, process); });
+  options.launch.kernel.source = options.client.fetch.replica_urls.empty()
+                                     ? "zenith"
+                                     : options.client.fetch.replica_urls.front();
+  return AddResourceLimits(LaunchMount(
+      options.launch, [&](const WorkerProcess& process) { return RunWorker(options, process); }));
 }
 
 }  // namespace zenith

@@ -12,8 +12,10 @@
 #include <filesystem>
 
 #include "base/confined_file_system.h"
+#include "base/hash.h"
 #include "base/logging.h"
 #include "base/process.h"
+#include "worker/daemon/reattachment.h"
 #include "worker/daemon/self_access.h"
 #include "worker/fuse/mount_point.h"
 
@@ -37,12 +39,25 @@ Status PreventSelfAccess(const LaunchOptions& options, const std::string& mount_
   return CheckOutsideMount(options.log_path, mount_point);
 }
 
+void ApplyKernelReadAhead(const LaunchOptions& options, dev_t device_number) {
+  const Status status = SetKernelReadAhead(device_number, options.kernel_read_ahead_bytes);
+  if (!status.ok()) LogDebug("the kernel's default read-ahead stays: {}", status);
+}
+
+Status ReattachMount(const LaunchOptions& options, const std::string& mount_point,
+                     const FileDescriptor& log_file) {
+  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device,
+                          RequestDevice(GetReattachmentName(options, mount_point, log_file.get())));
+  return ReattachFileSystem(device, mount_point, options.kernel);
+}
+
 Status ResumeMount(const LaunchOptions& options, const Handover& handover,
                    const WorkerMain& worker_main) {
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (handover.is_trial) return OkStatus();
+  ApplyKernelReadAhead(options, state_file.state().device_number);
   Supervisor::BlockSignals();
   return SuperviseMount(handover, state_file.state(), worker_main, nullptr);
 }
@@ -79,7 +94,7 @@ Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
   std::array<pollfd, 2> events = {
       {{pipe_descriptor, POLLIN, 0}, {signal_descriptor.get(), POLLIN, 0}}};
   if (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0 && events[0].revents == 0) {
-    kill(supervisor_pid, SIGTERM);
+    for (const pid_t target : {-supervisor_pid, supervisor_pid}) kill(target, SIGKILL);
     TEMP_FAILURE_RETRY(waitpid(supervisor_pid, nullptr, 0));
     return CancelledError("interrupted before the mount was usable; nothing is mounted");
   }
@@ -90,33 +105,37 @@ Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
   return message == kReadyMessage ? OkStatus() : UnavailableError("{}", message);
 }
 
+Status UnmountOnError(Status status, const Handover& handover, const SharedState& state) {
+  if (!status.ok()) UnmountFileSystem(handover.mount_point, state.device_number).IgnoreError();
+  return status;
+}
+
+// After a failed start the parent unmounts, because an automounter blocks the new session.
 Status SuperviseInBackground(const Handover& handover, SharedState& state,
                              const WorkerMain& worker_main, FileDescriptor log_file) {
   std::array<int, 2> pipe_ends{};
   const pid_t pid = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
-  if (pid < 0) {
-    Status status = ErrnoError(errno, "start the background process");
-    status.Update(UnmountFileSystem(handover.mount_point, state.device_number));
-    return status;
-  }
+  if (pid < 0)
+    return UnmountOnError(ErrnoError(errno, "start the background process"), handover, state);
   FileDescriptor reader(pipe_ends[0]);
   FileDescriptor writer(pipe_ends[1]);
   if (pid > 0) {
     writer.Reset();
     UnblockSignals({SIGHUP});
-    return WaitForBackgroundMount(reader.get(), pid);
+    return UnmountOnError(WaitForBackgroundMount(reader.get(), pid), handover, state);
   }
   reader.Reset();
   DetachFromTerminal(std::move(log_file));
   const auto send_message = [&writer](std::string_view message) {
-    if (writer.is_valid())
-      std::ignore = write(writer.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF));
-    writer.Reset();
+    const FileDescriptor descriptor = std::exchange(writer, {});
+    return write(descriptor.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF)) > 0;
   };
   Status status =
       SuperviseMount(handover, state, worker_main, [&] { send_message(kReadyMessage); });
-  send_message(GetMessage(status));
-  return status;
+  if (!writer.is_valid()) return status;
+  status.Update(CancelledError("terminated before the mount was usable"));
+  const bool is_parent_alive = send_message(GetMessage(status));
+  return is_parent_alive ? status : UnmountOnError(status, handover, state);
 }
 
 }  // namespace
@@ -136,27 +155,43 @@ Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) 
     // The caller may be waiting for the end of a pipe that it passed on.
     close_range(STDERR_FILENO + 1, ~0U, 0);
     ZENITH_ASSIGN_OR_RETURN(log_file, OpenLogFile(options.log_path));
+    const Status status = ReattachMount(options, handover.mount_point, log_file);
+    if (status.ok()) return OkStatus();
+    LogDebug("starting a new daemon: {}", status);
   }
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file, SharedStateFile::Create());
   Supervisor::BlockSignals();
-  ZENITH_ASSIGN_OR_RETURN(
-      const FileDescriptor device,
-      MountFileSystem(options.source, handover.mount_point, options.allow_other_users));
+  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device,
+                          MountFileSystem(handover.mount_point, options.kernel));
   handover.device_descriptor = device.get();
   handover.state_descriptor = state_file.descriptor();
   SharedState& state = state_file.state();
   ZENITH_ASSIGN_OR_RETURN(state.device_number, GetDeviceNumber(handover.mount_point));
-  if (const Status status =
-          SetKernelReadAhead(state.device_number, options.kernel_read_ahead_bytes);
-      !status.ok()) {
-    LogDebug("the kernel's default read-ahead stays: {}", status);
-  }
+  ApplyKernelReadAhead(options, state.device_number);
   if (!options.stay_in_foreground)
     return SuperviseInBackground(handover, state, worker_main, std::move(log_file));
-  return SuperviseMount(handover, state, worker_main, [&] {
+  bool is_ready = false;
+  Status status = SuperviseMount(handover, state, worker_main, [&] {
+    is_ready = true;
     fmt::print("mounted on {}\n", handover.mount_point);
     std::fflush(stdout);
   });
+  if (!is_ready) status.Update(UnmountFileSystem(handover.mount_point, state.device_number));
+  return status;
+}
+
+std::string GetReattachmentName(const LaunchOptions& options, const std::string& mount_point,
+                                int log_descriptor) {
+  if (options.stay_in_foreground) return "";
+  std::string identity = fmt::format("{} {} {}", geteuid(), Quote(mount_point), options.settings);
+  // A new log file means that the cache directory was removed.
+  const std::string log_path = fmt::format("/proc/self/fd/{}", log_descriptor);
+  for (const char* path : {"/proc/self/exe", "/proc/self/ns/mnt", log_path.c_str()}) {
+    struct stat attributes = {};
+    stat(path, &attributes);
+    identity += fmt::format(" {}:{}", attributes.st_dev, attributes.st_ino);
+  }
+  return "zenith-mount-" + ComputeHash(identity).ToHex();
 }
 
 void RotateLogFile(const std::string& log_path) {

@@ -4,15 +4,17 @@
 
 #include "base/text.h"
 #include "worker/daemon/supervisor.h"
+#include "worker/fuse/mount_point.h"
 
 namespace zenith {
 
 struct LaunchOptions {
-  std::string source;  // What `df` and `mount` show.
+  KernelMountOptions kernel;
+  // Stands for all options. A background mount reuses only a daemon with the same text.
+  std::string settings;
   std::string mount_point;
   std::string cache_directory;  // Like `log_path`, it is refused if it is under the mount point.
   bool stay_in_foreground = false;
-  bool allow_other_users = false;
   std::string log_path;  // Replaces standard error in the background.
   // A larger window gained nothing measurable, and makes each page fault fetch more
   // (journal/fuse-requests.md). Raise it for jobs that stream large files through mmap.
@@ -22,8 +24,14 @@ struct LaunchOptions {
 // Mounts and supervises a file system that `worker_main` serves; in a process that was executed
 // with a Handover, takes that mount over instead. In the foreground it returns after the unmount.
 // Otherwise it returns once the mount is usable, and a new session carries on. The process must
-// have one thread. `worker_main` runs with the working directory "/".
+// have one thread. `worker_main` runs with the working directory "/", and must not resolve the
+// mount point before it reports that the mount is usable: until then, an automounter blocks every
+// process group but the caller's.
 Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main);
+
+// Returns the name under which a daemon that logs to `log_descriptor` offers its reattachment.
+std::string GetReattachmentName(const LaunchOptions& options, const std::string& mount_point,
+                                int log_descriptor);
 
 // If standard error is the file `log_path` and is large, moves its content to `log_path`.old.
 void RotateLogFile(const std::string& log_path);

@@ -1,5 +1,6 @@
 #include "worker/daemon/supervisor.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -30,7 +31,12 @@ Supervisor::Supervisor(Handover handover, SharedState* state, WorkerMain worker_
     : handover_(std::move(handover)),
       state_(*state),
       worker_main_(std::move(worker_main)),
-      on_ready_(std::move(on_ready)) {}
+      on_ready_(std::move(on_ready)) {
+  std::array<int, 2> pipe_ends = {-1, -1};
+  std::ignore = pipe2(pipe_ends.data(), O_CLOEXEC | O_DIRECT | O_NONBLOCK);
+  argument_reader_.Reset(pipe_ends[0]);
+  argument_writer_.Reset(pipe_ends[1]);
+}
 
 void Supervisor::BlockSignals() {
   // An ignored SIGCHLD, which is inherited, would discard the wait statuses.
@@ -47,6 +53,7 @@ Status Supervisor::Run() {
   while (status.ok()) {
     const int signal_number = sigwaitinfo(&signals, nullptr);
     if (signal_number == SIGTERM || signal_number == SIGINT) break;
+    if (signal_number == SIGUSR1) handover_.previous_arguments.clear();
     if (on_ready_ && std::atomic_ref(state_.has_started).load())
       std::exchange(on_ready_, nullptr)();
     if (signal_number == SIGHUP && !on_ready_) {
@@ -57,7 +64,8 @@ Status Supervisor::Run() {
     if (wait_status == 0) return OkStatus();
     if (wait_status) status = ReplaceWorker(*wait_status);
   }
-  status.Update(Unmount());
+  if (!on_ready_) status.Update(Unmount());
+  KillWorker();
   return status;
 }
 
@@ -71,8 +79,9 @@ Status Supervisor::StartWorker() {
     worker_start_time_ = GetMonotonicTime();
     return OkStatus();
   }
-  const Status status = worker_main_(
-      WorkerProcess(handover_, &state_, supervisor_pid, early_crash_count_ >= kCrashLoopCount));
+  const Status status =
+      worker_main_(WorkerProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
+                                 early_crash_count_ >= kCrashLoopCount));
   state_.start_error.fill(0);
   GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
   std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
@@ -102,6 +111,12 @@ Status Supervisor::ReplaceWorker(int wait_status) {
         "{}", state_.start_error[0] != 0 ? state_.start_error.data() : "the worker failed");
     if (!state_.has_started || ++failed_start_count_ >= kMaxFailedStartCount) return error;
     LogError("the worker exited with status {}: {}", WEXITSTATUS(wait_status), error);
+    if (const std::string arguments = std::exchange(handover_.previous_arguments, "");
+        !arguments.empty()) {
+      LogWarning("going back to the previous options");
+      ++std::atomic_ref(state_.failed_reload_count);
+      LogError("{}", ExecuteWithHandover("/proc/self/exe", handover_, arguments));
+    }
     std::this_thread::sleep_for(kRestartDelay);
     return StartWorker();
   }
@@ -119,27 +134,32 @@ Status Supervisor::ReplaceWorker(int wait_status) {
 
 Status Supervisor::Reload() {
   LogInfo("reloading from {}", Quote(handover_.program_path));
+  std::string arguments(PIPE_BUF, '\0');
+  arguments.resize(std::max<ssize_t>(0, read(argument_reader_.get(), arguments.data(), PIPE_BUF)));
   const pid_t trial_pid = fork();
   if (trial_pid < 0) return ErrnoError(errno, "fork");
   if (trial_pid == 0) {
     handover_.is_trial = true;
-    LogError("{}", ExecuteWithHandover(handover_.program_path, handover_));
+    LogError("{}", ExecuteWithHandover(handover_.program_path, handover_, arguments));
     _exit(EXIT_FAILURE);
   }
   if (!WaitForSuccessfulExit(trial_pid)) {
     return FailedPreconditionError("{} cannot take over the mount", Quote(handover_.program_path));
   }
-  return ExecuteWithHandover(handover_.program_path, handover_);
+  Handover handover = handover_;
+  if (!arguments.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(handover.previous_arguments, ReadOwnArguments());
+  }
+  return ExecuteWithHandover(handover.program_path, handover, arguments);
 }
 
 Status Supervisor::Unmount() {
   Status status = UnmountFileSystem(handover_.mount_point, state_.device_number);
   const sigset_t signals = MakeSignalSet({SIGCHLD});
-  // The worker exits by itself unless the detached mount is still in use, or it is still starting.
-  while (state_.has_started && handover_.worker_pid != 0 && !ReapWorker()) {
+  // The worker exits by itself unless the detached mount is still in use.
+  while (handover_.worker_pid != 0 && !ReapWorker()) {
     if (sigtimedwait(&signals, nullptr, &kWorkerExitTimeout) < 0) break;
   }
-  KillWorker();
   return status;
 }
 

@@ -27,6 +27,7 @@ class Supervisor {
   static void BlockSignals();
 
   // Returns once the file system is unmounted. Unmounts it, and fails, if no worker can start.
+  // If it returns before `on_ready` was called, unmounting is left to the caller.
   Status Run();
 
  private:
@@ -42,6 +43,9 @@ class Supervisor {
   SharedState& state_;
   const WorkerMain worker_main_;
   std::function<void()> on_ready_;
+  // A pipe on which a worker sends the arguments for the next reload, as one packet.
+  FileDescriptor argument_reader_;
+  FileDescriptor argument_writer_;
   MonotonicTime worker_start_time_;
   int failed_start_count_ = 0;  // Consecutive workers that exited with an error.
   int early_crash_count_ = 0;   // Consecutive workers that crashed soon after their start.

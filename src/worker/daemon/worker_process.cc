@@ -18,12 +18,14 @@ constexpr int kUnmountSignal = SIGUSR2;
 }  // namespace
 
 WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid,
-                             bool is_crash_looping)
+                             int argument_descriptor, bool is_crash_looping)
     : handover_(std::move(handover)),
       state_(*state),
       supervisor_pid_(supervisor_pid),
+      argument_descriptor_(argument_descriptor),
       is_crash_looping_(is_crash_looping) {
   handover_.worker_pid = 0;
+  handover_.previous_arguments.clear();
   prctl(PR_SET_NAME, "zenith");
   // Memory reclaim in a worker's thread must not evict inodes: from Linux 6.9 until a later fix, it
   // can wait for a page that this worker has yet to read. Fails without CAP_SYS_RESOURCE.
@@ -48,8 +50,12 @@ void WorkerProcess::WaitForUnmount(const std::function<void()>& run_maintenance)
 
 void WorkerProcess::ReportUnmount() { kill(getpid(), kUnmountSignal); }
 
-void WorkerProcess::RequestReload() const {
-  if (getppid() == supervisor_pid_) kill(supervisor_pid_, SIGHUP);
+void WorkerProcess::RequestReload(const std::vector<std::string>& arguments) const {
+  if (getppid() != supervisor_pid_) return;
+  std::string packet;
+  for (const std::string& argument : arguments) packet.append(argument).push_back('\0');
+  if (!packet.empty()) std::ignore = write(argument_descriptor_, packet.data(), packet.size());
+  kill(supervisor_pid_, SIGHUP);
 }
 
 }  // namespace zenith

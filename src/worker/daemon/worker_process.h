@@ -15,8 +15,10 @@ namespace zenith {
 class WorkerProcess {
  public:
   // Call in the new process, before it starts any thread. `is_crash_looping` means that the last
-  // workers crashed as soon as they started.
-  WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid, bool is_crash_looping);
+  // workers crashed as soon as they started. `argument_descriptor` takes new arguments to the
+  // supervisor.
+  WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid,
+                int argument_descriptor, bool is_crash_looping);
 
   int device_descriptor() const { return handover_.device_descriptor; }
   const std::string& mount_point() const { return handover_.mount_point; }
@@ -30,13 +32,15 @@ class WorkerProcess {
 
   // Thread-safe.
   static void ReportUnmount();
-  // Asks the supervisor to execute the installed program and replace this worker. Thread-safe.
-  void RequestReload() const;
+  // Asks the supervisor to execute the installed program and replace this worker. Empty `arguments`
+  // keep the command line. Thread-safe.
+  void RequestReload(const std::vector<std::string>& arguments) const;
 
  private:
   Handover handover_;
   SharedState& state_;
   pid_t supervisor_pid_;
+  int argument_descriptor_;
   bool is_crash_looping_;
 };
 

@@ -5,7 +5,7 @@
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <linux/magic.h>
-#include <sys/mount.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -26,6 +26,20 @@
 
 namespace zenith {
 namespace {
+
+constexpr unsigned long kFixedFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
+constexpr int kConnectionEndTimeoutMs = 1000;
+
+std::string EscapeOptionValue(const std::string& value) {
+  return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {",", "\\,"}});
+}
+
+Status SetMountFlags(const std::string& mount_point, unsigned long flags) {
+  if (mount(nullptr, mount_point.c_str(), nullptr, MS_REMOUNT | MS_BIND | kFixedFlags | flags,
+            nullptr) != 0)
+    return ErrnoError(errno, "change the flags of the mount " + Quote(mount_point));
+  return OkStatus();
+}
 
 Status RunFusermountUnmount(const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(const pid_t pid,
@@ -74,14 +88,16 @@ StatusOr<std::string> PrepareMountPoint(const std::string& path) {
   return mount_point;
 }
 
-StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::string& mount_point,
-                                         bool allow_other_users) {
-  std::string options =
-      fmt::format("-oro,nosuid,nodev,default_permissions,subtype=zenith,fsname={}",
-                  absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));
-  if (allow_other_users || geteuid() == 0) options += ",allow_other";
+StatusOr<FileDescriptor> MountFileSystem(const std::string& mount_point,
+                                         const KernelMountOptions& options) {
+  std::string text = fmt::format("-oro,nosuid,nodev,default_permissions,subtype=zenith,fsname={}",
+                                 EscapeOptionValue(options.source));
+  if (options.allow_other_users || geteuid() == 0) text += ",allow_other";
+  if ((options.flags & MS_NOEXEC) != 0) text += ",noexec";
+  if (!options.selinux_context.empty())
+    text += fmt::format(",context=\"{}\"", EscapeOptionValue(options.selinux_context));
   std::string program_name = "zenith";
-  std::array<char*, 2> argument_values = {program_name.data(), options.data()};
+  std::array<char*, 2> argument_values = {program_name.data(), text.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
   const fuse_lowlevel_ops no_operations = {};
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session(
@@ -102,7 +118,40 @@ StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::s
   }
   FileDescriptor device(fcntl(fuse_session_fd(session.get()), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
   if (!device.is_valid()) return ErrnoError(errno, "duplicate the /dev/fuse descriptor");
-  return device;
+  if ((options.flags & ~MS_NOEXEC) == 0) return device;  // libfuse knows no other flag.
+  const Status status = SetMountFlags(mount_point, options.flags);
+  if (status.ok()) return device;
+  ZENITH_ASSIGN_OR_RETURN(const dev_t device_number, GetDeviceNumber(mount_point));
+  UnmountFileSystem(mount_point, device_number).IgnoreError();
+  return status;
+}
+
+Status ReattachFileSystem(const FileDescriptor& device, const std::string& mount_point,
+                          const KernelMountOptions& options) {
+  // Whoever unmounts and mounts by hand expects a new daemon, so an unused one gets time to end.
+  struct statfs statistics = {};
+  const bool is_automount =
+      statfs(mount_point.c_str(), &statistics) == 0 && statistics.f_type == AUTOFS_SUPER_MAGIC;
+  pollfd end_event = {device.get(), 0, 0};
+  if (poll(&end_event, 1, is_automount ? 0 : kConnectionEndTimeoutMs) != 0)
+    return UnavailableError("its file system has ended");
+  const std::string text = fmt::format("fd={},rootmode=40000,user_id={},group_id={}", device.get(),
+                                       geteuid(), getegid());
+  if (mount(options.source.c_str(), mount_point.c_str(), "fuse.zenith", kFixedFlags | options.flags,
+            text.c_str()) != 0)
+    return ErrnoError(errno, "mount " + Quote(mount_point));
+  return OkStatus();
+}
+
+Status ChangeMountFlags(const std::string& mount_point, unsigned long flags, bool is_set) {
+  constexpr int kStatfsNoSymfollow = 0x2000;  // ST_NOSYMFOLLOW, which glibc does not define.
+  struct statfs statistics = {};
+  if (statfs(mount_point.c_str(), &statistics) != 0) return ErrnoError(errno, Quote(mount_point));
+  const unsigned long old_flags =
+      (statistics.f_flags & MS_NOEXEC) |
+      ((statistics.f_flags & kStatfsNoSymfollow) != 0 ? MS_NOSYMFOLLOW : 0);
+  const unsigned long new_flags = is_set ? old_flags | flags : old_flags & ~flags;
+  return new_flags == old_flags ? OkStatus() : SetMountFlags(mount_point, new_flags);
 }
 
 StatusOr<dev_t> GetDeviceNumber(const std::string& path) {
@@ -127,6 +176,11 @@ StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device
                                  OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_NO_AUTOMOUNT));
   if (!clone.is_valid()) return ErrnoError(errno, "cannot clone the mount " + Quote(mount_point));
   return clone;
+}
+
+bool CanCloneMounts() {
+  // The kernel checks the privilege before the descriptor.
+  return open_tree(-1, "", OPEN_TREE_CLONE | AT_EMPTY_PATH) < 0 && errno == EBADF;
 }
 
 Status DropUnusedInodes(const std::string& mount_point, dev_t device_number) {

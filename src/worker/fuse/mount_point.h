@@ -1,8 +1,10 @@
 // Mounts, configures and unmounts the kernel's side of a Zenith mount.
 #pragma once
 
+#include <sys/mount.h>
 #include <sys/types.h>
 
+#include <array>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -10,14 +12,38 @@
 
 namespace zenith {
 
+struct MountFlag {
+  const char* name;
+  unsigned long value;
+};
+// The flags that a user may choose.
+inline constexpr std::array<MountFlag, 2> kMountFlags = {
+    {{"noexec", MS_NOEXEC}, {"nosymfollow", MS_NOSYMFOLLOW}}};
+
+struct KernelMountOptions {
+  std::string source = "zenith";   // What `df` and `mount` show.
+  bool allow_other_users = false;  // Root's mounts always do.
+  unsigned long flags = 0;         // Of kMountFlags.
+  std::string selinux_context;
+};
+
 // Returns the canonical path of `path`, which must be a directory with no working Zenith mount on
 // it. A Zenith mount whose processes are all gone is unmounted.
 StatusOr<std::string> PrepareMountPoint(const std::string& path);
 
 // Mounts read-only, nosuid and nodev, and returns the /dev/fuse descriptor. Uses fusermount3 if the
-// caller may not mount. `source` is what `df` shows. Root's mounts always admit other users.
-StatusOr<FileDescriptor> MountFileSystem(const std::string& source, const std::string& mount_point,
-                                         bool allow_other_users);
+// caller may not mount.
+StatusOr<FileDescriptor> MountFileSystem(const std::string& mount_point,
+                                         const KernelMountOptions& options);
+
+// Mounts the file system that `device` already serves, unless it is about to end. Needs
+// CAP_SYS_ADMIN and Linux 5.15.
+Status ReattachFileSystem(const FileDescriptor& device, const std::string& mount_point,
+                          const KernelMountOptions& options);
+
+// Sets or clears `flags`, which are of kMountFlags. A change needs CAP_SYS_ADMIN. The mount must be
+// answering requests.
+Status ChangeMountFlags(const std::string& mount_point, unsigned long flags, bool is_set);
 
 // Returns the st_dev of `path` without a request to its file system.
 StatusOr<dev_t> GetDeviceNumber(const std::string& path);
@@ -35,5 +61,7 @@ Status UnmountFileSystem(const std::string& mount_point, dev_t device_number);
 // Returns the root of a detached copy of the mount. It keeps the file system alive while it is
 // open, but not `mount_point` busy. Sends no request. Needs CAP_SYS_ADMIN.
 StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device_number);
+// Returns whether this process has the privilege for CloneMount. Resolves no path.
+bool CanCloneMounts();
 
 }  // namespace zenith

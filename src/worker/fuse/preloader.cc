@@ -57,7 +57,8 @@ Status Preloader::Start(std::string mount_point, dev_t device_number,
   mount_point_ = std::move(mount_point);
   device_number_ = device_number;
   on_send_ = std::move(on_send);
-  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor mount, CloneMount(mount_point_, device_number_));
+  // The first clone is made later: an automounter blocks `mount_point` until the mount is usable.
+  if (!CanCloneMounts()) return PermissionDeniedError("cloning the mount needs CAP_SYS_ADMIN");
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return ErrnoError(errno, "create a socket pair");
@@ -71,9 +72,6 @@ Status Preloader::Start(std::string mount_point, dev_t device_number,
     return 0;
   };
   ZENITH_ASSIGN_OR_RETURN(process_id_, StartChildProcess(receiver.get(), run));
-  // The last close of a mount waits for an RCU grace period, which must not delay mounting.
-  SendPreloadMessage(socket_.get(), {}, {}, mount);
-  last_send_time_ = GetMonotonicTime();
   return OkStatus();
 }
 

@@ -67,15 +67,19 @@ StatusOr<nlohmann::json> SendControlRequest(const std::string& path,
   return UnavailableError("{}: the mount's worker process keeps restarting", Quote(path));
 }
 
-StatusOr<nlohmann::json> ReloadMount(const std::string& path) {
-  ZENITH_ASSIGN_OR_RETURN(nlohmann::json before, SendControlRequest(path, {{"command", "reload"}}));
+StatusOr<nlohmann::json> ReloadMount(const std::string& path,
+                                     const std::vector<std::string>& arguments) {
+  ZENITH_ASSIGN_OR_RETURN(
+      nlohmann::json before,
+      SendControlRequest(path, {{"command", "reload"}, {"arguments", arguments}}));
   for (const MonotonicTime deadline = GetMonotonicTime() + kReloadTimeout;
        GetMonotonicTime() < deadline;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
     ZENITH_ASSIGN_OR_RETURN(nlohmann::json after, FetchMountStatus(path));
     if (after["failed_reload_count"] != before["failed_reload_count"]) {
       return FailedPreconditionError(
-          "the installed program cannot take over {}, so the running one stays; the mount's log "
+          "the installed program cannot take over {} with these options, so the running one stays; "
+          "the mount's log "
           "has the cause",
           Quote(path));
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/json.h"
 #include "base/status.h"
@@ -16,7 +17,8 @@ inline StatusOr<nlohmann::json> FetchMountStatus(const std::string& path) {
 }
 
 // Makes the mount at `path` execute the installed program and read its options again, and returns
-// the status of the new worker.
-StatusOr<nlohmann::json> ReloadMount(const std::string& path);
+// the status of the new worker. Unless they are empty, `arguments` replace its command line.
+StatusOr<nlohmann::json> ReloadMount(const std::string& path,
+                                     const std::vector<std::string>& arguments = {});
 
 }  // namespace zenith

@@ -1,0 +1,73 @@
+#include "worker/daemon/reattachment.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cerrno>
+
+#include "base/descriptor_passing.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kReplyTimeoutMs = 2000;
+constexpr int kMaxPendingConnections = 16;
+constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
+
+// `operation` is bind or connect. Returns an invalid descriptor on failure.
+FileDescriptor OpenSocket(const std::string& name, int flags, decltype(connect)* operation) {
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0));
+  sockaddr_un address = {.sun_family = AF_UNIX};
+  const size_t size = offsetof(sockaddr_un, sun_path) + 1 +
+                      name.copy(address.sun_path + 1, sizeof(address.sun_path) - 1);
+  if (operation(descriptor.get(), reinterpret_cast<sockaddr*>(&address), size) != 0) return {};
+  return descriptor;
+}
+
+bool IsSameUser(const FileDescriptor& connection) {
+  ucred peer = {};
+  socklen_t size = sizeof(peer);
+  return getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.uid == geteuid();
+}
+
+}  // namespace
+
+ReattachmentServer::ReattachmentServer(const std::string& name, int device_descriptor,
+                                       std::function<bool()> is_reusable) {
+  if (!name.empty()) socket_ = OpenSocket(name, 0, bind);
+  if (!socket_.is_valid() || listen(socket_.get(), kMaxPendingConnections) != 0) return;
+  thread_ = std::jthread([this, device_descriptor,
+                          is_reusable = std::move(is_reusable)](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const FileDescriptor connection(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      if (!connection.is_valid() && errno != EINVAL)
+        std::this_thread::sleep_for(kAcceptRetryInterval);
+      char byte = 0;
+      iovec part = {&byte, sizeof(byte)};
+      if (IsSameUser(connection) && is_reusable())
+        SendWithDescriptor(connection.get(), {&part, 1}, device_descriptor);
+    }
+  });
+}
+
+ReattachmentServer::~ReattachmentServer() {
+  thread_.request_stop();
+  shutdown(socket_.get(), SHUT_RDWR);  // Makes accept4 fail with EINVAL.
+}
+
+StatusOr<FileDescriptor> RequestDevice(const std::string& name) {
+  const FileDescriptor connection = OpenSocket(name, SOCK_NONBLOCK, connect);
+  if (!IsSameUser(connection)) return NotFoundError("no daemon has the same options");
+  pollfd event = {connection.get(), POLLIN, 0};
+  TEMP_FAILURE_RETRY(poll(&event, 1, kReplyTimeoutMs));
+  char byte = 0;
+  iovec part = {&byte, sizeof(byte)};
+  FileDescriptor device;
+  ReceiveWithDescriptor(connection.get(), {&part, 1}, device);
+  if (!device.is_valid()) return UnavailableError("the daemon declined or did not answer");
+  return device;
+}
+
+}  // namespace zenith

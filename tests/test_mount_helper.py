@@ -1,0 +1,89 @@
+"""The helper behind mount(8): generic options, remounts, and mounting again under a container."""
+
+import os
+import re
+import signal
+
+import pytest
+
+from harness import wait_until
+from harness.system_mount import SystemMount, start_reader
+
+CONTAINER = ["unshare", "--mount", "--propagation", "private"]
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+
+
+@pytest.fixture
+def mount(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "/app")
+    created = SystemMount(cluster, tmp_path)
+    yield created
+    created.unmount("--force", "--lazy")
+
+
+def allows_execution(mount):
+    return not os.statvfs(mount.path).f_flag & os.ST_NOEXEC
+
+
+def test_generic_options_are_accepted_and_noexec_has_effect(mount):
+    mount.run_helper('nodiratime,sync,lazytime,users,x-a="b,c",timeout=1s,timeout=9s,noexec')
+    assert (mount.path / "app/file").read_text() == "content"
+    assert not allows_execution(mount)
+    mount.run_helper("remount")
+    assert allows_execution(mount)
+    mount.run_helper("remount,noexec")
+    assert not allows_execution(mount)
+
+
+def test_unknown_option_is_ignored_only_by_a_sloppy_mount(mount):
+    assert "intr" in mount.run_helper("intr", expected_exit_code=32)
+    assert "intr" in mount.run_helper("intr,cache_size=1G", "-s")
+    assert mount.get_status()["cache"]["capacity_bytes"] == 1 << 30
+
+
+@pytest.mark.sanitizers
+def test_remount_changes_options_for_good(mount):
+    mount.run_helper("cache-size=1G")
+    with open(mount.path / "app/file") as file:
+        mount.run_helper("cache-size=1G,remount,cache-size=512M")
+        mount.options = "user_id=0,group_id=0,default_permissions,allow_other"  # Not in fstab.
+        mount.run_helper("remount,switch=manual")
+        assert file.read() == "content"
+    before = mount.get_status()
+    os.kill(before["supervisor_pid"], signal.SIGKILL)
+    wait_until(lambda: mount.get_status()["restart_count"] > before["restart_count"])
+    for status in (before, mount.get_status()):
+        assert (status["cache"]["capacity_bytes"], status["switch_mode"]) == (512 << 20, "manual")
+
+
+@pytest.mark.parametrize(
+    "option, cause",
+    [
+        ("cache=/nonexistent", "--cache of a running mount cannot change"),
+        ("cache-size=large", "large"),
+        ("unknown", "no option"),
+        ("proxy=ftp://127.0.0.1", "cannot take over"),
+    ],
+)
+def test_failed_remount_changes_nothing(mount, option, cause):
+    mount.run_helper()
+    assert cause in mount.run_helper(f"remount,switch=manual,{option}", expected_exit_code=32)
+    assert mount.get_status()["switch_mode"] == "auto"
+    assert (mount.path / "app/file").read_text() == "content"
+
+
+@pytest.mark.sanitizers
+@pytest.mark.skipif(KERNEL_VERSION < (5, 15), reason="FUSE cannot mount a connection again")
+@pytest.mark.parametrize("options, is_reused", [("", True), ("cache-size=1G", False)])
+def test_daemon_of_a_container_is_reused_with_equal_options(cluster, mount, options, is_reused):
+    mount.run_helper()
+    first_pid = mount.get_status()["supervisor_pid"]
+    with start_reader(CONTAINER, mount.path / "app/file") as read_file:
+        assert mount.unmount() == 0
+        mount.run_helper(options)
+        assert (mount.get_status()["supervisor_pid"] == first_pid) == is_reused
+        assert mount.count_caches() == (1 if is_reused else 2)
+        assert read_file() == "content"
+    cluster.publish({"file": "new"}, "/app")
+    wait_until(lambda: (mount.path / "app/file").read_text() == "new")
