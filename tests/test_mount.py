@@ -219,7 +219,8 @@ def test_status_of_mount_and_servers(running_cluster, tmp_path):
     running_cluster.publish({"file": "content"}, "/tree")
     mount = running_cluster.start_mount("--metrics-listen", "127.0.0.1:0")
     assert (mount.path / "tree/file").read_text() == "content"
-    assert run_zenith("status", mount.path).stdout.splitlines()[0].split() == ["revision:", "1"]
+    text = run_zenith("status", mount.path).stdout
+    assert f"{mount.path} serves revision 1" in text.splitlines()[0]
     metrics = run_zenith("status", mount.path, "--metrics").stdout
     assert sum_metric(metrics, "zenith_mount_read_bytes_total") == len("content")
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

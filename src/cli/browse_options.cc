@@ -1,6 +1,48 @@
 #include "cli/browse_options.h"
 
+#include <filesystem>
+
+#include "cli/client_options.h"
+#include "worker/job/mounted_path.h"
+
 namespace zenith {
+
+bool IsLocalTarget(const std::string& target, bool has_trusted_key) {
+  // With a key, "replica" is a host even if a directory has that name.
+  std::error_code error;
+  return target.starts_with('/') || target.starts_with('.') ||
+         (!has_trusted_key && std::filesystem::exists(target, error));
+}
+
+void AddBrowseSourceOptions(Command& command, BrowseOptions& options) {
+  Option& trust = AddSourceOptions(command, options.fetch, options.trusted_root);
+  trust.required = false;
+  trust.description += "; not needed with a mount point in place of the URL";
+  command.SetValidator([&options] {
+    if (options.trusted_root != PublicKey() ||
+        IsLocalTarget(options.fetch.replica_urls.front(), false))
+      return OkStatus();
+    return InvalidArgumentError("--trust is required with a URL");
+  });
+}
+
+StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& options) {
+  const std::string& target = options.fetch.replica_urls.front();
+  const bool has_trusted_key = options.trusted_root != PublicKey();
+  if (!IsLocalTarget(target, has_trusted_key))
+    return RepositoryBrowser::Open(options.fetch, options.trusted_root);
+  ZENITH_ASSIGN_OR_RETURN(MountedPath mounted, LocateInMount(target));
+  if (!mounted.path.empty()) {
+    return InvalidArgumentError("{} is not a mount point; give {}, and the path separately",
+                                Quote(target), Quote(mounted.mount_point));
+  }
+  FetcherOptions& fetch = mounted.options.fetch;
+  fetch.timeout = options.fetch.timeout;
+  fetch.allow_direct |= options.fetch.allow_direct;
+  if (!options.fetch.proxy_urls.empty()) fetch.proxy_urls = options.fetch.proxy_urls;
+  return RepositoryBrowser::Open(
+      fetch, has_trusted_key ? options.trusted_root : mounted.options.trusted_root);
+}
 
 void AddRevisionOptions(Command& command, BrowseOptions& options) {
   const auto store = [&options](const std::string& name) {

@@ -15,6 +15,16 @@ struct BrowseOptions {
   std::optional<std::string> revision;  // A number or a tag.
 };
 
+// Adds the replicas' URLs and --trust, for both of which a mount point can stand.
+void AddBrowseSourceOptions(Command& command, BrowseOptions& options);
+
+// Returns whether `target`, which is given in place of a URL, names a local directory.
+bool IsLocalTarget(const std::string& target, bool has_trusted_key);
+
+// If the URL in `options` is a mount point, takes the sources from that mount, and also the key
+// unless `options` has one.
+StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& options);
+
 // Adds --revision and --tag.
 void AddRevisionOptions(Command& command, BrowseOptions& options);
 

@@ -1,5 +1,4 @@
 #include "cli/browse_options.h"
-#include "cli/client_options.h"
 #include "cli/record_output.h"
 
 namespace zenith {
@@ -11,8 +10,7 @@ struct CatOptions {
 };
 
 Status RunCat(const CatOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
-                                                                      options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(options.browse));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, LoadSelectedRoot(*browser, options.browse));
   ZENITH_RETURN_IF_ERROR(browser->ReadFiles(root, options.paths, WriteOutput));
   return FlushOutput();
@@ -21,10 +19,11 @@ Status RunCat(const CatOptions& options) {
 const CommandRegistration kRegistration(
     "cat", "Print published files, verified, without a mount", [](Command& command) {
       auto options = std::make_shared<CatOptions>();
-      AddSourceOptions(command, options->browse.fetch, options->browse.trusted_root);
+      AddBrowseSourceOptions(command, options->browse);
       command.AddOption("PATH", options->paths, "Files in the repository").SetRequired();
       AddRevisionOptions(command, options->browse);
       command.AddExample("zenith cat http://replica:8000 sw/latest/VERSION --trust root.pub");
+      command.AddExample("zenith cat /sw VERSION --revision 41");
       command.SetAction([options] { return RunCat(*options); });
     });
 

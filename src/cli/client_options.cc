@@ -7,7 +7,7 @@
 
 namespace zenith {
 
-void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root) {
+Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root) {
   command
       .AddCustomOption("URL", "URL[,URL...]", "Base URLs of the repository's replicas",
                        [&options](const std::string& urls) {
@@ -15,7 +15,7 @@ void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trus
                          return OkStatus();
                        })
       .SetRequired();
-  AddTrustOption(command, trusted_root).SetRequired();
+  Option& trust = AddTrustOption(command, trusted_root).SetRequired();
   command.AddOption("--proxy", options.proxy_urls, "A site proxy; repeat to shard over several")
       .SetValueName("URL");
   command.AddFlag("--allow-direct", options.allow_direct,
@@ -28,6 +28,7 @@ void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trus
                             options.pinned_timeout = options.timeout;
                             return OkStatus();
                           });
+  return trust;
 }
 
 void AddClientOptions(Command& command, ClientOptions& options) {

@@ -7,8 +7,8 @@
 namespace zenith {
 
 // Adds the positional URL[,URL...], so call it where that argument belongs, and --trust, --proxy,
-// --allow-direct and --timeout.
-void AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root);
+// --allow-direct and --timeout. Returns --trust.
+Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root);
 
 // Adds the source options, and --cache (made absolute), --cache-size and --no-prefetch.
 void AddClientOptions(Command& command, ClientOptions& options);

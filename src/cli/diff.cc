@@ -1,6 +1,5 @@
 #include "catalog/tree_diff.h"
 #include "cli/browse_options.h"
-#include "cli/client_options.h"
 #include "cli/record_output.h"
 
 namespace zenith {
@@ -71,8 +70,7 @@ Status PrintChange(const TreePath& path, const Entry* old_entry, const Entry* ne
 
 Status RunDiff(const DiffOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath prefix, ParseTreePath(options.path));
-  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
-                                                                      options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(options.browse));
   ZENITH_ASSIGN_OR_RETURN(const auto revisions, SelectRevisions(*browser, options.revisions));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_top, LoadSubtree(*browser, revisions.first, prefix));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_top, LoadSubtree(*browser, revisions.second, prefix));
@@ -98,7 +96,7 @@ Status RunDiff(const DiffOptions& options) {
 const CommandRegistration kRegistration(
     "diff", "List the paths that differ between two revisions", [](Command& command) {
       auto options = std::make_shared<DiffOptions>();
-      AddSourceOptions(command, options->browse.fetch, options->browse.trusted_root);
+      AddBrowseSourceOptions(command, options->browse);
       command.AddOption("REVISION", options->revisions,
                         "OLD and NEW, as numbers or tags; by default the last two revisions");
       command.AddOption("--path", options->path, "Compare only this subtree").SetValueName("PATH");
@@ -106,6 +104,7 @@ const CommandRegistration kRegistration(
                       "Print an added or removed directory without its entries");
       command.AddFlag("--json", options->json, "Print a JSON array of changes");
       command.AddExample("zenith diff http://replica:8000 41 42 --trust root.pub");
+      command.AddExample("zenith diff /sw");
       command.SetAction([options] { return RunDiff(*options); });
     });
 

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "cli/browse_options.h"
-#include "cli/client_options.h"
 #include "cli/record_output.h"
 
 namespace zenith {
@@ -39,8 +38,7 @@ Status PrintRevision(const RevisionRecord& record, const std::vector<std::string
 }
 
 Status RunLog(const LogOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
-                                                                      options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(options.browse));
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
   ZENITH_ASSIGN_OR_RETURN(const auto records,
                           index.ListRevisions(options.max_count.value_or(UINT64_MAX)));
@@ -58,10 +56,11 @@ Status RunLog(const LogOptions& options) {
 const CommandRegistration kRegistration(
     "log", "List the retained revisions, newest first", [](Command& command) {
       auto options = std::make_shared<LogOptions>();
-      AddSourceOptions(command, options->browse.fetch, options->browse.trusted_root);
+      AddBrowseSourceOptions(command, options->browse);
       command.AddOption("-n,--max-count", options->max_count, "Print only this many revisions");
       command.AddFlag("--json", options->json, "Print a JSON array of revisions");
       command.AddExample("zenith log http://replica:8000 -n 10 --trust root.pub");
+      command.AddExample("zenith log /sw -n 10");
       command.SetAction([options] { return RunLog(*options); });
     });
 

@@ -2,7 +2,6 @@
 
 #include "catalog/tree_diff.h"
 #include "cli/browse_options.h"
-#include "cli/client_options.h"
 #include "cli/record_output.h"
 
 namespace zenith {
@@ -44,8 +43,7 @@ Status PrintEntry(const ListOptions& options, const std::string& name, const Ent
 }
 
 Status RunList(const ListOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(options.browse.fetch,
-                                                                      options.browse.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(options.browse));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, LoadSelectedRoot(*browser, options.browse));
   ZENITH_ASSIGN_OR_RETURN(EntryPtr top,
                           browser->ResolvePath(root, options.path, /*follow_last=*/false));
@@ -72,13 +70,14 @@ Status RunList(const ListOptions& options) {
 const CommandRegistration kRegistration(
     "ls", "List a published directory, verified, without a mount", [](Command& command) {
       auto options = std::make_shared<ListOptions>();
-      AddSourceOptions(command, options->browse.fetch, options->browse.trusted_root);
+      AddBrowseSourceOptions(command, options->browse);
       command.AddOption("PATH", options->path, "A path in the repository");
       AddRevisionOptions(command, options->browse);
       command.AddFlag("-l,--long", options->is_long, "Print mode, owner, size and mtime too");
       command.AddFlag("-R,--recursive", options->is_recursive, "List the whole subtree");
       command.AddFlag("--json", options->json, "Print a JSON array of entries");
       command.AddExample("zenith ls http://replica:8000 sw/v2 -l --trust root.pub");
+      command.AddExample("zenith ls /sw gcc --tag stable");
       command.SetAction([options] { return RunList(*options); });
     });
 

@@ -1,8 +1,8 @@
 #include <memory>
 
+#include "cli/browse_options.h"
 #include "cli/commit_output.h"
 #include "cli/record_output.h"
-#include "publish/repository_browser.h"
 
 namespace zenith {
 namespace {
@@ -17,10 +17,12 @@ struct TagOptions {
 };
 
 Status ListTags(const TagOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const PublicKey trusted_root, PublicKey::Load(options.trust_path));
-  FetcherOptions fetch_options;
-  fetch_options.replica_urls = {options.commit.client.url};
-  ZENITH_ASSIGN_OR_RETURN(const auto browser, RepositoryBrowser::Open(fetch_options, trusted_root));
+  BrowseOptions browse;
+  if (!options.trust_path.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(browse.trusted_root, PublicKey::Load(options.trust_path));
+  }
+  browse.fetch.replica_urls = {options.commit.client.url};
+  ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(browse));
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
   RecordPrinter printer(options.commit.json);
@@ -34,9 +36,11 @@ Status ListTags(const TagOptions& options) {
 }
 
 Status ValidateOptions(const TagOptions& options) {
-  if (options.name.empty() ? options.trust_path.empty() || options.remove
-                           : options.commit.key_path.empty()) {
-    return InvalidArgumentError("give NAME and --key to change a tag, or --trust to list the tags");
+  const bool can_list =
+      !options.trust_path.empty() || IsLocalTarget(options.commit.client.url, false);
+  if (options.name.empty() ? !can_list || options.remove : options.commit.key_path.empty()) {
+    return InvalidArgumentError(
+        "give NAME and --key to change a tag, or --trust or a mount point to list the tags");
   }
   if (options.remove && !options.revision.empty()) {
     return InvalidArgumentError("--delete takes one NAME and no REVISION");
@@ -75,6 +79,7 @@ const CommandRegistration kRegistration(
           .SetValueName("FILE");
       command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
       command.AddExample("zenith tag http://replica:8000 --trust root.pub");
+      command.AddExample("zenith tag /sw");
       command.SetValidator([options] { return ValidateOptions(*options); });
       command.SetActionWithExitCode([options] { return RunTag(*options); });
     });
