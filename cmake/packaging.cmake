@@ -1,4 +1,4 @@
-# `cmake --install`, and the Debian and RPM packages that scripts/package builds.
+# What `cmake --install` and the packages install.
 
 install(TARGETS zenith DESTINATION bin)
 install(PROGRAMS packaging/mount.zenith DESTINATION sbin)
@@ -25,28 +25,10 @@ install(CODE [[
   endforeach()
 ]])
 
-set(CPACK_PACKAGE_CONTACT "Zenith maintainers")
-set(CPACK_PACKAGE_VENDOR "Zenith maintainers")
-set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Read-only network filesystem for large software trees")
-set(CPACK_PACKAGE_DESCRIPTION "The publisher, origin, replica, site proxy and FUSE client of Zenith.")
-set(CPACK_STRIP_FILES ON)
+# mount(8) looks for this name when it takes the type from the mount table, as in a remount.
+install(PROGRAMS packaging/mount.zenith DESTINATION sbin RENAME mount.fuse.zenith)
+install(PROGRAMS packaging/configure-updatedb DESTINATION libexec/zenith)
 
-set(hooks ${PROJECT_SOURCE_DIR}/packaging/hooks)
-set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "fuse3, passwd")
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ca-certificates)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${hooks}/postinst ${hooks}/prerm)
-
-set(CPACK_RPM_FILE_NAME RPM-DEFAULT)
-set(CPACK_RPM_PACKAGE_LICENSE Apache-2.0)
-set(CPACK_RPM_PACKAGE_DESCRIPTION ${CPACK_PACKAGE_DESCRIPTION})
-set(CPACK_RPM_PACKAGE_REQUIRES "fuse3, shadow-utils, util-linux")
-set(CPACK_RPM_POST_INSTALL_SCRIPT_FILE ${hooks}/postinst)
-set(CPACK_RPM_PRE_UNINSTALL_SCRIPT_FILE ${hooks}/prerm)
-set(CPACK_RPM_SPEC_MORE_DEFINE "%define __brp_compress /bin/true")
-set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION
-    /usr/sbin /usr/lib/systemd /usr/lib/systemd/system /usr/lib/sysusers.d /usr/share/man
-    /usr/share/man/man1 /usr/share/bash-completion /usr/share/bash-completion/completions)
-include(CPack)
+if(ZENITH_GLIBC_SYSROOT)
+  include(${CMAKE_CURRENT_LIST_DIR}/cpack.cmake)
+endif()
