@@ -51,6 +51,9 @@ def test_programs_need_only_an_old_glibc(programs):
         assert not re.search(r"GLIBC_[A-Z]|\(R(UN)?PATH\)", text), name
         for library in re.findall(r"Shared library: \[(.*)\]", text):
             assert re.fullmatch(GLIBC_LIBRARY, library), name
+        # The link of a plugin succeeds even if glibc lacks a function, which then has no version.
+        for symbol in re.findall(r" U (\w+)$", read_output("nm", "--dynamic", path), re.MULTILINE):
+            assert symbol.startswith(("slurm_", "spank_")), name
 
 
 @pytest.mark.parametrize(

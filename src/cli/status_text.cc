@@ -77,7 +77,7 @@ std::string FormatVerdict(const nlohmann::json& status) {
           ? name + " is running"
           : fmt::format("{} serves revision {}", name, get_text("revision"));
   if (get_text("online") == "false")
-    return fmt::format("WARNING: {}, but no replica answers", summary);
+    return fmt::format("WARNING: {}, but no replica has confirmed it recently", summary);
   if (get_text("fresh") == "false")
     return fmt::format("WARNING: {}, which may be outdated", summary);
   for (const char* key : {"proxies", "replicas"}) {

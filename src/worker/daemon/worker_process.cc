@@ -35,6 +35,7 @@ WorkerProcess::WorkerProcess(Handover handover, SharedState* state, pid_t superv
 }
 
 void WorkerProcess::WaitForUnmount(const std::function<void()>& run_maintenance) const {
+  run_maintenance();
   std::atomic_ref(state_.has_started).store(true);
   if (getppid() == supervisor_pid_) kill(supervisor_pid_, SIGUSR1);
   const sigset_t signals = MakeSignalSet({kSupervisorDeathSignal, kUnmountSignal});

@@ -26,8 +26,9 @@ class WorkerProcess {
   pid_t supervisor_pid() const { return supervisor_pid_; }
   bool is_crash_looping() const { return is_crash_looping_; }
 
-  // Tells the supervisor that the mount is usable, then calls `run_maintenance` every second until
-  // ReportUnmount. If the supervisor dies, this process executes the program again to replace it.
+  // Tells the supervisor that the mount is usable. Calls `run_maintenance` first, and every second
+  // until ReportUnmount. If the supervisor dies, this process executes the program again to replace
+  // it.
   void WaitForUnmount(const std::function<void()>& run_maintenance) const;
 
   // Thread-safe.
