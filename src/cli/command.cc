@@ -176,9 +176,11 @@ CommandRegistration::CommandRegistration(const char* name, const char* summary,
   GetRegisteredCommands()[name] = {summary, define};
 }
 
-Command BuildRootCommand() {
+Command BuildRootCommand(const std::string& selected_name) {
   Command root("zenith", "A read-only network filesystem for large, changing software trees");
+  const bool has_selection = GetRegisteredCommands().contains(selected_name);
   for (const auto& [name, registered] : GetRegisteredCommands()) {
+    if (has_selection && name != selected_name) continue;
     registered.define(root.AddSubcommand(name, registered.summary));
   }
   return root;

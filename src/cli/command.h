@@ -146,7 +146,8 @@ class CommandRegistration {
   CommandRegistration(const char* name, const char* summary, void (*define)(Command&));
 };
 
-// Returns the "zenith" command with every registered subcommand, sorted by name.
-Command BuildRootCommand();
+// Returns the "zenith" command with every registered subcommand, sorted by name. If one is called
+// `selected_name`, the others are omitted, which shortens the start of a process.
+Command BuildRootCommand(const std::string& selected_name = "");
 
 }  // namespace zenith

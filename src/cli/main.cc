@@ -154,7 +154,7 @@ int main(int argc, char** argv) {
     if (std::signal(signal_number, SIG_IGN) != SIG_IGN) std::signal(signal_number, [](int) {});
   }
   try {
-    const zenith::Command root = zenith::BuildRootCommand();
+    const zenith::Command root = zenith::BuildRootCommand(argc > 1 ? argv[1] : "");
     return zenith::CommandLineParser(root).Run({argv + std::min(argc, 1), argv + argc});
   } catch (const std::exception& error) {
     std::fprintf(stderr, "zenith: %s\n", error.what());

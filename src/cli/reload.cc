@@ -30,8 +30,8 @@ Status AddChange(const std::string& text, ArgumentMap& changes) {
     changes["--" + name] = {value};
     return OkStatus();
   }
-  const Command root = BuildRootCommand();
-  const auto& options = std::ranges::find(root.subcommands(), "mount", &Command::name)->options();
+  const Command root = BuildRootCommand("mount");
+  const auto& options = root.subcommands().front().options();
   const auto option = std::ranges::find(options, name, GetConfigKey);
   if (option == options.end())
     return InvalidArgumentError("`zenith mount` has no option {}", Quote(name));
