@@ -1,5 +1,7 @@
 #include "worker/job/cache_warmer.h"
 
+#include <fcntl.h>
+
 #include <atomic>
 #include <mutex>
 #include <semaphore>
@@ -15,16 +17,19 @@ namespace {
 constexpr ptrdiff_t kMaxPacksInFlight = 64;
 constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 
-// Returns the number of bytes read. A file that the caller may not read counts as empty.
+// Returns the number of bytes read. A file that the caller may not read counts as empty. O_DIRECT
+// bypasses the page cache, which may hold data that the disk cache has evicted.
 StatusOr<uint64_t> ReadAndDiscard(const std::string& path, uint64_t offset, uint64_t size) {
-  const auto file = GetRealFileSystem().OpenFile(path, OpenMode::kRead);
+  const auto file = GetRealFileSystem().OpenDescriptor(path, O_RDONLY | O_DIRECT, 0);
   if (absl::IsPermissionDenied(file.status())) return 0;
   ZENITH_RETURN_IF_ERROR(file.status());
   std::string buffer(std::min(size, kMiB), '\0');
   uint64_t total_count = 0;
   while (total_count < size) {
-    const std::span part(buffer.data(), std::min<uint64_t>(buffer.size(), size - total_count));
-    ZENITH_ASSIGN_OR_RETURN(const size_t count, (*file)->ReadAt(offset + total_count, part));
+    const size_t part_size = std::min<uint64_t>(buffer.size(), size - total_count);
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(file->get(), buffer.data(), part_size, offset + total_count));
+    if (count < 0) return PathError("read", path);
     if (count == 0) break;
     total_count += count;
   }
