@@ -21,6 +21,7 @@ DAY_S = 86_400
 CLOCK_OFFSETS_S = (-400 * DAY_S, -3600, -30, 30, 3600, 400 * DAY_S)
 DAMAGED_OBJECT_COUNT = 3
 DAMAGED_CACHE_FILE_COUNT = 40
+MIN_PUBLISH_WINDOW_S = 1.5  # Long enough for a publisher that is retrying to get through.
 WORKER_KILL_INTERVAL_S = 0.25
 DISKS_BY_RESTART_FAULT = {"kill": "kept", "terminate": "kept", "old_disk": "old",
                           "empty_disk": "empty", "damaged_disk": "damaged"}
@@ -97,6 +98,7 @@ class FaultInjector:
             paths = node.damage_files(generator, DAMAGED_OBJECT_COUNT, "objects")
             event.damaged_objects = [path.parent.name + path.name for path in paths]
             event.damage_time = get_time()
+            time.sleep(MIN_PUBLISH_WINDOW_S)  # Before _wait_for_recovery requests the objects.
         elif plan.kind == "stale_origin":
             self._restart_with_stale_origin(node, plan)
         elif plan.kind == "fewer_replicas":
@@ -141,15 +143,17 @@ class FaultInjector:
         self.start_node(node, DISKS_BY_RESTART_FAULT[plan.kind])
 
     def _restart_with_stale_origin(self, replica: Node, plan: PlannedFault) -> None:
-        """Makes `replica` miss publishes, and then find a recovering origin at the origin's URL."""
+        """Makes `replica` miss publishes, and then find a recovering origin at every upstream."""
         deployment = self._deployment
-        link = next(link for link in deployment.list_links(replica.name) if link.callee == "origin")
+        links = [link for link in deployment.links if replica.name in link.callers]
         self.stop_node(replica)
-        time.sleep(plan.duration_s)
-        link.get_callee_port = deployment.stale_origin.get_port
+        time.sleep(max(plan.duration_s, MIN_PUBLISH_WINDOW_S))
+        for link in links:
+            link.get_callee_port = deployment.stale_origin.get_port
         self.start_node(replica)
-        time.sleep(plan.duration_s)
-        link.get_callee_port = deployment.nodes["origin"].get_port
+        time.sleep(max(plan.duration_s, MIN_PUBLISH_WINDOW_S))
+        for link in links:
+            link.get_callee_port = deployment.nodes[link.callee].get_port
 
     def _restart_with_fewer_replicas(self, origin: Node, plan: PlannedFault,
                                      generator: random.Random) -> None:
@@ -164,7 +168,7 @@ class FaultInjector:
         except AssertionError:
             if origin.process.returncode != 1:
                 raise
-        time.sleep(plan.duration_s)
+        time.sleep(max(plan.duration_s, MIN_PUBLISH_WINDOW_S))
         origin.shut_down()
         origin.arguments = arguments
         self.start_node(origin, "old")
