@@ -76,7 +76,7 @@ def start_process(stack, *command, **options):
 
 
 def restart_daemon(mount, version):
-    if version % 2:
+    if version % 3 == 0:
         run_zenith("reload", mount.path)
         return
     os.kill(mount.get_status()["worker_pid"], signal.SIGKILL)
@@ -93,7 +93,9 @@ def test_system_calls_stay_in_one_revision(cluster, tmp_path, scenario):
         mount = cluster.start_mount("--switch", "manual", sources=[source])
 
         def switch_to(version):
-            revision = publish_version(cluster, mount.path, version, "cold" in scenario)
+            # The next version is small, so that its switch overtakes the walks in this one.
+            is_nested = "cold" in scenario and version % 2 == 1
+            revision = publish_version(cluster, mount.path, version, is_nested)
             run_zenith("switch", mount.path)
             assert mount.get_revision() == revision
 
