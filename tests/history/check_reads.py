@@ -6,12 +6,10 @@ import heapq
 import math
 from typing import Iterator, Union
 
-from . import model
 from .events import Job, Observation, RevisionRead, Session, SwitchCommand
 from .probes import ANSWER_ERRORS, Probe, is_failure
 from .timeline import Counts, Timeline, Violation, group_by
 
-MOVED_PATH_RESULTS = ANSWER_ERRORS | {model.describe_collection([])}
 LiveRead = Union[RevisionRead, Observation]
 
 
@@ -41,23 +39,6 @@ def _is_directory_replaced(timeline: Timeline, read: Observation) -> bool:
     return probe.operation == "list" and any(
         result not in ANSWER_ERRORS and "ENOTDIR" in results[index:]
         for index, result in enumerate(results))
-
-
-def _check_straddling_walk(
-    timeline: Timeline, read: Observation, counts: Counts,
-) -> Iterator[Violation]:
-    """A walk across a switch may miss a path that moved, but may not return foreign content."""
-    probe = timeline.probes[read.probe_index]
-    if timeline.find_revision(
-            probe, read.result, read.revision_before, read.revision_after) is not None:
-        return
-    if read.result in MOVED_PATH_RESULTS or (
-            read.result == "ESTALE" and _is_directory_replaced(timeline, read)):
-        counts["straddling_walks_in_no_revision"] += 1
-        counts[f"straddling_walks_in_no_revision: {probe.operation} {probe.path}"] += 1
-    else:
-        yield _classify_wrong_result(
-            timeline, probe, read.result, _describe_observation(timeline, read))
 
 
 def _check_live_mount(
@@ -92,8 +73,9 @@ def _check_live_mount(
             heapq.heappush(unfinished, (read.end, read.revision))
             continue
         probe = timeline.probes[read.probe_index]
-        if probe.is_walk and read.revision_before != read.revision_after:
-            yield from _check_straddling_walk(timeline, read, counts)
+        # `opendir` and `readdir` are separate system calls, and a switch may come between them.
+        if read.result == "ESTALE" and _is_directory_replaced(timeline, read):
+            counts["listings_of_replaced_directories"] += 1
             continue
         revision = timeline.find_revision(
             probe, read.result, max(floor, read.revision_before), read.revision_after)

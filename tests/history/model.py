@@ -131,6 +131,17 @@ def _add_changing_paths(tree: Tree, area: int, version: int) -> None:
         tree["cycle"] = _make_symlink(release, version)
 
 
+def _add_slots(tree: Tree, area: int, version: int) -> None:
+    """A walk that follows an old `active` link into a new tree finds unreleased entries."""
+    active, inactive = f"slot-{version % 2}", f"slot-{1 - version % 2}"
+    tree["active"] = _make_symlink(active, version)
+    for slot, state, mode in ((active, "active", 0o755), (inactive, "unreleased", 0o775)):
+        tree[slot] = _make_directory(0)
+        tree[f"{slot}/lib"] = _make_directory(0)._replace(mode=mode)
+        tree[f"{slot}/lib/data"] = _make_file(f"{state}-{area}", version)
+    tree[f"{inactive}/lib/draft"] = _make_file("draft", 0)
+
+
 @functools.lru_cache(maxsize=4 * BULK_ENTRY_COUNT)
 def _make_bulk_entry(index: int, generation: int) -> tuple[str, Node]:
     name = get_bulk_name(index, generation % 2)
@@ -145,6 +156,7 @@ def build_tree(area: int, version: int) -> Tree:
     tree = {"": _make_directory(version)}
     _add_files(tree, area, version)
     _add_changing_paths(tree, area, version)
+    _add_slots(tree, area, version)
     if area == BULK_AREA:
         tree["bulk"] = _make_directory(0)
         # Each version renames one entry.

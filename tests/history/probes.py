@@ -53,8 +53,11 @@ def _generate_area_probes(area: int) -> Iterator[Probe]:
         ("readlink", symlinks),
     ):
         yield from (Probe(area, operation, path) for path in paths)
-    for path in ("latest/data", "chain/data", "cycle/data", f"{release}/data"):
+    for path in ("latest/data", "chain/data", "cycle/data", f"{release}/data", "active/lib/data",
+                 "active/lib/draft", "slot-0/lib/data", "slot-0/lib/draft"):
         yield Probe(area, "read", path, is_walk=True)
+    for path in ("active/lib", "slot-0/lib"):
+        yield Probe(area, "stat", path, is_walk=True)
     for path in ("cycle", release):
         yield Probe(area, "list", path, is_walk=True)
     yield Probe(area, "tree", "", is_walk=True)

@@ -17,6 +17,7 @@ PROBES = list_probes(1)
 READ_VERSION = PROBES.index(Probe(0, "read", "version"))
 LIST_NAMES = PROBES.index(Probe(0, "list", "names"))
 WALK_LATEST = PROBES.index(Probe(0, "read", "latest/data", is_walk=True))
+WALK_ACTIVE = PROBES.index(Probe(0, "read", "active/lib/data", is_walk=True))
 LIST_CYCLE = PROBES.index(Probe(0, "list", "cycle", is_walk=True))
 LAST_REVISION = 3
 
@@ -80,6 +81,13 @@ PLANTED_VIOLATIONS = {
         replace_result(make_observation(25, 2, 2, READ_VERSION, 2), "f 644 0 40 bad")]),
     "wrong bytes in a straddling walk": ("integrity", [
         replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "f 644 0 40 bad")]),
+    "missing file in a straddling walk": ("integrity", [
+        replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")]),
+    "old link followed into the new tree": ("integrity", [
+        replace_result(make_observation(21, 1, 2, WALK_ACTIVE, 2),
+                       model.get_expected_result(0, 2, "read", "slot-1/lib/data"))]),
+    "new and then old in straddling walks": ("single revision", [
+        make_observation(21, 1, 2, WALK_ACTIVE, 2), make_observation(21.1, 1, 2, WALK_LATEST, 1)]),
     "ESTALE in a straddling walk that lists no replaced directory": ("integrity", [
         replace_result(make_observation(31, 2, 3, LIST_CYCLE, 2), "ESTALE")]),
     "forged revision": ("integrity", [RevisionRead("mount", 50, 50.1, 1000)]),
@@ -175,11 +183,11 @@ def test_rejects_empty_history():
     assert check_history(History()).violations
 
 
-def test_counts_switches_and_straddling_walks():
-    walk = replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")
+def test_counts_switches_and_listings_of_replaced_directories():
+    walk = replace_result(make_observation(21, 1, 2, LIST_CYCLE, 1), "ESTALE")
     report = check_history(History([*make_correct_events(), walk]))
     assert not report.violations
-    assert report.counts["straddling_walks_in_no_revision"] == 1
+    assert report.counts["listings_of_replaced_directories"] == 1
     assert report.counts["switches"] == LAST_REVISION - 1
 
 
