@@ -9,7 +9,7 @@
 namespace zenith {
 
 // Implements the FUSE operations of a read-only file system. It has no open, opendir, flush or
-// extended attributes, so the kernel serves whatever it has cached without a request. Thread-safe.
+// getxattr, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher final : public RequestHandler {
  public:
   RequestDispatcher(MountContext* context, RevisionReaper* reaper, ControlServer* control,

@@ -82,6 +82,7 @@ SchedulerState ReadSchedulerState(ThreadId thread_id) {
   if (!status.ok()) return {};
   const std::string_view state = GetStatusField(*status, "State");
   if (state.empty()) return {kExited};
+  if (GetStatusField(*status, "VmSize").empty()) return {kSleeping};  // A kernel thread.
   if (state[0] == 'R') return {};
   return {state[0] == 'D' ? kUninterruptible : kSleeping,
           ParseUint64(GetStatusField(*status, "voluntary_ctxt_switches")).value_or(0)};

@@ -42,20 +42,23 @@ void WalkMonitor::SampleThreads(std::vector<ThreadSample> samples) {
 
   const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
   absl::flat_hash_set<ThreadId> waiting_ids;
-  bool may_hold_lock = false;  // Other walks wait uninterruptibly for the locks of a request.
+  const uint64_t previous_unique = last_unique_;
+  bool has_slow_request = false;
   for (const fuse_in_header& header : requests.value_or(std::vector<fuse_in_header>())) {
     if (IsWalkRequest(header)) waiting_ids.insert(header.pid);
-    may_hold_lock |= header.opcode != FUSE_READ && header.opcode != FUSE_IOCTL;
+    if (header.opcode == FUSE_READ || header.opcode == FUSE_IOCTL) continue;
+    has_slow_request |= header.unique <= previous_unique;
+    last_unique_ = std::max<uint64_t>(last_unique_, header.unique);
   }
 
   const auto own_id = static_cast<ThreadId>(gettid());
   for (ThreadSample& sample : samples) {
     const SchedulerState::Activity activity = sample.state.activity;
     if (activity == kExited) continue;
+    sample.may_wait_for_lock = has_slow_request;
     if (sample.thread_id == own_id) {
       sample.state = {kSleeping};
     } else if (activity == kRunnable || !requests || waiting_ids.contains(sample.thread_id) ||
-               (activity == kUninterruptible && may_hold_lock) ||
                ReadSchedulerState(sample.thread_id) != sample.state) {
       sample.state = {kRunnable};
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 
 #include "worker/fuse/request_journal.h"
@@ -25,6 +26,7 @@ class WalkMonitor {
 
   WalkTracker& tracker_;
   const PendingRequestLister list_pending_requests_;
+  std::atomic<uint64_t> last_unique_ = 0;  // Of the newest request that an earlier sample listed.
 };
 
 }  // namespace zenith

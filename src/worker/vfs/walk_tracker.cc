@@ -188,7 +188,7 @@ void WalkTracker::ApplySample(const ThreadSample& sample, Walk& walk) {
   if (std::exchange(walk.last_state, sample.state) != sample.state) walk.last_state_time = now;
   if (!walk.first_sample && sample.cpu_time > Duration(0)) walk.first_sample = sample;
   if (sample.state.activity == kSleeping || sample.state.activity == kExited ||
-      (sample.state.activity == kUninterruptible &&
+      (sample.state.activity == kUninterruptible && !sample.may_wait_for_lock &&
        now - walk.last_state_time >= kMaxUninterruptibleTime)) {
     EndWalk(sample.thread_id, walk, sample.sequence);
   } else if (walk.first_sample && sample.cpu_time - walk.first_sample->cpu_time > kMaxWalkCpuTime) {

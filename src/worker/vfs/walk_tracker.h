@@ -29,6 +29,7 @@ struct ThreadSample {
   uint64_t generation = 0;
   SchedulerState state;  // kRunnable if the thread may be waiting for this mount.
   Duration cpu_time{};
+  bool may_wait_for_lock = false;  // A slow request of any thread holds a lock in the kernel.
 };
 
 // Keeps, for each thread, the oldest switch sequence number in which its current path walk may have
@@ -40,7 +41,7 @@ struct ThreadSample {
 // The state survives the process. Anonymous requests are ignored. Thread-safe.
 class WalkTracker {
  public:
-  // The longest possible walk, 40 links of 2,048 cached names each, takes a quarter of this.
+  // A thread that has used this much CPU time without a request has left the walk that it was in.
   static constexpr Duration kMaxWalkCpuTime = std::chrono::milliseconds(20);
   // After one uninterruptible sleep of this length outside the mount, a thread counts as idle.
   static constexpr Duration kMaxUninterruptibleTime = std::chrono::seconds(10);

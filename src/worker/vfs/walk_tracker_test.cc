@@ -1,0 +1,92 @@
+#include "worker/vfs/walk_tracker.h"
+
+#include <unistd.h>
+
+#include "base/testing/status_matchers.h"
+#include "worker/daemon/shared_state.h"
+
+namespace zenith {
+namespace {
+
+using Reply = WalkTracker::Reply;
+
+constexpr ThreadId kThreadId = 77;
+
+class WalkTrackerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (IsAnonymousRequest({.uid = geteuid(), .pid = kThreadId}))
+      GTEST_SKIP() << "/proc belongs to another PID namespace";
+    RestartDaemon();
+    ASSERT_TRUE(TrySwitch());
+  }
+
+  void RestartDaemon() {
+    table_.emplace(&state_file_.state().nodes, revision_);
+    tracker_.emplace(&*table_);
+  }
+
+  bool TrySwitch() {
+    return tracker_->TryCommitSwitch(/*force=*/false, [this] {
+      table_->CommitSwitch(revision_, {}, {});
+      return true;
+    });
+  }
+
+  // Handles a request for an entry that the last switch changed. Returns true if it gets ESTALE.
+  bool IsRestarted(uint32_t opcode, Reply normal_reply) {
+    const fuse_in_header header = {.opcode = opcode,
+                                   .unique = unique_ += 2,
+                                   .nodeid = kRootNodeId,
+                                   .uid = geteuid(),
+                                   .pid = kThreadId};
+    const Request request(GetStructureBytes(header));
+    tracker_->ObserveRequest(request);
+    const bool is_old = tracker_->MayPrecede(request, table_->GetSequence());
+    tracker_->RecordReply(request, is_old ? Reply::kRestart : normal_reply);
+    return is_old;
+  }
+
+  void ApplySample(SchedulerState::Activity activity, Duration cpu_time) {
+    std::vector<ThreadSample> samples = tracker_->BeginSamples(/*only_restarted=*/false);
+    ASSERT_EQ(samples.size(), 1);
+    samples[0].state.activity = activity;
+    samples[0].cpu_time = cpu_time;
+    tracker_->ApplySamples(samples);
+  }
+
+  const Revision revision_ = {.number = 1, .root = MakeObjectRef("root")};
+  SharedStateFile state_file_ = SharedStateFile::Create().value();
+  std::optional<InodeTable> table_;
+  std::optional<WalkTracker> tracker_;
+  uint64_t unique_ = 0;
+};
+
+TEST_F(WalkTrackerTest, WalkIsRestartedExactlyOnceThoughTheDaemonRestartsAtEachStep) {
+  RestartDaemon();
+  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kFinal));
+  RestartDaemon();
+  EXPECT_TRUE(tracker_->IsRestartDirectory(kRootNodeId));
+  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kFinal)) << "the kernel discarded the first error";
+  RestartDaemon();
+  EXPECT_FALSE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  RestartDaemon();
+  EXPECT_FALSE(IsRestarted(FUSE_LOOKUP, Reply::kFinal));
+  EXPECT_FALSE(TrySwitch());
+  EXPECT_FALSE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  EXPECT_TRUE(TrySwitch());
+}
+
+TEST_F(WalkTrackerTest, RunnableThreadLeavesItsWalkOnlyByUsingCpuTime) {
+  constexpr Duration kCpuTime = std::chrono::seconds(5);
+  tracker_->AddThreads(1, {kThreadId});
+  for (int count = 0; count < 3; ++count)
+    ApplySample(SchedulerState::Activity::kRunnable, kCpuTime);
+  EXPECT_EQ(tracker_->GetOldestSequence(), 0);
+  ApplySample(SchedulerState::Activity::kRunnable, kCpuTime + 2 * WalkTracker::kMaxWalkCpuTime);
+  EXPECT_EQ(tracker_->GetOldestSequence(), 1);
+  EXPECT_THAT(table_->ListVariables(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace zenith
