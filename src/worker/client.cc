@@ -7,6 +7,7 @@
 #include "worker/client_status.h"
 #include "worker/content/file_reader.h"
 #include "worker/content/worker_cache.h"
+#include "worker/prefetch/batch_executor.h"
 #include "worker/prefetch/speculator.h"
 #include "worker/prefetch/trace/profile_recorder.h"
 #include "worker/read_health.h"
@@ -70,9 +71,7 @@ class ClientImpl final : public Client {
   AccessObserver* GetAccessObserver() override {
     return options_.enable_speculation ? &speculator_ : nullptr;
   }
-  void SetPreloadHandler(PreloadHandler handler) override {
-    preloads_.SetHandler(std::move(handler));
-  }
+  void SetPreloadTarget(PreloadTarget* target) override { executor_.SetPreloadTarget(target); }
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override {
     io_errors_.Add();
     read_health_->RecordIoError();
@@ -86,7 +85,10 @@ class ClientImpl final : public Client {
     return FormatClientStatus(
         {options_, tracker_, *fetcher_, *disk_, files_.counters(), *errors_, io_errors_.value()});
   }
-  void Stop() override { fetcher_->Stop(); }
+  void Stop() override {
+    executor_.Stop();
+    fetcher_->Stop();
+  }
 
  private:
   const ClientOptions options_;
@@ -104,8 +106,9 @@ class ClientImpl final : public Client {
   CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_};
   BlockCache block_cache_{*catalog_cache_, decoder_pool_};
   FileReader files_{blocks_, catalogs_, block_cache_};
-  PreloadQueue preloads_{blocks_};
-  Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_, preloads_};
+  Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_};
+  BatchExecutor executor_{blocks_, catalogs_, prefetcher_};
+  PreloadQueue preloads_{executor_, catalogs_.memory_reader()};
   Speculator speculator_{{.blocking_reader = catalogs_.blocking_reader(),
                           .non_blocking_reader = catalogs_.prefetching_reader(),
                           .catalogs = catalogs_,
@@ -113,6 +116,7 @@ class ClientImpl final : public Client {
                           .blocks = blocks_,
                           .block_cache = block_cache_,
                           .prefetcher = prefetcher_,
+                          .executor = executor_,
                           .preloads = preloads_,
                           .errors = *errors_,
                           .pool = prefetch_pool_,
@@ -124,7 +128,6 @@ class ClientImpl final : public Client {
 
 Status ClientImpl::Read(const Access& read, std::span<char> output, LoadContext& loads) {
   ZENITH_RETURN_IF_ERROR(files_.Read(*read.entry, read.offset, output, loads));
-  preloads_.ReleaseReadyLists();
   if (options_.recorder != nullptr && !output.empty()) {
     options_.recorder->RecordRead(read.path, read.entry->size, read.offset, output.size());
   }

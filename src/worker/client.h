@@ -12,7 +12,7 @@
 #include "worker/client_options.h"
 #include "worker/content/load_context.h"
 #include "worker/prefetch/access_observer.h"
-#include "worker/prefetch/preload_list.h"
+#include "worker/prefetch/preload_target.h"
 #include "worker/revision/revision.h"
 
 namespace zenith {
@@ -69,9 +69,8 @@ class Client {
   // Returns what plans prefetches, or null if they are disabled.
   virtual AccessObserver* GetAccessObserver() = 0;
 
-  // `handler` receives the ranges that a job will probably read and whose blocks are local. It may
-  // be empty. Replacing it waits for a running call.
-  virtual void SetPreloadHandler(PreloadHandler handler) = 0;
+  // Lets prefetches fill the kernel's caches. Call at most once. `target` is used until Stop.
+  virtual void SetPreloadTarget(PreloadTarget* target) = 0;
 
   // Call for every error that is returned to a program. Logs it, counts it, and keeps it for
   // GetStatus.

@@ -62,12 +62,16 @@ ControlHooks MakeControlHooks(const WorkerProcess& process, const MountOptions& 
 Status RunWorker(MountOptions options, const WorkerProcess& process) {
   // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
   // held. See journal/speculation.md.
-  StartLogWriterThread();  // The log is usually on the cache disk.
   LimitMemoryReservations(/*max_arena_count=*/6);
+  if (options.client.enable_speculation) {
+    auto preload_process = PreloadProcess::Start(process.device_descriptor());
+    if (!preload_process.ok()) LogWarning("preloading is off: {}", preload_process.status());
+    options.server.preload.process = std::move(preload_process).value_or(nullptr);
+  }
+  StartLogWriterThread();  // The log is usually on the cache disk.
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
-  options.server.enable_preloading = options.client.enable_speculation;
   // A LAN round trip takes several times as long as a job takes between two requests.
   options.client.fetch.max_poll_time = 4 * options.server.scheduling.max_poll_time;
   options.client.start_from_record = is_restart;

@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "base/poll_policy.h"
 #include "worker/fuse/mount_point.h"
 
 namespace zenith {
@@ -34,8 +33,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
             dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
-  // On one core, preloading only adds context switches.
-  if (options_.enable_preloading && GetCoreCount() > 1) StartPreloading();
+  if (options_.preload.process != nullptr) StartPreloading();
   loop_.Start(context_.table, options_.fail_pending_requests);
   walk_thread_ = std::jthread(std::bind_front(&WalkMonitor::Run, &walk_monitor_));
   client->SetAdoptionCallback([this](const Revision&) {
@@ -46,7 +44,6 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
 
 MountServer::~MountServer() {
   context_.client.SetAdoptionCallback([](const Revision&) {});
-  context_.client.SetPreloadHandler({});
   context_.client.Stop();
 }
 
@@ -55,12 +52,11 @@ PendingRequestLister MountServer::MakePendingRequestLister() {
 }
 
 void MountServer::StartPreloading() {
-  const Status status = context_.preloader.Start(options_.mount_point, device_number_,
-                                                 [this] { loop_.PauseFollowing(); });
-  if (!status.ok()) return LogInfo("preloading is off: {}", status);
-  context_.client.SetPreloadHandler(
-      {.preload_ranges = std::bind_front(&Preloader::PreloadRanges, &context_.preloader),
-       .accepts_guesses = [] { return !IsMachineFull(); }});
+  PreloadOptions preload = options_.preload;
+  if (!preload.open_mount)
+    preload.open_mount = std::bind_front(CloneMount, options_.mount_point, device_number_);
+  context_.preloader.Start(std::move(preload), context_.table, context_.client.GetMemoryReader());
+  context_.client.SetPreloadTarget(&context_.preloader);
 }
 
 void MountServer::RunMaintenance() {

@@ -14,7 +14,7 @@ namespace zenith {
 struct MountServerOptions {
   std::string mount_point;  // Canonical.
   bool switch_automatically = true;
-  bool enable_preloading = false;  // See Preloader.
+  PreloadOptions preload;
   SchedulingOptions scheduling;
   Duration drain_time = std::chrono::milliseconds(200);  // See LinkGate.
   bool fail_pending_requests = false;                    // See RequestLoop::Start.

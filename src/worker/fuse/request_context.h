@@ -35,6 +35,7 @@ class RequestContext {
 
   bool is_first_attempt() const { return is_first_attempt_; }
   void EndAttempt() { is_first_attempt_ = false; }
+  bool is_observed() const { return is_observed_; }
   // Returns true the first time.
   bool MarkObserved() { return !std::exchange(is_observed_, true); }
 

@@ -202,7 +202,7 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           tree.FindChild(parent.path, directory, request.GetName()));
   if (entry != nullptr) {
-    context_.preloader.ObserveLookup(parent, *directory->listing, call.reader());
+    context_.listing_preloader.ObserveLookup(request, parent, *directory->listing, call.reader());
   }
   const std::string path = JoinPath(parent.path, request.GetName());
   Access lookup = MakeAccess(Access::Kind::kLookup, request, parent, entry);

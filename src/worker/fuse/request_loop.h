@@ -13,8 +13,8 @@
 #include "worker/fuse/channel.h"
 #include "worker/fuse/core_follower.h"
 #include "worker/fuse/pending_requests.h"
-#include "worker/fuse/preloader.h"
 #include "worker/fuse/request_journal.h"
+#include "worker/preload/preloader.h"
 #include "worker/vfs/inode_table.h"
 
 namespace zenith {
@@ -42,9 +42,6 @@ class RequestLoop {
   // Answers the requests that the previous worker left unanswered, with EIO if
   // `fail_pending_requests` is set, and starts to read new ones. `table` must outlive the loop.
   void Start(InodeTable& table, bool fail_pending_requests);
-
-  // See CoreFollower::Pause.
-  void PauseFollowing() { follower_.Pause(); }
 
   // A PendingRequestLister.
   std::optional<std::vector<fuse_in_header>> ListPendingRequests() {

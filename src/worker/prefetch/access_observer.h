@@ -38,7 +38,8 @@ class AccessObserver {
 
   // Called before ObserveAccess for a read that includes read-ahead. If it returns true, that read
   // is refused and not observed, and the kernel requests each page when the job touches it. That
-  // costs one request per page.
+  // costs one request per page. The first few such reads of a mount, and all where ReadAheadFilter
+  // cannot prove this safe, are answered and observed as usual.
   virtual bool NeedsExactPages(const Access& /*read*/) { return false; }
 };
 

@@ -48,8 +48,9 @@ struct PrefetchBatch {
   // Whole objects, which start before `steps`: packs, or from kWorker on, catalogs and extent
   // pages.
   std::vector<ObjectRef> objects;
-  // Optional. Runs once, when the batch has reached its depth, has failed or was cancelled. It runs
-  // on the executor's thread, never inside Submit or Cancel. It may call them, and must not block.
+  // Optional. Unless the client stops first, runs once, when the batch has reached its depth, has
+  // failed or was cancelled. It runs on the executor's thread, never inside Submit or Cancel. It
+  // may call them, and must not block.
   std::function<void(const Status&)> on_done;
 };
 

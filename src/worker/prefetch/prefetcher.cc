@@ -3,32 +3,28 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "worker/prefetch/slice_builder.h"
 
 namespace zenith {
 namespace {
 
 constexpr std::chrono::seconds kColdPeriod{10};
 
-// Groups `blocks` by pack, in order of first appearance, and sorts each group by offset.
-void SortForMerging(std::vector<BlockRef>& blocks) {
-  absl::flat_hash_map<Hash, size_t> pack_ranks;
-  for (const BlockRef& block : blocks) pack_ranks.try_emplace(block.pack.hash, pack_ranks.size());
-  std::ranges::sort(blocks, {}, [&](const BlockRef& block) {
-    return std::pair(pack_ranks.at(block.pack.hash), block.pack_offset);
-  });
-}
-
 }  // namespace
 
-void Prefetcher::LoadBlocks(std::vector<BlockRef> blocks, bool should_decode,
-                            SpeculationQueue::Done done) {
+void Prefetcher::StartLoads(const std::vector<BlockRef>& blocks, LoadContext& loads) {
   for (const BlockRef& block : blocks) {
     if (blocks_.Locate(block) == BlockStore::Location::kAbsent) {
       prefetched_bytes_.Add(block.stored_size);
     }
   }
+  blocks_.Load(blocks, loads);
+}
+
+void Prefetcher::LoadBlocks(std::vector<BlockRef> blocks, bool should_decode,
+                            SpeculationQueue::Done done) {
   const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
-  blocks_.Load(blocks, *loads);
+  StartLoads(blocks, *loads);
   loads->SetContinuation([=, this, blocks = std::move(blocks), done = std::move(done)] {
     std::vector<StoredBlock> stored_blocks;
     for (const BlockRef& block : blocks) {
@@ -37,7 +33,6 @@ void Prefetcher::LoadBlocks(std::vector<BlockRef> blocks, bool should_decode,
       stored_blocks.push_back({block, *outcome});
     }
     if (should_decode) cache_.StartDecoding(stored_blocks);
-    preloads_.ReleaseReadyLists();
     done(OkStatus());
   });
 }

@@ -8,7 +8,7 @@
 #include "base/recent_map.h"
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
-#include "worker/prefetch/preload_queue.h"
+#include "worker/content/block_store.h"
 #include "worker/prefetch/speculation_queue.h"
 
 namespace zenith {
@@ -17,8 +17,11 @@ namespace zenith {
 class Prefetcher {
  public:
   // Stop `fetcher` before destroying this object.
-  Prefetcher(Fetcher& fetcher, BlockStore& blocks, BlockCache& cache, PreloadQueue& preloads)
-      : fetcher_(fetcher), blocks_(blocks), cache_(cache), preloads_(preloads) {}
+  Prefetcher(Fetcher& fetcher, BlockStore& blocks, BlockCache& cache)
+      : fetcher_(fetcher), blocks_(blocks), cache_(cache) {}
+
+  // Makes `loads` wait for `blocks`, at once, and counts the absent ones as prefetched.
+  void StartLoads(const std::vector<BlockRef>& blocks, LoadContext& loads);
 
   // Brings `blocks` into the disk cache, and with `should_decode` also into memory.
   void PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode);
@@ -57,7 +60,6 @@ class Prefetcher {
   Fetcher& fetcher_;
   BlockStore& blocks_;
   BlockCache& cache_;
-  PreloadQueue& preloads_;
   InstanceCounter prefetched_bytes_{
       "zenith_client_prefetched_bytes_total",
       "Bytes that this worker requested before any read needed them."};

@@ -1,43 +1,27 @@
 #include "worker/prefetch/preload_queue.h"
 
+#include "worker/prefetch/tree_walk.h"
+
 namespace zenith {
-namespace {
 
-constexpr size_t kMaxPendingLists = 256;
-
-}  // namespace
-
-void PreloadQueue::SetHandler(PreloadHandler handler) {
-  const std::lock_guard lock(mutex_);
-  handler_ = std::move(handler);
-  is_enabled_ = handler_.preload_ranges != nullptr;
-  pending_lists_.clear();
-}
-
-bool PreloadQueue::AcceptsGuesses() {
-  const std::lock_guard lock(mutex_);
-  return is_enabled_ && handler_.accepts_guesses();
-}
-
-void PreloadQueue::Submit(const ObjectRef& root, PreloadList list, std::vector<BlockRef> blocks) {
-  PendingList pending{root, std::move(list), std::move(blocks)};
-  const std::lock_guard lock(mutex_);
-  if (!is_enabled_ || pending.list.range_count() == 0 || TryRelease(pending)) return;
-  if (pending_lists_.size() == kMaxPendingLists) pending_lists_.pop_front();
-  pending_lists_.push_back(std::move(pending));
-}
-
-void PreloadQueue::ReleaseReadyLists() {
-  const std::lock_guard lock(mutex_);
-  pending_lists_.remove_if([this](PendingList& pending) { return TryRelease(pending); });
-}
-
-bool PreloadQueue::TryRelease(PendingList& pending) {
-  for (; !pending.blocks.empty(); pending.blocks.pop_back()) {
-    if (fetcher_.Locate(pending.blocks.back()) != BlockStore::Location::kLocal) return false;
+void PreloadQueue::Submit(const ObjectRef& root, const PreloadList& list,
+                          const std::vector<BlockRef>& /*blocks*/) {
+  const std::optional<MountedTree> tree = trees_by_root_.Find(root);
+  if (!tree || list.range_count() == 0) return;
+  PrefetchBatch batch{.tree = *tree, .depth = PrefetchDepth::kPageCache};
+  std::string_view records = list.bytes();
+  std::string directory;
+  while (const std::optional<PreloadRecord> record = TakePreloadRecord(records)) {
+    if (record->is_directory()) {
+      directory = record->name == std::string_view(".") ? "" : record->name;
+      continue;
+    }
+    const std::string path = directory + record->name;
+    const EntryPtr file = FindEntry(reader_, root, ParseTreePath(path).value_or(TreePath()));
+    if (file == nullptr) continue;
+    batch.steps.push_back({PrefetchStep::Kind::kRange, path, file, record->offset, record->length});
   }
-  handler_.preload_ranges(pending.root, pending.list);
-  return true;
+  executor_.Submit(/*job=*/0, std::move(batch));
 }
 
 }  // namespace zenith

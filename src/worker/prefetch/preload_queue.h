@@ -1,47 +1,30 @@
 #pragma once
 
-#include <atomic>
-#include <functional>
-#include <list>
 #include <mutex>
 #include <vector>
 
-#include "worker/content/block_store.h"
+#include "catalog/tree_reader.h"
+#include "worker/prefetch/prefetch_executor.h"
 #include "worker/prefetch/preload_list.h"
 
 namespace zenith {
 
-// Holds the predictors' preload lists back until their blocks have arrived, so that preloading
-// neither starts a fetch nor waits for one. Best effort. Thread-safe; never blocks.
+// Passes the predictors' preload lists to the executor. Thread-safe; never blocks.
 class PreloadQueue {
  public:
-  explicit PreloadQueue(const BlockStore& fetcher) : fetcher_(fetcher) {}
+  PreloadQueue(PrefetchExecutor& executor, const TreeReader& reader)
+      : executor_(executor), reader_(reader) {}
 
-  // `handler` may be empty. Waits for a running call of the previous one.
-  void SetHandler(PreloadHandler handler);
-  bool IsEnabled() const { return is_enabled_; }
-  bool AcceptsGuesses();
-
-  // Passes `list`, whose paths start at `root`, to the handler once all of `blocks` are local.
-  void Submit(const ObjectRef& root, PreloadList list, std::vector<BlockRef> blocks);
-  // Call when blocks have become local.
-  void ReleaseReadyLists();
+  bool IsEnabled() const { return executor_.CanFillPageCache(); }
+  bool AcceptsGuesses() const { return IsEnabled(); }
+  // Later lists for the root of `tree` are preloaded in it.
+  void SetTree(const MountedTree& tree) { trees_by_root_.Insert(tree.revision.root, tree, 1); }
+  void Submit(const ObjectRef& root, const PreloadList& list, const std::vector<BlockRef>& blocks);
 
  private:
-  struct PendingList {
-    ObjectRef root;
-    PreloadList list;
-    std::vector<BlockRef> blocks;
-  };
-
-  // Requires mutex_.
-  bool TryRelease(PendingList& pending);
-
-  const BlockStore& fetcher_;
-  std::atomic<bool> is_enabled_ = false;
-  std::mutex mutex_;  // Guards every member below.
-  PreloadHandler handler_;
-  std::list<PendingList> pending_lists_;  // Oldest first.
+  PrefetchExecutor& executor_;
+  const TreeReader& reader_;
+  LruCache<ObjectRef, MountedTree> trees_by_root_{64};
 };
 
 }  // namespace zenith

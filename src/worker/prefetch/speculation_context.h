@@ -60,6 +60,7 @@ struct SpeculationContext {
   BlockStore& blocks;
   BlockCache& block_cache;
   Prefetcher& prefetcher;
+  PrefetchExecutor& executor;
   PreloadQueue& preloads;
   ErrorLog& errors;
   // For work that waits for the network. Use TrySubmit.

@@ -65,6 +65,7 @@ void Speculator::ObserveListing(const Access& access) {
 }
 
 void Speculator::ObserveRead(const Access& access) {
+  context_.preloads.SetTree(access.tree);
   const auto extents =
       context_.non_blocking_reader.GetExtents(*access.entry, access.offset, access.length);
   if (!extents.ok()) return;

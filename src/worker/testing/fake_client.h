@@ -48,7 +48,7 @@ class FakeClient : public Client {
   Status Read(const Access& read, std::span<char> output, LoadContext& loads) override;
   Duration GetPinnedRetryTime() const override { return Duration::zero(); }
   AccessObserver* GetAccessObserver() override { return observer_; }
-  void SetPreloadHandler(PreloadHandler /*handler*/) override {}
+  void SetPreloadTarget(PreloadTarget* /*target*/) override {}
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override;
   Status CheckHealth() override { return OkStatus(); }
   nlohmann::json GetStatus() const override;

@@ -173,7 +173,7 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
     ZENITH_RETURN_IF_ERROR(call.AwaitAction("an invalidation", invalidation_pool_, invalidate));
   }
   if (reply.bytes().empty()) {
-    context_.preloader.ObserveListing(request, node, *directory->listing, call.reader());
+    context_.listing_preloader.ObserveListing(request, node, *directory->listing, call.reader());
   }
   context_.channel.SendReply(request, reply.bytes());
   return OkStatus();

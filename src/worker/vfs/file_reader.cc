@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "base/metrics.h"
+#include "worker/preload/content_counters.h"
 
 namespace zenith {
 namespace {
@@ -25,6 +25,46 @@ StatusOr<bool> IsRevisionExpired(MountContext& context, const Revision& revision
   const Status status = context.FindRevision(revision.number, call).status();
   if (IsPending(status)) return status;
   return absl::IsNotFound(status);
+}
+
+void ReadReservedFile(MountContext& context, const Request& request, const Access& read) {
+  if (read.path == kRevisionFilePath) {
+    context.channel.SendReply(
+        request, FormatRevisionFile(read.tree.revision).substr(read.offset, read.length));
+  } else if (context.read_ahead_filter.AcceptTestRead(request)) {
+    context.channel.SendReply(request, std::string(read.length, '\0'));
+  } else {
+    context.channel.SendError(request, EPERM);
+  }
+}
+
+bool ShouldRefuseRead(MountContext& context, const Request& request, const Access& read) {
+  AccessObserver* observer = context.client.GetAccessObserver();
+  return observer != nullptr && ReadAheadFilter::IsReadAhead(request.GetArgument<fuse_read_in>()) &&
+         observer->NeedsExactPages(read) && context.read_ahead_filter.CanRefuseReadAhead(read.tree);
+}
+
+Status ReadPublishedFile(MountContext& context, const Request& request, const Node& node,
+                         RequestContext& call, const Access& read) {
+  const bool is_preload = context.preloader.IsOwnRequest(request);
+  if (!read.entry->extent_pages.empty()) {
+    ZENITH_RETURN_IF_ERROR(
+        call.reader().GetExtents(*read.entry, read.offset, read.length).status());
+  }
+  if (!call.is_observed()) {
+    if (!is_preload && ShouldRefuseRead(context, request, read)) {
+      context.channel.SendError(request, EPERM);
+      return OkStatus();
+    }
+    context.preloader.ObserveRead(node, request.GetArgument<fuse_read_in>());
+    if (!is_preload) context.listing_preloader.ObserveRead();
+    context.ObserveAccess(request, call, read);
+  }
+  const auto buffer = std::make_unique_for_overwrite<char[]>(read.length);  // NOLINT(*-c-arrays)
+  ZENITH_RETURN_IF_ERROR(context.client.Read(read, {buffer.get(), read.length}, call.loads()));
+  context.channel.SendReply(request, {buffer.get(), read.length});
+  CountContentBytes(read.length, is_preload);
+  return OkStatus();
 }
 
 }  // namespace
@@ -56,40 +96,18 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
 
 Status ReadFileContent(MountContext& context, const Request& request, const Node& node,
                        RequestContext& call) {
-  static Counter& read_bytes =
-      GetCounter("zenith_mount_read_bytes_total", "File content passed to the kernel.");
-  static Counter& preloaded_bytes =
-      GetCounter("zenith_mount_preloaded_bytes_total",
-                 "File content passed to the kernel before a job read it.");
   const auto argument = request.GetArgument<fuse_read_in>();
   constexpr uint32_t kExecOpenFlag = 0x20;  // __FMODE_EXEC, which no user-space header defines.
-  const bool is_executed = (argument.flags & kExecOpenFlag) != 0;
-  const bool is_preload = context.preloader.IsOwnRequest(request);
-  if (!is_preload) context.preloader.ObserveRead(node);
-  return UseFileEntry(
-      context, node, call, [&](const EntryPtr& file, const Revision& revision) -> Status {
-        const uint64_t offset = std::min<uint64_t>(argument.offset, file->size);
-        const size_t size = std::min<uint64_t>(argument.size, file->size - offset);
-        if (node.path == kRevisionFilePath) {
-          context.channel.SendReply(request, FormatRevisionFile(revision).substr(offset, size));
-          return OkStatus();
-        }
-        Access read = MakeAccess(Access::Kind::kRead, request, node, file);
-        read.tree = {revision, node.is_live() && revision == node.revision};
-        read.offset = offset;
-        read.length = size;
-        read.is_executed = is_executed;
-        if (!file->extent_pages.empty()) {
-          ZENITH_RETURN_IF_ERROR(call.reader().GetExtents(*file, offset, size).status());
-        }
-        context.ObserveAccess(request, call, read);
-        const auto buffer = std::make_unique_for_overwrite<char[]>(size);  // NOLINT(*-c-arrays)
-        ZENITH_RETURN_IF_ERROR(context.client.Read(read, {buffer.get(), size}, call.loads()));
-        context.channel.SendReply(request, {buffer.get(), size});
-        read_bytes.Increment(static_cast<double>(size));
-        if (is_preload) preloaded_bytes.Increment(static_cast<double>(size));
-        return OkStatus();
-      });
+  return UseFileEntry(context, node, call, [&](const EntryPtr& file, const Revision& revision) {
+    Access read = MakeAccess(Access::Kind::kRead, request, node, file);
+    read.tree = {revision, node.is_live() && revision == node.revision};
+    read.offset = std::min<uint64_t>(argument.offset, file->size);
+    read.length = std::min<uint64_t>(argument.size, file->size - read.offset);
+    read.is_executed = (argument.flags & kExecOpenFlag) != 0;
+    if (!IsReservedPath(node.path)) return ReadPublishedFile(context, request, node, call, read);
+    ReadReservedFile(context, request, read);
+    return OkStatus();
+  });
 }
 
 }  // namespace zenith

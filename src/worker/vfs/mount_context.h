@@ -2,8 +2,9 @@
 
 #include "worker/client.h"
 #include "worker/fuse/channel.h"
-#include "worker/fuse/preloader.h"
 #include "worker/fuse/request_context.h"
+#include "worker/preload/listing_preloader.h"
+#include "worker/preload/read_ahead_filter.h"
 #include "worker/vfs/attributes.h"
 #include "worker/vfs/inode_table.h"
 #include "worker/vfs/link_gate.h"
@@ -23,7 +24,7 @@ struct MountContext {
   // Tells the planning of prefetches of `access`, unless an earlier attempt has.
   void ObserveAccess(const Request& request, RequestContext& call, const Access& access) {
     AccessObserver* observer = client.GetAccessObserver();
-    if (observer == nullptr || preloader.IsOwnRequest(request) || !call.MarkObserved()) return;
+    if (!call.MarkObserved() || observer == nullptr || preloader.IsOwnRequest(request)) return;
     if (!IsReservedPath(access.path)) observer->ObserveAccess(access);
   }
 
@@ -43,6 +44,8 @@ struct MountContext {
   ReplyBarrier barrier;
   AttributeEncoder attributes;
   Preloader preloader;
+  ReadAheadFilter read_ahead_filter{&preloader};
+  ListingPreloader listing_preloader{&preloader};
   WalkTracker walks{&table};
   NegativeCache negatives{&table, &channel, GetKernelRelease()};
   ThreadPool revision_pool{"fuse-revision", 4};

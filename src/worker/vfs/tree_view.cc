@@ -50,6 +50,10 @@ StatusOr<EntryPtr> TreeView::FindChild(std::string_view directory_path, const En
   if (directory_path.empty() && name == kReservedDirectoryPath) return MakeReservedDirectory();
   if (directory_path == kReservedDirectoryPath && name == "revisions")
     return std::make_shared<const Entry>(MakeDirectoryEntry("revisions"));
+  if (directory_path == kReservedDirectoryPath && name == kReadAheadTestName) {
+    return std::make_shared<const Entry>(
+        Entry{.name = std::string(name), .mode = 0444, .size = kReadAheadTestBytes});
+  }
   return reader_.LookUp(*directory, name);
 }
 

@@ -13,6 +13,11 @@ namespace zenith {
 inline constexpr std::string_view kReservedDirectoryPath = kReservedRootName;
 inline constexpr std::string_view kRevisionFilePath = ".zenith/revision";
 inline constexpr std::string_view kRevisionsDirectoryPath = ".zenith/revisions";
+// A file of zeros that is in no listing. See ReadAheadFilter.
+inline constexpr std::string_view kReadAheadTestPath = ".zenith/read-ahead-test";
+inline constexpr std::string_view kReadAheadTestName =
+    kReadAheadTestPath.substr(kReservedDirectoryPath.size() + 1);
+inline constexpr uint64_t kReadAheadTestBytes = 512 * kKiB;
 
 inline bool IsReservedPath(std::string_view path) {
   return path.substr(0, path.find('/')) == kReservedDirectoryPath;

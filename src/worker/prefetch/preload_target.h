@@ -1,0 +1,54 @@
+// What the execution of prefetches needs from a mount in order to fill the kernel's caches.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "catalog/tree_reader.h"
+#include "worker/content/shared_bytes.h"
+#include "worker/prefetch/prefetch_executor.h"
+
+namespace zenith {
+
+struct PreloadFile {
+  std::string path;
+  EntryPtr entry;
+  std::array<uint64_t, 2> node_key{};
+};
+
+// Whole pages of a file. Only the file's last page may be partial.
+struct PageRange {
+  std::shared_ptr<const PreloadFile> file;
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+  std::vector<FileExtent> extents;  // Those that overlap the range.
+};
+
+// The verified stored bytes of blocks.
+using BlockBytesMap = absl::flat_hash_map<Hash, SharedBytes>;
+
+// Best effort. Thread-safe; no method blocks. `on_done` runs once, on any thread.
+class PreloadTarget {
+ public:
+  virtual ~PreloadTarget() = default;
+
+  virtual bool IsAvailable() const = 0;
+
+  // Makes the kernel cache the names, listings and symlinks of `steps`.
+  virtual void LookUpSteps(const MountedTree& tree, std::span<const PrefetchStep> steps,
+                           std::function<void()> on_done) = 0;
+
+  // Returns the parts of the range `step` that are neither cached nor claimed, without extents, and
+  // claims them. The caller must pass them to StorePages.
+  virtual std::vector<PageRange> ClaimPages(const PrefetchStep& step) = 0;
+
+  // Stores `ranges` in the page cache, except where `blocks` lacks a block or the kernel the inode.
+  virtual void StorePages(const MountedTree& tree, std::vector<PageRange> ranges,
+                          BlockBytesMap blocks, std::function<void()> on_done) = 0;
+};
+
+}  // namespace zenith

@@ -1,0 +1,40 @@
+// Cuts a batch into slices, which are small enough to be fetched and stored as a whole.
+#pragma once
+
+#include <vector>
+
+#include "worker/prefetch/preload_target.h"
+
+namespace zenith {
+
+// The first part of a batch that no slice covers yet.
+struct BatchPosition {
+  bool IsAtEnd(const PrefetchBatch& batch) const {
+    return object_index >= batch.objects.size() && step_index >= batch.steps.size();
+  }
+
+  size_t object_index = 0;
+  size_t step_index = 0;
+  uint64_t step_offset = 0;  // From the start of the step's range.
+};
+
+struct Slice {
+  bool is_empty() const { return steps.empty() && blocks.empty(); }
+
+  std::span<const PrefetchStep> steps;  // Those that it covers wholly or in part.
+  std::vector<PageRange> ranges;        // Claimed.
+  std::vector<BlockRef> blocks;         // In order of first use.
+  // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
+  Status status;
+};
+
+// Takes about `max_bytes` of content from `position`, and advances that. If `target` is not null,
+// the pages are claimed there, and the slice holds only the blocks that are needed.
+Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,
+                const TreeReader& reader, PreloadTarget* target);
+
+// Groups `blocks` by pack, in order of first appearance, sorts each group by offset and removes
+// repetitions.
+void SortForMerging(std::vector<BlockRef>& blocks);
+
+}  // namespace zenith

@@ -1,0 +1,134 @@
+#include "worker/preload/lookup_task.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "worker/vfs/tree_view.h"
+
+namespace zenith {
+namespace {
+
+enum RecordType : uint64_t { kDirectory, kLookup, kReadLink, kReadAhead, kSequentialRead };
+
+// The most that one POSIX_FADV_WILLNEED reads with the kernel's default settings.
+constexpr uint64_t kMaxAdviceBytes = 128 * kKiB;
+
+// A switch may have replaced any directory of `path` by a link, which could lead out of the mount.
+FileDescriptor OpenBeneath(const FileDescriptor& directory, const char* path, uint64_t flags) {
+  open_how options = {.flags = flags,
+                      .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, directory.get(), path, &options, sizeof(options))));
+}
+
+void LookUpName(const FileDescriptor& directory, const char* name) {
+  struct statx attributes = {};
+  statx(directory.get(), name, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &attributes);
+}
+
+void ListDirectory(const FileDescriptor& directory, uint64_t entry_count) {
+  alignas(dirent64) std::array<char, 32 * kKiB> buffer;
+  for (uint64_t listed_count = 0; listed_count < entry_count + 2;) {  // With "." and "..".
+    const ssize_t size = syscall(SYS_getdents64, directory.get(), buffer.data(), buffer.size());
+    const dirent64* last = nullptr;
+    for (ssize_t offset = 0; offset < size; offset += last->d_reclen, ++listed_count) {
+      last = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+    }
+    if (last == nullptr) return;
+    // The kernel continues with READDIRPLUS only if an entry of the last reply was used.
+    LookUpName(directory, last->d_name);
+  }
+}
+
+void StartReadAhead(const FileDescriptor& file, uint64_t offset, uint64_t length) {
+  for (uint64_t size = 0; size < length; size += kMaxAdviceBytes) {
+    posix_fadvise(file.get(), static_cast<off_t>(offset + size),
+                  static_cast<off_t>(std::min(kMaxAdviceBytes, length - size)),
+                  POSIX_FADV_WILLNEED);
+  }
+}
+
+void ReadSequentially(const FileDescriptor& file) {
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  std::array<char, 32 * kKiB> buffer;
+  while (read(file.get(), buffer.data(), buffer.size()) > 0) {
+  }
+}
+
+void WaitForPage(const FileDescriptor& file, uint64_t offset) {
+  // Without the advice, this read could start the kernel's read-ahead beyond the range.
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  char byte = 0;
+  std::ignore = pread(file.get(), &byte, 1, static_cast<off_t>(offset));
+}
+
+}  // namespace
+
+LookupTaskEncoder::LookupTaskEncoder(const MountedTree& tree) {
+  writer_.WriteBytes(
+      tree.is_live ? "." : fmt::format("{}/{}", kRevisionsDirectoryPath, tree.revision.number));
+  writer_.WriteVarint(0);
+}
+
+void LookupTaskEncoder::AddDirectory(std::string_view path, uint64_t listed_entry_count) {
+  AddRecord(kDirectory, path.empty() ? "." : path, 0, listed_entry_count);
+}
+
+void LookupTaskEncoder::AddLookup(std::string_view name) { AddRecord(kLookup, name, 0, 0); }
+
+void LookupTaskEncoder::AddReadLink(std::string_view name) { AddRecord(kReadLink, name, 0, 0); }
+
+void LookupTaskEncoder::AddReadAhead(std::string_view name, uint64_t offset, uint64_t length) {
+  AddRecord(kReadAhead, name, offset, length);
+}
+
+void LookupTaskEncoder::AddSequentialRead(std::string_view name) {
+  AddRecord(kSequentialRead, name, 0, 0);
+}
+
+void LookupTaskEncoder::AddRecord(uint64_t type, std::string_view name, uint64_t offset,
+                                  uint64_t length) {
+  // Absent names come from untrusted traces.
+  const std::string_view forbidden("\0/", type == kDirectory ? 1 : 2);
+  if (name == ".." || name.find_first_of(forbidden) != std::string_view::npos) name = "";
+  for (const uint64_t field : {type, offset, length}) writer_.WriteVarint(field);
+  writer_.WriteBytes(name);
+  writer_.WriteVarint(0);
+  ++record_count_;
+}
+
+void RunLookupTask(std::string_view task, const FileDescriptor& mount) {
+  ByteReader reader(task);
+  const FileDescriptor tree = OpenBeneath(mount, reader.ReadNulTerminated().data(), O_PATH);
+  FileDescriptor directory;
+  FileDescriptor last_file;
+  uint64_t last_offset = 0;
+  while (tree.is_valid() && reader.remaining_size() > 0) {
+    const uint64_t type = reader.ReadVarint();
+    const uint64_t offset = reader.ReadVarint();
+    const uint64_t length = reader.ReadVarint();
+    const char* name = reader.ReadNulTerminated().data();
+    if (type == kDirectory) {
+      directory = OpenBeneath(tree, name, O_DIRECTORY | (length > 0 ? O_RDONLY : O_PATH));
+      if (length > 0) ListDirectory(directory, length);
+    } else if (type == kLookup) {
+      LookUpName(directory, name);
+    } else if (char first_byte = 0; type == kReadLink) {
+      std::ignore = readlinkat(directory.get(), name, &first_byte, 1);
+    } else if (type == kSequentialRead) {
+      ReadSequentially(OpenBeneath(directory, name, O_RDONLY));
+    } else {
+      last_file = OpenBeneath(directory, name, O_RDONLY);
+      last_offset = offset;
+      StartReadAhead(last_file, offset, length);
+    }
+  }
+  // A job's request queues behind the pending reads, so their number must stay small.
+  if (last_file.is_valid()) WaitForPage(last_file, last_offset);
+}
+
+}  // namespace zenith

@@ -1,0 +1,42 @@
+// Fills the kernel's caches of names, listings and symlinks by using the mount as a job would.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/byte_stream.h"
+#include "base/file_descriptor.h"
+#include "worker/revision/revision.h"
+
+namespace zenith {
+
+// Not thread-safe.
+class LookupTaskEncoder {
+ public:
+  explicit LookupTaskEncoder(const MountedTree& tree);
+
+  // Enters the directory at `path`, and lists at least its first `listed_entry_count` entries.
+  void AddDirectory(std::string_view path, uint64_t listed_entry_count);
+  // These concern a name in that directory.
+  void AddLookup(std::string_view name);
+  void AddReadLink(std::string_view name);
+  // Makes the kernel read a range of a file with READ requests.
+  void AddReadAhead(std::string_view name, uint64_t offset, uint64_t length);
+  // Reads a file anew, until its end or an error.
+  void AddSequentialRead(std::string_view name);
+
+  size_t record_count() const { return record_count_; }
+  std::string TakeBytes() { return writer_.TakeBytes(); }
+
+ private:
+  void AddRecord(uint64_t type, std::string_view name, uint64_t offset, uint64_t length);
+
+  ByteWriter writer_;
+  size_t record_count_ = 0;
+};
+
+// Runs an encoded task beneath the root `mount`. Errors are ignored: the job then makes the request
+// itself.
+void RunLookupTask(std::string_view task, const FileDescriptor& mount);
+
+}  // namespace zenith

@@ -1,0 +1,151 @@
+#include "worker/preload/preload_process.h"
+
+#include <fcntl.h>
+#include <linux/close_range.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/descriptor_passing.h"
+#include "base/process.h"
+#include "base/thread_pool.h"
+#include "worker/preload/lookup_task.h"
+#include "worker/preload/store_task.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxStoreThreads = 8;
+constexpr int kMaxLookupThreads = 4;
+// So many tasks wait in a socket, so that a thread need not wait for the daemon between two.
+constexpr size_t kSpareSlotCount = 2;
+
+int GetThreadCount(PreloadTaskKind kind) {
+  static const int kCoreCount = GetCoreCount();
+  return std::min(kCoreCount,
+                  kind == PreloadTaskKind::kStore ? kMaxStoreThreads : kMaxLookupThreads);
+}
+
+void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
+  std::ranges::sort(kept_descriptors);
+  int first = 0;
+  for (const int kept : kept_descriptors) {
+    if (kept > first) close_range(first, kept - 1, 0);
+    first = kept + 1;
+  }
+  close_range(first, ~0U, 0);
+}
+
+}  // namespace
+
+struct PreloadProcess::SharedMemory {
+  std::array<std::atomic<uint32_t>, kMaxLookupThreads> lookup_thread_ids;
+  std::atomic<size_t> lookup_thread_count;
+  std::array<std::array<PreloadSlot, kMaxStoreThreads + kSpareSlotCount>, kPreloadTaskKinds.size()>
+      slots;
+};
+
+StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(int device_descriptor) {
+  std::unique_ptr<PreloadProcess> process(new PreloadProcess());
+  void* address = mmap(nullptr, sizeof(SharedMemory), PROT_READ | PROT_WRITE,
+                       MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) return ErrnoError(errno, "map the memory of the preload process");
+  process->memory_ = static_cast<SharedMemory*>(address);
+  std::array<FileDescriptor, kPreloadTaskKinds.size()> child_sockets;
+  for (size_t index = 0; index < child_sockets.size(); ++index) {
+    std::array<int, 2> sockets{};
+    if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+      return ErrnoError(errno, "create a socket pair");
+    }
+    process->sockets_[index].Reset(sockets[0]);
+    child_sockets[index].Reset(sockets[1]);
+  }
+  const pid_t process_id = fork();
+  if (process_id < 0) return ErrnoError(errno, "fork the preload process");
+  if (process_id == 0) {
+    process->RunChild(device_descriptor, child_sockets[0].get(), child_sockets[1].get());
+  }
+  process->process_id_ = process_id;
+  return process;
+}
+
+PreloadProcess::~PreloadProcess() {
+  if (process_id_ != 0) {
+    kill(process_id_, SIGKILL);
+    WaitForProcess(process_id_).IgnoreError();
+  }
+  if (memory_ != nullptr) munmap(memory_, sizeof(SharedMemory));
+}
+
+void PreloadProcess::RunChild(int device_descriptor, int lookup_socket, int store_socket) const {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_NAME, "zenith-preload");
+  CloseOtherDescriptors({device_descriptor, lookup_socket, store_socket});
+  for (int index = 0; index < GetThreadCount(PreloadTaskKind::kStore); ++index) {
+    std::thread([=, this] {
+      prctl(PR_SET_NAME, "zenith-store");
+      RunTasks(PreloadTaskKind::kStore, store_socket, device_descriptor);
+    }).detach();
+  }
+  // This thread and those that it starts from here on get a descriptor table without the device.
+  // The number stays reserved, because ThreadSanitizer assumes that all threads share one table.
+  if (close_range(device_descriptor, device_descriptor, CLOSE_RANGE_UNSHARE) != 0) _exit(errno);
+  syscall(SYS_dup3, lookup_socket, device_descriptor, 0);
+  for (int index = 1; index < GetThreadCount(PreloadTaskKind::kLookup); ++index) {
+    std::thread([=, this] { RunTasks(PreloadTaskKind::kLookup, lookup_socket, -1); }).detach();
+  }
+  RunTasks(PreloadTaskKind::kLookup, lookup_socket, -1);
+}
+
+void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descriptor) const {
+  if (kind == PreloadTaskKind::kLookup) {
+    memory_->lookup_thread_ids.at(memory_->lookup_thread_count++) = gettid();
+  }
+  StoreTaskRunner store_runner(device_descriptor);
+  while (true) {
+    size_t slot_index = 0;
+    if (TEMP_FAILURE_RETRY(recv(socket, &slot_index, sizeof(slot_index), MSG_PEEK)) <= 0) _exit(0);
+    iovec part{&slot_index, sizeof(slot_index)};
+    FileDescriptor mount;
+    if (ReceiveWithDescriptor(socket, {&part, 1}, mount) <= 0) continue;  // Another thread has it.
+    PreloadSlot& slot = GetSlot(kind, slot_index);
+    ++slot.handover_count;
+    kind == PreloadTaskKind::kStore ? store_runner.RunTask(slot)
+                                    : RunLookupTask(slot.GetBytes(), mount);
+    ++slot.handover_count;
+    SendWithDescriptor(socket, {&part, 1}, -1);
+  }
+}
+
+bool PreloadProcess::HasThread(uint32_t thread_id) const {
+  return thread_id != 0 && std::ranges::any_of(memory_->lookup_thread_ids, [&](const auto& id) {
+           return id.load(std::memory_order_relaxed) == thread_id;
+         });
+}
+
+size_t PreloadProcess::GetSlotCount(PreloadTaskKind kind) const {
+  return GetThreadCount(kind) + kSpareSlotCount;
+}
+
+PreloadSlot& PreloadProcess::GetSlot(PreloadTaskKind kind, size_t slot_index) const {
+  return memory_->slots[static_cast<size_t>(kind)].at(slot_index);
+}
+
+bool PreloadProcess::StartTask(PreloadTaskKind kind, size_t slot_index,
+                               const FileDescriptor& mount) const {
+  iovec part{&slot_index, sizeof(slot_index)};
+  return SendWithDescriptor(GetSocket(kind), {&part, 1},
+                            kind == PreloadTaskKind::kLookup ? mount.get() : -1);
+}
+
+std::optional<size_t> PreloadProcess::ReceiveFinishedSlot(PreloadTaskKind kind) const {
+  size_t slot_index = SIZE_MAX;
+  recv(GetSocket(kind), &slot_index, sizeof(slot_index), MSG_DONTWAIT);
+  return slot_index < GetSlotCount(kind) ? std::optional(slot_index) : std::nullopt;
+}
+
+}  // namespace zenith

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+
+#include "worker/preload/preloader.h"
+
+namespace zenith {
+
+// Refuses read-ahead, so that a recorded job reveals exactly which pages it touches.
+//
+// The kernel ignores an error of read-ahead, and reads a page by itself when it is needed. A READ
+// of several pages is therefore safe to refuse, unless the kernel caches FUSE files in units of
+// several pages. So the preload process first reads a hidden file whose read-ahead is always
+// refused, and nothing else is refused until it has reached the end. Thread-safe.
+class ReadAheadFilter {
+ public:
+  explicit ReadAheadFilter(Preloader* preloader) : preloader_(*preloader) {}
+
+  // True if no program waits for the outcome of `read` itself, on a kernel that passes the test.
+  static bool IsReadAhead(const fuse_read_in& read);
+
+  // The first call starts the test.
+  bool CanRefuseReadAhead(const MountedTree& tree);
+
+  // Call for each READ of kReadAheadTestPath. Returns false if it is to be refused.
+  bool AcceptTestRead(const Request& request);
+
+ private:
+  Preloader& preloader_;
+  std::atomic<bool> has_test_started_ = false;
+  std::atomic<bool> has_test_passed_ = false;
+};
+
+}  // namespace zenith
