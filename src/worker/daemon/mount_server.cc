@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "worker/fuse/mount_point.h"
+#include "worker/preload/mount_clone.h"
 
 namespace zenith {
 namespace {
@@ -54,7 +55,7 @@ PendingRequestLister MountServer::MakePendingRequestLister() {
 void MountServer::StartPreloading() {
   PreloadOptions preload = options_.preload;
   if (!preload.open_mount)
-    preload.open_mount = std::bind_front(CloneMount, options_.mount_point, device_number_);
+    preload.open_mount = std::bind_front(CloneMountAsAnyUser, options_.mount_point, device_number_);
   context_.preloader.Start(std::move(preload), context_.table, context_.client.GetMemoryReader());
   context_.client.SetPreloadTarget(&context_.preloader);
 }

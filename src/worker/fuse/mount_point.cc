@@ -178,11 +178,6 @@ StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device
   return clone;
 }
 
-bool CanCloneMounts() {
-  // The kernel checks the privilege before the descriptor.
-  return open_tree(-1, "", OPEN_TREE_CLONE | AT_EMPTY_PATH) < 0 && errno == EBADF;
-}
-
 Status DropUnusedInodes(const std::string& mount_point, dev_t device_number) {
   ZENITH_RETURN_IF_ERROR(CheckMounted(mount_point, device_number));
   // Every reconfiguration prunes the unused dentries, even one that changes no option. Unlike an

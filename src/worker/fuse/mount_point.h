@@ -61,7 +61,5 @@ Status UnmountFileSystem(const std::string& mount_point, dev_t device_number);
 // Returns the root of a detached copy of the mount. It keeps the file system alive while it is
 // open, but not `mount_point` busy. Sends no request. Needs CAP_SYS_ADMIN.
 StatusOr<FileDescriptor> CloneMount(const std::string& mount_point, dev_t device_number);
-// Returns whether this process has the privilege for CloneMount. Resolves no path.
-bool CanCloneMounts();
 
 }  // namespace zenith

@@ -12,7 +12,7 @@ namespace zenith {
 
 struct PreloadOptions {
   std::shared_ptr<PreloadProcess> process;  // Null disables preloading.
-  MountOpener open_mount;                   // By default, CloneMount.
+  MountOpener open_mount;                   // By default, CloneMountAsAnyUser.
   // Otherwise the kernel is made to read the end of each file.
   bool stores_partial_pages = CanStorePartialPages(GetKernelRelease());
 };

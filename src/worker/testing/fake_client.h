@@ -31,6 +31,7 @@ class FakeClient : public Client {
   void VoidRevision(uint64_t number);
   void SetFetchHook(FetchHook hook);
   void SetAccessObserver(AccessObserver* observer) { observer_ = observer; }
+  PreloadTarget* GetPreloadTarget() const { return preload_target_; }
   std::vector<std::string> GetIoErrors() const;
 
   Revision GetAdoptedRevision() const override;
@@ -48,7 +49,7 @@ class FakeClient : public Client {
   Status Read(const Access& read, std::span<char> output, LoadContext& loads) override;
   Duration GetPinnedRetryTime() const override { return Duration::zero(); }
   AccessObserver* GetAccessObserver() override { return observer_; }
-  void SetPreloadTarget(PreloadTarget* /*target*/) override {}
+  void SetPreloadTarget(PreloadTarget* target) override { preload_target_ = target; }
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override;
   Status CheckHealth() override { return OkStatus(); }
   nlohmann::json GetStatus() const override;
@@ -63,6 +64,7 @@ class FakeClient : public Client {
   const TreeReader local_reader_{[](const ObjectRef&) { return UnavailableError("not cached"); },
                                  blocking_reader_.cache()};
   std::atomic<AccessObserver*> observer_ = nullptr;
+  std::atomic<PreloadTarget*> preload_target_ = nullptr;
 
   mutable std::mutex mutex_;  // Guards every member below.
   std::map<uint64_t, Revision> revisions_;

@@ -1,0 +1,348 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+
+#include <filesystem>
+#include <future>
+#include <random>
+
+#include "base/metrics.h"
+#include "base/signing.h"
+#include "worker/fuse/mount_point.h"
+#include "worker/prefetch/batch_executor.h"
+#include "worker/testing/mount_fixture.h"
+
+namespace zenith {
+namespace {
+
+using Kind = PrefetchStep::Kind;
+using testing::ElementsAre;
+
+const uint64_t kPageBytes = getpagesize();
+
+// Has compressible, incompressible and zero parts.
+std::string GenerateContent(uint64_t size, std::mt19937& random) {
+  std::string content = "content";
+  while (content.size() < size) {
+    const size_t part_size = 1 + random() % 60'000;
+    const uint64_t kind = random() % 3;
+    std::string part = kind == 0 ? std::string(part_size, '\0') : GenerateRandomBytes(part_size);
+    for (char& byte : part) byte = static_cast<char>(kind == 1 ? byte & 3 : byte);
+    content += part;
+  }
+  return content.substr(0, size);
+}
+
+class MappedFile {
+ public:
+  MappedFile(const FileDescriptor& file, uint64_t size, int flags = 0)
+      : size_((size + kPageBytes - 1) / kPageBytes * kPageBytes),
+        address_(mmap(nullptr, size_, PROT_READ, MAP_PRIVATE | flags, file.get(), 0)) {}
+  MappedFile(const MappedFile&) = delete;
+  ~MappedFile() { munmap(address_, size_); }
+
+  // Includes the rest of the last page.
+  std::string_view GetBytes() const { return {static_cast<const char*>(address_), size_}; }
+  std::vector<size_t> ListCachedPages() const {
+    std::vector<unsigned char> flags(size_ / kPageBytes);
+    EXPECT_EQ(mincore(address_, size_, flags.data()), 0);
+    std::vector<size_t> pages;
+    for (size_t index = 0; index < flags.size(); ++index) {
+      if ((flags[index] & 1) != 0) pages.push_back(index);
+    }
+    return pages;
+  }
+
+ private:
+  const size_t size_;
+  void* const address_;
+};
+
+// A mount of a FakeClient, and an executor whose blocks are all in its disk cache.
+class PreloaderTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0 || access("/dev/fuse", R_OK | W_OK) != 0)
+      GTEST_SKIP() << "needs root and /dev/fuse";
+  }
+
+  void TearDown() override {
+    if (!server_) return;
+    executor_->Stop();
+    fetcher_->Stop();
+    blocks_->Stop();
+    EXPECT_OK(UnmountFileSystem(mount_point_.path(), state_file_.state().device_number));
+    server_.reset();
+  }
+
+  void Mount(const FakeTree& files, bool stores_partial_pages = true) {
+    files_ = files;
+    tree_.revision = client_.Publish(files);
+    device_ = MountFileSystem(mount_point_.path(), {}).value();
+    state_file_.state().device_number = GetDeviceNumber(mount_point_.path()).value();
+    MountServerOptions options{.mount_point = mount_point_.path(), .switch_automatically = false};
+    options.preload.process = PreloadProcess::Start(device_.get()).value();
+    options.preload.stores_partial_pages &= stores_partial_pages;
+    server_.emplace(&client_, tree_.revision, device_.get(), &state_file_.state(), options);
+    fetcher_ = Fetcher::Create({.replica_urls = {"http://127.0.0.1:1"}}).value();
+    fetcher_->Stop();
+    writer_.emplace(*disk_, *catalog_cache_, errors_);
+    blocks_.emplace(*fetcher_, *disk_, *writer_, errors_, std::chrono::minutes(10));
+    catalogs_.emplace(*blocks_, catalog_cache_, pool_);
+    prefetcher_.emplace(*fetcher_, *blocks_, block_cache_);
+    executor_.emplace(*blocks_, *catalogs_, *prefetcher_);
+    executor_->SetPreloadTarget(client_.GetPreloadTarget());
+  }
+
+  // The file gets extents of random sizes, at random offsets in their blocks.
+  PrefetchStep MakeRange(const std::string& path, uint64_t offset = 0,
+                         uint64_t length = UINT64_MAX) {
+    Entry file = *FindEntry(path);
+    file.extents.clear();
+    for (std::string_view rest = files_.at(path); !rest.empty();) {
+      const std::string_view part =
+          rest.substr(0, 1 + random_() % (random_() % 4 == 0 ? 1000 : 50'000));
+      rest.remove_prefix(part.size());
+      Extent& extent = file.extents.emplace_back(Extent{.length = part.size()});
+      if (part.find_first_not_of('\0') == std::string_view::npos) continue;
+      extent.block_offset = random_() % 10;
+      const std::string content =
+          GenerateRandomBytes(extent.block_offset).append(part).append("end");
+      const std::string stored = EncodeBlock(content, 1);
+      extent.block = MakeWholeObjectBlock(MakeObjectRef(stored));
+      extent.block->content_size = content.size();
+      EXPECT_OK(disk_->Put(extent.block->hash, stored));
+    }
+    return {Kind::kRange, path, std::make_shared<const Entry>(std::move(file)), offset, length};
+  }
+
+  Status RunBatch(std::vector<PrefetchStep> steps) {
+    const auto result = std::make_shared<std::promise<Status>>();
+    std::future<Status> future = result->get_future();
+    EXPECT_TRUE(executor_->Submit(
+        1, {.tree = tree_,
+            .depth = PrefetchDepth::kPageCache,
+            .steps = std::move(steps),
+            .on_done = [result](const Status& status) { result->set_value(status); }}));
+    return future.get();
+  }
+
+  EntryPtr FindEntry(const std::string& path) const {
+    return TreeView(client_.GetBlockingReader(), tree_.revision, false).FindEntry(path).value();
+  }
+  FileDescriptor OpenPath(const std::string& path, int flags = 0) const {
+    return FileDescriptor(open(mount_point_.GetPath(path).c_str(), O_RDONLY | O_CLOEXEC | flags));
+  }
+  std::string ReadPath(const std::string& path) const {
+    return ReadRelativePath({}, mount_point_.GetPath(path));
+  }
+  std::vector<size_t> ListCachedPages(const std::string& path) const {
+    return MappedFile(OpenPath(path), files_.at(path).size()).ListCachedPages();
+  }
+
+  std::mt19937 random_{1};
+  FakeTree files_;
+  MountedTree tree_;
+  TemporaryDirectory mount_point_;
+  TemporaryDirectory cache_directory_;
+  FakeClient client_;
+  SharedStateFile state_file_ = SharedStateFile::Create().value();
+  FileDescriptor device_;
+  std::optional<MountServer> server_;
+
+  ErrorLog errors_;
+  ThreadPool pool_{"test", 1};
+  const std::shared_ptr<CatalogCache> catalog_cache_ = std::make_shared<CatalogCache>(kMiB);
+  const std::unique_ptr<DiskCache> disk_ =
+      DiskCache::Open({.directory = cache_directory_.path()}).value();
+  BlockCache block_cache_{*catalog_cache_, pool_};
+  std::unique_ptr<Fetcher> fetcher_;
+  std::optional<CacheWriter> writer_;
+  std::optional<BlockStore> blocks_;
+  std::optional<CatalogStore> catalogs_;
+  std::optional<Prefetcher> prefetcher_;
+  std::optional<BatchExecutor> executor_;
+};
+
+// The parameter is PreloadOptions::stores_partial_pages.
+class PreloadedContentTest : public PreloaderTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(PreloadedContentTest, EqualsTheSourceAndEndsInZeros) {
+  FakeTree files = {{"large", GenerateContent(10 * kMiB + 5, random_)},
+                    {"aligned", GenerateContent(8 * kPageBytes, random_)}};
+  for (int index = 0; index < 600; ++index) {
+    files[fmt::format("{}/{}", index % 7, index)] = GenerateContent(1 + index * index / 4, random_);
+  }
+  Mount(files, GetParam());
+  std::vector<PrefetchStep> steps;
+  for (const auto& [path, content] : files) steps.push_back(MakeRange(path));
+  std::ranges::shuffle(steps, random_);
+  const Counter& preloaded_bytes =
+      GetCounter("zenith_mount_preloaded_bytes_total",
+                 "File content passed to the kernel before a job read it.");
+  double expected_bytes = preloaded_bytes.Value();
+  ASSERT_OK(RunBatch(steps));
+  for (auto [path, content] : files) {
+    expected_bytes += static_cast<double>(content.size());
+    const MappedFile mapping(OpenPath(path), content.size());
+    content.resize(mapping.GetBytes().size());
+    EXPECT_TRUE(mapping.GetBytes() == content) << path;
+  }
+  WaitUntil([&] { return preloaded_bytes.Value() >= expected_bytes; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, PreloadedContentTest, testing::Bool());
+
+TEST_F(PreloaderTest, StoresExactlyThePlannedPages) {
+  Mount({{"file", GenerateContent(100 * kPageBytes, random_)}});
+  PrefetchStep checkpoint = MakeRange("file", 50 * kPageBytes, 1);
+  checkpoint.is_checkpoint = true;
+  ASSERT_OK(RunBatch({MakeRange("file", 11 * kPageBytes - 1, 2), checkpoint,
+                      MakeRange("file", 99 * kPageBytes), MakeRange("file", UINT64_MAX)}));
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre(10, 11, 99));
+}
+
+TEST_F(PreloaderTest, StoresAgainOnlyAfterAReadHasShownAnEviction) {
+  Mount({{"file", GenerateContent(2 * kPageBytes, random_)},
+         {"other", GenerateContent(kPageBytes, random_)}});
+  const std::vector steps = {MakeRange("file"), MakeRange("other")};
+  ASSERT_OK(RunBatch(steps));
+  for (const char* path : {"file", "other"})
+    posix_fadvise(OpenPath(path).get(), 0, 0, POSIX_FADV_DONTNEED);
+  ASSERT_OK(RunBatch(steps));
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre());
+  EXPECT_EQ(ReadPath("other"), files_.at("other"));
+  ASSERT_OK(RunBatch(steps));
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre(0, 1));
+}
+
+TEST_F(PreloaderTest, ReplayedMetadataNeedsNoRequest) {
+  Mount({{"a/b/file", ""}, {"listed/one", ""}, {"listed/two", ""}, {"link", "->a/b"}});
+  for (const std::string prefix : {"", ".zenith/revisions/1/"}) {
+    tree_.is_live = prefix.empty();
+    ASSERT_OK(RunBatch({{Kind::kLookup, "a/b/file"},
+                        {Kind::kLookup, "a/absent"},
+                        {Kind::kLookup, "../../outside"},
+                        {Kind::kLookup, std::string("a/nul\0byte", 10)},
+                        {Kind::kLookup, "link", FindEntry("link")},
+                        {Kind::kListing, "listed"}}));
+    const auto count_requests = [] {
+      return GetRequestCount("lookup") + GetRequestCount("readlink") + GetRequestCount("readdir") +
+             GetRequestCount("readdirplus");
+    };
+    const uint64_t request_count = count_requests();
+    EXPECT_EQ(ReadPath(prefix + "link/file"), "");
+    EXPECT_EQ(ReadPath(prefix + "a/absent"), "ENOENT");
+    EXPECT_EQ(std::ranges::distance(
+                  std::filesystem::directory_iterator(mount_point_.GetPath(prefix + "listed"))),
+              2);
+    EXPECT_EQ(count_requests(), request_count);
+  }
+}
+
+TEST_F(PreloaderTest, PlanOfAnOlderRevisionStoresNothingInTheNewFile) {
+  Mount({{"file", std::string(kPageBytes, 'o')}});
+  const std::string new_content(kPageBytes, 'n');
+  ASSERT_OK(server_->switcher().SwitchTo(client_.Publish({{"file", new_content}})));
+  ASSERT_OK(RunBatch({MakeRange("file")}));
+  EXPECT_EQ(ReadPath("file"), new_content);
+}
+
+TEST_F(PreloaderTest, DoesNotWaitForPagesOfAPendingRead) {
+  Mount({{"file", GenerateContent(4 * kMiB, random_)}});
+  const FileDescriptor file = OpenPath("file");
+  std::atomic<bool> is_pending = false;
+  std::promise<void> release;
+  client_.SetFetchHook([&, released = release.get_future().share()](std::string_view) {
+    is_pending = true;
+    released.wait();
+    return OkStatus();
+  });
+  auto content = std::async(std::launch::async, [&] { return ReadOpenFile(file); });
+  WaitUntil([&] { return is_pending.load(); });
+  EXPECT_OK(RunBatch({MakeRange("file")}));
+  EXPECT_THAT(ListCachedPages("file"), testing::Contains(3 * kMiB / kPageBytes));
+  release.set_value();
+  EXPECT_TRUE(content.get() == files_.at("file"));
+}
+
+TEST_F(PreloaderTest, FailedFetchEndsTheBatchAndReleasesItsPages) {
+  Mount({{"file", GenerateContent(kPageBytes, random_)}});
+  PrefetchStep step = MakeRange("file");
+  Entry file = *step.entry;
+  file.extents.front().block->hash = file.extents.front().block->pack.hash = ComputeHash("absent");
+  step.entry = std::make_shared<const Entry>(file);
+  EXPECT_FALSE(RunBatch({step}).ok());
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre());
+  ASSERT_OK(RunBatch({MakeRange("file")}));
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre(0));
+}
+
+class ExactPagesTest : public PreloaderTest, public AccessObserver {
+ protected:
+  void SetUp() override {
+    PreloaderTest::SetUp();
+    if (IsSkipped()) return;
+    Mount({{"file", content_}});
+    client_.SetAccessObserver(this);
+    const auto is_read_ahead_refused = [&] {
+      EXPECT_EQ(MappedFile(OpenUncachedFile(), content_.size()).GetBytes()[0], content_[0]);
+      return observed_bytes_ == kPageBytes;
+    };
+    if (!PollUntil(is_read_ahead_refused, std::chrono::seconds(20))) {
+      GTEST_SKIP() << "this kernel's read-ahead cannot be refused";
+    }
+  }
+
+  FileDescriptor OpenUncachedFile(int flags = 0) {
+    posix_fadvise(OpenPath("file").get(), 0, 0, POSIX_FADV_DONTNEED);
+    observed_bytes_ = 0;
+    return OpenPath("file", flags);
+  }
+
+  void ObserveAccess(const Access& access) override { observed_bytes_ += access.length; }
+  bool NeedsExactPages(const Access& /*read*/) override { return true; }
+
+  const std::string content_ = GenerateContent(64 * kPageBytes, random_);
+  std::atomic<uint64_t> observed_bytes_ = 0;
+};
+
+TEST_F(ExactPagesTest, OnlyTouchedPagesAreObserved) {
+  const MappedFile mapping(OpenUncachedFile(), content_.size());
+  for (const size_t page : {40, 3, 41})
+    EXPECT_EQ(mapping.GetBytes()[page * kPageBytes], content_[page * kPageBytes]);
+  EXPECT_EQ(observed_bytes_, 3 * kPageBytes);
+  EXPECT_THAT(mapping.ListCachedPages(), ElementsAre(3, 40, 41));
+}
+
+TEST_F(ExactPagesTest, NoKindOfReadSeesARefusal) {
+  const auto size = static_cast<ssize_t>(content_.size());
+  EXPECT_OK(RunInParallel(64, 8, [&](size_t) {
+    std::string buffer(size, '?');
+    for (const int flags : {0, O_DIRECT}) {
+      EXPECT_EQ(read(OpenUncachedFile(flags).get(), buffer.data(), size), size);
+      EXPECT_TRUE(buffer == content_);
+    }
+    for (const int flags : {0, MAP_POPULATE}) {
+      EXPECT_TRUE(MappedFile(OpenUncachedFile(), size, flags).GetBytes() == content_);
+    }
+    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+    EXPECT_EQ(sendfile(copy.get(), OpenUncachedFile().get(), nullptr, size), size);
+    EXPECT_TRUE(ReadOpenFile(copy) == content_);
+    return OkStatus();
+  }));
+}
+
+TEST(KernelSupportTest, PartialPagesNeedAKernelThatZeroesTheirRest) {
+  for (const char* release :
+       {"5.15.166", "6.1.120-1", "6.11.0-rc7", "6.12.48+deb13-amd64", "7.0"}) {
+    EXPECT_TRUE(CanStorePartialPages(release)) << release;
+  }
+  for (const char* release :
+       {"5.14.0-427.el9.x86_64", "5.15.165", "6.1.0-25-amd64", "6.8.0-200", ""}) {
+    EXPECT_FALSE(CanStorePartialPages(release)) << release;
+  }
+}
+
+}  // namespace
+}  // namespace zenith
