@@ -75,7 +75,10 @@ class ReplicaServerImpl final : public ReplicaServer {
   Status HandleEpochOffer(std::string_view message) {
     ZENITH_ASSIGN_OR_RETURN(const EpochOffer offer,
                             VerifyEpochOffer(message, *repository_, options_.trusted_root));
+    const bool is_new = epochs_.GetEpoch() != offer.epoch;
     ZENITH_ASSIGN_OR_RETURN(const bool is_accepted, epochs_.Accept(offer));
+    // An origin that has just recovered has a new timestamp, and perhaps a new manifest.
+    if (is_accepted && is_new && offer.epoch.IsEstablished()) follower_.RequestPoll();
     if (is_accepted && offer.admitted_instance == service_.instance() &&
         !is_admitted_.exchange(true)) {
       NotifyProgress();

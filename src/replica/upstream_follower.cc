@@ -139,10 +139,25 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   on_attempt_finished_();
 }
 
+void UpstreamFollower::RequestPoll() {
+  const std::lock_guard lock(mutex_);
+  for (Upstream& upstream : upstreams_) upstream.is_poll_requested = true;
+  poll_requested_.notify_all();
+}
+
+bool UpstreamFollower::WaitForPollRequest(size_t index, Duration delay) {
+  std::unique_lock lock(mutex_);
+  return poll_requested_.wait_for(lock, stop_token_, delay, [&] {
+    return std::exchange(upstreams_[index].is_poll_requested, false);
+  });
+}
+
 void UpstreamFollower::FollowUpstream(size_t index) {
   std::optional<uint64_t> known_revision;
   Duration retry_delay = kFirstRetryDelay;
-  for (Duration delay(0); SleepUnlessStopped(delay, stop_token_);) {
+  for (Duration delay(0); true;) {
+    if (WaitForPollRequest(index, delay)) known_revision.reset();
+    if (stop_token_.stop_requested()) return;
     const MonotonicTime start_time = GetMonotonicTime();
     const StatusOr<HttpClientResponse> response = PollManifest(index, known_revision);
     const StatusOr<uint64_t> revision =

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -40,17 +41,22 @@ class UpstreamFollower {
                    std::function<void()> on_attempt_finished, std::stop_token stop_token);
 
   void Start();
+  // Ends the pauses between polls, and makes the next ones return at once.
+  void RequestPoll();
   FollowerProgress GetProgress() const;
 
  private:
   struct Upstream {
     PeerStatus status;
     bool has_been_tried = false;
+    bool is_poll_requested = false;
     bool is_disk_full = false;
     std::optional<MonotonicTime> lag_start_time;
     ErrorLogThrottle log_throttle;  // Only the upstream's own thread uses it.
   };
 
+  // Waits for `delay`, or a stop. Returns true, and sooner, after RequestPoll.
+  bool WaitForPollRequest(size_t index, Duration delay);
   void FollowUpstream(size_t index);
   StatusOr<HttpClientResponse> PollManifest(size_t index, std::optional<uint64_t> after_revision);
   // Returns the manifest's revision.
@@ -68,7 +74,8 @@ class UpstreamFollower {
   // At most `sync_interval_`, and short enough to keep the timestamp current.
   std::atomic<Duration> poll_interval_ = sync_interval_;
 
-  mutable std::mutex mutex_;  // Guards the four members below.
+  mutable std::mutex mutex_;  // Guards the members below, except threads_.
+  std::condition_variable_any poll_requested_;
   std::vector<Upstream> upstreams_;
   std::optional<uint64_t> reached_revision_;
   bool has_reached_origin_ = false;
