@@ -5,6 +5,7 @@ import ctypes
 import os
 import subprocess
 import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -120,6 +121,15 @@ def enter_network_namespace():
             assert libc.setns(original.fileno(), clone_newnet) == 0
 
 
+def unpack_package(directory):
+    """Unpacks the Debian package under scripts/test-packages, and else installs the build."""
+    if package_directory := os.environ.get("ZENITH_PACKAGE_DIRECTORY"):
+        command = ["dpkg-deb", "--extract", *Path(package_directory).glob("*.deb"), directory]
+    else:
+        command = ["cmake", "--install", PROJECT_ROOT / "build/release", "--prefix", "/usr"]
+    subprocess.check_output(command, env={**os.environ, "DESTDIR": directory})
+
+
 @pytest.fixture
 def start_worker_node(cluster, tmp_path):
     """Returns a function that starts a WorkerNode. Revision 1, "stable", has "one" in app/file."""
@@ -130,10 +140,7 @@ def start_worker_node(cluster, tmp_path):
     shared_directory.chmod(0o777)
     with contextlib.ExitStack() as stack:
         package = stack.enter_context(tempfile.TemporaryDirectory())
-        subprocess.run(
-            ["cmake", "--install", PROJECT_ROOT / "build/release", "--prefix", "/usr"],
-            env={**os.environ, "DESTDIR": package}, stdout=subprocess.DEVNULL, check=True,
-        )
+        unpack_package(package)
         stack.enter_context(enter_network_namespace())
         cluster.start_origin()
         cluster.publish({"file": "one\n", "site": None}, "/app", "--tag", "stable")
