@@ -90,7 +90,9 @@ def test_pinned_job_sees_one_revision_and_no_other(running_cluster):
         assert job.run(f"ls; cat file {tree}/removed/file") == "file removed onekept"
         assert job.run("/bin/pwd; realpath file") == f"{tree} {tree}/file"
         assert job.run("echo $ZENITH_REVISION; ls ../.zenith; cat ../.zenith/*") == "1 revision 1"
-        assert job.run(f"{ZENITH_BINARY} status {mount.path} | head -1") == "revision: 1"
+        assert job.run(f"{ZENITH_BINARY} status {mount.path} | head -1") == (
+            f"OK: {mount.path} serves revision 1"
+        )
         assert job.run(f"{ZENITH_BINARY} run {mount.path} -- cat file; cat file") == "twoone"
         assert "pinned to revision 1" in job.run(f"{ZENITH_BINARY} switch {mount.path}")
         assert (tree / "file").read_text() == "two"

@@ -97,6 +97,15 @@ def test_srun_gives_a_lagging_node_the_revision_of_the_first(nodes, arguments):
     assert login.run(f"$AS_USER srun --quiet {arguments} {READ}") == "two two"
 
 
+def test_step_waits_for_a_revision_that_its_node_cannot_fetch_yet(nodes):
+    login, first, _ = nodes
+    login.write_script("job", f'SLURM_ZENITH_PINS="$SLURM_JOB_ID /mnt/sw 2" srun {READ}')
+    job = login.start("$AS_USER salloc --quiet -w first ./job")
+    wait_until(lambda: first.run("cat /run/zenith-slurm/* || true") == "1 /mnt/sw 2")
+    first.cluster.publish({"file": "two\n"}, "/app")
+    assert job.communicate(timeout=TIMEOUT_SECONDS)[0] == "two\n"
+
+
 def test_opting_out_and_failure_to_pin(nodes):
     login, first, _ = nodes
     job = "$AS_USER srun --quiet --nodelist first ls /mnt/sw/.zenith"

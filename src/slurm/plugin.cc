@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdlib>
 #include <cstring>
 #include <vector>
@@ -27,6 +28,7 @@ namespace {
 
 constexpr const char* kOptOutVariable = "ZENITH_PIN";
 constexpr const char* kOptOutPath = "/etc/zenith/no-job-pinning";
+constexpr std::chrono::seconds kRevisionTimeout{60};
 constexpr int kMaxVariableBytes = 128 << 10;
 
 // The state of one slurmstepd, which serves one step. Its tasks inherit a copy.
@@ -64,6 +66,13 @@ std::optional<PinRecord> GetInheritedRecord(spank_t spank) {
   return std::nullopt;
 }
 
+// This node may use a replica that lags behind the first node's. PinTask reports a timeout.
+void WaitForRevision(const std::string& mount_point, uint64_t revision) {
+  const std::string path = mount_point + "/.zenith/revisions/" + std::to_string(revision);
+  const auto deadline = std::chrono::steady_clock::now() + kRevisionTimeout;
+  while (access(path.c_str(), F_OK) != 0 && std::chrono::steady_clock::now() < deadline) sleep(1);
+}
+
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.
 std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
   std::string output;
@@ -84,7 +93,9 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
 
   // The user controls the inherited record, so it selects revisions but never paths.
   for (auto& [mount_point, revision] : step.pins) {
+    const uint64_t newest_revision = revision;
     revision = stored->pins.emplace(mount_point, revision).first->second;
+    if (revision > newest_revision) WaitForRevision(mount_point, revision);
     step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   }
   if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*stored).c_str(), 1) != kSpankSuccess)
