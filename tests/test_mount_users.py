@@ -100,3 +100,18 @@ def test_ordinary_user_mounts_in_a_user_namespace(run_script):
             umount mount'
     """)
     assert output == ["private", "tree"]
+
+
+def test_ordinary_user_changes_a_release_of_root_in_a_transaction(run_script, cluster):
+    cluster.publish({"bin/tool": "1\n", "lib/library": "1\n", "share/old": "1\n"}, "/app")
+    output = run_script(f"""
+        PATH=/nonexistent $MOUNT
+        install -o 65534 -m 600 {cluster.publisher_key} key
+        TMPDIR=. $AS_USER ./zenith transaction {cluster.origin.url} mount/app --key key -- sh -ec '
+            id -u; cat mount/tree/private 2>&1 || cd mount/app
+            echo 2 >>bin/tool; mv lib lib64; rm -r share; mkdir share; cp -p bin/tool share/new'
+        ./zenith switch mount
+        cd mount/app && cat bin/tool && stat -c '%n %u' */*
+    """)
+    assert output[:2] == ["65534", "cat: mount/tree/private: Permission denied"]
+    assert output[-5:] == ["1", "2", "bin/tool 0", "lib64/library 0", "share/new 65534"]

@@ -18,7 +18,7 @@ std::optional<PathChange> GetMainChange(const PublishCommandOptions& options) {
 }
 
 Status ValidateOptions(const PublishCommandOptions& options) {
-  ZENITH_RETURN_IF_ERROR(ValidatePublishOptions(options));
+  ZENITH_RETURN_IF_ERROR(ValidateModeOptions(options));
   if (!options.source.empty()) {
     return options.path ? OkStatus() : InvalidArgumentError("--path is required");
   }

@@ -159,7 +159,7 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
   AddTuningOptions(command, options.publish);
 }
 
-Status ValidatePublishOptions(const PublishRunOptions& options) {
+Status ValidateModeOptions(const PublishRunOptions& options) {
   const FilterOptions& filter = options.publish.filter;
   if (!filter.makes_world_readable || !filter.keeps_modes) return OkStatus();
   return InvalidArgumentError("--world-readable and --keep-modes exclude each other");

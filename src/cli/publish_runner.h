@@ -19,7 +19,7 @@ struct PublishRunOptions {
 // Adds the options of `zenith publish` other than SOURCE, --path, --overlay, --base-revision and
 // those of AddCommitOptions.
 void AddPublishOptions(Command& command, PublishRunOptions& options);
-Status ValidatePublishOptions(const PublishRunOptions& options);
+Status ValidateModeOptions(const PublishRunOptions& options);
 
 // Publishes `main_change` and options.further_changes, prints the summary, and returns the exit
 // code.

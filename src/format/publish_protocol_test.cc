@@ -58,6 +58,10 @@ void ExpectStableMessage(const std::string& name, const Message& message,
 }
 
 TEST(PublishProtocolTest, MessagesMatchTheirGoldenFiles) {
+  const ChangeSet merge{41,
+                        {Operation::MakeMerge({"app"}, MakeObjectRef("edited")),
+                         Operation::MakeSetMessage("Fix a crash")}};
+  ExpectStableFormat("change-set-merge-v1", merge, EncodeChangeSet(merge), DecodeChangeSet);
   ExpectStableFormat("change-set-v1", MakeChangeSet(), EncodeChangeSet(MakeChangeSet()),
                      DecodeChangeSet);
   ExpectStableMessage("publish-begin-v1", BeginMessage{"id-1", true, {{}, {"a", "b"}}},

@@ -33,7 +33,7 @@ struct HashChainLink {
 // An item of the source, or one segment of a file that is too large for a batch.
 struct BatchItem {
   bool IsLastSegment() const {
-    return offset + length == source.entry.size || !source.entry.is_file();
+    return offset + length == source.entry.size || !source.entry.is_file() || source.is_published;
   }
 
   SourceItem source;                  // The last segment of a file gains its content hash.

@@ -12,9 +12,8 @@
 #include "publish/object_uploader.h"
 
 namespace zenith {
-namespace {
 
-Status ValidateOptions(const PublishOptions& options) {
+Status ValidatePublishOptions(const PublishOptions& options) {
   const LayoutOptions& layout = options.layout;
   if (layout.block_bytes < 4 * kKiB || layout.block_bytes > kMaxBlockContentBytes / 2) {
     return InvalidArgumentError("block size {} is not between 4 KiB and {}", layout.block_bytes,
@@ -33,6 +32,8 @@ Status ValidateOptions(const PublishOptions& options) {
   for (const std::string& tag : options.tags) ZENITH_RETURN_IF_ERROR(ValidateTagName(tag));
   return OkStatus();
 }
+
+namespace {
 
 // Turns each change into an operation, and uploads what that operation references.
 class ChangePreparer {
@@ -166,7 +167,7 @@ class ChangePreparer {
 
 StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,
                                      PublishStats& stats) {
-  ZENITH_RETURN_IF_ERROR(ValidateOptions(options));
+  ZENITH_RETURN_IF_ERROR(ValidatePublishOptions(options));
   ZENITH_ASSIGN_OR_RETURN(
       const PrivateKeyDetector key_detector,
       PrivateKeyDetector::Load([&origin](const ObjectRef& ref) { return origin.GetObject(ref); },

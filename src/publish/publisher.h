@@ -53,6 +53,9 @@ struct PublishOptions {
   ReuseOptions reuse;
 };
 
+// Makes the checks of PublishChanges that need neither the origin nor the sources.
+Status ValidatePublishOptions(const PublishOptions& options);
+
 // Uploads what `origin` lacks and commits, with the errors of ReviewAndCommit. An error before
 // the commit changes nothing in the repository. `stats` may be read while it runs.
 StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,

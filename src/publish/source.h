@@ -55,6 +55,7 @@ struct SourceItem {
   bool has_published_mode = false;
   // `entry` is complete: it refers to content or children that the repository holds.
   bool is_published = false;
+  bool is_excludable = true;                   // Whether --exclude applies to it.
   Entry entry;                                 // Without content hash, extents or children.
   std::shared_ptr<const FileContent> content;  // Regular files only.
 };

@@ -111,7 +111,7 @@ class FilteredSource : public Source {
   }
 
   bool IsExcluded(const SourceItem& item) const {
-    return !levels_.empty() && !item.is_published &&
+    return !levels_.empty() && item.is_excludable &&
            std::ranges::any_of(filter_.options.exclude_patterns, [&](const std::string& pattern) {
              return MatchesPattern(pattern, relative_path_, item.entry);
            });

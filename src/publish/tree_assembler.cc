@@ -47,8 +47,8 @@ Status TreeAssembler::AssembleOldestItem() {
   stats_.content_bytes += item.length;
   if (!item.IsLastSegment()) return OkStatus();
   Entry& entry = item.source.entry;
-  CountEntry(entry);
   if (item.source.is_published) return builder_.AddEntry(std::move(entry));
+  CountEntry(entry);
   if (entry.is_directory()) return builder_.BeginDirectory(std::move(entry));
   entry.extents = std::exchange(file_extents_, {});
   return builder_.AddEntry(std::move(entry));

@@ -1,0 +1,84 @@
+#include "transaction/transaction_target.h"
+
+#include <cstdlib>
+#include <filesystem>
+#include <thread>
+
+#include "catalog/revision_index.h"
+#include "format/key_list.h"
+#include "worker/job/pinned_mount.h"
+
+namespace zenith {
+namespace {
+
+constexpr Duration kAdoptionTimeout = std::chrono::seconds(10);
+constexpr Duration kAdoptionPollInterval = std::chrono::milliseconds(50);
+
+StatusOr<RevisionIndex> OpenIndex(const DraftStore& store) {
+  return RevisionIndex::Open(store.reader(), store.origin().base_manifest().revision_index);
+}
+
+StatusOr<uint64_t> WaitForRevision(const std::string& mount_point, uint64_t revision) {
+  const MonotonicTime deadline = GetMonotonicTime() + kAdoptionTimeout;
+  while (!SelectRevision(mount_point, {.number = revision}).ok()) {
+    if (GetMonotonicTime() >= deadline) return SelectRevision(mount_point, {});
+    std::this_thread::sleep_for(kAdoptionPollInterval);
+  }
+  return revision;
+}
+
+}  // namespace
+
+StatusOr<MountedPath> LocateTarget(const std::string& directory) {
+  if (directory.empty()) return InvalidArgumentError("the directory is empty");
+  if (std::getenv("ZENITH_TRANSACTION") != nullptr) {
+    return FailedPreconditionError("ZENITH_TRANSACTION is set, and transactions cannot be nested");
+  }
+  std::error_code error;
+  std::filesystem::path existing = std::filesystem::absolute(directory, error);
+  if (error) return ErrnoError(error.value(), Quote(directory));
+  std::string missing;
+  for (; !std::filesystem::exists(existing, error) && !error; existing = existing.parent_path()) {
+    missing.insert(0, '/' + existing.filename().native());
+  }
+  StatusOr<MountedPath> target = LocateInMount(existing);
+  if (!target.ok()) return AddContext(target.status(), "cannot change " + Quote(directory));
+  ZENITH_ASSIGN_OR_RETURN(const TreePath missing_path, ParseTreePath(missing));
+  target->path = JoinTreePaths(target->path, missing_path);
+  return target;
+}
+
+Status CheckSameRepository(OriginClient& origin, const MountedPath& target) {
+  std::optional<ObjectRef> next_list = origin.base_manifest().key_list;
+  while (next_list) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, origin.GetObject(*next_list));
+    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+    if (list.root_key == target.options.trusted_root) return OkStatus();
+    next_list = list.previous;
+  }
+  return FailedPreconditionError("{} is not a mount of the origin's repository {}",
+                                 Quote(target.mount_point), origin.base_manifest().repository_name);
+}
+
+StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath& target) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const uint64_t revision,
+      WaitForRevision(target.mount_point, store.origin().base_manifest().revision));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(revision));
+  return TransactionBase{target.path, revision, record.root.hash.ToHex()};
+}
+
+StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& base) {
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(base.revision));
+  if (record && record->root.hash.ToHex() == base.root_hash) {
+    return store.reader().LoadRoot(record->root);
+  }
+  return AbortedError(
+      "conflict: this transaction began at revision {}, which the origin no longer has; resume it "
+      "with --rebase",
+      base.revision);
+}
+
+}  // namespace zenith

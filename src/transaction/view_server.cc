@@ -1,0 +1,270 @@
+#include "transaction/view_server.h"
+
+#define FUSE_USE_VERSION 34
+#include <absl/cleanup/cleanup.h>
+#include <fuse_lowlevel.h>
+#include <poll.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+
+namespace zenith {
+namespace {
+
+// Every change passes through the kernel, so its caches never become stale.
+constexpr double kCacheSeconds = 86400;
+
+ViewServer::Context& GetContext(fuse_req_t request) {
+  return *static_cast<ViewServer::Context*>(fuse_req_userdata(request));
+}
+
+WorkTree& GetTree(fuse_req_t request) { return GetContext(request).tree; }
+
+WorkNode& GetNode(fuse_req_t request, fuse_ino_t inode) {
+  WorkTree& tree = GetTree(request);
+  return inode == FUSE_ROOT_ID ? tree.mount_node() : tree.log().nodes().at(inode);
+}
+
+struct stat GetAttributes(const WorkNode& node) {
+  struct stat attributes {};
+  attributes.st_ino = node.id;
+  attributes.st_mode = node.mode;
+  attributes.st_nlink = node.link_count;
+  attributes.st_uid = ShowsRealOwners() ? node.uid : geteuid();
+  attributes.st_gid = ShowsRealOwners() ? node.gid : getegid();
+  attributes.st_size = static_cast<off_t>(node.size);
+  attributes.st_blocks = static_cast<blkcnt_t>((node.size + S_BLKSIZE - 1) / S_BLKSIZE);
+  attributes.st_mtim = {node.mtime.seconds, node.mtime.nanoseconds};
+  attributes.st_atim = attributes.st_ctim = attributes.st_mtim;
+  return attributes;
+}
+
+void ReplyStatus(fuse_req_t request, const Status& status) {
+  fuse_reply_err(request, GetErrorNumber(status));
+}
+
+// A null `node` is an absent name.
+void ReplyEntry(fuse_req_t request, const StatusOr<WorkNode*>& node) {
+  if (!node.ok()) return ReplyStatus(request, node.status());
+  fuse_entry_param entry{.attr_timeout = kCacheSeconds, .entry_timeout = kCacheSeconds};
+  if (*node != nullptr) {
+    entry.ino = (*node)->id;
+    entry.attr = GetAttributes(**node);
+  }
+  fuse_reply_entry(request, &entry);
+}
+
+void HandleInit(void* /*context*/, fuse_conn_info* connection) {
+  // The kernel then sends truncations and the loss of set-user-ID bits as attribute changes.
+  connection->want &=
+      ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+}
+
+void HandleLookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  ReplyEntry(request, GetTree(request).base().FindChild(GetNode(request, parent), name));
+}
+
+void HandleGetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+  const struct stat attributes = GetAttributes(GetNode(request, inode));
+  fuse_reply_attr(request, &attributes, kCacheSeconds);
+}
+
+void HandleSetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
+                         fuse_file_info* file) {
+  AttributeChanges changes;
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.permissions = values->st_mode;
+  if ((fields & FUSE_SET_ATTR_UID) != 0 && ShowsRealOwners()) changes.uid = values->st_uid;
+  if ((fields & FUSE_SET_ATTR_GID) != 0 && ShowsRealOwners()) changes.gid = values->st_gid;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) changes.size = values->st_size;
+  if ((fields & FUSE_SET_ATTR_MTIME_NOW) != 0) {
+    changes.mtime = GetCurrentTimestamp();
+  } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    changes.mtime = {values->st_mtim.tv_sec, static_cast<uint32_t>(values->st_mtim.tv_nsec)};
+  }
+  const Status status = GetTree(request).SetAttributes(GetNode(request, inode), changes);
+  if (!status.ok()) return ReplyStatus(request, status);
+  HandleGetAttributes(request, inode, file);
+}
+
+void HandleReadLink(fuse_req_t request, fuse_ino_t inode) {
+  fuse_reply_readlink(request, GetNode(request, inode).symlink_target.c_str());
+}
+
+void CreateNode(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNode initial) {
+  initial.uid = fuse_req_ctx(request)->uid;
+  initial.gid = fuse_req_ctx(request)->gid;
+  ReplyEntry(request,
+             GetTree(request).CreateNode({GetNode(request, parent), name}, std::move(initial)));
+}
+
+void HandleMakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                    dev_t /*device*/) {
+  CreateNode(request, parent, name, {.mode = mode});
+}
+
+void HandleMakeDirectory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+  CreateNode(request, parent, name, {.mode = S_IFDIR | mode});
+}
+
+void HandleSymlink(fuse_req_t request, const char* target, fuse_ino_t parent, const char* name) {
+  CreateNode(request, parent, name, {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = target});
+}
+
+void HandleLink(fuse_req_t request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
+  WorkNode& node = GetNode(request, inode);
+  const Status status = GetTree(request).LinkNode(node, {GetNode(request, parent), name});
+  if (!status.ok()) return ReplyStatus(request, status);
+  ReplyEntry(request, &node);
+}
+
+void HandleRemove(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  ReplyStatus(request, GetTree(request).RemoveChild({GetNode(request, parent), name}));
+}
+
+void HandleRename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+                  const char* new_name, unsigned flags) {
+  if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) {
+    return ReplyStatus(request, MakeFileSystemError(EINVAL));
+  }
+  ReplyStatus(request, GetTree(request).RenameChild({GetNode(request, parent), name},
+                                                    {GetNode(request, new_parent), new_name},
+                                                    (flags & RENAME_EXCHANGE) != 0));
+}
+
+void HandleOpen(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  const Status status =
+      WorkTree::OpenFile(GetNode(request, inode), (file->flags & O_ACCMODE) != O_RDONLY);
+  if (!status.ok()) return ReplyStatus(request, status);
+  file->keep_cache = 1;
+  fuse_reply_open(request, file);
+}
+
+void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                fuse_file_info* /*file*/) {
+  std::vector<char> buffer(size);
+  const auto count = GetTree(request).ReadContent(GetNode(request, inode), offset, buffer);
+  if (!count.ok()) return ReplyStatus(request, count.status());
+  fuse_reply_buf(request, buffer.data(), *count);
+}
+
+void HandleWrite(fuse_req_t request, fuse_ino_t inode, const char* bytes, size_t size, off_t offset,
+                 fuse_file_info* /*file*/) {
+  const auto count = GetTree(request).WriteContent(GetNode(request, inode), offset, {bytes, size});
+  if (!count.ok()) return ReplyStatus(request, count.status());
+  fuse_reply_write(request, *count);
+}
+
+void HandleRelease(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+  GetTree(request).CloseFile(GetNode(request, inode));
+  ReplyStatus(request, OkStatus());
+}
+
+void HandleOpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  const Status status = GetTree(request).base().LoadChildren(GetNode(request, inode));
+  if (!status.ok()) return ReplyStatus(request, status);
+  file->fh = GetContext(request).next_handle++;
+  fuse_reply_open(request, file);
+}
+
+void HandleReadDirectory(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                         fuse_file_info* file) {
+  auto& listing = GetContext(request).listings[file->fh];
+  if (offset == 0 || listing.empty()) {
+    const WorkNode& directory = GetNode(request, inode);
+    listing = {{".", &directory}, {"..", &directory}};
+    for (const auto& [name, child] : directory.children) {
+      if (child != nullptr) listing.emplace_back(name, child);
+    }
+  }
+  std::vector<char> buffer(size);
+  size_t used_size = 0;
+  for (; offset >= 0 && offset < std::ssize(listing); ++offset) {
+    const auto& [name, child] = listing[offset];
+    const struct stat attributes = GetAttributes(*child);
+    const size_t entry_size =
+        fuse_add_direntry(request, buffer.data() + used_size, size - used_size, name.c_str(),
+                          &attributes, offset + 1);
+    if (entry_size > size - used_size) break;
+    used_size += entry_size;
+  }
+  fuse_reply_buf(request, buffer.data(), used_size);
+}
+
+void HandleReleaseDirectory(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+  GetContext(request).listings.erase(file->fh);
+  ReplyStatus(request, OkStatus());
+}
+
+void HandleStatFileSystem(fuse_req_t request, fuse_ino_t /*inode*/) {
+  struct statvfs statistics {};
+  if (statvfs(GetTree(request).log().directory().c_str(), &statistics) != 0) {
+    return ReplyStatus(request, MakeFileSystemError(errno));
+  }
+  fuse_reply_statfs(request, &statistics);
+}
+
+constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
+                                           .lookup = HandleLookup,
+                                           .getattr = HandleGetAttributes,
+                                           .setattr = HandleSetAttributes,
+                                           .readlink = HandleReadLink,
+                                           .mknod = HandleMakeNode,
+                                           .mkdir = HandleMakeDirectory,
+                                           .unlink = HandleRemove,
+                                           .rmdir = HandleRemove,
+                                           .symlink = HandleSymlink,
+                                           .rename = HandleRename,
+                                           .link = HandleLink,
+                                           .open = HandleOpen,
+                                           .read = HandleRead,
+                                           .write = HandleWrite,
+                                           .release = HandleRelease,
+                                           .opendir = HandleOpenDirectory,
+                                           .readdir = HandleReadDirectory,
+                                           .releasedir = HandleReleaseDirectory,
+                                           .statfs = HandleStatFileSystem};
+
+}  // namespace
+
+ViewServer::ViewServer(WorkTree& tree) : context_{tree}, session_(nullptr, fuse_session_destroy) {}
+
+StatusOr<std::unique_ptr<ViewServer>> ViewServer::Mount(WorkTree& tree,
+                                                        const std::string& directory) {
+  std::unique_ptr<ViewServer> server(new ViewServer(tree));
+  std::string program_name = "zenith";
+  std::string options = "-onosuid,nodev,default_permissions,allow_other,subtype=zenith-transaction";
+  std::array<char*, 2> argument_values = {program_name.data(), options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
+  server->session_.reset(
+      fuse_session_new(&arguments, &kOperations, sizeof(kOperations), &server->context_));
+  fuse_opt_free_args(&arguments);
+  // libfuse has written the cause to standard error.
+  if (server->session_ == nullptr ||
+      fuse_session_mount(server->session_.get(), directory.c_str()) != 0) {
+    return PermissionDeniedError(
+        "cannot mount a writable view on {} for the reason above; a transaction needs access to "
+        "/dev/fuse",
+        Quote(directory));
+  }
+  return server;
+}
+
+Status ViewServer::ServeRequests(int stop_descriptor) {
+  const int device = fuse_session_fd(session_.get());
+  // A request disappears between poll and read if its process is killed.
+  if (fcntl(device, F_SETFL, O_NONBLOCK) != 0) return ErrnoError(errno, "configure /dev/fuse");
+  fuse_buf buffer{};
+  const absl::Cleanup free_buffer = [&buffer] { std::free(buffer.mem); };
+  std::array<pollfd, 2> events = {{{device, POLLIN}, {stop_descriptor, POLLIN}}};
+  while (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0) {
+    if (events[1].revents != 0) return OkStatus();
+    const int size = fuse_session_receive_buf(session_.get(), &buffer);
+    if (size == -EAGAIN || size == -EINTR) continue;
+    if (size <= 0) return ErrnoError(size == 0 ? ENODEV : -size, "read /dev/fuse");
+    fuse_session_process_buf(session_.get(), &buffer);
+  }
+  return ErrnoError(errno, "poll /dev/fuse");
+}
+
+}  // namespace zenith

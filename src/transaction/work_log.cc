@@ -1,0 +1,176 @@
+#include "transaction/work_log.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+#include "format/wire_fields.h"
+
+namespace zenith {
+namespace {
+
+enum class RecordType : uint8_t { kNode = 1, kLinks = 2 };
+
+constexpr uint64_t kRootId = 2;
+constexpr uint64_t kMaxLogBytes = 4 * kGiB;
+constexpr std::array kPersistentFlags = {&WorkNode::has_own_mode, &WorkNode::has_own_owner,
+                                         &WorkNode::has_own_mtime, &WorkNode::has_own_content};
+
+uint64_t GetId(const WorkNode* node) { return node == nullptr ? 0 : node->id; }
+
+std::string EncodeNode(const WorkNode& node) {
+  ByteWriter record;
+  record.WriteVarint(static_cast<uint8_t>(RecordType::kNode));
+  record.WriteVarint(node.id);
+  record.WriteVarint(GetId(node.base_parent));
+  record.WriteString(node.base_name);
+  for (const uint32_t field : {node.mode, node.uid, node.gid, node.mtime.nanoseconds}) {
+    record.WriteVarint(field);
+  }
+  record.WriteSignedVarint(node.mtime.seconds);
+  record.WriteString(node.symlink_target);
+  for (const auto flag : kPersistentFlags) record.WriteVarint(node.*flag ? 1 : 0);
+  return record.TakeBytes();
+}
+
+void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child) {
+  WorkNode* previous = std::exchange(directory.children[name], child);
+  if (previous != nullptr) --previous->link_count;
+  if (child != nullptr) ++child->link_count;
+}
+
+}  // namespace
+
+WorkLog::WorkLog(std::string directory, std::unique_ptr<File> file)
+    : directory_(std::move(directory)), file_(std::move(file)) {
+  nodes_[kRootId] = {.id = kRootId, .mode = S_IFDIR, .link_count = 1};
+}
+
+StatusOr<std::unique_ptr<WorkLog>> WorkLog::Open(const std::string& directory) {
+  FileSystem& file_system = GetRealFileSystem();
+  const std::string path = directory + "/log";
+  ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(directory + "/content"));
+  ZENITH_ASSIGN_OR_RETURN(auto file, file_system.OpenFile(path, OpenMode::kReadWrite));
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(file_system, path, kMaxLogBytes));
+  std::unique_ptr<WorkLog> log(new WorkLog(directory, std::move(file)));
+  for (ByteReader reader(bytes);; log->file_bytes_ = bytes.size() - reader.remaining_size()) {
+    const std::string_view record = reader.ReadString();
+    if (reader.failed()) break;  // The end, or a record that was not written completely.
+    if (!log->ReplayRecord(ByteReader(record))) {
+      return DataLossError("{} is damaged at offset {}", Quote(path), log->file_bytes_);
+    }
+  }
+  if (ftruncate(log->file_->descriptor(), static_cast<off_t>(log->file_bytes_)) != 0) {
+    return ErrnoError(errno, Quote(path));
+  }
+  return log;
+}
+
+bool WorkLog::HasBaseEntry(const WorkNode& node) const {
+  return node.base_parent != nullptr || node.id == nodes_.begin()->first;
+}
+
+std::string WorkLog::GetContentPath(const WorkNode& node) const {
+  return fmt::format("{}/content/{}", directory_, node.id);
+}
+
+WorkNode& WorkLog::AddNode() {
+  const uint64_t id = nodes_.rbegin()->first + 1;
+  return nodes_.emplace_hint(nodes_.end(), id, WorkNode{.id = id})->second;
+}
+
+Status WorkLog::SaveNode(WorkNode& node) {
+  std::vector<WorkNode*> pending_nodes = {&node};
+  for (WorkNode* parent = node.base_parent; parent != nullptr && !parent->is_logged;
+       parent = parent->base_parent) {
+    pending_nodes.push_back(parent);
+  }
+  for (; !pending_nodes.empty(); pending_nodes.pop_back()) {
+    ZENITH_RETURN_IF_ERROR(AppendRecord(EncodeNode(*pending_nodes.back())));
+    pending_nodes.back()->is_logged = true;
+  }
+  return OkStatus();
+}
+
+Status WorkLog::SetLinks(std::initializer_list<Link> links) {
+  ByteWriter record;
+  record.WriteVarint(static_cast<uint8_t>(RecordType::kLinks));
+  for (const auto& [name, child] : links) {
+    for (WorkNode* node : {&name.directory, child}) {
+      if (node != nullptr && !node->is_logged) ZENITH_RETURN_IF_ERROR(SaveNode(*node));
+      record.WriteVarint(GetId(node));
+    }
+    record.WriteString(name.name);
+  }
+  ZENITH_RETURN_IF_ERROR(AppendRecord(record.bytes()));
+  for (const auto& [name, child] : links) LinkChild(name.directory, name.name, child);
+  return OkStatus();
+}
+
+Status WorkLog::AppendRecord(std::string_view record) {
+  ByteWriter frame;
+  frame.WriteString(record);
+  if (file_bytes_ + frame.bytes().size() > kMaxLogBytes) {
+    return ResourceExhaustedError("the log of the transaction has reached its limit of {}",
+                                  FormatByteSize(kMaxLogBytes));
+  }
+  Status status = file_->WriteAt(file_bytes_, frame.bytes());
+  if (status.ok()) {
+    file_bytes_ += frame.bytes().size();
+  } else {
+    std::ignore = ftruncate(file_->descriptor(), static_cast<off_t>(file_bytes_));
+  }
+  return status;
+}
+
+WorkNode* WorkLog::ReadNodeReference(ByteReader& record) {
+  const uint64_t id = record.ReadVarint();
+  if (const auto found = nodes_.find(id); found != nodes_.end()) return &found->second;
+  if (id != 0) record.Fail();
+  return nullptr;
+}
+
+bool WorkLog::ReplayRecord(ByteReader record) {
+  if (ReadEnum(record, RecordType::kLinks) == RecordType::kLinks) {
+    while (!record.IsFullyConsumed()) {
+      WorkNode* directory = ReadNodeReference(record);
+      WorkNode* child = ReadNodeReference(record);
+      const std::string name(record.ReadString());
+      if (directory == nullptr || !IsValidName(name)) return false;
+      LinkChild(*directory, name, child);
+    }
+    return true;
+  }
+  const uint64_t id = record.ReadVarint(INT64_MAX);
+  WorkNode* base_parent = ReadNodeReference(record);
+  if (id < kRootId || id <= GetId(base_parent)) return false;
+  WorkNode& node = nodes_[id];
+  node.id = id;
+  node.base_parent = base_parent;
+  node.base_name = record.ReadString();
+  for (uint32_t* field : {&node.mode, &node.uid, &node.gid, &node.mtime.nanoseconds}) {
+    *field = record.ReadVarint(UINT32_MAX);
+  }
+  node.mtime.seconds = record.ReadSignedVarint();
+  node.symlink_target = record.ReadString();
+  for (const auto flag : kPersistentFlags) node.*flag = ReadBool(record);
+  node.is_logged = true;
+  // A base entry stays at its name until a kLinks record says otherwise.
+  if (base_parent != nullptr && !base_parent->children.contains(node.base_name)) {
+    LinkChild(*base_parent, node.base_name, &node);
+  }
+  return record.IsFullyConsumed() && (base_parent == nullptr || IsValidName(node.base_name));
+}
+
+TreePath GetBasePath(const WorkNode& node) {
+  TreePath path;
+  for (const WorkNode* level = &node; level->base_parent != nullptr; level = level->base_parent) {
+    path.push_back(level->base_name);
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+}  // namespace zenith

@@ -1,0 +1,95 @@
+// The changes of a transaction, as nodes that an append-only file makes persistent.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/byte_stream.h"
+#include "base/file_system.h"
+#include "format/entry.h"
+#include "format/path.h"
+
+namespace zenith {
+
+// An inode of the writable view.
+struct WorkNode {
+  uint64_t id = 0;
+  // The entry of the base revision that the node stems from, wherever it has moved since. Null for
+  // a new node and for the root.
+  WorkNode* base_parent = nullptr;
+  std::string base_name;
+  uint32_t mode = 0;  // With the file type, as in st_mode.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Timestamp mtime;
+  std::string symlink_target;
+  // What the transaction has set. The rest is that of the base entry.
+  bool has_own_mode = false;
+  bool has_own_owner = false;
+  bool has_own_mtime = false;
+  bool has_own_content = false;  // It is in the file WorkLog::GetContentPath.
+  // These take precedence over the children of the base entry. Null hides one of them.
+  std::map<std::string, WorkNode*> children;
+
+  // The remaining members are not persistent.
+  uint64_t size = 0;
+  uint32_t link_count = 0;
+  bool is_logged = false;
+  bool is_writable = false;
+  bool is_listed = false;  // `children` includes every child of the base entry.
+  uint32_t open_count = 0;
+  FileDescriptor content;  // May be valid while open_count is positive.
+};
+
+// A name in a directory.
+struct ChildName {
+  WorkNode& directory;
+  std::string name;
+};
+
+// The log holds only changed nodes and their ancestors, so its size follows the change. It survives
+// a kill of the process at any point. Memory is about 400 bytes per node. Not thread-safe.
+class WorkLog {
+ public:
+  struct Link {
+    ChildName name;
+    WorkNode* child = nullptr;  // Null removes the name.
+  };
+
+  // Creates or replays the log in the existing `directory`.
+  static StatusOr<std::unique_ptr<WorkLog>> Open(const std::string& directory);
+
+  const std::string& directory() const { return directory_; }
+  WorkNode& root() { return nodes_.begin()->second; }  // That of the repository.
+  // By id, which is above that of the node's base_parent, and never 0 or 1.
+  std::map<uint64_t, WorkNode>& nodes() { return nodes_; }
+  bool HasBaseEntry(const WorkNode& node) const;
+  std::string GetContentPath(const WorkNode& node) const;
+
+  // Returns a node that is neither linked nor logged.
+  WorkNode& AddNode();
+  // Records the current attributes of `node`.
+  Status SaveNode(WorkNode& node);
+  // Applies and records all of `links`, or none.
+  Status SetLinks(std::initializer_list<Link> links);
+
+ private:
+  WorkLog(std::string directory, std::unique_ptr<File> file);
+
+  Status AppendRecord(std::string_view record);
+  // Returns false if the record is malformed.
+  bool ReplayRecord(ByteReader record);
+  // Reads an id, which is 0 for null.
+  WorkNode* ReadNodeReference(ByteReader& record);
+
+  const std::string directory_;
+  const std::unique_ptr<File> file_;
+  uint64_t file_bytes_ = 0;
+  std::map<uint64_t, WorkNode> nodes_;
+};
+
+// Returns the path of the base entry of `node`, which must have one.
+TreePath GetBasePath(const WorkNode& node);
+
+}  // namespace zenith

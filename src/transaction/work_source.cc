@@ -1,0 +1,165 @@
+#include "transaction/work_source.h"
+
+#include <sys/stat.h>
+
+#include "catalog/listing_cursor.h"
+#include "transaction/work_log.h"
+
+namespace zenith {
+namespace {
+
+class WorkFileContent : public FileContent {
+ public:
+  WorkFileContent(std::string content_path, std::string repository_path)
+      : content_path_(std::move(content_path)), repository_path_(std::move(repository_path)) {}
+
+  Status Read(uint64_t offset, std::span<char> buffer) const override {
+    ZENITH_ASSIGN_OR_RETURN(const auto file,
+                            GetRealFileSystem().OpenFile(content_path_, OpenMode::kRead));
+    ZENITH_ASSIGN_OR_RETURN(const size_t size, file->ReadAt(offset, buffer));
+    if (size == buffer.size()) return OkStatus();
+    return AbortedError("{} changed while it was read", Quote(content_path_));
+  }
+
+  std::string GetPath() const override { return repository_path_; }
+
+ private:
+  const std::string content_path_;
+  const std::string repository_path_;
+};
+
+SourceItem MakePublishedItem(const Entry& entry) {
+  return {.has_published_mode = true, .is_published = true, .is_excludable = false, .entry = entry};
+}
+
+class WorkSource : public Source {
+ public:
+  WorkSource(std::unique_ptr<WorkLog> log, const TreeReader& reader, EntryPtr base_root,
+             TreePath path)
+      : log_(std::move(log)),
+        reader_(reader),
+        base_root_(std::move(base_root)),
+        path_(std::move(path)) {}
+
+  StatusOr<std::optional<SourceItem>> ReadNextItem() override {
+    if (!std::exchange(has_started_, true)) return ReadTopItem();
+    while (!levels_.empty()) {
+      Level& level = levels_.back();
+      ZENITH_ASSIGN_OR_RETURN(const Entry* published, level.base_children.LoadEntry());
+      const bool has_change = level.next_change != level.directory.children.end();
+      if (published != nullptr && (!has_change || published->name < level.next_change->first)) {
+        SourceItem item = MakePublishedItem(*published);
+        level.base_children.Advance();
+        return item;
+      }
+      if (!has_change) {
+        levels_.pop_back();
+        return SourceItem{.ends_directory = true};
+      }
+      const auto& [name, child] = *level.next_change++;
+      const bool is_new_name = published == nullptr || published->name != name;
+      if (!is_new_name) level.base_children.Advance();
+      if (child == nullptr) continue;
+      ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
+      item.entry.name = name;
+      item.is_excludable = is_new_name;  // Omitting any other would remove a published entry.
+      return item;
+    }
+    return std::nullopt;
+  }
+
+  void SkipDirectory() override { levels_.pop_back(); }
+
+  void Rewind() override {
+    levels_.clear();
+    has_started_ = false;
+  }
+
+ private:
+  struct Level {
+    const WorkNode& directory;
+    std::string path;
+    std::map<std::string, WorkNode*>::const_iterator next_change;
+    ListingCursor base_children;
+  };
+
+  StatusOr<EntryPtr> LoadBaseEntry(const TreePath& path) const {
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LookUpPath(base_root_, path));
+    if (entry != nullptr) return entry;
+    return DataLossError("the base revision has no entry {}", Quote(FormatTreePath(path)));
+  }
+
+  StatusOr<SourceItem> ReadTopItem() {
+    const WorkNode* node = &log_->root();
+    for (const std::string& name : path_) {
+      const auto child = node->children.find(name);
+      if (child == node->children.end()) {
+        ZENITH_ASSIGN_OR_RETURN(const EntryPtr unchanged, LoadBaseEntry(path_));
+        return MakePublishedItem(*unchanged);
+      }
+      node = child->second;
+      if (node == nullptr || !S_ISDIR(node->mode)) {
+        return FailedPreconditionError("{} is no longer a directory; `zenith rm` removes one",
+                                       Quote(FormatTreePath(path_)));
+      }
+    }
+    return MakeItem(*node, path_.empty() ? "" : FormatTreePath(path_));
+  }
+
+  // Also enters a directory that is new or has changed children.
+  StatusOr<SourceItem> MakeItem(const WorkNode& node, std::string path) {
+    SourceItem item;
+    Entry& entry = item.entry;
+    const bool is_new = !log_->HasBaseEntry(node);
+    if (!is_new) {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBaseEntry(GetBasePath(node)));
+      item = MakePublishedItem(*base);
+    } else if (S_ISDIR(node.mode)) {
+      entry = MakeDirectoryEntry("");
+    } else if (S_ISLNK(node.mode)) {
+      entry = MakeSymlinkEntry("", node.symlink_target);
+    } else if (!S_ISREG(node.mode)) {
+      item.special_kind = SpecialKind::kOther;
+    }
+    if ((is_new || node.has_own_mode) && entry.mode != (node.mode & ALLPERMS)) {
+      entry.mode = node.mode & ALLPERMS;
+      item.has_published_mode = false;
+    }
+    if (is_new || node.has_own_owner) {
+      entry.uid = node.uid;
+      entry.gid = node.gid;
+    }
+    if (is_new || node.has_own_mtime) entry.mtime = node.mtime;
+    if (node.has_own_content) {
+      const std::string content_path = log_->GetContentPath(node);
+      ZENITH_ASSIGN_OR_RETURN(const FileInfo info, GetRealFileSystem().GetFileInfo(content_path));
+      entry.size = info.size;
+      entry.extents.clear();
+      entry.extent_pages.clear();
+      item.content = std::make_shared<WorkFileContent>(content_path, std::move(path));
+      item.is_published = item.has_published_mode = false;
+    } else if (entry.is_directory() && (is_new || !node.children.empty())) {
+      levels_.push_back({node, std::move(path), node.children.begin(), {reader_, entry.listing}});
+      item.is_published = false;
+    }
+    return item;
+  }
+
+  const std::unique_ptr<WorkLog> log_;
+  const TreeReader& reader_;
+  const EntryPtr base_root_;
+  const TreePath path_;
+  bool has_started_ = false;
+  std::vector<Level> levels_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Source>> OpenWorkSource(const WorkDirectory& work,
+                                                 const TreeReader& reader, EntryPtr base_root) {
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<WorkLog> log, WorkLog::Open(work.path()));
+  return std::make_unique<WorkSource>(std::move(log), reader, std::move(base_root),
+                                      work.base().path);
+}
+
+}  // namespace zenith

@@ -1,0 +1,311 @@
+"""`zenith transaction`, compared with the same commands on a local copy."""
+
+import contextlib
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, Cluster, random_operations
+from harness.browsing import describe_published_tree, run_reader_command
+from harness.processes import wait_until
+from harness.trees import describe_tree, write_tree
+
+EXIT_CONFLICT = 4
+RELEASE = {
+    "bin/tool": "tool\n",
+    "lib/large": random.Random(1).randbytes(3 << 20),
+    "lib/link": Path("large"),
+    "share/doc/index": "index\n",
+    "etc/config": "config\n",
+}
+
+
+@pytest.fixture(autouse=True)
+def work_parent(tmp_path, monkeypatch):
+    """The directory in which transactions keep their work."""
+    directory = write_tree(tmp_path / "work", {})
+    monkeypatch.setenv("TMPDIR", str(directory))
+    return directory
+
+
+@pytest.fixture
+def release(cluster):
+    """The mounted path of RELEASE, which is published as revision 1."""
+    cluster.start_origin()
+    cluster.publish(RELEASE, "sw/v1")
+    return cluster.start_mount().path / "sw/v1"
+
+
+def make_command(directory, script):
+    return ["sh", "-ec", f'cd "$0"; {script}', str(directory)]
+
+
+def make_transaction(cluster, directory, *options):
+    key_option = ["--key", cluster.publisher_key]
+    return [ZENITH_BINARY, "transaction", cluster.origin.url, directory, *key_option, *options]
+
+
+def run_command(command, expected_exit_code=0, **options):
+    result = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
+    assert result.returncode == expected_exit_code, result.stderr
+    return result
+
+
+def run_transaction(cluster, directory, script, *options, expected_exit_code=0):
+    command = make_transaction(cluster, directory, *options, "--", *make_command(directory, script))
+    return run_command(command, expected_exit_code)
+
+
+@contextlib.contextmanager
+def start_transaction(cluster, directory, script, *options):
+    """Yields a transaction that has run `script`, and then runs its standard input."""
+    command = make_command(directory, f"{script}; echo ready; exec sh -e")
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    arguments = make_transaction(cluster, directory, *options, "--", *command)
+    with subprocess.Popen(arguments, text=True, **pipes) as process:
+        assert process.stdout.readline() == "ready\n", process.stderr.read()
+        yield process
+
+
+def get_resume_option(message):
+    return re.search(r"--resume \S+", message)[0].split()
+
+
+def remove_mtimes(tree):
+    return {path: attributes[:3] + attributes[4:] for path, attributes in tree.items()}
+
+
+def assert_published_like(cluster, path, local_directory):
+    published = describe_published_tree(cluster, path)
+    assert remove_mtimes(published) == remove_mtimes(describe_tree(local_directory))
+
+
+def read_published(cluster, *names):
+    return run_reader_command(cluster, "cat", *(f"sw/v1/{name}" for name in names)).stdout
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo more >>bin/tool; echo new >etc/config; rm lib/link; : >empty",
+        "rm -r share; mkdir -p share/doc; echo new >share/doc/other",
+        "mv share moved; mv lib share; echo new >>moved/doc/index; mv moved/doc bin",
+        "rm -r etc bin/tool lib/link; ln -s bin etc; mkdir bin/tool; echo file >lib/link",
+        "chmod 4755 bin/tool; chmod 775 . share; truncate -s 100 lib/large",
+        'cd /; rm -r "$0"; mkdir -p "$0/bin" "$0/lib"; echo new >"$0/bin/other"',
+        "ln bin/tool alias; echo more >>alias; cp -a lib copy; sed -i s/c/C/ etc/config",
+    ],
+)
+def test_result_equals_that_on_a_local_copy(cluster, release, tmp_path, work_parent, script):
+    local = write_tree(tmp_path / "local", RELEASE)
+    run_command(make_command(local, script))
+    run_transaction(cluster, release, script)
+    assert_published_like(cluster, "sw/v1", local)
+    assert cluster.origin.get_revision() == 2
+    assert not list(work_parent.iterdir())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_operations_match_a_local_copy(cluster, tmp_path, seed):
+    contents = {"/".join(names): str(names) * 999 for names in itertools.product("ab", repeat=3)}
+    local = write_tree(tmp_path / "local", contents)
+    cluster.start_origin()
+    cluster.publish(local, "tree")
+    directory = cluster.start_mount().path / "tree"
+    options = []
+    for index, exit_code in enumerate([0, 1, 1, 0, 0, 1, 0]):
+        script = f"{sys.executable} {random_operations.__file__} . {seed}{index} 150"
+        expected = run_command(make_command(local, script)).stdout
+        result = run_transaction(cluster, directory, f"{script}; exit {exit_code}", "--force",
+                                 *options, expected_exit_code=exit_code)
+        assert result.stdout[: len(expected)] == expected
+        options = get_resume_option(result.stderr) if exit_code else []
+        if exit_code == 0:
+            assert_published_like(cluster, "tree", local)
+            # Like a publish, this copy turns hard links into separate files.
+            local = shutil.copytree(local, tmp_path / f"local{index}", symlinks=True)
+
+
+def test_only_the_difference_is_read_and_published(cluster, release):
+    before = describe_published_tree(cluster, "sw/v1")
+    script = "find . -type f | xargs cksum; mv lib lib64; chmod +x lib64/large; echo 2 >bin/tool"
+    result = run_transaction(cluster, release, f"{script}; touch -d @5.25 bin/tool", "--json")
+    assert json.loads(result.stdout)["content_bytes"] == 2
+    after = describe_published_tree(cluster, "sw/v1")
+    assert after[b"./bin/tool"][3] == 5_250_000_000
+    assert after[b"./lib64/large"][1:] == before[b"./lib/large"][1:]
+    assert {path for path in before if after.get(path, before[path]) != before[path]} == {
+        b".", b"./bin/tool"}
+    assert not json.loads(run_transaction(cluster, release, "ls -lR", "--json").stdout)["changed"]
+
+
+def test_make_install_links_against_a_published_library(cluster, release, tmp_path):
+    library, program = release.parent / "library", release.parent / "new/program/v2"
+    makefile = f"""
+library:
+\tcc -shared -fPIC -o {library}/libanswer.so answer.c
+install:
+\tcc -o program main.c -L{library} -Wl,-rpath,{library} -lanswer
+\tinstall -Ds program {program}/bin/program
+\t{program}/bin/program
+"""
+    source = write_tree(tmp_path / "source", {
+        "Makefile": makefile,
+        "answer.c": 'const char* get_answer(void) { return "42"; }',
+        "main.c": "#include <stdio.h>\nconst char* get_answer();\nint main() {puts(get_answer());}",
+    })
+    run_transaction(cluster, library, f"make -C {source} library")
+    options = ["--tag", "v2", "--symlink", "sw/latest=new/program/v2", "-m", "Add v2"]
+    run_transaction(cluster, program, f"make -C {source} install", *options)
+    cluster.mounts[0].wait_for_revision(3)
+    assert run_command([release.parent / "latest/bin/program"]).stdout == "42\n"
+    record = json.loads(run_reader_command(cluster, "log", "--json").stdout)[0]
+    assert (record["revision"], record["tags"], record["message"]) == (3, ["v2"], "Add v2")
+
+
+def test_virtual_environment_works_at_its_final_path(cluster, release, tmp_path):
+    environment, local = release.parent / "venv", write_tree(tmp_path / "venv", {})
+    script = f'{sys.executable} -m venv --without-pip "$0"'
+    run_command(make_command(local, f'{script}; sed -i "s|$0|{environment}|g" *.cfg bin/activate*'))
+    run_transaction(cluster, environment, script)
+    assert_published_like(cluster, "sw/venv", local)
+    cluster.mounts[0].wait_for_revision(2)
+    command = [environment / "bin/python", "-c", "import sys; print(sys.prefix)"]
+    assert run_command(command).stdout == f"{environment}\n"
+
+
+def test_shell_runs_in_the_working_directory_and_may_change_the_root(cluster, release):
+    root = cluster.mounts[0].path
+    script = f"echo new >bin/tool; cp {root}/.zenith/revision {root}/base"
+    environment = {**os.environ, "SHELL": "/bin/sh"}
+    run_command(make_transaction(cluster, root), input=script, cwd=release, env=environment)
+    assert run_reader_command(cluster, "cat", "sw/v1/bin/tool", "base").stdout == "new\n1\n"
+
+
+def test_view_is_private_pinned_and_elsewhere_read_only(cluster, release):
+    with start_transaction(cluster, release.parent / "v2", "echo new >file") as process:
+        assert not (release.parent / "v2").exists()
+        cluster.publish({"bin/tool": "hotfix\n"}, "sw/v1", "--overlay")
+        cluster.mounts[0].wait_for_revision(2)
+        writes = ["touch ../other", "rm ../v1/bin/tool", "cp file ../v1/bin/tool",
+                  "chmod 700 ../v1", "mv ../v1 old", "mkdir ../../top"]
+        output, errors = process.communicate(" || ".join([*writes, "cat ../v1/bin/tool"]))
+    assert process.returncode == 0 and output.startswith("tool\n")
+    assert errors.count("Read-only file system") == len(writes)
+    assert read_published(cluster, "bin/tool", "../v2/file") == "hotfix\nnew\n"
+
+
+def test_disjoint_changes_are_merged(cluster, release, tmp_path):
+    local = write_tree(tmp_path / "local", RELEASE)
+    scripts = ["echo 1 >bin/tool; mkdir -p new; echo 1 >new/1", "mkdir -p new; echo 2 >new/2",
+               "rm lib/link; echo 3 >bin/3", "chmod 775 bin; mv share moved"]
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(start_transaction(cluster, release, script))
+                     for script in scripts]
+        for process, script in zip(processes, scripts):
+            errors = process.communicate("")[1]
+            assert process.returncode == 0, errors
+            run_command(make_command(local, script))
+    assert_published_like(cluster, "sw/v1", local)
+
+
+@pytest.mark.parametrize(
+    "ours, theirs, path",
+    [
+        ("echo 1 >bin/tool", "echo 2 >bin/tool", "bin/tool"),
+        ("echo 1 >new", "echo 2 >new", "new"),
+        ("chmod +x bin/tool", "rm bin/tool", "bin/tool"),
+        ("rm -r share", "echo 2 >share/doc/new", "share/doc/new"),
+        ("mv etc moved", "echo 2 >etc/config", "etc/config"),
+        ("mkdir -p share/doc; echo 1 >share/doc/new", "rm -r share", "share"),
+        ("chmod 775 etc", "chmod 777 etc", "etc"),
+    ],
+)
+def test_conflict_keeps_the_work_for_a_rebase(cluster, release, tmp_path, ours, theirs, path):
+    theirs += "; echo 2 >lib/unrelated"
+    with start_transaction(cluster, release, ours) as process:
+        run_transaction(cluster, release, theirs)
+        errors = process.communicate("")[1]
+    assert process.returncode == EXIT_CONFLICT and f'conflict: "/sw/v1/{path}"' in errors
+    option = get_resume_option(errors)
+    run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
+    assert cluster.origin.get_revision() == 2
+    run_transaction(cluster, release, "true", *option, "--rebase")
+    local = write_tree(tmp_path / "local", RELEASE)
+    run_command(make_command(local, f"{theirs}; {ours} || true"))
+    assert_published_like(cluster, "sw/v1", local)
+
+
+def test_work_survives_a_failed_upload_and_a_dry_run(cluster, release, work_parent):
+    with start_transaction(cluster, release, "echo new >bin/tool", "--retry-timeout=0") as process:
+        cluster.origin.stop()
+        option = get_resume_option(process.communicate("")[1])
+    assert process.returncode == 1
+    cluster.origin.start()
+    assert "M /sw/v1/bin/" in run_transaction(cluster, release, "true", *option, "-n").stdout
+    result = run_transaction(cluster, release.parent, "true", *option, expected_exit_code=1)
+    assert 'a transaction on "/sw/v1"' in result.stderr
+    assert cluster.origin.get_revision() == 1
+    run_transaction(cluster, release, "true", *option)
+    assert read_published(cluster, "bin/tool") == "new\n"
+    assert not list(work_parent.iterdir())
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("is_view_process", [False, True])
+def test_signal_publishes_nothing_and_keeps_the_work(
+    cluster, release, work_parent, signal_number, is_view_process
+):
+    with start_transaction(cluster, release, "echo new >>bin/tool; mv bin moved") as process:
+        (work_directory,) = work_parent.iterdir()
+        option = ["--resume", work_directory]
+        result = run_transaction(cluster, release, "true", *option, expected_exit_code=1)
+        assert "lock" in result.stderr
+        print("echo $PPID", file=process.stdin, flush=True)
+        view_pid = int(process.stdout.readline())
+        os.kill(view_pid if is_view_process else process.pid, signal_number)
+        assert process.wait(600) != 0
+    assert cluster.origin.get_revision() == 1
+    lock_command = ["flock", "--nonblock", work_directory / "lock", "true"]
+    wait_until(lambda: subprocess.run(lock_command).returncode == 0, "the view process to exit")
+    run_transaction(cluster, release, "true", *option)
+    assert read_published(cluster, "moved/tool") == "tool\nnew\n"
+
+
+def test_checks_of_publish_apply(cluster, release):
+    for script, message in [("rm -r ./*", "without any file"), ("rm -r etc lib share", "--force"),
+                            ('rm -r "$0"', "no longer a directory"),
+                            ("mkfifo fifo; touch etc; umask 77; echo key >.netrc", "--keep-modes")]:
+        errors = run_transaction(cluster, release, script, expected_exit_code=1).stderr
+        assert message in errors
+    options = [*get_resume_option(errors), "--exclude", ".netrc", "--exclude", "etc"]
+    assert "skipped 1" in run_transaction(cluster, release, "true", *options).stdout
+    names = run_reader_command(cluster, "ls", "sw/v1").stdout.split()
+    assert names == ["bin", "etc", "lib", "share"]
+
+
+def test_bad_input_is_refused_before_the_command_runs(cluster, release, tmp_path, work_parent):
+    command = ["--", "touch", tmp_path / "marker"]
+    with contextlib.closing(Cluster(tmp_path / "other")) as other:
+        other.start_origin()
+        cases = {
+            "not in a Zenith mount": make_transaction(cluster, tmp_path / "new", *command),
+            "not a directory": make_transaction(cluster, release / "bin/tool/new", *command),
+            "reserved": make_transaction(cluster, cluster.mounts[0].path / ".zenith", *command),
+            "invalid tag": make_transaction(cluster, release, "--tag", "1", *command),
+            "not the work directory": make_transaction(cluster, release, "--resume", "", *command),
+            "cannot start": make_transaction(cluster, release, "--", "/no/such/program"),
+            "not a mount of the origin's": make_transaction(other, release, *command),
+        }
+        for message, arguments in cases.items():
+            assert message in run_command(arguments, expected_exit_code=1).stderr
+    assert not (tmp_path / "marker").exists() and not list(work_parent.iterdir())
