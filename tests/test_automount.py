@@ -115,7 +115,7 @@ def test_systemd_mounts_an_fstab_entry_on_access_and_expires_it(mount, tmp_path)
     options = f"{mount.options},x-systemd.automount,x-systemd.idle-timeout={IDLE_TIMEOUT_SECONDS}"
     (tmp_path / "fstab").write_text(f"{mount.url} {mount.path} zenith {options} 0 0\n")
     generator = "/lib/systemd/system-generators/systemd-fstab-generator"
-    subprocess.check_call([generator, units, units, units], env={"SYSTEMD_FSTAB": tmp_path / "fstab"})
+    subprocess.check_call([generator, *[units] * 3], env={"SYSTEMD_FSTAB": tmp_path / "fstab"})
     (automount,) = (path.name for path in units.glob("*.automount"))
     (tmp_path / "job").write_text(
         f"for round in 1 2; do cat {mount.path}/app/file; "
@@ -129,5 +129,6 @@ def test_systemd_mounts_an_fstab_entry_on_access_and_expires_it(mount, tmp_path)
     )
     environment = {"container": "test", "SYSTEMD_UNIT_PATH": units, "SYSTEMD_GENERATOR_PATH": units}
     command = ["unshare", "--pid", "--fork", "--mount-proc", "setsid", "/lib/systemd/systemd"]
-    subprocess.run([*command, "--unit=job.service"], env=environment, timeout=200)
+    command += ["--unit=job.service", "--show-status=no"]
+    subprocess.run(command, env=environment, timeout=200)
     assert (tmp_path / "output").read_text() == "content" * 2

@@ -15,7 +15,7 @@ def configure_updatedb(action, directory):
     "before, after",
     [
         ('PRUNEFS="NFS afs"\n', 'PRUNEFS="fuse.zenith NFS afs"\n'),
-        ('PRUNEFS = "9p"\nPRUNENAMES = ".git"\n', 'PRUNEFS = "fuse.zenith 9p"\nPRUNENAMES = ".git"\n'),
+        ('PRUNEFS = "9p"\nPRUNENAMES = "a"\n', 'PRUNEFS = "fuse.zenith 9p"\nPRUNENAMES = "a"\n'),
         ('# PRUNEFS="afs"', '# PRUNEFS="afs"\nPRUNEFS="fuse.zenith "\n'),
     ],
 )
