@@ -35,8 +35,11 @@ bool NeedsReplay(const fuse_in_header& header) {
 void AppendIfUnanswered(std::span<char> buffer, std::vector<fuse_in_header>& headers) {
   auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
   if (const uint64_t unique = std::atomic_ref(header.unique).load(std::memory_order_acquire)) {
-    headers.push_back(
-        {.opcode = header.opcode, .unique = unique, .uid = header.uid, .pid = header.pid});
+    headers.push_back({.opcode = header.opcode,
+                       .unique = unique,
+                       .nodeid = header.nodeid,
+                       .uid = header.uid,
+                       .pid = header.pid});
   }
 }
 

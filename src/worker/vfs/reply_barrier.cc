@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 65536;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
-// The time that a thread gets to store its reply, if it can be observed and if not.
+// The time that threads get to store their replies, if they can be observed and if not.
 constexpr Duration kStoreTimeout = std::chrono::seconds(10);
 constexpr Duration kAnonymousStoreTime = std::chrono::milliseconds(200);
 
@@ -30,11 +30,15 @@ ReplyBarrier::ReplyBarrier(PendingRequestLister list_pending_requests)
 void ReplyBarrier::ObserveRequest(const Request& request) {
   const fuse_in_header& header = request.header();
   if (!is_enabled_) return;
-  // The sender of a control command may be waiting for the switch.
-  const bool is_command = header.opcode == FUSE_IOCTL && !IsAnonymousRequest(header);
-  if (!LocksDirectory(header) && !is_command) return;
+  const ThreadId thread_id = GetSenderId(header);
   const std::lock_guard lock(mutex_);
-  last_requests_[GetSenderId(header)] = header;
+  if (!LocksDirectory(header)) {
+    const auto found = last_requests_.find(thread_id);
+    if (thread_id != 0 && found != last_requests_.end() && found->second.unique < header.unique)
+      last_requests_.erase(found);
+    return;
+  }
+  last_requests_[thread_id] = header;
   if (last_requests_.size() <= kMaxThreadCount) return;
   absl::erase_if(last_requests_, [&](const auto& item) {
     return item.second.unique + kMaxThreadCount / 2 < header.unique;
@@ -62,11 +66,12 @@ void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
   };
   // Each request has a timeout of its own.
   PollUntil(are_answered, Duration::max(), kPollInterval);
-  for (const fuse_in_header& header : headers) WaitUntilStored(header);
+  const MonotonicTime deadline = GetMonotonicTime() + kStoreTimeout;
+  for (const fuse_in_header& header : headers) WaitUntilStored(header, deadline);
 }
 
 // The reply has woken the thread, which stores it before it next sleeps or sends a request.
-void ReplyBarrier::WaitUntilStored(const fuse_in_header& header) {
+void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime deadline) {
   using enum SchedulerState::Activity;
   const ThreadId thread_id = GetSenderId(header);
   const auto find_request = [&] {  // Requires mutex_.
@@ -85,7 +90,7 @@ void ReplyBarrier::WaitUntilStored(const fuse_in_header& header) {
       const std::lock_guard lock(mutex_);
       return find_request() == last_requests_.end();
     };
-    PollUntil(is_stored, kStoreTimeout, kPollInterval);
+    PollUntil(is_stored, deadline - GetMonotonicTime(), kPollInterval);
   }
   const std::lock_guard lock(mutex_);
   if (const auto found = find_request(); found != last_requests_.end()) last_requests_.erase(found);

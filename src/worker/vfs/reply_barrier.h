@@ -26,7 +26,7 @@ class ReplyBarrier {
 
  private:
   // `header` must have been answered.
-  void WaitUntilStored(const fuse_in_header& header);
+  void WaitUntilStored(const fuse_in_header& header, MonotonicTime deadline);
 
   const bool is_enabled_;
   const PendingRequestLister list_pending_requests_;
