@@ -219,6 +219,13 @@ def test_unreadable_entries_are_refused_before_any_upload(cluster, make_source):
     assert set(get_modes(cluster, "excluded")) == {".", "./bin"}
 
 
+def test_refusal_counts_the_unreadable_entries_of_every_directory(cluster, make_source):
+    names = [f"{index // 10}/{index % 10}/secret" for index in range(100)]
+    source = make_source(dict.fromkeys(names, "secret"), dict.fromkeys(names, 0o640))
+    message = get_refusal(cluster, "publish", source, "--path", "app", "--exclude", "0/0/secret")
+    assert ", ".join(f'"/app/{name}"' for name in names[1:21]) + " and 79 more" in message
+
+
 def test_unreadable_single_file_is_refused(cluster, tmp_path):
     (tmp_path / ".netrc").touch(mode=0o600)
     assert "--keep-modes" in get_refusal(cluster, "publish", tmp_path / ".netrc", "--path", "file")

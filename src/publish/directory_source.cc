@@ -178,9 +178,7 @@ class FileSource : public Source {
 
 class DirectorySource : public Source {
  public:
-  DirectorySource(FileDescriptor root, std::string path)
-      : root_(
-            std::make_shared<OpenDirectory>(OpenDirectory{{}, std::move(path), std::move(root)})) {}
+  explicit DirectorySource(std::shared_ptr<const OpenDirectory> root) : root_(std::move(root)) {}
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
     if (!std::exchange(has_started_, true)) return EnterRoot();
@@ -197,6 +195,14 @@ class DirectorySource : public Source {
   }
 
   void SkipDirectory() override { levels_.pop_back(); }
+
+  std::unique_ptr<Source> SplitDirectory() override {
+    auto subtree = std::make_unique<DirectorySource>(root_);
+    subtree->has_started_ = true;
+    subtree->levels_.push_back(std::move(levels_.back()));
+    SkipDirectory();
+    return subtree;
+  }
 
   void Rewind() override {
     levels_.clear();
@@ -269,7 +275,8 @@ class DirectorySource : public Source {
 }  // namespace
 
 std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::string path) {
-  return std::make_unique<DirectorySource>(std::move(directory), std::move(path));
+  return std::make_unique<DirectorySource>(
+      std::make_shared<OpenDirectory>(OpenDirectory{{}, std::move(path), std::move(directory)}));
 }
 
 StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path) {

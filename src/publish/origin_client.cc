@@ -131,6 +131,9 @@ class HttpOriginClient final : public OriginClient {
     while (status.ok() && progress.reply.state == State::kPending) {
       status = Retry(options_.retry_timeout, [&] { return SendCommit(progress); });
     }
+    if (GetMessage(status).starts_with("the change set is malformed")) {
+      return AddContext(status, "the origin needs an upgrade for transactions and --message");
+    }
     if (!status.ok()) return progress.may_be_applied ? MakeUnknownOutcomeError(status) : status;
     WaitForConfirmation(progress);
     return progress.reply;

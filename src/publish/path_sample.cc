@@ -6,7 +6,9 @@ namespace zenith {
 
 void PathSample::AddPath(std::string path) {
   const std::lock_guard lock(mutex_);
-  if (++count_ <= kMaxKeptCount) kept_paths_.push_back(std::move(path));
+  ++count_;
+  kept_paths_.insert(std::move(path));
+  if (kept_paths_.size() > kMaxKeptCount) kept_paths_.erase(std::prev(kept_paths_.end()));
 }
 
 uint64_t PathSample::GetCount() const {
@@ -16,7 +18,7 @@ uint64_t PathSample::GetCount() const {
 
 std::vector<std::string> PathSample::GetKeptPaths() const {
   const std::lock_guard lock(mutex_);
-  return kept_paths_;
+  return {kept_paths_.begin(), kept_paths_.end()};
 }
 
 std::string PathSample::FormatPaths() const {

@@ -2,12 +2,13 @@
 
 #include <cstdint>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 namespace zenith {
 
-// Counts paths, and keeps the first few for a message or summary. Thread-safe.
+// Counts paths, and keeps the first few in byte order for a message or summary. Thread-safe.
 class PathSample {
  public:
   static constexpr size_t kMaxKeptCount = 20;
@@ -22,7 +23,7 @@ class PathSample {
  private:
   mutable std::mutex mutex_;  // Guards the other members.
   uint64_t count_ = 0;
-  std::vector<std::string> kept_paths_;
+  std::multiset<std::string> kept_paths_;
 };
 
 }  // namespace zenith

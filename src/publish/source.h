@@ -70,6 +70,9 @@ class Source {
   virtual StatusOr<std::optional<SourceItem>> ReadNextItem() = 0;
   // Omits the children and the end of the directory that the last item opened.
   virtual void SkipDirectory() = 0;
+  // Like SkipDirectory, but returns a source of the omitted items, which another thread may read
+  // once. Returns null, and omits nothing, if this kind of source cannot be split.
+  virtual std::unique_ptr<Source> SplitDirectory() { return nullptr; }
   // Starts again at the first item.
   virtual void Rewind() = 0;
 };

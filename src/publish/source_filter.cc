@@ -4,6 +4,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
+
+#include "base/first_error.h"
+#include "base/thread_pool.h"
 
 namespace zenith {
 namespace {
@@ -11,6 +15,7 @@ namespace {
 constexpr uint32_t kReadBits = S_IRUSR | S_IRGRP | S_IROTH;
 constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr uint64_t kMaxKeyFileBytes = 4 * kKiB;
+constexpr int kCheckThreadCount = 16;
 
 bool MatchesPattern(std::string pattern, const std::string& relative_path, const Entry& entry) {
   if (pattern.ends_with('/')) {
@@ -36,10 +41,44 @@ void MakeWorldReadable(Entry& entry) {
   entry.mode |= kReadBits;
 }
 
+// The entries that a filter refuses. Thread-safe.
+struct Refusals {
+  Status ToStatus() const {
+    if (type_changes.GetCount() > 0) {
+      return FailedPreconditionError(
+          "{}; the overlay would change the type of {}; nothing was changed; give the overlay the "
+          "published layout, or use --force to replace these entries",
+          first_type_change.GetStatus(), type_changes.FormatPaths());
+    }
+    if (unreadable_paths.GetCount() == 0) return OkStatus();
+    return FailedPreconditionError(
+        "other users cannot read {}: jobs would be locked out, yet anybody could fetch the content "
+        "from a replica; omit these entries with --exclude PATTERN, open them with "
+        "--world-readable, or publish them as they are with --keep-modes",
+        unreadable_paths.FormatPaths());
+  }
+
+  PathSample unreadable_paths;
+  PathSample type_changes;
+  FirstError first_type_change;
+};
+
 class FilteredSource : public Source {
  public:
   FilteredSource(Source& source, const SourceFilter& filter, PublishStats& stats)
       : source_(source), filter_(filter), stats_(stats) {}
+
+  // Takes over the directory that `parent` has just opened, whose items `subtree` yields.
+  FilteredSource(FilteredSource& parent, std::unique_ptr<Source> subtree)
+      : subtree_(std::move(subtree)),
+        source_(*subtree_),
+        filter_(parent.filter_),
+        stats_(parent.stats_),
+        refusals_(parent.refusals_),
+        levels_({parent.levels_.back()}),
+        relative_path_(parent.relative_path_) {
+    parent.levels_.pop_back();
+  }
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
     ZENITH_ASSIGN_OR_RETURN(std::optional<SourceItem> item, ReadUncheckedItem());
@@ -83,19 +122,22 @@ class FilteredSource : public Source {
     }
   }
 
-  Status GetRefusal() const {
-    if (type_changes_.GetCount() > 0) {
-      return FailedPreconditionError(
-          "{}; the overlay would change the type of {}; nothing was changed; give the overlay the "
-          "published layout, or use --force to replace these entries",
-          first_type_change_, type_changes_.FormatPaths());
+  Status GetRefusal() const { return refusals_->ToStatus(); }
+
+  // Reads the remaining items. Passes subdirectories to `pool` while `task_count` is low.
+  Status ReadAllItems(ThreadPool& pool, std::atomic<int>& task_count, FirstError& error) {
+    while (true) {
+      ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, ReadUncheckedItem());
+      if (!item) return OkStatus();
+      if (!item->OpensDirectory() || task_count >= 2 * kCheckThreadCount) continue;
+      std::unique_ptr<Source> subtree = source_.SplitDirectory();
+      if (subtree == nullptr) continue;
+      ++task_count;
+      pool.Submit([&, filtered = std::make_shared<FilteredSource>(*this, std::move(subtree))] {
+        error.Update(filtered->ReadAllItems(pool, task_count, error));
+        --task_count;
+      });
     }
-    if (unreadable_paths_.GetCount() == 0) return OkStatus();
-    return FailedPreconditionError(
-        "other users cannot read {}: jobs would be locked out, yet anybody could fetch the content "
-        "from a replica; omit these entries with --exclude PATTERN, open them with "
-        "--world-readable, or publish them as they are with --keep-modes",
-        unreadable_paths_.FormatPaths());
   }
 
  private:
@@ -142,11 +184,10 @@ class FilteredSource : public Source {
       return FailedPreconditionError("the overlay would write through {}, which is a {}",
                                      Quote(GetPath()), GetTypeName(base));
     } else if (entry.type != base.type && !filter_.allows_type_changes) {
-      if (first_type_change_.empty()) {
-        first_type_change_ = fmt::format("{} is a {}, but a {} in the source", Quote(GetPath()),
-                                         GetTypeName(base), GetTypeName(entry));
-      }
-      type_changes_.AddPath(GetPath());
+      refusals_->first_type_change.Update(
+          FailedPreconditionError("{} is a {}, but a {} in the source", Quote(GetPath()),
+                                  GetTypeName(base), GetTypeName(entry)));
+      refusals_->type_changes.AddPath(GetPath());
     }
     return OkStatus();
   }
@@ -159,10 +200,10 @@ class FilteredSource : public Source {
                                       !(options.keeps_modes && (entry.mode & S_IRWXG) != 0);
     if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
     if (options.keeps_modes || IsWorldReadable(entry)) return OkStatus();
-    unreadable_paths_.AddPath(GetPath());
+    refusals_->unreadable_paths.AddPath(GetPath());
     // No option publishes a key file, so its refusal must not suggest one.
     if (item.content == nullptr || entry.size > kMaxKeyFileBytes ||
-        unreadable_paths_.GetCount() > PathSample::kMaxKeptCount) {
+        refusals_->unreadable_paths.GetCount() > PathSample::kMaxKeptCount) {
       return OkStatus();
     }
     std::string content(entry.size, '\0');
@@ -170,14 +211,13 @@ class FilteredSource : public Source {
     return filter_.key_detector.CheckContent(content, *item.content);
   }
 
+  const std::unique_ptr<Source> subtree_;  // Null unless this object owns source_.
   Source& source_;
   const SourceFilter& filter_;
   PublishStats& stats_;
+  const std::shared_ptr<Refusals> refusals_ = std::make_shared<Refusals>();
   std::vector<Level> levels_;
   std::string relative_path_;  // Of the current item: "" for the top, and else such as "/a/b".
-  PathSample unreadable_paths_;
-  PathSample type_changes_;
-  std::string first_type_change_;
 };
 
 }  // namespace
@@ -185,10 +225,12 @@ class FilteredSource : public Source {
 Status CheckSource(Source& source, const SourceFilter& filter) {
   PublishStats unused_stats;
   FilteredSource filtered(source, filter, unused_stats);
-  while (true) {
-    ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, filtered.ReadUncheckedItem());
-    if (!item) break;
-  }
+  FirstError error;
+  std::atomic<int> task_count = 0;
+  ThreadPool pool("check", kCheckThreadCount);
+  error.Update(filtered.ReadAllItems(pool, task_count, error));
+  pool.WaitUntilIdle();
+  ZENITH_RETURN_IF_ERROR(error.GetStatus());
   filtered.Rewind();
   return filtered.GetRefusal();
 }

@@ -139,6 +139,10 @@ class WorkSource : public Source {
       item.content = std::make_shared<WorkFileContent>(content_path, std::move(path));
       item.is_published = item.has_published_mode = false;
     } else if (entry.is_directory() && (is_new || !node.children.empty())) {
+      if (levels_.size() == kMaxPathDepth) {
+        return InvalidArgumentError("{} is more than {} directory levels deep",
+                                    Quote(FormatTreePath(path_)), kMaxPathDepth);
+      }
       levels_.push_back({node, std::move(path), node.children.begin(), {reader_, entry.listing}});
       item.is_published = false;
     }

@@ -122,8 +122,8 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
   if (!options.message.empty()) operations.push_back(Operation::MakeSetMessage(options.message));
   ChangeReviewer reviewer(draft, operations);
   if (options.base_revision) {
-    ZENITH_RETURN_IF_ERROR(
-        AddContext(reviewer.SelectBaseRevision(*options.base_revision), "base revision"));
+    const Status status = reviewer.SelectBaseRevision(*options.base_revision);
+    if (!status.ok()) return FailedPreconditionError("base revision: {}", status);
   }
   const auto needs_check = std::bind_front(&LossGuardOptions::NeedsCheck, &options.guard);
   std::optional<bool> changes_tree;
