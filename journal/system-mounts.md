@@ -41,3 +41,10 @@ The shared state was a sparse file of 4.06 GiB, which counts fully against `ulim
 mapping under its readers. The file now ends early instead, and the inode table learns its capacity from a word that was
 unused and zero. So the state of a 19ae344 daemon still opens. Under a memory limit, thread stacks are 1 MiB, and malloc's arenas get at most an
 eighth of the limit.
+
+## A mount lost on Linux 5.10
+
+The mount's tests on 5.10 once lost a mount when the daemon took over from a killed supervisor. While one thread is in `execve`, the
+kernel refuses new threads with `EAGAIN`, and the resulting exception aborted the last process. The refusal covers only threads that share
+the caller's working directory, so the caller now runs `unshare(CLONE_FS)` first. Without that, `handover_test.cc` fails at once on 6.1.
+On 7.3 it passes either way, so only `scripts/test kernel` guards the fix.

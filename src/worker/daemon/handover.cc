@@ -1,6 +1,7 @@
 #include "worker/daemon/handover.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -63,6 +64,9 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover,
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);
 
+  // During an exec, the threads that share its working directory get EAGAIN when they start a
+  // thread, which would abort the process.
+  unshare(CLONE_FS);
   // A start directory that is gone matters only to relative paths, which then fail by themselves.
   std::ignore = chdir(handover.start_directory.c_str());
   // A library may have opened a descriptor without O_CLOEXEC.
