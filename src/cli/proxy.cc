@@ -1,6 +1,7 @@
 // zenith proxy
 #include "proxy/proxy.h"
 
+#include "base/logging.h"
 #include "base/signing.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
@@ -13,6 +14,7 @@ Status RunProxy(const ProxyOptions& options) {
   if (options.max_connections == 0) return InvalidArgumentError("--max-connections must not be 0");
   ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
   BlockTerminationSignals();
+  StartLogWriterThread();
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Proxy> proxy, Proxy::Start(options));
   AnnounceUrlAndWait(proxy->url());
   return OkStatus();

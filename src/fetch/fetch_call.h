@@ -8,7 +8,11 @@
 
 namespace zenith {
 
-enum class FetchPriority { kDemand, kSpeculative };
+enum class FetchPriority {
+  kDemand,  // A reader waits.
+  kSpeculative,
+  kBackground,  // Uses only capacity that would be idle.
+};
 
 struct FetchPolicy {
   // NOLINTNEXTLINE(google-explicit-constructor): most callers state only a priority.

@@ -33,7 +33,7 @@ struct FetchCounters {
   InstanceCounter verification_failures{"zenith_fetch_verification_failures_total",
                                         "Responses that did not match their hash or size."};
   InstanceCounter hedged_requests{"zenith_fetch_hedged_requests_total",
-                                  "Requests repeated because a source was silent."};
+                                  "Requests repeated because a source was stalled or slow."};
   InstanceCounter proxy_misses{"zenith_fetch_proxy_misses_total",
                                "Responses for which a Zenith proxy waited for its upstream."};
   InstanceCounter hinted_bytes{"zenith_fetch_hinted_bytes_total",

@@ -15,6 +15,7 @@
 #include "fetch/fetcher_options.h"
 #include "fetch/source_selector.h"
 #include "format/object_ref.h"
+#include "http/client.h"
 #include "http/manifest_evidence.h"
 #include "http/protocol.h"
 
@@ -66,10 +67,9 @@ struct FetchStatistics {
   uint64_t hinted_bytes = 0;
 };
 
-// A fetch tries proxies and replicas in the order of SourceSelector. Bad data is requested again
-// with caches bypassed, and then from other sources. A silent source is overtaken by a hedged
-// request. A fetch fails when every source has twice denied or corrupted the object (kNotFound only
-// if all denied it), or when FetcherOptions::timeout expires with no transfer making progress.
+// A fetch tries proxies and replicas in the order of SourceSelector, by the rules of
+// docs/failures.md. It fails with kNotFound or kDataLoss when every source has twice denied or
+// corrupted the object, and with another code when no source has made progress for its timeout.
 // Concurrent fetches of the same bytes share one transfer, and no result is cached.
 //
 // Thread-safe. Every callback runs exactly once, normally on the network thread: it must not block,
@@ -95,13 +95,6 @@ class Fetcher {
                                                  std::vector<BlockRange> blocks, FetchPolicy policy,
                                                  BytesCallback callback) = 0;
 
-  // A shortcut for a reader that waits anyway: makes one short attempt at FetchBlocks on the
-  // calling thread, if a healthy Zenith proxy owns `pack`. After std::nullopt, call FetchBlocks.
-  virtual std::optional<FetchedBytes> TryGetBlocksInline(const ObjectRef& /*pack*/,
-                                                         std::span<const BlockRange> /*blocks*/) {
-    return std::nullopt;
-  }
-
   // Asks one replica, with failover among proxies but no retries. Successive calls take turns among
   // the healthy proxies. After verifying the result, call sources().ReportReplicaRevision.
   virtual void FetchManifest(const ManifestRequest& request, ManifestCallback callback) = 0;
@@ -109,6 +102,10 @@ class Fetcher {
   // Asks the Zenith proxies that own `objects` to pull them over the WAN, in order. Best effort;
   // does nothing for objects that another kind of source would serve.
   virtual void SendHints(std::span<const ObjectRef> objects, HintPriority priority) = 0;
+
+  // Sends `request` once on the best route; its `url` is a path below the repository's URL. A
+  // failure counts against no source.
+  virtual void SendRequest(HttpClientRequest request, HttpClient::Callback callback) = 0;
 
   // Runs `task` on the network thread after `delay`, unless Stop() comes first.
   virtual void Schedule(Duration delay, std::function<void()> task) = 0;

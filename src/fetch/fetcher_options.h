@@ -20,22 +20,22 @@ struct FetcherOptions {
   // that bypasses its proxies overloads the WAN and the replicas (journal/failover.md). Turn it on
   // for a few machines that must work without their proxy.
   bool allow_direct = false;
+  // Names or URLs of the hosts to which a replica may redirect, besides those of `replica_urls`.
+  std::vector<std::string> redirect_hosts;
 
   // How long a fetch keeps trying while no source sends data.
   Duration timeout = std::chrono::seconds(20);
   // The same for the reads of a pinned job, which has hours of work at stake. The reader passes it
   // in FetchPolicy::timeout.
   Duration pinned_timeout = std::chrono::minutes(10);
-  // One request may take `timeout` plus the time that its size needs at this rate.
-  uint64_t min_bytes_per_second = 64 << 10;
-  // Further fetches wait in a queue, demand before speculation.
+  // An upper bound; the number follows the link's rate.
   size_t max_concurrent_fetches = 256;
 
   // Told of every failed request, also if a later one succeeds. Runs on the network thread.
   std::function<void(const Status&)> on_request_error;
   // Told of an object whose fetch has failed for good, before the callbacks of that fetch.
   std::function<void(const ObjectRef&, const Status&)> on_fetch_failed;
-  // How long TryGetBlocksInline may poll for its response while a core is idle.
+  // How long the network thread may poll for the response to demand while a core is idle.
   Duration max_poll_time = Duration::zero();
 };
 

@@ -30,6 +30,13 @@ class FetcherTest : public ::testing::Test {
     return is_first ? std::pair(&proxy_, &other_proxy_) : std::pair(&other_proxy_, &proxy_);
   }
 
+  std::future<Status> StartFetch(const ObjectRef& object, FetchPolicy policy = {}) {
+    const auto promise = std::make_shared<std::promise<Status>>();
+    last_call_ = fetcher_->FetchObject(
+        object, policy, [promise](const auto& result) { promise->set_value(result.status()); });
+    return promise->get_future();
+  }
+
   BlockRange MakeRange(uint64_t offset, uint64_t size) const {
     return {offset, size, ComputeHash(content_.substr(offset, size))};
   }
@@ -43,6 +50,7 @@ class FetcherTest : public ::testing::Test {
   FakeServer other_proxy_{repository_, Kind::kZenithProxy};
   FetcherOptions options_{.timeout = 60s};
   std::unique_ptr<Fetcher> fetcher_;
+  std::shared_ptr<FetchCall> last_call_;
 };
 
 TEST_F(FetcherTest, RefusesMalformedOptions) {
@@ -191,13 +199,129 @@ TEST_F(FetcherTest, HedgesAgainstAPausedProxyAndFailsBack) {
   }));
 }
 
-TEST_F(FetcherTest, DoesNotHedgeAgainstAProxyThatWaitsForTheWan) {
-  options_.timeout = 2500ms;
+TEST_F(FetcherTest, NeitherHedgesNorTimesOutWhileAProxyReportsProgress) {
+  options_.timeout = 2s;
   CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
   const auto [owner, fallback] = RankProxies();
   owner->SetFault(FakeServer::MakeStallingFault());
-  EXPECT_FALSE(fetcher_->GetObject(object_).ok());
+  auto result = StartFetch(object_);
+  for (const MonotonicTime end = GetMonotonicTime() + 3s; GetMonotonicTime() < end;) {
+    owner->ReportProgress(kGiB);
+    ASSERT_EQ(result.wait_for(20ms), std::future_status::timeout);
+  }
   EXPECT_EQ(fallback->CountRequests(object_.hash), 0);
+  EXPECT_OK(result.get());
+}
+
+TEST_F(FetcherTest, BlamesTheHopWhoseReplacementWorks) {
+  for (const auto& fault : {FakeServer::MakeStallingFault(), FakeServer::MakeStatusFault(504)}) {
+    proxy_.SetFault(nullptr);
+    other_proxy_.SetFault(nullptr);
+    CreateFetcher({&replica_, &other_replica_}, {&proxy_, &other_proxy_});
+    FakeServer* owner = RankProxies().first;
+    owner->SetFault(fault);
+    ASSERT_OK(fetcher_->GetObject(object_));
+    EXPECT_NE(RankProxies().first, owner);
+    EXPECT_TRUE(fetcher_->sources().IsReplicaHealthy(0) && fetcher_->sources().IsReplicaHealthy(1));
+
+    CreateFetcher({&replica_, &other_replica_}, {&proxy_, &other_proxy_});
+    for (FakeServer* proxy : {&proxy_, &other_proxy_}) {
+      proxy->SetFault([fault, this](const HttpRequest& request, HttpResponse& response) {
+        return request.origin != replica_.url() || fault(request, response);
+      });
+    }
+    ASSERT_OK(fetcher_->GetObject(object_));
+    EXPECT_EQ(RankProxies().first, owner);
+    EXPECT_FALSE(fetcher_->sources().IsReplicaHealthy(0));
+  }
+}
+
+TEST_F(FetcherTest, LeavesASlowReplicaForAFasterOne) {
+  CreateFetcher({&replica_, &other_replica_}, {&proxy_});
+  proxy_.SetFault([this](const HttpRequest& request, HttpResponse& response) {
+    response.headers.Add(kUpstreamHeader, request.origin);
+    return request.origin != replica_.url();
+  });
+  auto result = StartFetch(object_);
+  while (result.wait_for(20ms) == std::future_status::timeout) proxy_.ReportProgress(1000);
+  EXPECT_OK(result.get());
+  EXPECT_EQ(fetcher_->sources().RankReplicas().front(), 1);
+}
+
+TEST_F(FetcherTest, EachCallOfASharedFetchHasItsOwnTimeout) {
+  options_.timeout = 300ms;
+  CreateFetcher({&replica_});
+  replica_.Stop();
+  auto pinned = StartFetch(object_, {FetchPriority::kDemand, options_.pinned_timeout});
+  auto cancelled = StartFetch(object_, {FetchPriority::kDemand, 1h});
+  last_call_->Cancel();
+  EXPECT_THAT(cancelled.get(), HasError(StatusCode::kCancelled, "cancelled"));
+  EXPECT_THAT(StartFetch(object_).get(), HasError(StatusCode::kUnavailable, replica_.url()));
+  replica_.Restart();
+  EXPECT_OK(pinned.get());
+}
+
+TEST_F(FetcherTest, AnAbsentObjectFailsAtOnceEvenIfAProxyIsDown) {
+  CreateFetcher({&replica_, &other_replica_}, {&proxy_, &other_proxy_});
+  proxy_.Stop();
+  EXPECT_THAT(StartFetch(MakeObjectRef("absent"), {FetchPriority::kDemand, 1h}).get(),
+              HasError(StatusCode::kNotFound, "404"));
+}
+
+TEST_F(FetcherTest, TellsTheProxyWhenAWaitingSpeculativeRequestBecomesDemand) {
+  CreateFetcher({&replica_}, {&proxy_});
+  proxy_.SetFault(FakeServer::MakeStallingFault());
+  StartFetch(object_, FetchPriority::kSpeculative);
+  ASSERT_TRUE(WaitUntil([&] { return proxy_.CountRequests(object_.hash) > 0; }));
+  EXPECT_TRUE(ParseFetchHeader(proxy_.GetObjectRequests().at(0).headers).is_speculative);
+  last_call_->Promote(FetchPriority::kDemand);
+  proxy_.ReportProgress(kGiB);
+  ASSERT_TRUE(WaitUntil([&] { return !proxy_.GetHints().empty(); }));
+  EXPECT_EQ(proxy_.GetHints().at(0), object_);
+}
+
+TEST_F(FetcherTest, GetsPastACorruptCopyInACacheThatIgnoresNoCache) {
+  CreateFetcher({&replica_}, {&other_replica_});
+  other_replica_.SetFault([](const HttpRequest& request, HttpResponse& response) {
+    return !request.query.empty() || FakeServer::MakeCorruptingFault()(request, response);
+  });
+  EXPECT_EQ(fetcher_->GetObject(object_).value_or(""), content_);
+  EXPECT_TRUE(fetcher_->sources().IsReplicaHealthy(0));
+}
+
+TEST_F(FetcherTest, FetchesWholePacksThroughACacheWithAZenithParent) {
+  proxy_.SetFault([](const HttpRequest&, HttpResponse& response) {
+    response.headers.Add("Via", "1.1 squid");
+    return true;
+  });
+  CreateFetcher({&replica_}, {&proxy_});
+  EXPECT_TRUE(fetcher_->GetBlocks(object_, {MakeRange(9, 5)}).value().is_whole_object);
+}
+
+TEST_F(FetcherTest, RanksReplicasBehindACacheByRequestsThatItCannotAnswer) {
+  FakeServer cache(repository_);
+  cache.SetFault([this](const HttpRequest& request, HttpResponse&) {
+    return request.query.empty() || request.origin == other_replica_.url();
+  });
+  CreateFetcher({&replica_, &other_replica_}, {&cache});
+  ASSERT_OK(fetcher_->GetManifest({.replica = 1}));
+  EXPECT_TRUE(WaitUntil([&] { return fetcher_->sources().RankReplicas().front() == 1; }));
+}
+
+TEST_F(FetcherTest, FollowsARedirectToAnotherHostOnlyIfThatIsAllowed) {
+  const uint16_t port = ParseUrl(other_replica_.url())->authority.port;
+  replica_.SetFault([port](const HttpRequest& request, HttpResponse& response) {
+    response = {307};
+    response.headers.Add("Location", fmt::format("http://localhost:{}{}", port, request.path));
+    return true;
+  });
+  CreateFetcher({&replica_});
+  EXPECT_THAT(fetcher_->GetObject(object_),
+              HasError(StatusCode::kPermissionDenied, "--allow-redirect localhost"));
+  EXPECT_EQ(other_replica_.CountRequests(object_.hash), 0);
+  options_.redirect_hosts = {"localhost"};
+  CreateFetcher({&replica_});
+  EXPECT_OK(fetcher_->GetObject(object_));
 }
 
 TEST_F(FetcherTest, LeavesAProxyThatLiesOrIsCutOffFromTheReplicas) {

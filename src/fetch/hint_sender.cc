@@ -7,7 +7,6 @@ namespace zenith {
 namespace {
 
 constexpr int kMaxPendingRequests = 64;
-constexpr std::chrono::seconds kHintTimeout{5};
 
 }  // namespace
 
@@ -28,17 +27,28 @@ void HintSender::Send(std::span<const ObjectRef> objects, HintPriority priority)
 void HintSender::SendToProxy(int proxy, std::span<const PrefetchHint> hints,
                              HintPriority priority) {
   if (pending_request_count_ >= kMaxPendingRequests) return;
-  ++pending_request_count_;
   for (const PrefetchHint& hint : hints) counters_.hinted_bytes.Add(hint.size);
-  HttpClientRequest request;
+  HttpHeaders headers;
+  if (priority == HintPriority::kBackground) headers.Add(kBackgroundHeader, "1");
+  StartRequest({proxy, selector_.RankReplicas().front()}, hints, std::move(headers));
+}
+
+void HintSender::SendPromotion(Route route, const ObjectRef& object, uint64_t worker_id) {
+  HttpHeaders headers;
+  headers.Add(kPromoteHeader, "1");
+  AddFetchHeader({.worker_id = worker_id}, headers);
+  StartRequest(route, {&object, 1}, std::move(headers));
+}
+
+void HintSender::StartRequest(Route route, std::span<const PrefetchHint> hints,
+                              HttpHeaders headers) {
+  ++pending_request_count_;
+  HttpClientRequest request = MakeRouteRequest(selector_, route, kPrefetchUrlPath);
   request.method = "POST";
-  request.url = selector_.replica_url(selector_.RankReplicas().front());
-  request.url += kPrefetchUrlPath;
-  request.proxy_url = selector_.proxy_url(proxy);
-  if (priority == HintPriority::kBackground) request.headers.Add(kBackgroundHeader, "1");
+  request.headers = std::move(headers);
   request.body = EncodePrefetchHints(hints);
   request.max_response_bytes = 4 << 10;
-  request.total_timeout = kHintTimeout;
+  request.total_timeout = kAuxiliaryRequestTimeout;
   http_.Start(std::move(request),
               [this](const StatusOr<HttpClientResponse>&) { --pending_request_count_; });
 }

@@ -5,9 +5,8 @@
 #include <span>
 
 #include "fetch/fetch_counters.h"
-#include "fetch/source_selector.h"
+#include "fetch/transfer_request.h"
 #include "format/object_ref.h"
-#include "http/client.h"
 #include "http/protocol.h"
 
 namespace zenith {
@@ -20,8 +19,12 @@ class HintSender {
 
   void Send(std::span<const ObjectRef> objects, HintPriority priority);
 
+  // Turns the speculative request for `object` that waits on `route` into demand. Never dropped.
+  void SendPromotion(Route route, const ObjectRef& object, uint64_t worker_id);
+
  private:
   void SendToProxy(int proxy, std::span<const PrefetchHint> hints, HintPriority priority);
+  void StartRequest(Route route, std::span<const PrefetchHint> hints, HttpHeaders headers);
 
   HttpClient& http_;
   const SourceSelector& selector_;

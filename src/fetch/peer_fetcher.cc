@@ -37,6 +37,10 @@ class PeerFetcher final : public Fetcher {
     fallback_->SendHints(objects, priority);
   }
 
+  void SendRequest(HttpClientRequest request, HttpClient::Callback callback) override {
+    fallback_->SendRequest(std::move(request), std::move(callback));
+  }
+
   void Schedule(Duration delay, std::function<void()> task) override {
     fallback_->Schedule(delay, std::move(task));
   }

@@ -1,51 +1,52 @@
 #include "fetch/proxy_monitor.h"
 
+#include "format/manifest.h"
 #include "http/protocol.h"
 
 namespace zenith {
-namespace {
-
-constexpr std::chrono::milliseconds kSilenceBeforeProbe{400};
-constexpr std::chrono::milliseconds kProbeTimeout{800};
-
-}  // namespace
 
 ProxyMonitor::ProxyMonitor(HttpClient& http, SourceSelector& selector)
     : http_(http), selector_(selector), proxies_(selector.proxy_count()) {}
 
-void ProxyMonitor::RecordResponse(int proxy, const HttpHeaders& headers) {
-  proxies_[proxy].last_response_time = GetMonotonicTime();
-  selector_.ReportProxyKind(proxy, headers.Contains(kProxyHeader));
-}
-
-void ProxyMonitor::ProbeIfSilent(int proxy) {
-  ProxyState& state = proxies_[proxy];
-  if (state.is_probe_in_flight ||
-      GetMonotonicTime() - state.last_response_time < kSilenceBeforeProbe) {
-    return;
-  }
-  state.is_probe_in_flight = true;
-  HttpClientRequest request;
-  request.url = selector_.proxy_url(proxy) + std::string(kHealthUrlPath);
-  request.max_response_bytes = 64 << 10;
-  request.total_timeout = kProbeTimeout;
-  // Any response shows that the proxy runs: Squid answers this path with status 400.
-  http_.Start(std::move(request), [this, proxy](const StatusOr<HttpClientResponse>& response) {
-    ProxyState& state = proxies_[proxy];
-    const MonotonicTime now = GetMonotonicTime();
-    state.is_probe_in_flight = false;
-    if (response.ok()) {
-      state.last_response_time = now;
-      selector_.ReportProxyAlive(proxy, now);
-    } else if (now - state.last_response_time >= kProbeTimeout ||
-               !selector_.IsProxyHealthy(proxy)) {
-      selector_.ReportProxyFailure(proxy, response.status(), now);
-    }
-  });
+void ProxyMonitor::RecordFailedRequest(int proxy, const TransferRequest& request) {
+  if (!request.IsManifest()) proxies_[proxy].failed_request = request;
 }
 
 void ProxyMonitor::ProbeFailedProxies() {
-  for (const int proxy : selector_.ListProxiesToProbe(GetMonotonicTime())) ProbeIfSilent(proxy);
+  for (const int proxy : selector_.ListProxiesToProbe(GetMonotonicTime())) {
+    if (std::exchange(proxies_[proxy].is_probe_in_flight, true)) continue;
+    const Route route{proxy, selector_.RankReplicas().front()};
+    HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
+    request.max_response_bytes = kMaxManifestBytes;
+    request.total_timeout = kAuxiliaryRequestTimeout;
+    ApplyCacheBypass(CacheBypass::kRevalidate, request);
+    http_.Start(std::move(request), [this, route](const StatusOr<HttpClientResponse>& response) {
+      if (!response.ok()) return FinishProbe(route.proxy, response.status());
+      // No other proxy does better with a replica that has failed.
+      if (!selector_.IsReplicaHealthy(route.replica)) return FinishProbe(route.proxy, OkStatus());
+      if (response->status != 200) return FinishProbe(route.proxy, response->ToStatus());
+      ProbeObject(route);
+    });
+  }
+}
+
+void ProxyMonitor::ProbeObject(Route route) {
+  const std::optional<TransferRequest>& request = proxies_[route.proxy].failed_request;
+  if (!request) return FinishProbe(route.proxy, OkStatus());
+  http_.Start(
+      MakeHttpRequest(selector_, route, *request),
+      [this, route, verify = request->verify](const StatusOr<HttpClientResponse>& response) {
+        Status status = response.ok() ? response->ToStatus() : response.status();
+        if (status.ok()) status = verify(response->body, response->status == 206);
+        FinishProbe(route.proxy, absl::IsNotFound(status) ? OkStatus() : status);
+      });
+}
+
+void ProxyMonitor::FinishProbe(int proxy, const Status& result) {
+  proxies_[proxy].is_probe_in_flight = false;
+  if (!result.ok()) return selector_.ReportProxyFailure(proxy, result, GetMonotonicTime());
+  proxies_[proxy].failed_request.reset();
+  selector_.ReportProxyAlive(proxy, GetMonotonicTime());
 }
 
 }  // namespace zenith

@@ -1,36 +1,34 @@
-// Tells a paused or unreachable proxy from one that is waiting for the WAN.
+// Returns failed proxies to their rank without making a reader wait for them.
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "base/clock.h"
-#include "fetch/source_selector.h"
-#include "http/client.h"
+#include "fetch/transfer_request.h"
 
 namespace zenith {
 
-// A proxy sends nothing while it fetches a miss, and repeating the request through another proxy
-// would fetch the pack across the WAN twice. So silence only triggers a probe, which any live proxy
-// answers at once, and the proxy counts as failed if the probe stays unanswered.
+// A proxy with a hung disk or without a WAN still answers /health. So a probe asks for real work:
+// an uncached manifest, and then the object on which the proxy has failed.
 //
 // For use on the HTTP client's thread only.
 class ProxyMonitor {
  public:
   ProxyMonitor(HttpClient& http, SourceSelector& selector);
 
-  void RecordResponse(int proxy, const HttpHeaders& headers);
+  void RecordFailedRequest(int proxy, const TransferRequest& request);
 
-  // Sends a probe unless one is in flight or `proxy` has responded recently.
-  void ProbeIfSilent(int proxy);
-
-  // Probes the failed proxies whose backoff has expired, so that they regain their rank.
+  // Probes the failed proxies whose backoff has expired.
   void ProbeFailedProxies();
 
  private:
   struct ProxyState {
-    MonotonicTime last_response_time;
+    std::optional<TransferRequest> failed_request;
     bool is_probe_in_flight = false;
   };
+
+  void ProbeObject(Route route);
+  void FinishProbe(int proxy, const Status& result);
 
   HttpClient& http_;
   SourceSelector& selector_;

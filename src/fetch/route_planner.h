@@ -25,6 +25,8 @@ class RoutePlanner {
   std::optional<Route> TakeNextRoute(std::span<const int> proxies, std::span<const int> replicas,
                                      std::span<const Route> busy_routes);
 
+  bool HasTried(Route route) const { return attempt_counts_.contains(route); }
+
   void PenalizeProxy(int proxy) { ++proxy_penalties_[proxy]; }
   void PenalizeReplica(int replica) { ++replica_penalties_[replica]; }
 

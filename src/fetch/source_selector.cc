@@ -15,10 +15,8 @@ constexpr std::chrono::milliseconds kFirstReplicaBackoff{10'000};
 constexpr int kMaxBackoffDoublings = 5;
 constexpr size_t kMaxHotObjects = 4096;
 
-// A pack can take over 2 s on a congested WAN, and an early hedge moves a site to a distant
-// replica.
-constexpr Duration kMaxReplicaHedgeDelay = std::chrono::seconds(3);
-constexpr Duration kMinReplicaHedgeDelay = std::chrono::seconds(1);
+constexpr Duration kFirstSlowSourceBackoff = std::chrono::minutes(1);
+constexpr Duration kMaxPathLatency = std::chrono::milliseconds(400);
 
 // Latencies up to 1.5 times the lowest plus this margin count as equal.
 constexpr std::chrono::milliseconds kLatencyMargin{15};
@@ -26,12 +24,13 @@ constexpr std::chrono::milliseconds kLatencyMargin{15};
 }  // namespace
 
 void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime now,
-                                           Duration first_backoff) {
+                                           Duration first_backoff, FailureKind kind) {
   status.last_error = GetMessage(error);
   // Concurrent requests that fail together are one failure.
   if (!status.is_healthy && now < backoff_end) return;
   status.is_healthy = false;
-  backoff_end = now + first_backoff * (1 << failure_count);
+  is_slow = kind == FailureKind::kSlow;
+  backoff_end = now + (is_slow ? kFirstSlowSourceBackoff : first_backoff) * (1 << failure_count);
   failure_count = std::min(failure_count + 1, kMaxBackoffDoublings);
 }
 
@@ -40,6 +39,7 @@ void SourceSelector::Source::RecordAlive(MonotonicTime now) {
 }
 
 void SourceSelector::Source::RecordDelivery() {
+  if (is_slow) return;
   status.is_healthy = true;
   failure_count = 0;
   backoff_end = {};
@@ -92,20 +92,26 @@ std::vector<int> SourceSelector::RankReplicas() const {
   }
   const Duration near_latency = lowest_latency * 3 / 2 + kLatencyMargin;
   std::ranges::stable_sort(order, {}, [&](int replica) {
-    const Duration latency = replicas_[replica].status.latency.value_or(near_latency);
+    const Duration latency = replicas_[replica].status.latency.value_or(Duration::max());
     return std::pair(get_tier(replica), std::max(latency, near_latency));
   });
   return order;
 }
 
-Duration SourceSelector::GetReplicaHedgeDelay() const {
-  const std::lock_guard lock(mutex_);
-  return std::clamp(manifest_lifetime_ / 5, kMinReplicaHedgeDelay, kMaxReplicaHedgeDelay);
+std::optional<int> SourceSelector::FindReplica(std::string_view url) const {
+  const auto found = std::ranges::find(replica_urls_, url);
+  if (found == replica_urls_.end()) return std::nullopt;
+  return static_cast<int>(found - replica_urls_.begin());
 }
 
-void SourceSelector::ReportManifestLifetime(Duration lifetime) {
+Duration SourceSelector::GetReplicaLatency(int replica) const {
   const std::lock_guard lock(mutex_);
-  manifest_lifetime_ = lifetime;
+  return std::min(replicas_[replica].status.latency.value_or(Duration(0)), kMaxPathLatency);
+}
+
+bool SourceSelector::IsReplicaHealthy(int replica) const {
+  const std::lock_guard lock(mutex_);
+  return replicas_[replica].status.is_healthy;
 }
 
 bool SourceSelector::IsZenithProxy(int proxy) const {
@@ -151,9 +157,10 @@ void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
   }
 }
 
-void SourceSelector::ReportProxyFailure(int proxy, const Status& error, MonotonicTime now) {
+void SourceSelector::ReportProxyFailure(int proxy, const Status& error, MonotonicTime now,
+                                        FailureKind kind) {
   const std::lock_guard lock(mutex_);
-  proxies_[proxy].RecordFailure(error, now, kFirstProxyBackoff);
+  proxies_[proxy].RecordFailure(error, now, kFirstProxyBackoff, kind);
 }
 
 void SourceSelector::ReportProxyAlive(int proxy, MonotonicTime now) {
@@ -166,9 +173,10 @@ void SourceSelector::ReportProxyDelivery(int proxy) {
   proxies_[proxy].RecordDelivery();
 }
 
-void SourceSelector::ReportReplicaFailure(int replica, const Status& error, MonotonicTime now) {
+void SourceSelector::ReportReplicaFailure(int replica, const Status& error, MonotonicTime now,
+                                          FailureKind kind) {
   const std::lock_guard lock(mutex_);
-  replicas_[replica].RecordFailure(error, now, kFirstReplicaBackoff);
+  replicas_[replica].RecordFailure(error, now, kFirstReplicaBackoff, kind);
 }
 
 void SourceSelector::ReportManifestFailure(int replica, const Status& error) {

@@ -18,6 +18,9 @@ namespace zenith {
 // The proxy index of a request that goes straight to a replica.
 inline constexpr int kDirect = -1;
 
+// A slow source still delivers objects, so only the end of a long backoff restores its rank.
+enum class FailureKind { kError, kSlow };
+
 struct SourceStatus {
   std::string url;
   bool is_healthy = true;
@@ -51,11 +54,11 @@ class SourceSelector {
   // once.
   std::vector<int> RankReplicas() const;
 
-  // For how long a replica may be silent before an object is requested from the next one too. A
-  // short manifest lifetime shortens it, so that a new revision's catalogs arrive within that time.
-  Duration GetReplicaHedgeDelay() const;
-  void ReportManifestLifetime(Duration lifetime);
+  std::optional<int> FindReplica(std::string_view url) const;
+  // Zero while it is unknown, and at most that of the longest path on Earth.
+  Duration GetReplicaLatency(int replica) const;
 
+  bool IsReplicaHealthy(int replica) const;
   bool IsZenithProxy(int proxy) const;
   bool IsProxyHealthy(int proxy) const;
 
@@ -67,9 +70,11 @@ class SourceSelector {
   bool IsHotObject(const Hash& object) const;
 
   void ReportProxyKind(int proxy, bool is_zenith_proxy);
-  void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now);
+  void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now,
+                          FailureKind kind = FailureKind::kError);
   void ReportProxyAlive(int proxy, MonotonicTime now);
-  void ReportReplicaFailure(int replica, const Status& error, MonotonicTime now);
+  void ReportReplicaFailure(int replica, const Status& error, MonotonicTime now,
+                            FailureKind kind = FailureKind::kError);
   // Demotes the replica only until its next manifest.
   void ReportManifestFailure(int replica, const Status& error);
   void ReportReplicaAlive(int replica, MonotonicTime now);
@@ -88,9 +93,11 @@ class SourceSelector {
     bool is_kind_known = false;  // Proxies only.
     bool has_answered = false;   // Replicas only: with a manifest, verified or not.
     int failure_count = 0;       // Since the last verified object.
+    bool is_slow = false;
     MonotonicTime backoff_end;
 
-    void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff);
+    void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff,
+                       FailureKind kind);
     void RecordAlive(MonotonicTime now);
     void RecordDelivery();
   };
@@ -103,10 +110,9 @@ class SourceSelector {
   std::vector<uint64_t> proxy_seeds_;
 
   mutable std::mutex mutex_;
-  std::vector<Source> replicas_;                  // Guarded by mutex_.
-  absl::flat_hash_set<Hash> hot_objects_;         // Guarded by mutex_.
-  std::vector<Source> proxies_;                   // Guarded by mutex_.
-  Duration manifest_lifetime_ = Duration::max();  // Guarded by mutex_.
+  std::vector<Source> replicas_;           // Guarded by mutex_.
+  absl::flat_hash_set<Hash> hot_objects_;  // Guarded by mutex_.
+  std::vector<Source> proxies_;            // Guarded by mutex_.
 };
 
 }  // namespace zenith

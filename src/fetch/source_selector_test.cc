@@ -97,13 +97,14 @@ TEST(SourceSelectorTest, AProxyThatHasNotAnsweredIsTakenToBeLikeTheOthers) {
   EXPECT_FALSE(selector.IsZenithProxy(1));
 }
 
-TEST(SourceSelectorTest, ShortManifestLifetimeShortensTheHedgeDelay) {
+TEST(SourceSelectorTest, ASlowReplicaIsNotRestoredByItsDeliveries) {
   SourceSelector selector(kReplicas, {}, false);
-  EXPECT_EQ(selector.GetReplicaHedgeDelay(), 3s);
-  for (const auto& [lifetime, expected] : {std::pair(60s, 3s), {10s, 2s}, {1s, 1s}}) {
-    selector.ReportManifestLifetime(lifetime);
-    EXPECT_EQ(selector.GetReplicaHedgeDelay(), expected);
-  }
+  selector.ReportReplicaFailure(0, kError, kStart, FailureKind::kSlow);
+  selector.ReportReplicaDelivery(0);
+  selector.ReportReplicaAlive(0, kStart + 59s);
+  EXPECT_FALSE(selector.IsReplicaHealthy(0));
+  selector.ReportReplicaAlive(0, kStart + 60s);
+  EXPECT_TRUE(selector.IsReplicaHealthy(0));
 }
 
 TEST(SourceSelectorTest, SimilarLatenciesKeepTheConfiguredOrder) {

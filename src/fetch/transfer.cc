@@ -8,18 +8,13 @@
 namespace zenith {
 namespace {
 
-using std::chrono::ceil;
 using std::chrono::milliseconds;
 
-constexpr milliseconds kFirstProgressCheck{300};
-constexpr milliseconds kProgressCheckInterval{100};
-constexpr milliseconds kMaxSilenceAfterDeadline{3000};
-constexpr milliseconds kConnectTimeout{5000};
-constexpr milliseconds kOutageTimeout{3000};
 constexpr milliseconds kFirstRetryDelay{100};
-constexpr size_t kMaxRetryDoublings = 4;
+constexpr size_t kMaxRetryDoublings = 3;
 constexpr size_t kMaxRoundSize = 12;
-constexpr size_t kMaxConcurrentAttempts = 6;
+// A source that keeps failing after it has sent something must not postpone the timeout forever.
+constexpr size_t kMaxFailedProgressCount = 4;
 // Hashing this much takes about as long as handing it to another thread and back.
 constexpr size_t kMaxInlineVerificationBytes = 192 << 10;
 
@@ -29,12 +24,29 @@ Transfer::Transfer(TransferContext& context, TransferRequest request, Callback c
     : context_(context), request_(std::move(request)), callback_(std::move(callback)) {}
 
 void Transfer::Start() {
-  Duration timeout = request_.timeout;
-  if (context_.is_in_outage) timeout = std::min<Duration>(timeout, kOutageTimeout);
-  deadline_ = GetMonotonicTime() + request_.server_wait + timeout;
-  StartNextAttempt();
+  SetSuspended(false);
+  StartRound();
+  context_.transfers.insert(shared_from_this());
+  context_.check_timer.RunAfter(kProgressCheckInterval);
   context_.proxy_monitor.ProbeFailedProxies();
-  ScheduleProgressCheck(kFirstProgressCheck + ceil<milliseconds>(request_.server_wait));
+}
+
+void Transfer::SetSuspended(bool is_suspended) {
+  past_progress_time_ = GetProgressTime();
+  is_running_ = !is_suspended;
+  comparison_.reset();
+  for (Attempt& attempt : attempts_) {
+    is_suspended ? attempt.call->Suspend() : attempt.call->Resume();
+    attempt.start_time = GetMonotonicTime();
+  }
+}
+
+HttpCall* Transfer::GetLeadingCall() const {
+  if (attempts_.empty()) return nullptr;
+  const auto get_body_bytes = [](const Attempt& attempt) {
+    return attempt.call->GetProgress().body_bytes;
+  };
+  return std::ranges::max_element(attempts_, {}, get_body_bytes)->call.get();
 }
 
 std::vector<int> Transfer::RankProxies() const {
@@ -45,23 +57,28 @@ std::vector<int> Transfer::RankProxies() const {
     return proxy != kDirect && context_.selector.IsProxyHealthy(proxy);
   });
   if (healthy_count < 2) return proxies;
-  const size_t first = (is_hot ? context_.spread_index : request_.proxy_rotation) % healthy_count;
+  const size_t first = (is_hot ? context_.worker_id : request_.proxy_rotation) % healthy_count;
   std::swap(proxies[0], proxies[first]);
   return proxies;
 }
 
-size_t Transfer::GetRoundSize() const {
-  const size_t replica_count = request_.only_replica ? 1 : context_.selector.replica_count();
-  return std::min(context_.selector.RankProxies(request_.key).size() * replica_count,
-                  std::max(kMaxRoundSize, replica_count));
+std::vector<int> Transfer::RankReplicas() const {
+  return request_.only_replica ? std::vector{*request_.only_replica}
+                               : context_.selector.RankReplicas();
 }
 
-bool Transfer::StartNextAttempt() {
+void Transfer::StartRound() {
+  round_start_time_ = GetMonotonicTime();
+  round_attempt_count_ = 0;
+  round_had_transient_error_ = false;
+  denying_replicas_.clear();
+  StartNextAttempt(RankProxies(), RankReplicas());
+}
+
+bool Transfer::StartNextAttempt(std::span<const int> proxies, std::span<const int> replicas) {
   std::vector<Route> busy_routes;
   for (const Attempt& attempt : attempts_) busy_routes.push_back(attempt.route);
-  const std::vector<int> replicas = request_.only_replica ? std::vector{*request_.only_replica}
-                                                          : context_.selector.RankReplicas();
-  const std::optional<Route> route = planner_.TakeNextRoute(RankProxies(), replicas, busy_routes);
+  const std::optional<Route> route = planner_.TakeNextRoute(proxies, replicas, busy_routes);
   if (!route) return false;
   ++round_attempt_count_;
   StartAttempt(*route);
@@ -69,87 +86,71 @@ bool Transfer::StartNextAttempt() {
 }
 
 void Transfer::StartAttempt(Route route) {
-  const SourceSelector& selector = context_.selector;
-  const FetcherOptions& options = context_.options;
-  const bool is_zenith_proxy = selector.IsZenithProxy(route.proxy);
-  const auto attempt = attempts_.emplace(attempts_.end());
-  attempt->route = route;
-  attempt->is_range = request_.range && is_zenith_proxy;
-  attempt->bypasses_cache = request_.bypass_cache;
-  attempt->progress_time = GetMonotonicTime() + request_.server_wait;
-
-  HttpClientRequest request;
-  request.url = selector.replica_url(route.replica) + request_.url_path;
-  attempt->description = request.url;
-  if (route.proxy != kDirect) {
-    request.proxy_url = selector.proxy_url(route.proxy);
-    attempt->description += " via " + request.proxy_url;
+  HttpClientRequest request = MakeHttpRequest(context_.selector, route, request_);
+  const auto attempt =
+      attempts_.insert(attempts_.end(), {.route = route,
+                                         .cache_bypass = request_.cache_bypass,
+                                         .is_range = request.range.has_value(),
+                                         .may_spread = request.headers.Contains(kMaySpreadHeader),
+                                         .start_time = GetMonotonicTime() + request_.server_wait});
+  if (!request_.IsManifest()) context_.counters.requests.Add();
+  if (!request_.IsManifest() && route.proxy != kDirect) {
+    // Another cache passes the header on to a Zenith parent, but neither reports nor promotions.
+    const bool is_zenith_proxy = context_.selector.IsZenithProxy(route.proxy);
+    attempt->is_speculative = is_zenith_proxy && priority() != FetchPriority::kDemand;
+    AddFetchHeader(
+        {request_.max_bytes, context_.worker_id, attempt->is_speculative, is_zenith_proxy},
+        request.headers);
+    request.on_interim_response = [this, attempt](const HttpHeaders& headers) {
+      if (callback_) HandleProgressReport(*attempt, headers);
+    };
   }
-  if (attempt->is_range) request.range = request_.range;
-  if (request_.bypass_cache) {
-    request.headers.Add("Cache-Control", "no-cache");
-  } else if (request_.allow_stale) {
-    request.headers.Add("Cache-Control", "max-stale");
-  } else if (request_.max_age && !is_zenith_proxy) {
-    request.headers.Add("Cache-Control", fmt::format("max-age={}", request_.max_age->count()));
-  }
-  if (is_zenith_proxy && context_.selector.IsHotObject(request_.key)) {
-    const int owner = selector.RankProxies(request_.key).front();
-    if (owner != route.proxy && owner != kDirect) {
-      request.headers.Add(kOwnerHeader, selector.proxy_url(owner));
-    }
-  }
-  attempt->may_spread = is_zenith_proxy && selector.proxy_count() > 1 && !request_.only_replica &&
-                        !selector.IsHotObject(request_.key);
-  if (attempt->may_spread) request.headers.Add(kMaySpreadHeader, "1");
-  request.max_response_bytes = request_.max_bytes;
-  request.connect_timeout = kConnectTimeout;
-  request.stall_timeout = ceil<milliseconds>(request_.timeout + request_.server_wait);
-  request.total_timeout = request.stall_timeout +
-                          milliseconds(request_.max_bytes * 1000 / options.min_bytes_per_second);
-  if (!request_.only_replica) context_.counters.requests.Add();
   attempt->call = context_.http.Start(std::move(request), [self = shared_from_this(), attempt](
                                                               StatusOr<HttpClientResponse> result) {
-    if (self->callback_ && !absl::IsCancelled(result.status())) {
-      self->HandleResponse(attempt, std::move(result));
-    }
+    // Without `call`, this runs inside Start because the client has stopped.
+    if (self->callback_ && attempt->call) self->HandleResponse(attempt, std::move(result));
   });
 }
 
+void Transfer::HandleProgressReport(Attempt& attempt, const HttpHeaders& headers) {
+  attempt.report_time = GetMonotonicTime();
+  attempt.upstream_bytes_per_second = headers.GetNumber(kUpstreamRateHeader).value_or(0);
+  if (attempt.upstream_bytes_per_second > 0) {
+    context_.upstream_progress_time = attempt.upstream_progress_time = attempt.report_time;
+  }
+  if (priority() == FetchPriority::kDemand) AnnouncePromotion();
+}
+
+void Transfer::AnnouncePromotion() {
+  for (Attempt& attempt : attempts_) {
+    // Only a miss is queued at the proxy, and a miss gets a report at once.
+    if (!attempt.upstream_bytes_per_second || !std::exchange(attempt.is_speculative, false))
+      continue;
+    context_.hint_sender.SendPromotion(attempt.route, {request_.key, request_.max_bytes},
+                                       context_.worker_id);
+  }
+}
+
 void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientResponse> response) {
-  const int proxy = attempt->route.proxy;
-  if (absl::IsOutOfRange(response.status())) {
-    return HandleInvalidBody(attempt,
-                             DataLossError("response exceeds {} bytes", request_.max_bytes));
+  if (!response.ok()) return HandleTransportError(attempt, response.status());
+  const Route route = attempt->route;
+  if (route.proxy != kDirect) {
+    context_.selector.ReportProxyKind(route.proxy, IsFromZenithProxy(response->headers));
   }
-  if (!response.ok()) {
-    // A proxy that timed out yet answers its probes was waiting for the replica. One that streams,
-    // such as Squid, also passes on a replica's truncated body.
-    const bool is_timeout = absl::IsDeadlineExceeded(response.status());
-    const bool is_truncated = attempt->call->GetProgress().body_bytes > 0;
-    if (proxy == kDirect || (is_timeout && context_.selector.IsProxyHealthy(proxy))) {
-      RecordReplicaFailure(*attempt, response.status());
-    } else {
-      RecordProxyFailure(*attempt, response.status());
-      if (is_truncated) planner_.PenalizeReplica(attempt->route.replica);
-    }
-    round_had_transient_error_ = true;
-    EndAttempt(attempt, response.status());
-    return Continue();
-  }
-  if (proxy != kDirect) context_.proxy_monitor.RecordResponse(proxy, response->headers);
+  request_.has_seen_cache |= HasPassedCache(response->headers);
   if (response->status == kSpreadStatus && attempt->may_spread) {
     context_.selector.ReportHotObject(request_.key);
-    const int replica = attempt->route.replica;
     attempts_.erase(attempt);
-    return StartAttempt({RankProxies().front(), replica});
+    return StartAttempt({RankProxies().front(), route.replica});
   }
   if (response->status != 200 && response->status != 206) {
     return HandleErrorResponse(attempt, *response);
   }
   attempt->is_range = attempt->is_range && response->status == 206;
   if (!request_.verify) return HandleVerification(attempt, OkStatus(), *std::move(response));
-  if (response->body.size() <= kMaxInlineVerificationBytes) {
+  // A lone transfer delays no other.
+  if (response->body.size() <= kMaxInlineVerificationBytes ||
+      context_.scheduler.active_count() == 1) {
     const Status verification = request_.verify(response->body, attempt->is_range);
     return HandleVerification(attempt, verification, *std::move(response));
   }
@@ -158,23 +159,50 @@ void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientRespon
                                      is_range = attempt->is_range,
                                      response = *std::move(response)]() mutable {
     Status verification = self->request_.verify(response.body, is_range);
-    self->context_.http.Schedule({}, [self, attempt, verification = std::move(verification),
-                                      response = std::move(response)]() mutable {
+    self->context_.http.Post([self, attempt, verification = std::move(verification),
+                              response = std::move(response)]() mutable {
       if (self->callback_) self->HandleVerification(attempt, verification, std::move(response));
     });
   });
 }
 
+void Transfer::HandleTransportError(AttemptIterator attempt, const Status& error) {
+  if (absl::IsOutOfRange(error)) {
+    return HandleInvalidBody(attempt,
+                             DataLossError("response exceeds {} bytes", request_.max_bytes));
+  }
+  if (absl::IsCancelled(error)) {  // It has lost a comparison, or the client is stopping.
+    attempts_.erase(attempt);
+    if (attempts_.empty()) StartRound();
+    return;
+  }
+  // A proxy that streams, such as Squid, passes on a replica's stall or truncated body.
+  const bool has_responded = attempt->call->GetProgress().time_to_first_byte.has_value();
+  const bool is_first_hop_at_fault =
+      absl::IsUnavailable(error)
+          ? !has_responded || context_.selector.IsZenithProxy(attempt->route.proxy)
+          : !attempt->call->GetProgress().has_connected;
+  if (attempt->route.proxy != kDirect && is_first_hop_at_fault) {
+    RecordProxyFailure(attempt->route.proxy, error);
+  } else {
+    RecordRouteFailure(attempt->route, error);
+  }
+  round_had_transient_error_ |= !absl::IsPermissionDenied(error);
+  EndAttempt(attempt, error);
+  Continue();
+}
+
 void Transfer::HandleErrorResponse(AttemptIterator attempt, const HttpClientResponse& response) {
   Status error = response.ToStatus();
   if (error.ok()) error = UnavailableError("unexpected HTTP status {}", response.status);
-  error = AddContext(error, attempt->description);
+  error = AddContext(error, DescribeRoute(attempt->route));
   if (absl::IsNotFound(error)) {
     planner_.PenalizeReplica(attempt->route.replica);
-  } else if (response.status == 503 && response.headers.Contains(kProxyHeader)) {
+    denying_replicas_.insert(attempt->route.replica);
+  } else if (response.status == 503 && IsFromZenithProxy(response.headers)) {
     planner_.PenalizeProxy(attempt->route.proxy);
   } else {
-    RecordReplicaFailure(*attempt, error);
+    RecordRouteFailure(attempt->route, error);
   }
   if (response.status >= 500 || response.status == 429 || response.status == 408) {
     round_had_transient_error_ = true;
@@ -183,160 +211,94 @@ void Transfer::HandleErrorResponse(AttemptIterator attempt, const HttpClientResp
   // Every other proxy would hold this long poll until its own timeout, while another replica may
   // already serve a newer revision.
   if (response.status == 504 && request_.server_wait > Duration(0)) return Finish(error);
+  // A proxy that has failed cannot know better than the replicas.
+  if (absl::IsNotFound(error) && !request_.IsManifest() &&
+      std::ssize(denying_replicas_) == context_.selector.replica_count()) {
+    if (request_.cache_bypass == CacheBypass::kUniqueUrl) return Finish(error);
+    request_.cache_bypass = CacheBypass::kUniqueUrl;
+    return ScheduleRound();
+  }
   Continue();
 }
 
 void Transfer::HandleVerification(AttemptIterator attempt, const Status& verification,
                                   HttpClientResponse response) {
   if (!verification.ok()) return HandleInvalidBody(attempt, verification);
-  const Route route = attempt->route;
-  SourceSelector& selector = context_.selector;
-  const MonotonicTime now = GetMonotonicTime();
-  if (request_.only_replica) {
-    if (route.proxy != kDirect) selector.ReportProxyAlive(route.proxy, now);
-    selector.ReportReplicaAlive(route.replica, now);
-  } else {
-    const bool was_miss = response.headers.Get(kCacheHeader) == kCacheMiss;
-    if (route.proxy != kDirect) selector.ReportProxyDelivery(route.proxy);
-    if (route.proxy == kDirect || (was_miss && !attempt->is_replica_silent)) {
-      selector.ReportReplicaDelivery(route.replica);
-    }
-  }
-  // The winner is no exception if it went through a proxy, which answers every request for an
-  // object as soon as any replica has delivered it.
-  for (const Attempt& other : attempts_) {
-    if (other.is_replica_silent && (&other != &*attempt || route.proxy != kDirect)) {
-      RecordReplicaFailure(other, DeadlineExceededError("{}: no response", other.description));
-    }
-  }
-  context_.is_in_outage = false;
-  Finish(TransferResult{std::move(response), route, attempt->is_range});
+  RecordSuccess(*attempt, response);
+  Finish(TransferResult{std::move(response), attempt->route, attempt->is_range});
 }
 
 void Transfer::HandleInvalidBody(AttemptIterator attempt, const Status& cause) {
-  const Status error = AddContext(cause, attempt->description);
   const Route route = attempt->route;
-  const bool bypassed_cache = attempt->bypasses_cache;
+  const CacheBypass cache_bypass = attempt->cache_bypass;
+  const Status error = AddContext(cause, DescribeRoute(route));
   context_.counters.verification_failures.Add();
-  if (bypassed_cache) {
-    // A Zenith proxy verifies what it serves. Any other may just pass on the replica's bytes.
-    if (context_.selector.IsZenithProxy(route.proxy)) {
-      RecordProxyFailure(*attempt, error);
-    } else {
-      RecordReplicaFailure(*attempt, error);
-      planner_.PenalizeProxy(route.proxy);
-    }
-  }
   EndAttempt(attempt, error);
-  request_.bypass_cache = true;
-  if (bypassed_cache) return Continue();
-  StartAttempt(route);
-}
-
-void Transfer::RecordProxyFailure(const Attempt& attempt, const Status& error) {
-  planner_.PenalizeProxy(attempt.route.proxy);
-  context_.selector.ReportProxyFailure(attempt.route.proxy, error, GetMonotonicTime());
-}
-
-void Transfer::RecordReplicaFailure(const Attempt& attempt, const Status& error) {
-  planner_.PenalizeReplica(attempt.route.replica);
-  SourceSelector& selector = context_.selector;
-  if (request_.only_replica) return selector.ReportManifestFailure(attempt.route.replica, error);
-  selector.ReportReplicaFailure(attempt.route.replica, error, GetMonotonicTime());
+  request_.cache_bypass = std::max(request_.cache_bypass, EscalateCacheBypass(cache_bypass));
+  // A Zenith proxy verifies what it serves. Any other may just pass on the replica's bytes.
+  if (cache_bypass != CacheBypass::kNone && context_.selector.IsZenithProxy(route.proxy)) {
+    context_.proxy_monitor.RecordFailedRequest(route.proxy, request_);
+    RecordProxyFailure(route.proxy, error);
+  } else if (cache_bypass == CacheBypass::kUniqueUrl) {
+    RecordRouteFailure(route, error);
+  } else {
+    return StartAttempt(route);
+  }
+  Continue();
 }
 
 void Transfer::EndAttempt(AttemptIterator attempt, const Status& error) {
   context_.counters.failed_requests.Add();
   if (context_.options.on_request_error) context_.options.on_request_error(error);
   if (error_.ok() || !absl::IsNotFound(error)) error_ = error;
+  if (attempt->GetProgressTime() > past_progress_time_ &&
+      ++failed_progress_count_ <= kMaxFailedProgressCount) {
+    past_progress_time_ = attempt->GetProgressTime();
+  }
+  if (comparison_ && comparison_->route == attempt->route) comparison_.reset();
   attempts_.erase(attempt);
 }
 
 // Decides what follows a failed attempt.
 void Transfer::Continue() {
-  if (GetMonotonicTime() >= deadline_) {
-    if (attempts_.empty()) FailOnTimeout();
-    return;
-  }
-  if (round_attempt_count_ < GetRoundSize() && StartNextAttempt()) return;
-  // Earlier attempts are still in flight, but may stay silent until the deadline.
+  // An attempt that is not hedged will be continued when it fails or stalls.
   if (std::ranges::any_of(attempts_, [](const Attempt& other) { return !other.is_hedged; })) return;
-  const bool is_final = request_.only_replica ||
-                        (round_had_transient_error_ ? context_.is_in_outage : round_count_ > 0);
-  if (is_final) {
+  const std::vector<int> proxies = RankProxies();
+  const std::vector<int> replicas = RankReplicas();
+  const size_t round_size =
+      std::min(proxies.size() * replicas.size(), std::max(kMaxRoundSize, replicas.size()));
+  if (round_attempt_count_ < round_size && StartNextAttempt(proxies, replicas)) return;
+  if (request_.IsManifest() || (!round_had_transient_error_ && round_count_ > 0)) {
     if (attempts_.empty()) Finish(error_);
     return;
   }
   // A cache may have stored an error.
-  if (!round_had_transient_error_) request_.bypass_cache = true;
+  if (!round_had_transient_error_) request_.cache_bypass = CacheBypass::kUniqueUrl;
+  ScheduleRound();
+}
+
+void Transfer::ScheduleRound() {
+  BlameSuspectReplicas();
   const milliseconds backoff = kFirstRetryDelay * (1 << std::min(round_count_, kMaxRetryDoublings));
   const milliseconds jitter(context_.random() % backoff.count());
   ++round_count_;
   context_.http.Schedule(backoff / 2 + jitter, [self = shared_from_this(), round = round_count_] {
-    if (!self->callback_ || self->round_count_ != round) return;
-    self->round_attempt_count_ = 0;
-    self->round_had_transient_error_ = false;
-    self->StartNextAttempt();
+    if (self->callback_ && self->round_count_ == round) self->StartRound();
   });
-}
-
-void Transfer::ScheduleProgressCheck(milliseconds delay) {
-  context_.http.Schedule(delay, [weak_self = weak_from_this()] {
-    if (const auto self = weak_self.lock(); self && self->callback_) self->CheckProgress();
-  });
-}
-
-void Transfer::CheckProgress() {
-  const MonotonicTime now = GetMonotonicTime();
-  bool is_progressing = false;
-  for (Attempt& attempt : attempts_) {
-    const uint64_t received_bytes = attempt.call->GetProgress().body_bytes;
-    if (received_bytes != attempt.received_bytes || attempt.is_verifying) {
-      attempt.received_bytes = received_bytes;
-      attempt.progress_time = now;
-    }
-    is_progressing |= received_bytes > 0 && now - attempt.progress_time < kMaxSilenceAfterDeadline;
-    if (now < deadline_) HedgeIfSilent(attempt, now);
-  }
-  if (now >= deadline_ && !is_progressing) return FailOnTimeout();
-  ScheduleProgressCheck(kProgressCheckInterval);
-}
-
-void Transfer::HedgeIfSilent(Attempt& attempt, MonotonicTime now) {
-  const Duration silence = now - attempt.progress_time;
-  if (attempt.is_hedged || silence < kFirstProgressCheck) return;
-  const int proxy = attempt.route.proxy;
-  if (proxy != kDirect) context_.proxy_monitor.ProbeIfSilent(proxy);
-  const bool is_proxy_down = !context_.selector.IsProxyHealthy(proxy);
-  const bool has_other_replica = !request_.only_replica && context_.selector.replica_count() > 1;
-  if (is_proxy_down) {
-    planner_.PenalizeProxy(proxy);
-  } else if (has_other_replica && silence >= context_.selector.GetReplicaHedgeDelay()) {
-    attempt.is_replica_silent = true;
-    planner_.PenalizeReplica(attempt.route.replica);
-  } else {
-    return;
-  }
-  attempt.is_hedged = true;
-  if (attempts_.size() < kMaxConcurrentAttempts && StartNextAttempt()) {
-    context_.counters.hedged_requests.Add();
-  }
-}
-
-void Transfer::FailOnTimeout() {
-  if (!request_.only_replica) context_.is_in_outage = true;
-  if (!attempts_.empty()) {
-    const Status silence = DeadlineExceededError("{}: no response", attempts_.front().description);
-    RecordReplicaFailure(attempts_.front(), silence);
-    if (error_.ok() || absl::IsNotFound(error_)) error_ = silence;
-  }
-  Finish(error_);
 }
 
 void Transfer::Finish(StatusOr<TransferResult> result) {
+  const std::shared_ptr<Transfer> self = shared_from_this();
+  if (!result.ok()) BlameSuspectReplicas();
   const Callback callback = std::exchange(callback_, nullptr);
-  for (const Attempt& attempt : attempts_) attempt.call->Cancel();
+  Cancel();
   callback(std::move(result));
+}
+
+void Transfer::Cancel() {
+  callback_ = nullptr;
+  for (const Attempt& attempt : attempts_) attempt.call->Cancel();
+  context_.transfers.erase(shared_from_this());
 }
 
 }  // namespace zenith

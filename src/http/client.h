@@ -59,6 +59,7 @@ struct HttpClientResponse {
 };
 
 struct HttpProgress {
+  bool has_connected = false;  // Set when the request ends, for its last connection.
   std::optional<Duration> time_to_first_byte;  // Of any response, interim ones included.
   uint64_t body_bytes = 0;                     // Received so far, of a response with status 2xx.
   std::optional<uint64_t> body_size;           // The total, once the server has stated it.
@@ -81,8 +82,9 @@ class HttpCall {
   virtual void Suspend() = 0;
   virtual void Resume() = 0;
 
-  // Limits the bytes that the server may have in flight. Zero removes the limit.
-  virtual void LimitReceiveWindow(uint64_t window_bytes) = 0;
+  // Limits the bytes that the server may have in flight to one round trip at this rate. Zero
+  // removes the limit. Best effort; repeat it often, because the kernel's own tuning overrides it.
+  virtual void LimitReceiveRate(double bytes_per_second) = 0;
 };
 
 struct HttpClientOptions {

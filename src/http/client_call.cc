@@ -211,8 +211,19 @@ void ClientCall::Resume() {
   exchange_ = StartExchange(false);
 }
 
-void ClientCall::LimitReceiveWindow(uint64_t window_bytes) {
-  if (exchange_ && exchange_->socket()) exchange_->socket()->LimitReceiveWindow(window_bytes);
+void ClientCall::LimitReceiveRate(double bytes_per_second) {
+  constexpr std::chrono::milliseconds kHostDelay{5};
+  ClientSocket* socket = exchange_ ? exchange_->socket() : nullptr;
+  if (socket == nullptr) return;
+  if (bytes_per_second == 0) return socket->LimitReceiveWindow(0);
+  // A connection that was opened under load has never seen the path with an empty queue.
+  const Duration round_trip = socket->GetMinRoundTripTime();
+  endpoint_->min_round_trip_time =
+      std::clamp(endpoint_->min_round_trip_time, round_trip / 2, round_trip);
+  socket->LimitReceiveWindow(
+      static_cast<uint64_t>(bytes_per_second *
+                            ToSeconds(endpoint_->min_round_trip_time + kHostDelay)) +
+      1);
 }
 
 void ClientCall::Cancel() { FinishLater(CancelledError("cancelled")); }
@@ -232,6 +243,7 @@ void ClientCall::Finish(StatusOr<HttpClientResponse> result) {
   if (endpoint_ && (result.ok() ? result->status >= 400 : !absl::IsCancelled(result.status()))) {
     endpoint_->resolver->Refresh(kMaxAddressAgeAfterFailure);
   }
+  progress_.has_connected = exchange_ && exchange_->has_connected();
   exchange_.reset();
   repeated_exchange_.reset();
   endpoint_.reset();

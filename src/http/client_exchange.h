@@ -29,6 +29,7 @@ class ClientExchange : public std::enable_shared_from_this<ClientExchange> {
 
   bool is_finished() const { return !error_.ok() || parser_.is_done(); }
   const Status& error() const { return error_; }
+  bool has_connected() const { return send_time_ != MonotonicTime(); }
   bool has_upload_progress() const { return acknowledged_bytes_ > 0; }
   const ResponseParser& parser() const { return parser_; }
   ClientSocket* socket() const { return socket_.get(); }  // Null unless connected.

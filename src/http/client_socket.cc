@@ -95,15 +95,18 @@ uint64_t ClientSocket::GetUnacknowledgedBytes() const {
 }
 
 bool ClientSocket::IsPathUnresponsive() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_retransmits >= 2;
+  return GetTcpState(descriptor_.get()).timeout_count >= 2;
+}
+
+Duration ClientSocket::GetMinRoundTripTime() const {
+  return GetTcpState(descriptor_.get()).min_round_trip_time;
 }
 
 void ClientSocket::LimitReceiveWindow(uint64_t window_bytes) {
   if (!std::exchange(has_window_limit_, window_bytes > 0) && window_bytes == 0) return;
   if (window_bytes == 0) window_bytes = kMaxWindowBytes;
+  // With fewer segments in flight, a sender recovers from a loss only by a timeout.
+  window_bytes = std::max(window_bytes, 4 * GetTcpState(descriptor_.get()).segment_bytes);
   SetOption(descriptor_, IPPROTO_TCP, TCP_WINDOW_CLAMP,
             static_cast<int>(std::min(window_bytes, kMaxWindowBytes)));
 }

@@ -41,6 +41,8 @@ class ClientSocket {
   // True if written bytes have stayed unacknowledged for two retransmission timeouts.
   bool IsPathUnresponsive() const;
 
+  Duration GetMinRoundTripTime() const;
+
   // Limits the bytes that the other end may have in flight. Zero removes the limit.
   void LimitReceiveWindow(uint64_t window_bytes);
 

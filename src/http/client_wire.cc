@@ -1,6 +1,5 @@
 #include "http/client_wire.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
@@ -24,14 +23,6 @@ constexpr uint64_t kMaxReservedBytes = 64 << 20;
 constexpr uint64_t kBodyGrowthBytes = 256 << 10;
 
 }  // namespace
-
-std::string_view GetUrlOrigin(std::string_view url) {
-  const size_t scheme_size = url.find("://");
-  if (scheme_size == std::string_view::npos || !std::ranges::all_of(url, absl::ascii_isgraph)) {
-    return {};
-  }
-  return url.substr(0, url.find_first_of("/?", scheme_size + 3));
-}
 
 std::string FormatRequestHeader(const HttpClientRequest& request,
                                 const std::optional<ByteRange>& range) {

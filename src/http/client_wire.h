@@ -9,9 +9,6 @@
 
 namespace zenith {
 
-// Returns "SCHEME://HOST[:PORT]", or an empty string if `url` cannot be a request's target.
-std::string_view GetUrlOrigin(std::string_view url);
-
 // Returns the request line and the header, with `range` instead of that of `request`.
 std::string FormatRequestHeader(const HttpClientRequest& request,
                                 const std::optional<ByteRange>& range);

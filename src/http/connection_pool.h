@@ -19,6 +19,7 @@ struct Endpoint {
   std::shared_ptr<HostResolver> resolver;
   std::vector<IdleConnection> idle_connections;  // The longest idle first.
   MonotonicTime last_receive_time;               // On any connection.
+  Duration min_round_trip_time = Duration::max();
 };
 
 // For use on the loop only.

@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "format/object_ref.h"
+#include "http/fetch_protocol.h"
 #include "http/message.h"
 
 namespace zenith {
@@ -27,6 +28,8 @@ inline constexpr uint64_t kPaddingBytes = kMiB;
 inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";
 // "1" on a prefetch request with HintPriority::kBackground: all other hints go first.
 inline constexpr std::string_view kBackgroundHeader = "Zenith-Background";
+// "1" on a prefetch request: speculative requests that wait for these objects have become demand.
+inline constexpr std::string_view kPromoteHeader = "Zenith-Promote";
 enum class HintPriority { kNormal, kBackground };
 
 // "1" on every response of a Zenith proxy. With it, 502 and 504 mean that the upstream failed, 404

@@ -1,5 +1,6 @@
 #include "http/url.h"
 
+#include <algorithm>
 #include <boost/url.hpp>
 #include <boost/url/src.hpp>
 #include <optional>
@@ -77,6 +78,14 @@ absl::StatusOr<Url> ParseUrl(std::string_view text) {
   url.path = std::string(boost::urls::url(*parsed).normalize_path().encoded_path());
   while (url.path.ends_with('/')) url.path.pop_back();
   return url;
+}
+
+std::string_view GetUrlOrigin(std::string_view url) {
+  const size_t scheme_size = url.find("://");
+  if (scheme_size == std::string_view::npos || !std::ranges::all_of(url, absl::ascii_isgraph)) {
+    return {};
+  }
+  return url.substr(0, url.find_first_of("/?", scheme_size + 3));
 }
 
 absl::StatusOr<std::string> ResolveUrlReference(std::string_view base_url,

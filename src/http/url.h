@@ -34,6 +34,9 @@ struct Url {
 // a missing scheme means http. Credentials, a query or a fragment are an error.
 absl::StatusOr<Url> ParseUrl(std::string_view text);
 
+// Returns "SCHEME://HOST[:PORT]", or an empty string if `url` cannot be a request's target.
+std::string_view GetUrlOrigin(std::string_view url);
+
 // Returns the URL that `reference`, such as the value of a Location header, names at `base_url`.
 absl::StatusOr<std::string> ResolveUrlReference(std::string_view base_url,
                                                 std::string_view reference);

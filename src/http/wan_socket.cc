@@ -1,7 +1,7 @@
 #include "http/wan_socket.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include "http/server.h"
@@ -13,6 +13,14 @@ constexpr uint64_t kMinResponseBytes = 256 << 10;
 constexpr uint32_t kMinRoundTripMicroseconds = 5'000;
 
 }  // namespace
+
+TcpState GetTcpState(int socket_descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket_descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)), info.tcpi_advmss,
+          info.tcpi_retransmits, info.tcpi_bytes_sent, info.tcpi_bytes_retrans};
+}
 
 bool SetCongestionControl(int socket_descriptor, std::string_view algorithm) {
   return setsockopt(socket_descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),

@@ -4,7 +4,19 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/clock.h"
+
 namespace zenith {
+
+struct TcpState {
+  Duration min_round_trip_time{0};
+  uint64_t segment_bytes = 0;
+  int timeout_count = 0;  // Retransmission timeouts in a row.
+  uint64_t sent_bytes = 0;
+  uint64_t retransmitted_bytes = 0;
+};
+
+TcpState GetTcpState(int socket_descriptor);
 
 // Returns false, and changes nothing, if the kernel does not offer `algorithm` to this process.
 bool SetCongestionControl(int socket_descriptor, std::string_view algorithm);

@@ -19,15 +19,21 @@ void AnnouncementHandler::HandleRequest(const std::string& upstream_url, const H
     responder.Send(MakeTextResponse(kStillWaitingStatus, "still fetching"));
   });
   // The timeout releases the request. Its worker then announces again, and is recorded only then.
-  misses_.Fetch(hash, ObjectClass::kPack, {upstream_url},
-                [this, hash, weak_request = std::weak_ptr(held_request), responder](
-                    const StatusOr<HttpBody>& object, bool is_hit) {
-                  const std::shared_ptr<HttpRequest> request = weak_request.lock();
-                  if (!request) return;
-                  responder.Send(object.ok()
-                                     ? IntroducePeers({hash, object->size()}, *request, is_hit)
-                                     : MakeUpstreamErrorResponse(object.status()));
-                });
+  const auto answer = [this, hash, weak_request = std::weak_ptr(held_request),
+                       responder](const StatusOr<MissResult>& result) {
+    const std::shared_ptr<HttpRequest> request = weak_request.lock();
+    if (!request) return;
+    responder.Send(result.ok() ? IntroducePeers({hash, result->body.size()}, *request,
+                                                result->upstream_url.empty())
+                               : MakeUpstreamErrorResponse(result.status()));
+  };
+  // The fetch goes on for as long as the next announcement may take.
+  const auto is_waiting = [deadline = GetMonotonicTime() + kMaxPeerHoldTime + 2 * kStallTime](
+                              uint64_t) { return GetMonotonicTime() < deadline; };
+  misses_.Fetch({.object = {hash, FetchWindow::kTypicalObjectBytes},
+                 .route = {upstream_url},
+                 .flow_id = GetWorkerFlowId(request)},
+                {answer, is_waiting});
 }
 
 HttpResponse AnnouncementHandler::IntroducePeers(const ObjectRef& object,

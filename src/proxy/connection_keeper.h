@@ -12,12 +12,13 @@ struct ConnectionPoolTarget {
   std::string upstream_url;
   int connection_count = 0;
   uint64_t padding_bytes = 0;  // What each new connection carries first; at most kPaddingBytes.
+  int connection_group = 0;
 };
 
 // A pack takes about nine round trips on a new connection, and under two on one that has carried as
 // much before. So this opens the connections now, and sends a request without a body on as many
 // every two minutes, until `client` stops. An upstream that is near or unreachable gets only one
-// request.
+// request, and so does one whose link is too slow to gain from padding.
 void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target);
 
 }  // namespace zenith

@@ -10,35 +10,10 @@
 namespace zenith {
 namespace {
 
-using std::chrono::milliseconds;
-using std::chrono::seconds;
-
-constexpr uint64_t kDemandRank = 0;
-constexpr uint64_t kBackgroundRank = UINT64_MAX;
 // Hints are dropped beyond this. Requests are bounded by the server's connections.
 constexpr size_t kMaxPendingObjects = 32768;
+constexpr size_t kMaxPostedHints = 1 << 20;
 constexpr size_t kMaxQueueSizeForBackground = 1024;
-constexpr uint64_t kTypicalMetadataBytes = 32 * kKiB;
-constexpr uint64_t kMaxMetadataHintBytes = 128 * kKiB;
-constexpr size_t kMaxIdleSources = 64;
-// An attempt no longer holds back those for other routes once it has received less than
-// kMinProgressBytes in one kProgressInterval.
-constexpr milliseconds kProgressInterval{1'500};
-constexpr uint64_t kMinProgressBytes = 32 * kKiB;
-constexpr seconds kUpstreamStallTimeout{10};
-constexpr seconds kSiblingStallTimeout{2};
-constexpr seconds kFetchTimeout{300};
-
-HttpClientRequest MakeObjectRequest(const Hash& hash, const FetchRoute& route) {
-  HttpClientRequest request{
-      .url = route.upstream_url + MakeObjectUrlPath(hash),
-      .proxy_url = route.sibling_url,
-      .max_response_bytes = kMaxObjectBytes,
-      .stall_timeout = route.sibling_url.empty() ? kUpstreamStallTimeout : kSiblingStallTimeout,
-      .total_timeout = kFetchTimeout};
-  if (route.bypasses_caches) request.headers.Add("Cache-Control", "no-cache");
-  return request;
-}
 
 Status VerifyResult(const Hash& hash, const FetchRoute& route,
                     const StatusOr<HttpClientResponse>& result) {
@@ -57,281 +32,234 @@ Status VerifyResult(const Hash& hash, const FetchRoute& route,
   return OkStatus();
 }
 
+// Returns the route to try before `error` is reported, if there is one.
+std::optional<FetchRoute> GetFallbackRoute(const FetchRoute& route, const Status& error) {
+  if (!route.sibling_url.empty()) return FetchRoute{route.upstream_url};
+  if (!absl::IsDataLoss(error) || route.cache_bypass == CacheBypass::kUniqueUrl)
+    return std::nullopt;
+  return FetchRoute{route.upstream_url, "", EscalateCacheBypass(route.cache_bypass)};
+}
+
 }  // namespace
 
-struct MissCollapser::Attempt {
-  enum class State { kDeferred, kQueued, kRunning, kStalled, kEnded };
+uint64_t GetWorkerFlowId(const HttpRequest& request) {
+  return std::hash<std::string>()(request.client_address) ^
+         ParseFetchHeader(request.headers).worker_id;
+}
 
-  SourceKey GetSourceKey() const {
-    return {route.sibling_url.empty() ? route.upstream_url : route.sibling_url, object_class};
-  }
-
-  Hash hash;
-  FetchRoute route;
-  uint64_t rank = kDemandRank;
-  ObjectClass object_class = ObjectClass::kPack;
-  State state = State::kDeferred;
-  std::vector<Callback> callbacks;
-  std::shared_ptr<HttpCall> call;  // Set while bytes are expected.
-  MonotonicTime queue_time;        // When it got its present rank.
-  FetchWindow::Fetch fetch;
-  uint64_t watched_bytes = 0;
-  MonotonicTime creation_time = GetMonotonicTime();
-};
-
-MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* pack_client,
-                             HttpClient* metadata_client)
+MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client)
     : cache_(*cache),
-      pack_client_(*pack_client),
-      metadata_client_(*metadata_client),
-      pool_("proxy-store", std::max(4, GetCoreCount()), SIZE_MAX) {}
+      client_(*client),
+      check_timer_(client_, [this] { CheckPendingObjects(); }),
+      load_pool_("proxy-load", std::max(4, GetCoreCount())),
+      // The windows of the links bound this queue.
+      verification_pool_("proxy-verify", std::max(4, GetCoreCount()), SIZE_MAX) {}
 
-void MissCollapser::Fetch(const Hash& hash, ObjectClass object_class, const FetchRoute& route,
-                          Callback callback) {
-  const std::lock_guard lock(mutex_);
-  const auto [object, is_new] = pending_objects_.try_emplace(hash, PendingObject{object_class});
-  if (is_new && object_class == ObjectClass::kMetadata)
-    object->second.expected_size = kTypicalMetadataBytes;
-  if (is_new && cache_.Contains(hash)) {
-    object->second.is_loading = true;
-    pool_.Submit([this, hash] { LoadFromDisk(hash); });
-  }
-  JoinAttempt(hash, route, kDemandRank)->callbacks.push_back(std::move(callback));
-  StartQueuedAttempts();
+void MissCollapser::Fetch(MissRequest request, MissWaiter waiter) {
+  client_.Post([this, request = std::move(request), waiter = std::move(waiter)]() mutable {
+    AddWaiter(request, std::move(waiter));
+  });
 }
 
 void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
-                             HintPriority priority) {
+                             FetchPriority priority, std::optional<uint64_t> flow_id) {
   std::vector<ObjectRef> absent_objects(objects.begin(), objects.end());
-  const auto is_cached = [this](const ObjectRef& object) { return cache_.Contains(object.hash); };
-  std::erase_if(absent_objects, is_cached);  // In a storm that is usually all of them.
+  // In a storm, all of them are usually cached.
+  std::erase_if(absent_objects,
+                [&](const ObjectRef& object) { return cache_.Contains(object.hash); });
   if (absent_objects.empty()) return;
-  const std::lock_guard lock(mutex_);
-  const bool is_background = priority == HintPriority::kBackground;
-  const bool is_metadata =
-      std::ranges::max(absent_objects, {}, &ObjectRef::size).size <= kMaxMetadataHintBytes;
-  const ObjectClass object_class = is_metadata ? ObjectClass::kMetadata : ObjectClass::kPack;
-  const Source& source = FindOrAddSource({upstream_url, object_class});
-  if (is_background && source.queue.size() >= kMaxQueueSizeForBackground) return;
-  uint64_t rank = source.current_rank;
-  for (const ObjectRef& object : absent_objects) {
-    if (is_cached(object)) continue;
-    if (const auto found = pending_objects_.find(object.hash); found != pending_objects_.end()) {
-      for (const AttemptPointer& attempt : found->second.attempts) {
-        if (!is_background && attempt->rank == kBackgroundRank) PromoteAttempt(attempt, ++rank);
-      }
-    } else if (pending_objects_.size() < kMaxPendingObjects) {
-      pending_objects_[object.hash] = {object_class, object.size};
-      JoinAttempt(object.hash, {upstream_url}, is_background ? kBackgroundRank : ++rank);
-    } else {
-      ProxyMetrics::Get().dropped_hints.Increment();
+  if (posted_hint_count_ > kMaxPostedHints) {
+    return ProxyMetrics::Get().dropped_hints.Increment(static_cast<double>(absent_objects.size()));
+  }
+  posted_hint_count_ += absent_objects.size();
+  client_.Post([this, upstream_url, objects = std::move(absent_objects), priority,
+                flow_id = flow_id.value_or(++prefetch_call_count_)] {
+    posted_hint_count_ -= objects.size();
+    if (priority == FetchPriority::kBackground &&
+        GetLink(upstream_url)->scheduler.queued_count() >= kMaxQueueSizeForBackground) {
+      return;
     }
+    for (const ObjectRef& object : objects) AddHint({object, {upstream_url}, priority, flow_id});
+  });
+}
+
+void MissCollapser::AddWaiter(const MissRequest& request, MissWaiter waiter) {
+  const auto [found, is_new] = pending_objects_.try_emplace(request.object.hash);
+  PendingObject& object = found->second;
+  if (is_new && cache_.Contains(request.object.hash)) StartLoading(request.object.hash, object);
+  Attempt& attempt = JoinAttempt(object, request);
+  if (waiter.report_progress) waiter.report_progress(GetProgressRate(object, attempt));
+  attempt.waiters.push_back(std::move(waiter));
+}
+
+void MissCollapser::AddHint(const MissRequest& request) {
+  const Hash& hash = request.object.hash;
+  if (const auto found = pending_objects_.find(hash); found != pending_objects_.end()) {
+    for (Attempt& attempt : found->second.attempts) attempt.Promote(request);
+    StartDeferredAttempts(found->second);
+  } else if (pending_objects_.size() >= kMaxPendingObjects) {
+    ProxyMetrics::Get().dropped_hints.Increment();
+  } else if (request.priority != FetchPriority::kDemand && !cache_.Contains(hash)) {
+    JoinAttempt(pending_objects_[hash], request).is_hinted = true;
   }
-  StartQueuedAttempts();
 }
 
-void MissCollapser::Stop() {
-  const std::lock_guard lock(mutex_);
-  is_stopped_ = true;
+void MissCollapser::Attempt::Promote(const MissRequest& other) {
+  if (other.priority > request.priority) return;
+  request.priority = other.priority;
+  if (fetch) fetch->Promote(other.priority, other.flow_id);
 }
 
-MissCollapser::Source& MissCollapser::FindOrAddSource(const SourceKey& key) {
-  return sources_
-      .try_emplace(key, Source{.window = FetchWindow(GetWarmConnectionCount(key.second))})
-      .first->second;
+MissCollapser::Attempt& MissCollapser::JoinAttempt(PendingObject& object,
+                                                   const MissRequest& request) {
+  auto attempt = std::ranges::find(object.attempts, request.route, &Attempt::route);
+  if (attempt == object.attempts.end()) attempt = object.attempts.insert(attempt, {request});
+  attempt->Promote(request);
+  StartDeferredAttempts(object);
+  check_timer_.RunAfter(kProgressReportInterval);
+  ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
+  return *attempt;
 }
 
-MissCollapser::AttemptPointer MissCollapser::JoinAttempt(const Hash& hash, const FetchRoute& route,
-                                                         uint64_t rank) {
-  PendingObject& object = pending_objects_.at(hash);
-  std::vector<AttemptPointer>& attempts = object.attempts;
-  const auto found = std::ranges::find(attempts, route, &Attempt::route);
-  if (found == attempts.end()) {
-    attempts.push_back(std::make_shared<Attempt>(Attempt{hash, route, rank, object.object_class}));
-    Enqueue(attempts.back());
-    return attempts.back();
+void MissCollapser::StartDeferredAttempts(PendingObject& object) {
+  if (object.is_loading) return;
+  for (Attempt& attempt : object.attempts) {
+    if (attempt.fetch) continue;
+    const MissRequest& request = attempt.request;
+    if (Attempt* other = FindBlockingAttempt(object, attempt)) {
+      other->Promote(request);
+      continue;
+    }
+    const FetchRoute& route = request.route;
+    attempt.fetch_time = GetMonotonicTime();
+    attempt.fetch = std::make_unique<UpstreamFetch>(
+        GetLink(route.sibling_url.empty() ? route.upstream_url : route.sibling_url), request.object,
+        route, request.priority, request.flow_id,
+        std::bind_front(&MissCollapser::VerifyAndStore, this, request.object.hash, route));
   }
-  if (rank < (*found)->rank) PromoteAttempt(*found, rank);
-  return *found;
 }
 
-void MissCollapser::PromoteAttempt(const AttemptPointer& attempt, uint64_t rank) {
-  attempt->rank = rank;
-  // Whichever of its queue entries is reached first starts it.
-  if (attempt->state == Attempt::State::kQueued) Enqueue(attempt);
-}
-
-void MissCollapser::Enqueue(const AttemptPointer& attempt) {
-  if (MustDefer(*attempt)) {
-    attempt->state = Attempt::State::kDeferred;
-    return;
+MissCollapser::Attempt* MissCollapser::FindBlockingAttempt(PendingObject& object,
+                                                           const Attempt& attempt) {
+  const MonotonicTime now = GetMonotonicTime();
+  for (Attempt& other : object.attempts) {
+    if (!other.fetch ||
+        (attempt.route().sibling_url.empty() && !other.route().sibling_url.empty())) {
+      continue;
+    }
+    const double rate = other.fetch->GetRecentBytesPerSecond(kReconnectDelay, now);
+    const Duration min_age = rate > 0 ? kProgressReportInterval / 2 : kReconnectDelay;
+    if (now - other.fetch_time < min_age || rate >= kSlowSourceBytesPerSecond) return &other;
   }
-  attempt->state = Attempt::State::kQueued;
-  attempt->queue_time = GetMonotonicTime();
-  FindOrAddSource(attempt->GetSourceKey()).queue.emplace(attempt->rank, attempt);
+  return nullptr;
 }
 
-void MissCollapser::ResumeDeferredAttempts(const PendingObject& object) {
-  for (const AttemptPointer& attempt : object.attempts) {
-    if (attempt->state == Attempt::State::kDeferred) Enqueue(attempt);
-  }
-  StartQueuedAttempts();
+uint64_t MissCollapser::GetProgressRate(PendingObject& object, const Attempt& attempt) {
+  if (object.is_loading) return static_cast<uint64_t>(kSlowSourceBytesPerSecond);
+  const Attempt* source = attempt.fetch ? &attempt : FindBlockingAttempt(object, attempt);
+  if (source == nullptr) return 0;
+  return static_cast<uint64_t>(
+      source->fetch->GetRecentBytesPerSecond(kProgressReportInterval, GetMonotonicTime()));
 }
 
-bool MissCollapser::MustDefer(const Attempt& attempt) const {
-  const PendingObject& object = pending_objects_.at(attempt.hash);
-  return object.is_loading ||
-         std::ranges::any_of(object.attempts, [&](const AttemptPointer& other) {
-           return other->state == Attempt::State::kRunning &&
-                  (other->route.sibling_url.empty() || !attempt.route.sibling_url.empty());
-         });
-}
-
-void MissCollapser::StartQueuedAttempts() {
-  if (is_stopped_) return;
-  MonotonicTime wakeup_time = MonotonicTime::max();
-  for (auto& [key, source] : sources_)
-    wakeup_time = std::min(wakeup_time, StartDueAttempts(source));
-  if (wakeup_time < wakeup_time_) {
-    wakeup_time_ = wakeup_time;
-    pack_client_.Schedule(std::chrono::ceil<milliseconds>(wakeup_time - GetMonotonicTime()),
-                          [this, wakeup_time] {
-                            const std::lock_guard lock(mutex_);
-                            if (wakeup_time_ != wakeup_time)
-                              return;  // An earlier timer has replaced this one.
-                            wakeup_time_ = MonotonicTime::max();
-                            StartQueuedAttempts();
-                          });
-  }
-  if (sources_.size() > kMaxIdleSources) {
-    std::erase_if(sources_, [](const auto& item) {
-      return item.second.queue.empty() && item.second.window.IsIdle();
-    });
+void MissCollapser::CheckPendingObjects() {
+  for (auto next = pending_objects_.begin(); next != pending_objects_.end();) {
+    const auto current = next++;
+    PendingObject& object = current->second;
+    if (object.is_loading && IsLoadingStalled()) object.is_loading = false;
+    for (Attempt& attempt : object.attempts) {
+      if (attempt.waiters.empty()) continue;
+      const uint64_t rate = GetProgressRate(object, attempt);
+      std::erase_if(attempt.waiters, [rate](const MissWaiter& waiter) {
+        return waiter.report_progress && !waiter.report_progress(rate);
+      });
+    }
+    object.attempts.remove_if(
+        [](const Attempt& attempt) { return attempt.waiters.empty() && !attempt.is_hinted; });
+    StartDeferredAttempts(object);
+    if (object.attempts.empty()) pending_objects_.erase(current);
   }
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
+  if (!pending_objects_.empty()) check_timer_.RunAfter(kProgressReportInterval);
 }
 
-MonotonicTime MissCollapser::StartDueAttempts(Source& source) {
-  for (; !source.queue.empty(); source.queue.erase(source.queue.begin())) {
-    const auto& [rank, weak_attempt] = *source.queue.begin();
-    const AttemptPointer attempt = weak_attempt.lock();
-    if (!attempt || attempt->state != Attempt::State::kQueued) continue;
-    const MonotonicTime start_time = source.window.GetEarliestStartTime(
-        rank == kDemandRank ? MissPriority::kDemand : MissPriority::kHint, attempt->queue_time);
-    if (start_time > GetMonotonicTime()) return start_time;
-    if (rank != kBackgroundRank) source.current_rank = std::max(source.current_rank, rank);
-    StartAttempt(attempt, source);
+std::shared_ptr<UpstreamLink> MissCollapser::GetLink(const std::string& url) {
+  constexpr size_t kMaxUnusedLinks = 64;
+  const std::string origin(GetUrlOrigin(url));
+  if (const auto found = links_.find(origin); found != links_.end()) return found->second;
+  if (links_.size() >= kMaxUnusedLinks) {
+    std::erase_if(links_, [](const auto& item) { return item.second.use_count() == 1; });
   }
-  return MonotonicTime::max();
+  return links_[origin] = std::make_shared<UpstreamLink>(client_);
 }
 
-void MissCollapser::StartAttempt(const AttemptPointer& attempt, Source& source) {
-  if (MustDefer(*attempt)) {
-    attempt->state = Attempt::State::kDeferred;
-    return;
+void MissCollapser::StartLoading(const Hash& hash, PendingObject& object) {
+  if (IsLoadingStalled()) return;
+  object.is_loading = load_pool_.TrySubmit([this, hash] {
+    client_.Post([this, hash, body = cache_.Load(hash)] {
+      --load_count_;
+      load_progress_time_ = GetMonotonicTime();
+      if (body) return DeliverObject(hash, {*body});
+      const auto found = pending_objects_.find(hash);
+      if (found == pending_objects_.end()) return;
+      found->second.is_loading = false;
+      StartDeferredAttempts(found->second);
+    });
+  });
+  if (object.is_loading && load_count_++ == 0) load_progress_time_ = GetMonotonicTime();
+}
+
+bool MissCollapser::IsLoadingStalled() const {
+  return load_count_ > 0 && GetMonotonicTime() - load_progress_time_ > kStallTime;
+}
+
+// The attempt keeps its part of the window until the object is stored, so a slow disk slows the
+// fetches down.
+void MissCollapser::VerifyAndStore(const Hash& hash, const FetchRoute& route,
+                                   StatusOr<HttpClientResponse> result) {
+  verification_pool_.Submit([this, hash, route, result = std::move(result)]() mutable {
+    if (const Status error = VerifyResult(hash, route, result); !error.ok()) {
+      client_.Post([this, hash, route, error] { FailAttempt(hash, route, error); });
+      return;
+    }
+    const MissResult stored{cache_.Store(hash, std::move(result->body)), route.upstream_url};
+    client_.Post([this, hash, stored] { DeliverObject(hash, stored); });
+  });
+}
+
+void MissCollapser::DeliverObject(const Hash& hash, const MissResult& result) {
+  const auto node = pending_objects_.extract(hash);
+  if (!node) return;
+  ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
+  const StatusOr<MissResult> shared_result = result;
+  for (const Attempt& attempt : node.mapped().attempts) {
+    for (const MissWaiter& waiter : attempt.waiters) waiter.on_result(shared_result);
   }
-  ProxyMetrics& metrics = ProxyMetrics::Get();
-  (attempt->route.sibling_url.empty() ? metrics.upstream_fetches : metrics.sibling_fetches)
-      .Increment();
-  attempt->fetch = source.window.RecordStart(pending_objects_.at(attempt->hash).expected_size,
-                                             attempt->queue_time, GetMonotonicTime());
-  attempt->state = Attempt::State::kRunning;
-  HttpClient& client =
-      attempt->object_class == ObjectClass::kPack ? pack_client_ : metadata_client_;
-  attempt->call =
-      client.Start(MakeObjectRequest(attempt->hash, attempt->route),
-                   [this, attempt](StatusOr<HttpClientResponse> result) {
-                     pool_.Submit([this, attempt, result = std::move(result)]() mutable {
-                       FinishAttempt(attempt, std::move(result));
-                     });
-                   });
-  client.Schedule(kProgressInterval, [this, weak = std::weak_ptr(attempt)] { WatchAttempt(weak); });
 }
 
-void MissCollapser::LoadFromDisk(const Hash& hash) {
-  if (const std::optional<HttpBody> body = cache_.Load(hash))
-    return DeliverObject(hash, *body, true);
-  const std::lock_guard lock(mutex_);
+void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const Status& error) {
   const auto found = pending_objects_.find(hash);
   if (found == pending_objects_.end()) return;
-  found->second.is_loading = false;
-  ResumeDeferredAttempts(found->second);
-}
-
-// The window stays occupied until the object is stored, so a slow disk slows the fetches down.
-void MissCollapser::FinishAttempt(const AttemptPointer& attempt,
-                                  StatusOr<HttpClientResponse> result) {
-  const MonotonicTime end_time = GetMonotonicTime();
-  const uint64_t size = result.ok() ? result->body.size() : 0;
-  const Status status = VerifyResult(attempt->hash, attempt->route, result);
-  if (status.ok()) {
-    LogDebug(
-        "fetched {} of {} bytes: queued {:.3f} s, connect {:.3f} s, first byte {:.3f} s, total "
-        "{:.3f} s",
-        attempt->hash, size, ToSeconds(attempt->fetch.start_time - attempt->creation_time),
-        ToSeconds(result->connect_time), ToSeconds(result->time_to_first_byte),
-        ToSeconds(result->total_time));
-    DeliverObject(attempt->hash, cache_.Store(attempt->hash, std::move(result->body)), false);
-  } else {
-    FailAttempt(attempt, status);
-  }
-  const std::lock_guard lock(mutex_);
-  FetchWindow& window = sources_.at(attempt->GetSourceKey()).window;
-  if (status.ok())
-    window.RecordDelivery(attempt->fetch, size, result->time_to_first_byte, end_time);
-  window.RecordFinish(attempt->fetch);
-  StartQueuedAttempts();
-}
-
-void MissCollapser::DeliverObject(const Hash& hash, const HttpBody& body, bool is_hit) {
-  std::vector<Callback> callbacks;
-  {
-    const std::lock_guard lock(mutex_);
-    const auto node = pending_objects_.extract(hash);
-    if (!node) return;
-    for (const AttemptPointer& attempt : node.mapped().attempts) {
-      attempt->state = Attempt::State::kEnded;
-      if (attempt->call) attempt->call->Cancel();
-      std::ranges::move(attempt->callbacks, std::back_inserter(callbacks));
-    }
-  }
-  for (const Callback& callback : callbacks) callback(body, is_hit);
-}
-
-void MissCollapser::FailAttempt(const AttemptPointer& attempt, const Status& error) {
-  std::unique_lock lock(mutex_);
-  if (std::exchange(attempt->state, Attempt::State::kEnded) == Attempt::State::kEnded) return;
-  if (!is_stopped_ && GetMonotonicTime() - last_warning_time_ > seconds(1)) {
+  PendingObject& object = found->second;
+  const auto attempt = std::ranges::find(object.attempts, route, &Attempt::route);
+  if (attempt == object.attempts.end()) return;
+  if (GetMonotonicTime() - last_warning_time_ > std::chrono::seconds(1)) {
     last_warning_time_ = GetMonotonicTime();
     LogWarning("{}", error);
   }
   ProxyMetrics::Get().fetch_failures.Increment();
-  std::vector<Callback> callbacks = std::move(attempt->callbacks);
-  std::erase(pending_objects_.at(attempt->hash).attempts, attempt);
-  if (!attempt->route.sibling_url.empty()) {
-    const AttemptPointer fallback =
-        JoinAttempt(attempt->hash, {attempt->route.upstream_url}, attempt->rank);
-    std::ranges::move(callbacks, std::back_inserter(fallback->callbacks));
-    callbacks.clear();
+  Attempt failed = std::move(*attempt);
+  object.attempts.erase(attempt);
+  if (const std::optional<FetchRoute> fallback_route = GetFallbackRoute(route, error)) {
+    failed.request.route = *fallback_route;
+    Attempt& fallback = JoinAttempt(object, failed.request);
+    fallback.is_hinted |= failed.is_hinted;
+    std::ranges::move(failed.waiters, std::back_inserter(fallback.waiters));
+    return;
   }
-  const PendingObject& object = pending_objects_.at(attempt->hash);
-  ResumeDeferredAttempts(object);
-  if (object.attempts.empty()) pending_objects_.erase(attempt->hash);
-  lock.unlock();
-  for (const Callback& callback : callbacks) callback(error, false);
-}
-
-void MissCollapser::WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt) {
-  const std::lock_guard lock(mutex_);
-  const AttemptPointer attempt = weak_attempt.lock();
-  if (!attempt || attempt->state != Attempt::State::kRunning) return;
-  const uint64_t received_bytes = attempt->call->GetProgress().body_bytes;
-  if (received_bytes - std::exchange(attempt->watched_bytes, received_bytes) >= kMinProgressBytes) {
-    return (attempt->object_class == ObjectClass::kPack ? pack_client_ : metadata_client_)
-        .Schedule(kProgressInterval, [this, weak_attempt] { WatchAttempt(weak_attempt); });
-  }
-  attempt->state = Attempt::State::kStalled;
-  ResumeDeferredAttempts(pending_objects_.at(attempt->hash));
+  StartDeferredAttempts(object);
+  if (object.attempts.empty()) pending_objects_.erase(found);
+  for (const MissWaiter& waiter : failed.waiters) waiter.on_result(error);
 }
 
 }  // namespace zenith

@@ -1,121 +1,111 @@
 // Turns any number of concurrent cache misses for one object into one fetch.
 #pragma once
 
-#include <functional>
+#include <atomic>
+#include <list>
 #include <map>
-#include <memory>
-#include <mutex>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "base/clock.h"
-#include "base/status.h"
 #include "base/thread_pool.h"
-#include "format/object_ref.h"
-#include "http/client.h"
-#include "http/protocol.h"
-#include "proxy/fetch_window.h"
 #include "proxy/proxy_cache.h"
+#include "proxy/upstream_fetch.h"
 
 namespace zenith {
 
-// The source from which a request expects its object.
-struct FetchRoute {
-  std::string upstream_url;
-  std::string sibling_url;  // If set, that proxy is asked first.
-  bool bypasses_caches = false;
-
-  bool operator==(const FetchRoute&) const = default;
+struct MissRequest {
+  ObjectRef object;  // A wrong size only costs time.
+  FetchRoute route;
+  FetchPriority priority = FetchPriority::kDemand;
+  uint64_t flow_id = 0;  // The flows of one priority take turns on the link.
 };
 
-// Each class has its own connections and its own window. A burst of catalogs would otherwise occupy
-// the connections whose congestion windows fit a pack. A wrong class only costs time.
-enum class ObjectClass { kPack, kMetadata };
+// Returns the flow of the worker that has sent `request`.
+uint64_t GetWorkerFlowId(const HttpRequest& request);
 
-// The number of connections that the proxy keeps open to each distant upstream.
-constexpr int GetWarmConnectionCount(ObjectClass object_class) {
-  return object_class == ObjectClass::kPack ? 12 : 32;
-}
+struct MissResult {
+  HttpBody body;
+  std::string upstream_url;  // Empty if the object was on disk after all.
+};
 
-// Requests for one object are grouped by route into attempts, of which one runs at a time. Its
-// success answers them all. Its failure answers only its own, since another replica may have the
-// object, and the next attempt starts. It also starts if the running one stalls.
+// Neither function may block.
+struct MissWaiter {
+  std::function<void(const StatusOr<MissResult>&)> on_result;
+  // Optional; see kUpstreamRateHeader. Returns false if the waiter is gone.
+  std::function<bool(uint64_t bytes_per_second)> report_progress;
+};
+
+// Requests for one object are grouped by route into attempts, of which normally one runs at a time.
+// Its success answers them all. Its failure answers only its own, since another replica may have
+// the object. The next attempt also starts if the running one is stalled or slow.
 //
 // An attempt at an upstream never waits for an attempt at a sibling, and a request to a sibling
 // names no further sibling. So proxies cannot wait for each other in a cycle.
 //
-// Thread-safe. Call Stop, then stop both clients, before destroying it.
+// Thread-safe; no method blocks. Stop `client` before destroying it.
 class MissCollapser {
  public:
-  // `is_hit` is true if the object was on disk after all. Must not block.
-  using Callback = std::function<void(const StatusOr<HttpBody>& object, bool is_hit)>;
+  MissCollapser(ProxyCache* cache, HttpClient* client);
 
-  MissCollapser(ProxyCache* cache, HttpClient* pack_client, HttpClient* metadata_client);
+  // Verifies the cached copy if there is one, and fetches the object otherwise.
+  void Fetch(MissRequest request, MissWaiter waiter);
 
-  // Verifies the cached copy if there is one, and fetches the object otherwise. Never blocks.
-  void Fetch(const Hash& hash, ObjectClass object_class, const FetchRoute& route,
-             Callback callback);
-
-  // Queues the objects that are not cached, until the queue is full. Never blocks.
+  // Queues the objects that are not cached, until the queue is full, and raises the priority of
+  // those that are pending. Without `flow_id`, the call is a flow of its own.
   void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
-                HintPriority priority);
-
-  void Stop();
+                FetchPriority priority, std::optional<uint64_t> flow_id = std::nullopt);
 
  private:
-  struct Attempt;
-  using AttemptPointer = std::shared_ptr<Attempt>;
-  using SourceKey = std::pair<std::string, ObjectClass>;
+  struct Attempt {
+    void Promote(const MissRequest& other);
+    const FetchRoute& route() const { return request.route; }
+
+    MissRequest request;
+    std::vector<MissWaiter> waiters;
+    bool is_hinted = false;                // It goes on without waiters.
+    std::unique_ptr<UpstreamFetch> fetch;  // Null while it is deferred.
+    MonotonicTime fetch_time;              // When `fetch` was created.
+  };
 
   struct PendingObject {
-    ObjectClass object_class = ObjectClass::kPack;
-    uint64_t expected_size = FetchWindow::kTypicalObjectBytes;
     bool is_loading = false;  // From the disk; attempts wait for the result.
-    std::vector<AttemptPointer> attempts;
+    std::list<Attempt> attempts;
   };
 
-  // The attempts at one upstream or sibling. A failing source cannot use up another's window.
-  struct Source {
-    // By rank. Demand has rank 0. The hints of one request are numbered on from `current_rank`, so
-    // they keep their order and take turns with those of other requests. Background hints come
-    // last.
-    std::multimap<uint64_t, std::weak_ptr<Attempt>> queue;
-    uint64_t current_rank = 0;
-    FetchWindow window;
-  };
-
-  // These require `mutex_`.
-  Source& FindOrAddSource(const SourceKey& key);
-  AttemptPointer JoinAttempt(const Hash& hash, const FetchRoute& route, uint64_t rank);
-  void PromoteAttempt(const AttemptPointer& attempt, uint64_t rank);
-  void Enqueue(const AttemptPointer& attempt);
-  void ResumeDeferredAttempts(const PendingObject& object);
-  bool MustDefer(const Attempt& attempt) const;
-  void StartQueuedAttempts();
-  // Returns when the next queued attempt is due.
-  MonotonicTime StartDueAttempts(Source& source);
-  void StartAttempt(const AttemptPointer& attempt, Source& source);
-
-  void LoadFromDisk(const Hash& hash);
-  void FinishAttempt(const AttemptPointer& attempt, StatusOr<HttpClientResponse> result);
-  void DeliverObject(const Hash& hash, const HttpBody& body, bool is_hit);
-  void FailAttempt(const AttemptPointer& attempt, const Status& error);
-  void WatchAttempt(const std::weak_ptr<Attempt>& weak_attempt);
+  // These run on the client's thread.
+  void AddWaiter(const MissRequest& request, MissWaiter waiter);
+  void AddHint(const MissRequest& request);
+  Attempt& JoinAttempt(PendingObject& object, const MissRequest& request);
+  void StartDeferredAttempts(PendingObject& object);
+  // Returns the attempt for which `attempt` should wait, if any.
+  static Attempt* FindBlockingAttempt(PendingObject& object, const Attempt& attempt);
+  static uint64_t GetProgressRate(PendingObject& object, const Attempt& attempt);
+  void CheckPendingObjects();
+  std::shared_ptr<UpstreamLink> GetLink(const std::string& url);
+  void StartLoading(const Hash& hash, PendingObject& object);
+  bool IsLoadingStalled() const;
+  void VerifyAndStore(const Hash& hash, const FetchRoute& route,
+                      StatusOr<HttpClientResponse> result);
+  void DeliverObject(const Hash& hash, const MissResult& result);
+  void FailAttempt(const Hash& hash, const FetchRoute& route, const Status& error);
 
   ProxyCache& cache_;
-  HttpClient& pack_client_;
-  HttpClient& metadata_client_;
+  HttpClient& client_;
+  std::atomic<size_t> posted_hint_count_ = 0;
+  std::atomic<uint64_t> prefetch_call_count_ = 0;
 
-  std::mutex mutex_;  // Guards the members below, except for `pool_`, and every Attempt.
+  // Used on the client's thread only.
+  std::map<std::string, std::shared_ptr<UpstreamLink>> links_;
   absl::flat_hash_map<Hash, PendingObject> pending_objects_;
-  std::map<SourceKey, Source> sources_;
-  MonotonicTime wakeup_time_ = MonotonicTime::max();  // Of the timer for StartQueuedAttempts.
+  LoopTimer check_timer_;
+  size_t load_count_ = 0;  // In progress.
+  MonotonicTime load_progress_time_;
   MonotonicTime last_warning_time_;
-  bool is_stopped_ = false;
 
-  ThreadPool pool_;  // Hashing and disk I/O. Destroyed first.
+  // Destroyed first. Separate, so that a hung disk does not stop the fetches.
+  ThreadPool load_pool_;
+  ThreadPool verification_pool_;
 };
 
 }  // namespace zenith

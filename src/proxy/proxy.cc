@@ -23,27 +23,54 @@ constexpr uint64_t kMinSpreadBytes = 64 * kKiB;  // Less is not worth a second r
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
+MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
+                            const HttpRequest& request) {
+  constexpr uint64_t kTypicalMetadataBytes = 32 * kKiB;
+  const FetchHeader fetch = ParseFetchHeader(request.headers);
+  // A worker promotes a request only after a progress report.
+  const bool is_speculative = fetch.is_speculative && fetch.needs_progress_reports;
+  MissRequest miss{{hash, fetch.object_bytes},
+                   {std::move(upstream_url)},
+                   is_speculative ? FetchPriority::kSpeculative : FetchPriority::kDemand,
+                   GetWorkerFlowId(request)};
+  if (miss.object.size == 0) {  // Workers request ranges of packs, and all other objects whole.
+    miss.object.size = request.headers.Contains("Range") ? FetchWindow::kTypicalObjectBytes
+                                                         : kTypicalMetadataBytes;
+  }
+  if (request.headers.GetCacheDirective("no-cache")) {
+    miss.route.cache_bypass =
+        request.query.empty() ? CacheBypass::kRevalidate : CacheBypass::kUniqueUrl;
+  }
+  return miss;
+}
+
+bool ReportProgress(const HttpResponder& responder, uint64_t bytes_per_second) {
+  HttpHeaders headers;
+  headers.Add(kUpstreamRateHeader, std::to_string(bytes_per_second));
+  responder.SendInterim(std::move(headers));
+  return !responder.IsDisconnected();
+}
+
 class SiteProxy final : public Proxy {
  public:
   SiteProxy(const ProxyOptions& options, std::unique_ptr<DiskCache> disk_cache,
-            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> pack_client,
-            std::unique_ptr<HttpClient> metadata_client)
+            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> object_client)
       : allow_list_(options.allowed_upstreams),
         hot_objects_(options.hot_bytes_per_second),
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
-        pack_client_(std::move(pack_client)),
-        metadata_client_(std::move(metadata_client)) {
+        object_client_(std::move(object_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     for (const Url& upstream : options.allowed_upstreams) {
       KeepConnectionsOpen(*client_, {upstream.ToString()});
       const bool warms_up = options.warms_up_connections;
-      KeepConnectionsOpen(*pack_client_,
+      KeepConnectionsOpen(*object_client_,
                           {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kPack),
-                           warms_up ? kPaddingBytes : 0});
-      KeepConnectionsOpen(*metadata_client_,
-                          {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kMetadata),
-                           warms_up ? kMetadataPaddingBytes : 0});
+                           warms_up ? kPaddingBytes : 0, static_cast<int>(ObjectClass::kPack)});
+      KeepConnectionsOpen(
+          *object_client_,
+          {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kMetadata),
+           warms_up ? kMetadataPaddingBytes : 0, static_cast<int>(ObjectClass::kMetadata)});
     }
     ReportCacheMetrics({});
   }
@@ -51,10 +78,8 @@ class SiteProxy final : public Proxy {
   ~SiteProxy() override {
     server_.reset();
     manifests_.Stop();
-    misses_.Stop();
     client_->Stop();
-    pack_client_->Stop();
-    metadata_client_->Stop();
+    object_client_->Stop();
   }
 
   Status Listen(const ProxyOptions& options) {
@@ -63,6 +88,7 @@ class SiteProxy final : public Proxy {
                                      .max_connections = options.max_connections,
                                      .congestion_control = kLanCongestionControl};
     server_options.response_headers.Add(kProxyHeader, "1");
+    server_options.response_headers.Add("Connection", kProxyHeader);
     ZENITH_ASSIGN_OR_RETURN(server_,
                             HttpServer::Start(std::move(server_options),
                                               std::bind_front(&SiteProxy::RouteRequest, this)));
@@ -140,9 +166,13 @@ class SiteProxy final : public Proxy {
   HttpResponse AcceptHints(const std::string& upstream_url, const HttpRequest& request) {
     const StatusOr<std::vector<PrefetchHint>> hints = DecodePrefetchHints(request.body);
     if (!hints.ok()) return MakeErrorResponse(hints.status());
-    misses_.Prefetch(upstream_url, *hints,
-                     request.headers.Contains(kBackgroundHeader) ? HintPriority::kBackground
-                                                                 : HintPriority::kNormal);
+    if (request.headers.Contains(kPromoteHeader)) {
+      misses_.Prefetch(upstream_url, *hints, FetchPriority::kDemand, GetWorkerFlowId(request));
+    } else {
+      misses_.Prefetch(upstream_url, *hints,
+                       request.headers.Contains(kBackgroundHeader) ? FetchPriority::kBackground
+                                                                   : FetchPriority::kSpeculative);
+    }
     return MakeTextResponse(202, "accepted");
   }
 
@@ -154,19 +184,25 @@ class SiteProxy final : public Proxy {
         return responder.Send(MakeResponse(hash, request.headers, *object, true));
       }
     }
-    FetchRoute route{std::move(upstream_url), "", bypasses_caches};
+    MissWaiter waiter;
+    waiter.on_result = [this, hash, headers = request.headers,
+                        responder](const StatusOr<MissResult>& result) {
+      if (!result.ok()) {
+        metrics_.errors.Increment();
+        return responder.Send(MakeUpstreamErrorResponse(result.status()));
+      }
+      const bool is_hit = result->upstream_url.empty();
+      HttpResponse response = MakeResponse(hash, headers, result->body, is_hit);
+      if (!is_hit) response.headers.Add(kUpstreamHeader, result->upstream_url);
+      responder.Send(std::move(response));
+    };
+    if (ParseFetchHeader(request.headers).needs_progress_reports) {
+      waiter.report_progress = std::bind_front(&ReportProgress, responder);
+    }
+    MissRequest miss = MakeMissRequest(std::move(upstream_url), hash, request);
     const auto owner = std::ranges::find(sibling_urls_, request.headers.Get(kOwnerHeader));
-    if (owner != sibling_urls_.end() && !bypasses_caches) route.sibling_url = *owner;
-    // Workers request ranges of packs, and all other objects whole.
-    const ObjectClass object_class =
-        request.headers.Contains("Range") ? ObjectClass::kPack : ObjectClass::kMetadata;
-    misses_.Fetch(hash, object_class, route,
-                  [this, hash, headers = request.headers, responder](
-                      const StatusOr<HttpBody>& object, bool is_hit) {
-                    if (!object.ok()) metrics_.errors.Increment();
-                    responder.Send(object.ok() ? MakeResponse(hash, headers, *object, is_hit)
-                                               : MakeUpstreamErrorResponse(object.status()));
-                  });
+    if (owner != sibling_urls_.end() && !bypasses_caches) miss.route.sibling_url = *owner;
+    misses_.Fetch(std::move(miss), std::move(waiter));
   }
 
   HttpResponse MakeResponse(const Hash& hash, const HttpHeaders& request_headers,
@@ -226,11 +262,10 @@ class SiteProxy final : public Proxy {
   std::atomic<int> status_request_count_{0};
   ProxyCache cache_;
   const std::unique_ptr<HttpClient> client_;
-  // Separate pools, so that no long poll occupies a connection that has left slow start.
-  const std::unique_ptr<HttpClient> pack_client_;
-  const std::unique_ptr<HttpClient> metadata_client_;
+  // Separate, so that no long poll occupies a connection that has left slow start.
+  const std::unique_ptr<HttpClient> object_client_;
   ManifestCache manifests_{client_.get()};
-  MissCollapser misses_{&cache_, pack_client_.get(), metadata_client_.get()};
+  MissCollapser misses_{&cache_, object_client_.get()};
   AnnouncementHandler announcements_{&cache_, &misses_};
   std::unique_ptr<HttpServer> server_;
 };
@@ -241,12 +276,17 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
                                                        .max_bytes = options.cache_bytes,
                                                        .max_entries = 14'000'000}));
-  const HttpClientOptions client_options{.max_idle_connections = 1024, .ca_file = options.ca_file};
+  const auto check_redirect = [list = AllowList(options.allowed_upstreams)](const Url& target) {
+    if (list.ResolveUrl(Url{target.scheme, target.authority}.ToString(), target.path))
+      return OkStatus();
+    return PermissionDeniedError("it is not below an --allow URL of this proxy");
+  };
+  const HttpClientOptions client_options{
+      .max_idle_connections = 2048, .ca_file = options.ca_file, .check_redirect = check_redirect};
   ZENITH_ASSIGN_OR_RETURN(auto client, HttpClient::Create(client_options));
-  ZENITH_ASSIGN_OR_RETURN(auto pack_client, HttpClient::Create(client_options));
-  ZENITH_ASSIGN_OR_RETURN(auto metadata_client, HttpClient::Create(client_options));
+  ZENITH_ASSIGN_OR_RETURN(auto object_client, HttpClient::Create(client_options));
   auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client),
-                                           std::move(pack_client), std::move(metadata_client));
+                                           std::move(object_client));
   ZENITH_RETURN_IF_ERROR(proxy->Listen(options));
   return proxy;
 }

@@ -1,10 +1,17 @@
 #include "proxy/proxy_cache.h"
 
 #include <bit>
+#include <future>
 
 #include "base/logging.h"
 
 namespace zenith {
+namespace {
+
+constexpr uint64_t kEntryOverheadBytes = 512;
+constexpr std::chrono::milliseconds kDiskStallTime{500};
+
+}  // namespace
 
 std::optional<HttpBody> ProxyCache::Find(const Hash& hash) {
   std::optional<CacheExtent> extent = disk_->FindVerified(hash);
@@ -16,25 +23,52 @@ std::optional<HttpBody> ProxyCache::Find(const Hash& hash) {
 std::optional<HttpBody> ProxyCache::Load(const Hash& hash) {
   std::optional<std::string> bytes = disk_->Get(hash);
   if (!bytes) return memory_.Find(hash);
-  return MakeBody(hash, *std::move(bytes));
+  // Here and in Store, the file is preferred, so that slow readers hold no memory.
+  return Find(hash).value_or(HttpBody::FromString(*std::move(bytes)));
 }
 
 HttpBody ProxyCache::Store(const Hash& hash, std::string bytes) {
-  const Status status = disk_->Put(hash, bytes);
-  if (status.ok()) return MakeBody(hash, std::move(bytes));
-  if (const uint64_t count = GetStatistics().failed_write_count; std::has_single_bit(count)) {
+  HttpBody body = HttpBody::FromString(std::move(bytes));
+  const Status status = WriteToDisk(hash, body);
+  if (status.ok()) return Find(hash).value_or(body);
+  if (const uint64_t count = ++memory_only_count_; std::has_single_bit(count)) {
     LogWarning("{} ({} objects so far were kept in memory only)", status, count);
   }
-  constexpr uint64_t kEntryOverheadBytes = 512;
-  HttpBody body = HttpBody::FromString(std::move(bytes));
   memory_.Insert(hash, body, body.size() + kEntryOverheadBytes);
   return body;
 }
 
-// Prefers the file, so that slow readers hold no memory.
-HttpBody ProxyCache::MakeBody(const Hash& hash, std::string bytes) {
-  std::optional<HttpBody> body = Find(hash);
-  return body ? *std::move(body) : HttpBody::FromString(std::move(bytes));
+Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
+  const auto make_stall_error = [] {
+    return DeadlineExceededError("the cache disk has completed no write for {} ms",
+                                 kDiskStallTime.count());
+  };
+  const uint64_t size = body.size() + kEntryOverheadBytes;
+  {
+    const std::lock_guard lock(mutex_);
+    const MonotonicTime now = GetMonotonicTime();
+    if (unwritten_bytes_ == 0) write_progress_time_ = now;
+    if (unwritten_bytes_ > kMemoryBytes && now - write_progress_time_ >= kDiskStallTime)
+      return make_stall_error();
+    unwritten_bytes_ += size;
+  }
+  const auto promise = std::make_shared<std::promise<Status>>();
+  std::future<Status> result = promise->get_future();
+  write_pool_.Submit([this, hash, body, size, promise] {
+    promise->set_value(disk_->Put(hash, body.bytes()));
+    const std::lock_guard lock(mutex_);
+    unwritten_bytes_ -= size;
+    write_progress_time_ = GetMonotonicTime();
+  });
+  while (result.wait_until(GetStallDeadline()) != std::future_status::ready) {
+    if (GetMonotonicTime() >= GetStallDeadline()) return make_stall_error();
+  }
+  return result.get();
+}
+
+MonotonicTime ProxyCache::GetStallDeadline() {
+  const std::lock_guard lock(mutex_);
+  return write_progress_time_ + kDiskStallTime;
 }
 
 }  // namespace zenith

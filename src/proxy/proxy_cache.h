@@ -1,19 +1,23 @@
 // The proxy's stored objects, as response bodies.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/lru_cache.h"
 #include "base/text.h"
+#include "base/thread_pool.h"
 #include "http/message.h"
 #include "store/disk_cache.h"
 
 namespace zenith {
 
-// A DiskCache, and some memory for the objects that it cannot take. Without that, a full or failed
-// disk would turn every range request into a WAN fetch of the whole pack. Thread-safe.
+// A DiskCache, and some memory for the objects that it cannot take. Without that, a full, failed or
+// hung disk would turn every range request into a WAN fetch of the whole pack. Thread-safe.
 class ProxyCache {
  public:
   explicit ProxyCache(std::unique_ptr<DiskCache> disk) : disk_(std::move(disk)) {}
@@ -27,7 +31,7 @@ class ProxyCache {
   // Reads the object and verifies it again.
   std::optional<HttpBody> Load(const Hash& hash);
 
-  // `bytes` must be verified.
+  // `bytes` must be verified. Waits for the disk only while that completes writes.
   HttpBody Store(const Hash& hash, std::string bytes);
 
   DiskCacheStatistics GetStatistics() const { return disk_->GetStatistics(); }
@@ -35,10 +39,19 @@ class ProxyCache {
  private:
   static constexpr uint64_t kMemoryBytes = 128 * kMiB;
 
-  HttpBody MakeBody(const Hash& hash, std::string bytes);
+  // Returns kDeadlineExceeded if the disk is stalled. The write may then still succeed later.
+  Status WriteToDisk(const Hash& hash, const HttpBody& body);
+  // Returns from when on the disk counts as stalled unless it completes a write.
+  MonotonicTime GetStallDeadline();
 
   const std::unique_ptr<DiskCache> disk_;
+  std::atomic<uint64_t> memory_only_count_ = 0;
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};
+
+  std::mutex mutex_;  // Guards the next two members.
+  uint64_t unwritten_bytes_ = 0;
+  MonotonicTime write_progress_time_;
+  ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};  // Bounded by kMemoryBytes. Destroyed first.
 };
 
 }  // namespace zenith

@@ -10,7 +10,6 @@ namespace {
 // A reader waits for the repair, and has other replicas to turn to.
 constexpr std::chrono::milliseconds kConnectTimeout{2'000};
 constexpr std::chrono::milliseconds kStallTimeout{3'000};
-constexpr std::chrono::milliseconds kReconnectDelay{1'000};
 // Within one period, the sources are asked once for an object that they all lack, and no longer
 // for any unknown object after this many.
 constexpr Duration kAbsencePeriod = std::chrono::seconds(2);

@@ -84,6 +84,13 @@ void FakeServer::SetFault(Fault fault) {
   fault_ = std::move(fault);
 }
 
+void FakeServer::ReportProgress(uint64_t upstream_bytes_per_second) {
+  HttpHeaders headers;
+  headers.Add(kUpstreamRateHeader, std::to_string(upstream_bytes_per_second));
+  const std::lock_guard lock(mutex_);
+  for (const HttpResponder& responder : unanswered_) responder.SendInterim(headers);
+}
+
 void FakeServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
   const std::lock_guard lock(mutex_);
   HttpResponse response = MakeResponse(request);

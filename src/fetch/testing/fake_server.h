@@ -49,6 +49,8 @@ class FakeServer {
 
   void SetManifest(std::string manifest);
   void SetFault(Fault fault);
+  // Sends a progress report for every request that a fault has left unanswered.
+  void ReportProgress(uint64_t upstream_bytes_per_second);
   // Accepts connections but answers nothing, not even /health, like a stopped process.
   void Pause();
   // Refuses connections.

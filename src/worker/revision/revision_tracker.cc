@@ -153,8 +153,6 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
 void RevisionTracker::Install(VerifiedManifest verified) {
   static Gauge& revision = GetGauge("zenith_client_adopted_revision", "The adopted revision.");
   revision.Set(static_cast<double>(verified.manifest.revision));
-  fetcher_.sources().ReportManifestLifetime(
-      std::chrono::seconds(verified.manifest.lifetime_seconds));
   const std::lock_guard lock(mutex_);
   adoptions_.push_back({MakeRevision(verified.manifest), verified.manifest.signing_key});
   if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();

@@ -1,0 +1,216 @@
+#include "fetch/link_scheduler.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kUpdateInterval{10};
+// Whatever the window, so that one slow connection neither idles the link nor blocks other readers.
+constexpr size_t kMinDemandTransfers = 4;
+constexpr size_t kMinSpeculativeTransfers = 2;
+constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
+constexpr milliseconds kMinIdleTime{250};
+constexpr double kDemandWeight = 8;  // Its share of the rate, relative to speculation.
+
+bool IsDemand(const LinkTransfer& transfer) {
+  return transfer.priority() == FetchPriority::kDemand;
+}
+
+}  // namespace
+
+LinkScheduler::LinkScheduler(HttpClient& http, double initial_bytes_per_second,
+                             size_t max_active_transfers)
+    : max_active_transfers_(max_active_transfers),
+      estimator_(initial_bytes_per_second),
+      update_timer_(http, [this] { Update(); }),
+      deferred_update_(http, [this] { Update(); }) {}
+
+void LinkScheduler::Add(LinkTransfer& transfer, FetchPriority priority, uint64_t flow_id,
+                        uint64_t expected_bytes) {
+  transfer.state_ = LinkTransfer::State::kQueued;
+  transfer.priority_ = priority;
+  transfer.expected_bytes_ = expected_bytes;
+  transfer.is_large_ = expected_bytes > kMaxSmallTransferBytes;
+  transfer.queue_position_ =
+      GetQueue(transfer).Push(flow_id, expected_bytes + kRequestOverheadBytes, &transfer);
+  ++queued_count_;
+  if (IsDemand(transfer)) return Update();
+  deferred_update_.RunAfter({});
+}
+
+bool LinkScheduler::Promote(LinkTransfer& transfer, FetchPriority priority, uint64_t flow_id) {
+  if (priority >= transfer.priority_ || transfer.state_ == LinkTransfer::State::kRemoved) {
+    return false;
+  }
+  if (priority == FetchPriority::kDemand) has_preempted_ = false;
+  if (transfer.state_ == LinkTransfer::State::kActive) {
+    transfer.priority_ = priority;
+    transfer.was_promoted_in_flight_ = true;
+  } else {
+    Remove(transfer);
+    Add(transfer, priority, flow_id, transfer.expected_bytes_);
+  }
+  return true;
+}
+
+void LinkScheduler::Remove(LinkTransfer& transfer) {
+  const LinkTransfer::State state = std::exchange(transfer.state_, LinkTransfer::State::kRemoved);
+  if (state == LinkTransfer::State::kQueued) {
+    GetQueue(transfer).Erase(transfer.queue_position_);
+    --queued_count_;
+  } else if (state == LinkTransfer::State::kActive) {
+    MeasureTransfer(transfer, GetMonotonicTime());
+    std::erase(active_transfers_, &transfer);
+    deferred_update_.RunAfter({});
+  }
+}
+
+FairQueue<LinkTransfer*>& LinkScheduler::GetQueue(const LinkTransfer& transfer) {
+  return size_classes_[transfer.is_large_].queues[static_cast<size_t>(transfer.priority_)];
+}
+
+void LinkScheduler::Update() {
+  const MonotonicTime now = GetMonotonicTime();
+  MeasureTransfers(now);
+  SuspendExcessTransfers(now);
+  for (size_t priority = 0; priority < kPriorityCount; ++priority) {
+    for (SizeClass& size_class : size_classes_)
+      StartQueuedTransfers(size_class.queues[priority], now);
+  }
+  LimitReceiveRates(now);
+  if (!active_transfers_.empty() || queued_count_ > 0) update_timer_.RunAfter(kUpdateInterval);
+}
+
+void LinkScheduler::MeasureTransfers(MonotonicTime now) {
+  const bool was_busy = std::exchange(is_body_in_progress_, false);
+  for (LinkTransfer* transfer : active_transfers_) {
+    MeasureTransfer(*transfer, now);
+    is_body_in_progress_ |= transfer->is_using_link_ && transfer->received_bytes_ > 0;
+  }
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  estimator_.RecordPeriod(std::exchange(is_link_used_, false) ? elapsed : Duration(0), was_busy,
+                          std::exchange(received_bytes_, 0), now);
+}
+
+void LinkScheduler::MeasureTransfer(LinkTransfer& transfer, MonotonicTime now) {
+  const HttpCall* call = transfer.GetLeadingCall();
+  if (call == nullptr) {
+    transfer.is_using_link_ = false;
+    return;
+  }
+  const HttpProgress& progress = call->GetProgress();
+  if (progress.time_to_first_byte && !std::exchange(transfer.has_first_byte_, true)) {
+    estimator_.RecordTimeToFirstByte(*progress.time_to_first_byte);
+  }
+  transfer.expected_bytes_ =
+      progress.body_size.value_or(std::max(transfer.expected_bytes_, progress.body_bytes));
+  const uint64_t previous_bytes = std::exchange(transfer.received_bytes_, progress.body_bytes);
+  if (progress.body_bytes > previous_bytes) {
+    received_bytes_ += progress.body_bytes - previous_bytes;
+    transfer.progress_time_ = now;
+    transfer.is_using_link_ = progress.body_bytes != progress.body_size;
+    return;
+  }
+  // A request that a server holds must not keep others from an idle link.
+  const bool has_only_interim_response =
+      progress.time_to_first_byte && !progress.body_size && progress.body_bytes == 0;
+  const Duration idle_time =
+      now - std::max(transfer.progress_time_, estimator_.last_receive_time());
+  if (has_only_interim_response || idle_time > kMinIdleTime + 3 * estimator_.round_trip_time()) {
+    transfer.is_using_link_ = false;
+  }
+}
+
+// Also recomputes the loads. An excess arises when the link turns out slower than expected.
+void LinkScheduler::SuspendExcessTransfers(MonotonicTime now) {
+  for (SizeClass& size_class : size_classes_) size_class.demand_load = size_class.total_load = {};
+  const bool is_saturated = estimator_.GetRateLimit(now).has_value();
+  for (const bool is_demand : {true, false}) {
+    std::erase_if(active_transfers_, [&](LinkTransfer* transfer) {
+      if (IsDemand(*transfer) != is_demand || !transfer->is_using_link_) return false;
+      const bool is_preempted = !is_demand && IsSpeculationBlocked(now);
+      if (!is_preempted && (!is_saturated || FitsWindow(*transfer, 2))) {
+        AddLoad(*transfer, now);
+        return false;
+      }
+      has_preempted_ |= is_preempted;
+      transfer->state_ = LinkTransfer::State::kQueued;
+      transfer->queue_position_ = GetQueue(*transfer).PushFront(transfer);
+      ++queued_count_;
+      transfer->SetSuspended(true);
+      return true;
+    });
+  }
+}
+
+void LinkScheduler::StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, MonotonicTime now) {
+  while (!queue.empty()) {
+    LinkTransfer& transfer = *queue.front();
+    const size_t reserved_count = IsDemand(transfer) ? 0 : max_active_transfers_ / 4;
+    if (active_transfers_.size() + reserved_count >= max_active_transfers_ ||
+        !FitsWindow(transfer, 1) || (!IsDemand(transfer) && IsSpeculationBlocked(now))) {
+      return;
+    }
+    if (const MonotonicTime start_time =
+            transfer.has_started_ ? now : transfer.GetEarliestStartTime();
+        start_time > now) {
+      return update_timer_.RunAfter(std::min<Duration>(start_time - now, kUpdateInterval));
+    }
+    queue.PopFront();
+    --queued_count_;
+    active_transfers_.push_back(&transfer);
+    transfer.state_ = LinkTransfer::State::kActive;
+    transfer.is_using_link_ = true;
+    transfer.progress_time_ = now;
+    AddLoad(transfer, now);
+    if (!IsDemand(transfer)) has_preempted_ = false;
+    std::exchange(transfer.has_started_, true) ? transfer.SetSuspended(false) : transfer.Start();
+  }
+}
+
+bool LinkScheduler::FitsWindow(const LinkTransfer& transfer, uint64_t window_count) const {
+  const SizeClass& size_class = size_classes_[transfer.is_large_];
+  const Load& load = IsDemand(transfer) ? size_class.demand_load : size_class.total_load;
+  const size_t min_count = IsDemand(transfer) ? kMinDemandTransfers : kMinSpeculativeTransfers;
+  return load.transfer_count < window_count * min_count ||
+         load.outstanding_bytes < window_count * estimator_.GetWindowBytes();
+}
+
+void LinkScheduler::AddLoad(const LinkTransfer& transfer, MonotonicTime now) {
+  const uint64_t remaining_bytes = transfer.expected_bytes_ - transfer.received_bytes_;
+  const auto add_to = [&](Load& load) {
+    ++load.transfer_count;
+    load.outstanding_bytes += remaining_bytes + kRequestOverheadBytes;
+  };
+  is_link_used_ = true;
+  add_to(size_classes_[transfer.is_large_].total_load);
+  if (!IsDemand(transfer)) return;
+  add_to(size_classes_[transfer.is_large_].demand_load);
+  if (!transfer.was_promoted_in_flight_) demand_time_ = now;
+}
+
+// A job's misses come in series, so speculation that has been suspended waits for a pause in them.
+bool LinkScheduler::IsSpeculationBlocked(MonotonicTime now) const {
+  return estimator_.IsSlow() && now - demand_time_ <= (has_preempted_ ? kMinIdleTime : Duration(0));
+}
+
+void LinkScheduler::LimitReceiveRates(MonotonicTime now) {
+  if (now - rate_limit_time_ < kUpdateInterval / 2) return;
+  rate_limit_time_ = now;
+  const auto get_weight = [](const LinkTransfer& transfer) {
+    if (!transfer.is_using_link_ || !transfer.is_large_) return 0.0;
+    return IsDemand(transfer) ? kDemandWeight : 1.0;
+  };
+  double total_weight = 0;
+  for (const LinkTransfer* transfer : active_transfers_) total_weight += get_weight(*transfer);
+  const double rate_per_weight =
+      estimator_.GetRateLimit(now).value_or(0) / std::max(total_weight, 1.0);
+  for (const LinkTransfer* transfer : active_transfers_) {
+    if (HttpCall* call = transfer->GetLeadingCall()) {
+      call->LimitReceiveRate(rate_per_weight * get_weight(*transfer));
+    }
+  }
+}
+
+}  // namespace zenith

@@ -1,0 +1,45 @@
+// What a transfer downloads, and its HTTP request on a route. Internal to the fetch library.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "fetch/route_planner.h"
+#include "http/cache_bypass.h"
+#include "http/client.h"
+
+namespace zenith {
+
+// Of probes, hints and other requests for which no reader waits.
+inline constexpr std::chrono::seconds kAuxiliaryRequestTimeout{5};
+
+struct TransferRequest {
+  bool IsManifest() const { return only_replica.has_value(); }
+
+  std::string url_path;
+  Hash key;                        // Selects the proxy.
+  uint64_t max_bytes = 0;          // The size of an object.
+  std::optional<ByteRange> range;  // Sent to Zenith proxies only.
+  Duration timeout{0};             // Of one HTTP request without data.
+  CacheBypass cache_bypass = CacheBypass::kNone;
+  bool has_seen_cache = false;  // A response has come through an HTTP cache.
+  // Checks a body, which is either `range` or the whole object. Must be thread-safe.
+  std::function<Status(std::string_view body, bool is_range)> verify;
+
+  // For manifests: the only replica to ask, once per proxy, with no verification.
+  std::optional<int> only_replica;
+  bool allow_stale = false;
+  std::optional<std::chrono::seconds> max_age;
+  size_t proxy_rotation = 0;  // Starts with this healthy proxy, modulo their number.
+  Duration server_wait{0};    // How long the server may hold the request.
+};
+
+// Returns a GET of `url_path` on `route`.
+HttpClientRequest MakeRouteRequest(const SourceSelector& selector, Route route,
+                                   std::string_view url_path);
+
+HttpClientRequest MakeHttpRequest(const SourceSelector& selector, Route route,
+                                  const TransferRequest& transfer);
+
+}  // namespace zenith

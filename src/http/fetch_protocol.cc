@@ -1,0 +1,40 @@
+#include "http/fetch_protocol.h"
+
+#include "base/status.h"
+#include "base/text.h"
+#include "http/protocol.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::string_view kFetchHeader = "Zenith-Fetch";
+// A connection option, so that it does not pass a relay, which may mishandle interim responses.
+constexpr std::string_view kProgressOption = "Zenith-Progress";
+
+}  // namespace
+
+void AddFetchHeader(const FetchHeader& fetch, HttpHeaders& headers) {
+  headers.Add(kFetchHeader, fmt::format("size={}, worker={}{}", fetch.object_bytes, fetch.worker_id,
+                                        fetch.is_speculative ? ", speculative" : ""));
+  if (fetch.needs_progress_reports) headers.Add("Connection", kProgressOption);
+}
+
+FetchHeader ParseFetchHeader(const HttpHeaders& headers) {
+  const auto find = [list = headers.Get(kFetchHeader).value_or("")](std::string_view name) {
+    return FindListParameter(list, ',', name);
+  };
+  return {
+      .object_bytes = std::min(ParseUint64(find("size").value_or("")).value_or(0), kMaxObjectBytes),
+      .worker_id = ParseUint64(find("worker").value_or("")).value_or(0),
+      .is_speculative = find("speculative").has_value(),
+      .needs_progress_reports = headers.Get("Connection") == kProgressOption};
+}
+
+// The proxy declares kProxyHeader hop-by-hop, but not every cache then removes it. Those that do
+// not add one of the other two headers, which no Zenith server sends.
+bool IsFromZenithProxy(const HttpHeaders& response_headers) {
+  return response_headers.Contains(kProxyHeader) && !response_headers.Contains("Via") &&
+         !response_headers.Contains("Server");
+}
+
+}  // namespace zenith
