@@ -1,8 +1,8 @@
 #include "origin/content_index.h"
 
 #include <algorithm>
-#include <bit>
 
+#include "base/log_throttle.h"
 #include "base/logging.h"
 #include "base/lru_cache.h"
 #include "base/metrics.h"
@@ -17,8 +17,8 @@ void ReportError(const Status& status) {
   static Counter& errors = GetCounter("zenith_origin_index_errors_total",
                                       "Failed reads and writes of the deduplication index.");
   errors.Increment();
-  // A full disk fails every call, so only the 1st, 2nd, 4th, ... error is logged.
-  if (std::has_single_bit(static_cast<uint64_t>(errors.Value()))) {
+  static LogThrottle throttle;  // A full disk fails every call.
+  if (throttle.ShouldLog(status)) {
     LogWarning("the deduplication index is incomplete: {}", status);
   }
 }

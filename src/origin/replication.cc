@@ -4,12 +4,12 @@
 #include <mutex>
 #include <thread>
 
+#include "base/log_throttle.h"
 #include "base/logging.h"
 #include "origin/loss_detector.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
 #include "origin/revision_review.h"
-#include "replica/error_log_throttle.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 #include "replica/status_query.h"
@@ -185,7 +185,7 @@ class ReplicationImpl final : public Replication {
                        loss_detector_.confirmed_revision()},
                       {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
                        options_.allow_replica_removal});
-    ErrorLogThrottle log_throttle;
+    LogThrottle log_throttle;
     do {
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
       if (stop_token_.stop_requested()) break;
@@ -216,7 +216,7 @@ class ReplicationImpl final : public Replication {
 
   // Returns false after a stop, and true if an object of an unconfirmed revision is lost.
   bool MaintainEpoch() {
-    ErrorLogThrottle log_throttle;
+    LogThrottle log_throttle;
     while (!stop_token_.stop_requested()) {
       const ReplicaMonitor::RequiredActions actions = monitor_.WaitForRequiredActions();
       loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());

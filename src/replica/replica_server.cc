@@ -142,7 +142,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   void CatchUpAndServe() {
     scrubber_.WaitForStartupCheck();
-    ErrorLogThrottle log_throttle;
+    LogThrottle log_throttle;
     while (!stop_token_.stop_requested()) {
       const FollowerProgress progress = follower_.GetProgress();
       const Status status = TryToCatchUp(progress);

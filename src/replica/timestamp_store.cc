@@ -59,7 +59,7 @@ void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys) {
 }
 
 void TimestampStore::WriteChanges(const std::stop_token& stop_token) {
-  ErrorLogThrottle log_throttle;
+  LogThrottle log_throttle;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop_token, [&] { return bytes_ != written_bytes_; })) {
     const std::string bytes = written_bytes_ = bytes_;

@@ -7,9 +7,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/log_throttle.h"
 #include "format/signed_timestamp.h"
 #include "http/message.h"
-#include "replica/error_log_throttle.h"
 #include "replica/repository.h"
 
 namespace zenith {

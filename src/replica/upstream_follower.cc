@@ -34,7 +34,7 @@ UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* t
       sync_interval_(sync_interval),
       on_attempt_finished_(std::move(on_attempt_finished)),
       stop_token_(std::move(stop_token)) {
-  for (const std::string& url : urls_) upstreams_.push_back({.status = {.url = url}});
+  for (const std::string& url : urls_) upstreams_.emplace_back().status.url = url;
 }
 
 void UpstreamFollower::Start() {

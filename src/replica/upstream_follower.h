@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -11,8 +12,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/log_throttle.h"
 #include "http/client.h"
-#include "replica/error_log_throttle.h"
 #include "replica/node_status.h"
 #include "replica/synchronizer.h"
 #include "replica/timestamp_store.h"
@@ -52,7 +53,7 @@ class UpstreamFollower {
     bool is_poll_requested = false;
     bool is_disk_full = false;
     std::optional<MonotonicTime> lag_start_time;
-    ErrorLogThrottle log_throttle;  // Only the upstream's own thread uses it.
+    LogThrottle log_throttle;  // Only the upstream's own thread uses it.
   };
 
   // Waits for `delay`, or a stop. Returns true, and sooner, after RequestPoll.
@@ -76,7 +77,7 @@ class UpstreamFollower {
 
   mutable std::mutex mutex_;  // Guards the members below, except threads_.
   std::condition_variable_any poll_requested_;
-  std::vector<Upstream> upstreams_;
+  std::deque<Upstream> upstreams_;
   std::optional<uint64_t> reached_revision_;
   bool has_reached_origin_ = false;
   bool has_reached_copy_ = false;

@@ -14,13 +14,13 @@ constexpr std::chrono::minutes kUnexplainedFailureLifetime{1};
 }  // namespace
 
 void ReadHealth::RecordFailedFetch(const ObjectRef& object, const Status& error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   last_failed_fetch_ = {object, error, GetMonotonicTime()};
 }
 
 void ReadHealth::RecordIoError() {
   const MonotonicTime now = GetMonotonicTime();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Failure failure = last_failed_fetch_;
   if (!failure.object || now - failure.time > kMaxReportDelay) {
     failure = {std::nullopt, UnavailableError("the mount's log has the cause"), now};
@@ -32,7 +32,7 @@ void ReadHealth::RecordIoError() {
 
 Status ReadHealth::CheckReads(Fetcher& fetcher) {
   RetryOldestFetch(fetcher);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(failures_, [now = GetMonotonicTime()](const Failure& failure) {
     return now - failure.time > (failure.object ? kFailureLifetime : kUnexplainedFailureLifetime);
   });
@@ -43,7 +43,7 @@ Status ReadHealth::CheckReads(Fetcher& fetcher) {
 void ReadHealth::RetryOldestFetch(Fetcher& fetcher) {
   std::optional<ObjectRef> object;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const Failure& failure : failures_) {
       if (!object) object = failure.object;
     }
@@ -51,7 +51,7 @@ void ReadHealth::RetryOldestFetch(Fetcher& fetcher) {
     next_retry_time_ = MonotonicTime::max();
   }
   const auto handle_result = [this, &fetcher, object](const StatusOr<FetchedBytes>& result) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     next_retry_time_ = result.ok() ? MonotonicTime() : GetMonotonicTime() + kRetryInterval;
     if (!result.ok()) return;
     std::erase_if(failures_, [&](const Failure& failure) { return failure.object == object; });

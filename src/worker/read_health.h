@@ -2,9 +2,9 @@
 #pragma once
 
 #include <deque>
-#include <mutex>
 #include <optional>
 
+#include "base/mutex.h"
 #include "fetch/fetcher.h"
 
 namespace zenith {
@@ -31,10 +31,11 @@ class ReadHealth {
 
   void RetryOldestFetch(Fetcher& fetcher);
 
-  std::mutex mutex_;  // Guards every member below.
-  Failure last_failed_fetch_;
-  std::deque<Failure> failures_;   // Those that a program has seen, oldest first.
-  MonotonicTime next_retry_time_;  // MonotonicTime::max() during a retry.
+  Mutex mutex_;
+  Failure last_failed_fetch_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Failure> failures_
+      ABSL_GUARDED_BY(mutex_);  // Those that a program has seen, oldest first.
+  MonotonicTime next_retry_time_ ABSL_GUARDED_BY(mutex_);  // MonotonicTime::max() during a retry.
 };
 
 }  // namespace zenith

@@ -9,13 +9,11 @@ namespace zenith {
 namespace {
 
 constexpr size_t kMaxRecentErrors = 32;
-constexpr std::chrono::milliseconds kWarningInterval{500};
-constexpr int kWarningBurst = 20;
 
 }  // namespace
 
 uint64_t ErrorLog::Add(const std::string& message, std::optional<uint32_t> user_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t count = 1;
   const auto is_same = [&](const RecentError& error) {
     return error.message == message && error.user_id == user_id;
@@ -30,14 +28,8 @@ uint64_t ErrorLog::Add(const std::string& message, std::optional<uint32_t> user_
 }
 
 void ErrorLog::AddWarning(const std::string& message) {
-  if (!std::has_single_bit(Add(message, {}))) return;
-  {
-    const std::lock_guard lock(mutex_);
-    const MonotonicTime now = GetMonotonicTime();
-    if (next_warning_time_ > now + kWarningBurst * kWarningInterval) return;
-    next_warning_time_ = std::max(next_warning_time_, now) + kWarningInterval;
-  }
-  LogWarning("{}", message);
+  if (std::has_single_bit(Add(message, {})) && warning_throttle_.ShouldLog())
+    LogWarning("{}", message);
 }
 
 void ErrorLog::AddError(const std::string& message, std::optional<uint32_t> user_id) {
@@ -46,7 +38,7 @@ void ErrorLog::AddError(const std::string& message, std::optional<uint32_t> user
 }
 
 std::vector<RecentError> ErrorLog::GetRecentErrors() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {errors_.begin(), errors_.end()};
 }
 

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <deque>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/log_throttle.h"
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -34,9 +34,9 @@ class ErrorLog {
   // Returns how often `message` has occurred.
   uint64_t Add(const std::string& message, std::optional<uint32_t> user_id);
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  std::deque<RecentError> errors_;
-  MonotonicTime next_warning_time_;
+  LogThrottle warning_throttle_{std::chrono::milliseconds(500), /*burst_count=*/20};
+  mutable Mutex mutex_;
+  std::deque<RecentError> errors_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

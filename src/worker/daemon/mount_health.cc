@@ -17,12 +17,12 @@ Status CheckMountHealth(Client& client, const InodeTable& table, const RevisionS
 }
 
 void HealthEndpoint::SetCheck(std::function<Status()> check) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   check_ = std::move(check);
 }
 
 Status HealthEndpoint::CheckHealth() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return check_ ? check_() : UnavailableError("the mount is starting or stopping");
 }
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "worker/client.h"
 #include "worker/vfs/revision_switcher.h"
 
@@ -22,8 +22,8 @@ class HealthEndpoint {
   Status CheckHealth() const;
 
  private:
-  mutable std::mutex mutex_;
-  std::function<Status()> check_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::function<Status()> check_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -48,6 +48,7 @@ void AppendIfUnanswered(std::span<char> buffer, std::vector<fuse_in_header>& hea
 std::vector<size_t> RequestJournal::RecoverRequests() {
   std::vector<size_t> pending_slots;
   for (size_t index = 0; index < storage_.used_slot_count; ++index) {
+    const MutexLock lock(mutex_);
     (NeedsReplay(GetRequest(index).header()) ? pending_slots : free_slots_).push_back(index);
   }
   for (size_t index = 0; index < storage_.used_reader_count; ++index) {
@@ -62,7 +63,7 @@ std::vector<size_t> RequestJournal::RecoverRequests() {
 }
 
 std::span<char> RequestJournal::PrepareReceiveBuffer(size_t reader_index) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   storage_.used_reader_count = std::max<uint64_t>(storage_.used_reader_count, reader_index + 1);
   storage_.receive_buffers[reader_index].fill(0);
   return storage_.receive_buffers[reader_index];
@@ -76,7 +77,8 @@ ssize_t RequestJournal::ReceiveRequest(int descriptor, std::span<char> buffer) {
 std::optional<std::vector<fuse_in_header>> RequestJournal::ListRequests(int descriptor) {
   for (int attempt = 0; attempt < kMaxListingAttemptCount; ++attempt) {
     if (attempt > 0) std::this_thread::sleep_for(kListingRetryDelay);
-    const std::scoped_lock lock(receive_mutex_, mutex_);
+    const std::lock_guard receive_lock(receive_mutex_);
+    const MutexLock lock(mutex_);
     pollfd event = {descriptor, POLLIN, 0};
     if (poll(&event, 1, 0) < 0 || (event.revents & POLLIN) != 0) continue;
     std::vector<fuse_in_header> headers;
@@ -96,7 +98,7 @@ std::optional<size_t> RequestJournal::StoreRequest(const Request& request) {
 }
 
 std::optional<size_t> RequestJournal::StoreInSlot(const Request& request, size_t max_slot_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::span<const char> bytes = request.bytes();
   if (bytes.size() > sizeof(JournalStorage::Slot)) return std::nullopt;
   if (free_slots_.empty()) {
@@ -121,7 +123,7 @@ Request RequestJournal::GetRequest(size_t slot_index) const {
 
 void RequestJournal::ReleaseSlot(size_t slot_index) {
   ClearBuffer(storage_.slots[slot_index]);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   free_slots_.push_back(slot_index);
 }
 

@@ -4,13 +4,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <shared_mutex>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "worker/fuse/request.h"
 
 namespace zenith {
@@ -70,8 +70,8 @@ class RequestJournal {
 
   JournalStorage& storage_;
   std::shared_mutex receive_mutex_;  // Shared while the kernel may write to a receive buffer.
-  std::mutex mutex_;
-  std::vector<size_t> free_slots_;  // Guarded by mutex_, like the counts in storage_.
+  Mutex mutex_;                      // Also guards the counts in storage_.
+  std::vector<size_t> free_slots_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -68,7 +68,7 @@ void Prefetcher::PrefetchPacks(std::span<const ObjectRef> packs) {
   const SourceSelector& sources = fetcher_.sources();
   for (const ObjectRef& pack : packs) {
     if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) continue;
-    if (const std::lock_guard lock(mutex_); !prefetched_packs_.Insert(pack.hash)) continue;
+    if (const MutexLock lock(mutex_); !prefetched_packs_.Insert(pack.hash)) continue;
     pack_queue_.Enqueue([this, pack](SpeculationQueue::Done done) {
       const BlockRef block = MakeWholeObjectBlock(pack);
       if (blocks_.Locate(block) == BlockStore::Location::kLocal) return done(OkStatus());
@@ -81,7 +81,7 @@ void Prefetcher::PrefetchPacks(std::span<const ObjectRef> packs) {
 void Prefetcher::HintPacks(std::span<const ObjectRef> packs) {
   std::vector<ObjectRef> hints;
   for (const ObjectRef& pack : packs) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (prefetched_packs_.Insert(pack.hash)) hints.push_back(pack);
   }
   if (!hints.empty()) LogDebug("hinting {} packs", hints.size());
@@ -89,24 +89,24 @@ void Prefetcher::HintPacks(std::span<const ObjectRef> packs) {
 }
 
 bool Prefetcher::WasPackRead(const Hash& pack) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return read_packs_.Contains(pack);
 }
 
 bool Prefetcher::IsPackKnown(const Hash& pack) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return read_packs_.Contains(pack) || prefetched_packs_.Contains(pack);
 }
 
 bool Prefetcher::IsSiteCold() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const MonotonicTime last_time = std::max(fetcher_.GetLastMissTime(), last_avoided_miss_time_);
   return last_time != MonotonicTime() && GetMonotonicTime() - last_time < kColdPeriod;
 }
 
 Prefetcher::PackUse Prefetcher::RecordPackUse(const Hash& pack) {
   const bool is_site_cold = IsSiteCold();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!read_packs_.Insert(pack)) return PackUse::kRepeated;
   if (!prefetched_packs_.Contains(pack)) return PackUse::kFirstUnpredicted;
   if (is_site_cold) last_avoided_miss_time_ = GetMonotonicTime();
@@ -114,7 +114,7 @@ Prefetcher::PackUse Prefetcher::RecordPackUse(const Hash& pack) {
 }
 
 void Prefetcher::Reset() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   prefetched_packs_.Clear();
   read_packs_.Clear();
 }

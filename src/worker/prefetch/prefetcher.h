@@ -2,9 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <span>
 
+#include "base/mutex.h"
 #include "base/recent_map.h"
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
@@ -67,10 +67,10 @@ class Prefetcher {
   SpeculationQueue metadata_queue_{48};
   SpeculationQueue pack_queue_{12};
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  RecentSet<Hash> prefetched_packs_{16384};
-  RecentSet<Hash> read_packs_{16384};
-  MonotonicTime last_avoided_miss_time_;
+  mutable Mutex mutex_;
+  RecentSet<Hash> prefetched_packs_ ABSL_GUARDED_BY(mutex_){16384};
+  RecentSet<Hash> read_packs_ ABSL_GUARDED_BY(mutex_){16384};
+  MonotonicTime last_avoided_miss_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -8,12 +8,13 @@ constexpr size_t kMaxQueuedTasks = 16384;
 }  // namespace
 
 void SpeculationQueue::Enqueue(Task task) {
-  std::unique_lock lock(mutex_);
-  if (tasks_.size() < kMaxQueuedTasks) tasks_.push_back(std::move(task));
-  StartTasks(std::move(lock));
+  if (const MutexLock lock(mutex_); tasks_.size() < kMaxQueuedTasks)
+    tasks_.push_back(std::move(task));
+  StartTasks();
 }
 
-void SpeculationQueue::StartTasks(std::unique_lock<std::mutex> lock) {
+void SpeculationQueue::StartTasks() {
+  MutexLock lock(mutex_);
   if (is_starting_tasks_) return;
   is_starting_tasks_ = true;
   while (in_flight_count_ < max_in_flight_ && !tasks_.empty()) {
@@ -22,10 +23,11 @@ void SpeculationQueue::StartTasks(std::unique_lock<std::mutex> lock) {
     ++in_flight_count_;
     lock.unlock();
     task([this](const Status& status) {
-      std::unique_lock done_lock(mutex_);
+      MutexLock done_lock(mutex_);
       --in_flight_count_;
       if (!status.ok()) tasks_.clear();
-      StartTasks(std::move(done_lock));
+      done_lock.unlock();
+      StartTasks();
     });
     lock.lock();
   }

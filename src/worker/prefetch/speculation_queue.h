@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <functional>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace zenith {
@@ -23,13 +23,14 @@ class SpeculationQueue {
   void Enqueue(Task task);
 
  private:
-  void StartTasks(std::unique_lock<std::mutex> lock);
+  void StartTasks();
 
   const int max_in_flight_;
-  std::mutex mutex_;  // Guards every member below.
-  std::deque<Task> tasks_;
-  int in_flight_count_ = 0;
-  bool is_starting_tasks_ = false;  // Keeps tasks that finish at once from recursing.
+  Mutex mutex_;
+  std::deque<Task> tasks_ ABSL_GUARDED_BY(mutex_);
+  int in_flight_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_starting_tasks_ ABSL_GUARDED_BY(mutex_) =
+      false;  // Keeps tasks that finish at once from recursing.
 };
 
 }  // namespace zenith

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/metrics.h"
+#include "base/process.h"
 #include "base/signing.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/prefetch/batch_executor.h"
@@ -184,6 +185,7 @@ TEST_P(PreloadedContentTest, EqualsTheSourceAndEndsInZeros) {
   ASSERT_OK(RunBatch(steps));
   for (auto [path, content] : files) {
     expected_bytes += static_cast<double>(content.size());
+    EXPECT_TRUE(ReadPath(path) == content) << path;
     const MappedFile mapping(OpenPath(path), content.size());
     content.resize(mapping.GetBytes().size());
     EXPECT_TRUE(mapping.GetBytes() == content) << path;
@@ -317,19 +319,27 @@ TEST_F(ExactPagesTest, OnlyTouchedPagesAreObserved) {
 
 TEST_F(ExactPagesTest, NoKindOfReadSeesARefusal) {
   const auto size = static_cast<ssize_t>(content_.size());
-  EXPECT_OK(RunInParallel(64, 8, [&](size_t) {
-    std::string buffer(size, '?');
-    for (const int flags : {0, O_DIRECT}) {
-      EXPECT_EQ(read(OpenUncachedFile(flags).get(), buffer.data(), size), size);
-      EXPECT_TRUE(buffer == content_);
-    }
-    for (const int flags : {0, MAP_POPULATE}) {
-      EXPECT_TRUE(MappedFile(OpenUncachedFile(), size, flags).GetBytes() == content_);
-    }
-    const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
-    EXPECT_EQ(sendfile(copy.get(), OpenUncachedFile().get(), nullptr, size), size);
-    EXPECT_TRUE(ReadOpenFile(copy) == content_);
-    return OkStatus();
+  std::string buffer(size, '?');
+  const auto check_read = [&](const FileDescriptor& file) {
+    return pread(file.get(), buffer.data(), size, 0) == size && buffer == content_;
+  };
+  const std::vector<std::pair<int, std::function<bool(const FileDescriptor&)>>> checks = {
+      {0, check_read},
+      {O_DIRECT, check_read},
+      {0, [&](const auto& file) { return MappedFile(file, size).GetBytes() == content_; }},
+      {0,
+       [&](const auto& file) {
+         return MappedFile(file, size, MAP_POPULATE).GetBytes() == content_;
+       }},
+      {0, [&](const auto& file) {
+         const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
+         return sendfile(copy.get(), file.get(), nullptr, size) == size && check_read(copy);
+       }}};
+  // A page fault may hold its process's address space locked, which the server needs too.
+  EXPECT_OK(RunInParallel(20 * checks.size(), 8, [&](size_t index) {
+    const auto& check = checks[index % checks.size()];
+    const FileDescriptor file = OpenUncachedFile(check.first);
+    return RunInChildProcess(file.get(), [&] { return check.second(file) ? 0 : EIO; });
   }));
 }
 

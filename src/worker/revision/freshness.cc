@@ -20,13 +20,13 @@ bool Freshness::IsWithin(Duration max_age) const {
 }
 
 void FreshnessRecord::SetManifest(std::shared_ptr<const VerifiedManifest> manifest) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   manifest_ = std::move(manifest);
   SetVouchedTime(manifest_->manifest.publish_unix_seconds);
 }
 
 void FreshnessRecord::OfferTimestamp(std::string_view bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (bytes.empty() || (selector_.newest() && selector_.newest()->bytes == bytes)) return;
   const auto timestamp = VerifyTimestamp(bytes, manifest_->bytes, manifest_->key_list);
   has_timestamp_ |= timestamp.ok() || absl::IsFailedPrecondition(timestamp.status());
@@ -44,7 +44,7 @@ void FreshnessRecord::SetVouchedTime(int64_t unix_seconds) {
 }
 
 Freshness FreshnessRecord::GetFreshness() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const seconds wall_clock_age = std::clamp(seconds(GetUnixSeconds() - vouched_unix_seconds_),
                                             seconds(0), kMaxRepresentableAge);
   // The monotonic clock keeps the age growing if the origin's clock is ahead of this one.

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "format/signed_timestamp.h"
 #include "format/trust.h"
 
@@ -34,14 +34,14 @@ class FreshnessRecord {
   Freshness GetFreshness() const;
 
  private:
-  void SetVouchedTime(int64_t unix_seconds);  // Requires `mutex_`.
+  void SetVouchedTime(int64_t unix_seconds) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  std::shared_ptr<const VerifiedManifest> manifest_;
-  TimestampSelector selector_;
-  int64_t vouched_unix_seconds_ = 0;
-  MonotonicTime receive_time_;
-  bool has_timestamp_ = false;
+  mutable Mutex mutex_;
+  std::shared_ptr<const VerifiedManifest> manifest_ ABSL_GUARDED_BY(mutex_);
+  TimestampSelector selector_ ABSL_GUARDED_BY(mutex_);
+  int64_t vouched_unix_seconds_ ABSL_GUARDED_BY(mutex_) = 0;
+  MonotonicTime receive_time_ ABSL_GUARDED_BY(mutex_);
+  bool has_timestamp_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace zenith

@@ -45,7 +45,7 @@ void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypas
   const auto poll = std::make_shared<ScheduledPoll>();
   poll->request = {.replica = replica, .bypass_cache = bypass_cache};
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     scheduled_polls_[replica] = poll;
   }
   fetcher_.Schedule(delay, [this, poll] { StartReplicaPoll(*poll); });
@@ -66,7 +66,7 @@ void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
 }
 
 void ManifestPoller::PollOtherReplicas(int watched_replica) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::vector<std::shared_ptr<ScheduledPoll>> polls = scheduled_polls_;
   lock.unlock();
   for (const auto& poll : polls) {
@@ -105,7 +105,7 @@ void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
 
 void ManifestPoller::FetchTimestampIfDue(int replica) {
   const seconds interval = GetTimestampInterval(std::chrono::ceil<seconds>(GetLifetime()));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (GetMonotonicTime() < next_timestamp_times_[replica]) return;
   next_timestamp_times_[replica] = GetMonotonicTime() + interval;
   if (timestamp_client_ == nullptr) timestamp_client_ = HttpClient::Create().value_or(nullptr);

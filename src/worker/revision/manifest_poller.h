@@ -3,10 +3,10 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "base/metrics.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "worker/revision/revision_tracker.h"
 
@@ -55,9 +55,10 @@ class ManifestPoller {
                                     "Manifests that failed verification or adoption.");
   Gauge& contact_time_ = GetGauge("zenith_client_last_contact_timestamp_seconds",
                                   "When a replica last confirmed a trusted manifest.");
-  std::mutex mutex_;
-  std::vector<std::shared_ptr<ScheduledPoll>> scheduled_polls_;  // By replica. Guarded by `mutex_`.
-  std::vector<MonotonicTime> next_timestamp_times_;              // By replica. Guarded by `mutex_`.
+  Mutex mutex_;
+  std::vector<std::shared_ptr<ScheduledPoll>> scheduled_polls_
+      ABSL_GUARDED_BY(mutex_);                                               // By replica.
+  std::vector<MonotonicTime> next_timestamp_times_ ABSL_GUARDED_BY(mutex_);  // By replica.
   // Not the fetcher, which would demote a replica that lacks the file. Created on demand, under
   // `mutex_`.
   std::unique_ptr<HttpClient> timestamp_client_;

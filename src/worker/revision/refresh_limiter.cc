@@ -13,7 +13,7 @@ constexpr int kAbsentNameBurst = 3;
 
 Status RefreshLimiter::Refresh(bool is_name_absent) {
   const MonotonicTime call_time = GetMonotonicTime();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool has_budget =
       budget_refill_time_ <= call_time + (kAbsentNameBurst - 1) * kAbsentNameInterval;
   if (last_start_time_ > call_time || (is_name_absent && !has_budget)) return last_result_;

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace zenith {
@@ -24,10 +24,11 @@ class RefreshLimiter {
 
  private:
   const RefreshFunction refresh_;
-  std::mutex mutex_;  // Guards every member below. Held during a refresh.
-  MonotonicTime last_start_time_;
-  Status last_result_;
-  MonotonicTime budget_refill_time_;  // When the budget for absent names is full again.
+  Mutex mutex_;  // Held during a refresh.
+  MonotonicTime last_start_time_ ABSL_GUARDED_BY(mutex_);
+  Status last_result_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime budget_refill_time_
+      ABSL_GUARDED_BY(mutex_);  // When the budget for absent names is full again.
 };
 
 }  // namespace zenith

@@ -50,7 +50,7 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number) {
     return NotFoundError("no revision {}: the newest is {}", number, adopted.number);
   }
   const auto manifest = tracker_.GetManifest();
-  if (const std::lock_guard lock(mutex_);
+  if (const MutexLock lock(mutex_);
       offline_manifest_ == manifest && offline_revisions_.contains(number)) {
     return offline_revisions_[number];
   }
@@ -97,7 +97,7 @@ StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
   const auto manifest = tracker_.GetManifest();
   ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(reader, *manifest, name));
   const Hash record_key = ComputeHash(manifest->bytes + std::string(name));
-  if (const std::lock_guard lock(mutex_); !saved_records_.Insert(record_key)) return revision;
+  if (const MutexLock lock(mutex_); !saved_records_.Insert(record_key)) return revision;
   if (const Status status = OpenTagRecord(name).Save(*manifest); !status.ok()) {
     LogWarning("tag {} may not resolve offline: {}", Quote(name), status);
   }
@@ -119,7 +119,7 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   }
   ZENITH_ASSIGN_OR_RETURN(const Revision revision,
                           LookUpTag(catalogs_.local_reader(), *record, name));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(offline_manifest_, manifest) != manifest) offline_revisions_.clear();
   return offline_revisions_[revision.number] = revision;
 }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "worker/revision/refresh_limiter.h"
 #include "worker/revision/revision_tracker.h"
 
@@ -34,11 +34,12 @@ class RevisionFinder {
   CatalogStore& catalogs_;
   RefreshLimiter limiter_{std::bind_front(&RevisionFinder::RefreshManifest, this)};
 
-  std::mutex mutex_;                    // Guards every member below.
-  RecentSet<Hash> saved_records_{256};  // Hashes of a manifest and a tag name.
+  Mutex mutex_;
+  RecentSet<Hash> saved_records_ ABSL_GUARDED_BY(mutex_){
+      256};  // Hashes of a manifest and a tag name.
   // What FindTagOffline has found in older indexes, while `offline_manifest_` was the adopted one.
-  std::map<uint64_t, Revision> offline_revisions_;
-  std::shared_ptr<const VerifiedManifest> offline_manifest_;
+  std::map<uint64_t, Revision> offline_revisions_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const VerifiedManifest> offline_manifest_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

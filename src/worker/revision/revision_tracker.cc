@@ -30,7 +30,9 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
 
 Status RevisionTracker::Start() {
+  MutexLock lock(adoption_mutex_);
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());
+  lock.unlock();
   if (!record) return Refresh(/*bypass_cache=*/false);
   Install(*std::move(record));
   if (options_.start_from_record) return OkStatus();
@@ -60,7 +62,7 @@ Status RevisionTracker::Refresh(bool bypass_cache) {
                           FetchLatestManifest(fetcher_, options_.trusted_root, search));
   ZENITH_RETURN_IF_ERROR(Adopt(std::move(latest)));
   for (const std::string& bytes : timestamps) freshness_.OfferTimestamp(bytes);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   last_contact_time_ = GetMonotonicTime();
   return OkStatus();
 }
@@ -72,7 +74,7 @@ Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetche
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer, std::move(checked));
   if (newer) ZENITH_RETURN_IF_ERROR(Adopt(*std::move(newer)));
   freshness_.OfferTimestamp(fetched.evidence.timestamp);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   last_contact_time_ =
       std::max(last_contact_time_, std::optional(GetMonotonicTime() - fetched.age));
   return OkStatus();
@@ -81,7 +83,7 @@ Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetche
 // `text` is a manifest that does not replace the adopted one.
 void RevisionTracker::RecordAnswer(int replica, std::string_view text,
                                    const Status& verification_status) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (text == manifest_->bytes) {
     last_match_time_ = GetMonotonicTime();
     return;
@@ -99,11 +101,12 @@ void RevisionTracker::RecordAnswer(int replica, std::string_view text,
 }
 
 Status RevisionTracker::CheckAdoption() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Duration lifetime = std::chrono::seconds(manifest_->manifest.lifetime_seconds);
   const MonotonicTime now = GetMonotonicTime();
   // A failure expires unless polls repeat it.
   const auto is_current = [&](const Failure& failure) {
+    mutex_.AssumeHeld();
     return !failure.error.ok() && failure.revision >= manifest_->manifest.revision &&
            now - failure.time <= lifetime + 2 * options_.fetch.timeout;
   };
@@ -117,7 +120,7 @@ Status RevisionTracker::CheckAdoption() const {
 Status RevisionTracker::Adopt(VerifiedManifest candidate) {
   const uint64_t revision = candidate.manifest.revision;
   Status status = CacheAndInstall(std::move(candidate));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!status.ok() && revision != (manifest_ ? manifest_->manifest.revision : 0))
     adoption_failure_ = {status, revision};
   return status;
@@ -131,7 +134,7 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
   ZENITH_RETURN_IF_ERROR(
       AddContext(catalogs_.WaitForObject(candidate.manifest.root).status(), context));
 
-  const std::lock_guard lock(adoption_mutex_);
+  const MutexLock lock(adoption_mutex_);
   // Another thread may have adopted a revision since `candidate` was verified.
   if (const auto current = GetManifest()) {
     const ManifestOrder order = CompareManifests(candidate, *current);
@@ -153,7 +156,7 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
 void RevisionTracker::Install(VerifiedManifest verified) {
   static Gauge& revision = GetGauge("zenith_client_adopted_revision", "The adopted revision.");
   revision.Set(static_cast<double>(verified.manifest.revision));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   adoptions_.push_back({MakeRevision(verified.manifest), verified.manifest.signing_key});
   if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();
   manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
@@ -163,19 +166,19 @@ void RevisionTracker::Install(VerifiedManifest verified) {
 }
 
 std::shared_ptr<const VerifiedManifest> RevisionTracker::GetManifest() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return manifest_;
 }
 
 Revision RevisionTracker::GetRevision() const { return MakeRevision(GetManifest()->manifest); }
 
 std::optional<MonotonicTime> RevisionTracker::GetLastContactTime() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return last_contact_time_;
 }
 
 bool RevisionTracker::IsVoided(const Revision& revision) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found =
       std::ranges::find(adoptions_.rbegin(), adoptions_.rend(), revision, &Adoption::revision);
   if (found == adoptions_.rend()) return false;
@@ -186,7 +189,7 @@ bool RevisionTracker::IsVoided(const Revision& revision) const {
 }
 
 void RevisionTracker::SetAdoptionCallback(std::function<void(const Revision&)> callback) {
-  const std::lock_guard lock(adoption_mutex_);
+  const MutexLock lock(adoption_mutex_);
   adoption_callback_ = std::move(callback);
 }
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "worker/client.h"
 #include "worker/content/catalog_store.h"
 #include "worker/revision/freshness.h"
@@ -67,17 +67,18 @@ class RevisionTracker {
   const std::unique_ptr<FileSystem> file_system_;
   FreshnessRecord freshness_;
 
-  std::mutex adoption_mutex_;  // Serializes adoptions, and guards the next two members.
-  TrustStore trust_store_;
-  std::function<void(const Revision&)> adoption_callback_;
+  Mutex adoption_mutex_;  // Serializes adoptions.
+  TrustStore trust_store_ ABSL_GUARDED_BY(adoption_mutex_);
+  std::function<void(const Revision&)> adoption_callback_ ABSL_GUARDED_BY(adoption_mutex_);
 
-  mutable std::mutex mutex_;  // Guards every member below. Never held across I/O.
-  std::shared_ptr<const VerifiedManifest> manifest_;
-  std::optional<MonotonicTime> last_contact_time_;
-  MonotonicTime last_match_time_;  // When `manifest_` was installed, or a replica last sent it.
-  Failure adoption_failure_;       // Of a trusted manifest.
-  Failure verification_failure_;
-  std::deque<Adoption> adoptions_;  // The latest, oldest first.
+  mutable Mutex mutex_;  // Never held across I/O.
+  std::shared_ptr<const VerifiedManifest> manifest_ ABSL_GUARDED_BY(mutex_);
+  std::optional<MonotonicTime> last_contact_time_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime last_match_time_
+      ABSL_GUARDED_BY(mutex_);  // When `manifest_` was installed, or a replica last sent it.
+  Failure adoption_failure_ ABSL_GUARDED_BY(mutex_);  // Of a trusted manifest.
+  Failure verification_failure_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Adoption> adoptions_ ABSL_GUARDED_BY(mutex_);  // The latest, oldest first.
 };
 
 }  // namespace zenith

@@ -28,7 +28,7 @@ InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision)
 }
 
 Node InodeTable::GetNode(NodeId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const NodeRecord& record = graph_.GetRecord(id);
   Node node;
   node.id = id;
@@ -49,45 +49,45 @@ Node InodeTable::GetNode(NodeId id) const {
 }
 
 Revision InodeTable::GetLiveRevision() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return GetHistoryEntry(storage_.sequence);
 }
 
 uint32_t InodeTable::GetSequence() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return storage_.sequence;
 }
 
 std::optional<Revision> InodeTable::FindLiveRevision(uint32_t sequence) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (storage_.sequence - sequence >= NodeStorage::kHistorySize - 1) return std::nullopt;
   return GetHistoryEntry(sequence);
 }
 
 NodeId InodeTable::FindNode(const NodeKey& key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return graph_.FindNode(key);
 }
 
 uint64_t InodeTable::FindInodeNumber(const NodeKey& key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const NodeId id = graph_.FindNode(key);
   return id == 0 ? ComputeInodeNumber(key) : graph_.GetInodeNumber(id);
 }
 
 size_t InodeTable::GetNodeCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return graph_.node_count();
 }
 
 size_t InodeTable::GetNegativeCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return graph_.negative_count();
 }
 
 LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind,
                                    const NodeKey& key, bool is_regular_file) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool is_cacheable = IsCacheable(parent);
   NodeRecord initial = {};
   initial.kind = kind;
@@ -119,7 +119,7 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
 }
 
 NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const NodeId id = FindOrAddRevision(revision);
   if (id != 0) ++graph_.GetRecord(id).lookup_count;
   return id;
@@ -127,7 +127,7 @@ NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
 
 bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key) {
   if (!parent.is_live()) return true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!IsCacheable(parent)) return false;
   if (graph_.negative_count() >= kMaxNegativeCount && graph_.FindNode(key) == 0) return false;
   NodeRecord initial = {};
@@ -142,7 +142,7 @@ bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, co
 }
 
 bool InodeTable::RetainNode(NodeId id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   NodeRecord& record = graph_.GetRecord(id);
   if (record.kind == NodeKind::kFree || record.kind == NodeKind::kVariable ||
       record.lookup_count == 0)
@@ -152,7 +152,7 @@ bool InodeTable::RetainNode(NodeId id) {
 }
 
 void InodeTable::ForgetLookups(NodeId id, uint64_t lookup_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   NodeRecord& record = graph_.GetRecord(id);
   record.lookup_count -= std::min(lookup_count, record.lookup_count);
   if (record.lookup_count > 0) return;
@@ -168,7 +168,7 @@ void InodeTable::ForgetLookups(NodeId id, uint64_t lookup_count) {
 
 bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
   if (node.kind == NodeKind::kFile || !node.is_live()) return true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!IsCacheable(node)) return false;
   NodeRecord& record = graph_.GetRecord(node.id);
   if (!record.is_settling) return true;
@@ -180,7 +180,7 @@ bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
 
 std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t version,
                                                         uint32_t version_mask) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const NodeRecord& record = graph_.GetRecord(id);
   uint32_t age = (storage_.sequence - version) & version_mask;
   if (version == (record.listing_version & version_mask)) {
@@ -194,7 +194,7 @@ std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t vers
 }
 
 std::vector<Revision> InodeTable::ListRevisions() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Revision> revisions;
   for (const NodeId id : graph_.ListNodes(NodeKind::kRevision))
     revisions.push_back(GetStoredRevision(id));
@@ -202,12 +202,12 @@ std::vector<Revision> InodeTable::ListRevisions() const {
 }
 
 void InodeTable::SetFileRevision(NodeId id, const Revision& revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const NodeId revision_id = FindOrAddRevision(revision)) graph_.SetRevision(id, revision_id);
 }
 
 void InodeTable::SetVariable(uint32_t variable_id, uint64_t value) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   NodeRecord initial = {};
   initial.kind = NodeKind::kVariable;
   initial.key = {MixBits(~uint64_t{variable_id}), variable_id};
@@ -218,7 +218,7 @@ void InodeTable::SetVariable(uint32_t variable_id, uint64_t value) {
 }
 
 absl::flat_hash_map<uint32_t, uint64_t> InodeTable::ListVariables() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   absl::flat_hash_map<uint32_t, uint64_t> values;
   for (const NodeId id : graph_.ListNodes(NodeKind::kVariable)) {
     const NodeRecord& record = graph_.GetRecord(id);
@@ -228,14 +228,14 @@ absl::flat_hash_map<uint32_t, uint64_t> InodeTable::ListVariables() const {
 }
 
 std::vector<NodeId> InodeTable::MarkNegatives() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<NodeId> ids = graph_.ListNodes(NodeKind::kNegative);
   for (const NodeId id : ids) graph_.GetRecord(id).is_settling = true;
   return ids;
 }
 
 void InodeTable::RemoveMarkedNegatives(std::span<const NodeId> ids) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const NodeId id : ids) {
     if (graph_.GetRecord(id).is_settling) graph_.GetRecord(id).is_cached = false;
     graph_.FreeIfUnused(id);
@@ -243,30 +243,30 @@ void InodeTable::RemoveMarkedNegatives(std::span<const NodeId> ids) {
 }
 
 void InodeTable::BeginSwitch() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   graph_.SetFreesDeferred(true);
 }
 
 std::vector<KnownChild> InodeTable::ListChildren(NodeId directory_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<KnownChild> children;
   for (const NodeId id : graph_.ListChildren(directory_id)) children.push_back(MakeKnownChild(id));
   return children;
 }
 
 KnownChild InodeTable::GetKnownChild(NodeId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return MakeKnownChild(id);
 }
 
 void InodeTable::SuspendCaching() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_caching_suspended_ = true;
 }
 
 bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
                               std::span<const NodeId> changed_directory_ids) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const NodeId old_revision_id = FindOrAddRevision(GetHistoryEntry(storage_.sequence));
   for (const NodeId id : invalidated_ids) {
     NodeRecord& record = graph_.GetRecord(id);
@@ -287,7 +287,7 @@ bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> inva
 }
 
 void InodeTable::EndSwitch() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_caching_suspended_ = false;
   graph_.SetFreesDeferred(false);
   while (!graph_.FreeDeferredNodes(kFreesPerLock)) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "worker/vfs/node_graph.h"
 
 namespace zenith {
@@ -124,21 +124,21 @@ class InodeTable {
   void EndSwitch();
 
  private:
-  // These require mutex_.
-  const Revision& GetHistoryEntry(uint32_t sequence) const;
-  Revision GetStoredRevision(NodeId revision_id) const;
-  NodeId FindOrAddRevision(const Revision& revision);
-  bool IsCacheable(const Node& node) const;
-  KnownChild MakeKnownChild(NodeId id) const;
-  void MarkDirectoryChanged(NodeId id);
+  const Revision& GetHistoryEntry(uint32_t sequence) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Revision GetStoredRevision(NodeId revision_id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  NodeId FindOrAddRevision(const Revision& revision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsCacheable(const Node& node) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  KnownChild MakeKnownChild(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void MarkDirectoryChanged(NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  NodeStorage& storage_;
-  bool has_unlisted_path_node_;  // See CommitSwitch.
-  NodeGraph graph_;
-  bool is_caching_suspended_ = false;
+  mutable Mutex mutex_;
+  NodeStorage& storage_ ABSL_GUARDED_BY(mutex_);
+  bool has_unlisted_path_node_ ABSL_GUARDED_BY(mutex_);  // See CommitSwitch.
+  NodeGraph graph_ ABSL_GUARDED_BY(mutex_);
+  bool is_caching_suspended_ ABSL_GUARDED_BY(mutex_) = false;
   // By directory and thread, the GETATTR requests for settling directories since the last switch.
-  absl::flat_hash_map<std::pair<NodeId, uint32_t>, int> attribute_request_counts_;
+  absl::flat_hash_map<std::pair<NodeId, uint32_t>, int> attribute_request_counts_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

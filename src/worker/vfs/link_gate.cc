@@ -20,25 +20,25 @@ bool IsAnonymousWalkRequest(const fuse_in_header& header) {
 
 void LinkGate::ObserveRequest(const Request& request) {
   if (!IsAnonymousWalkRequest(request.header())) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   last_unique_ = std::max<uint64_t>(last_unique_, request.header().unique);
 }
 
 void LinkGate::BeginSwitch(const Revision& next) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   next_revision_ = next;
 }
 
 void LinkGate::DrainWalks(std::span<const ChangedLink> cached_links) {
   for (int stage_count = AssignStages(cached_links); stage_count > 0; --stage_count) {
     WaitUntilQuiescent();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     ++closed_stage_;
   }
 }
 
 void LinkGate::EndSwitch() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   next_revision_.reset();
   passed_targets_by_path_.clear();
   stages_by_path_.clear();
@@ -47,12 +47,12 @@ void LinkGate::EndSwitch() {
 }
 
 std::optional<Revision> LinkGate::GetNextRevision() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return next_revision_;
 }
 
 bool LinkGate::TryPass(const Request& request, ChangedLink link) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (closed_stage_ < 0) {
     if (next_revision_) passed_targets_by_path_[std::move(link.path)] = std::move(link.target);
     return true;
@@ -64,7 +64,7 @@ bool LinkGate::TryPass(const Request& request, ChangedLink link) {
 }
 
 int LinkGate::AssignStages(std::span<const ChangedLink> cached_links) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const ChangedLink& link : cached_links) passed_targets_by_path_[link.path] = link.target;
   std::vector<ChangedLink> links;
   for (const auto& [path, target] : passed_targets_by_path_) links.push_back({path, target});
@@ -88,8 +88,9 @@ void LinkGate::WaitUntilQuiescent() const {
 
 bool LinkGate::HasPendingRequest(uint64_t max_unique) const {
   const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !requests || std::ranges::any_of(*requests, [&](const fuse_in_header& header) {
+    mutex_.AssumeHeld();
     return IsAnonymousWalkRequest(header) && header.unique <= max_unique &&
            !held_uniques_.contains(header.unique);
   });

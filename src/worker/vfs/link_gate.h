@@ -4,12 +4,12 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "worker/client.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/vfs/link_order.h"
@@ -55,12 +55,13 @@ class LinkGate {
   const PendingRequestLister list_pending_requests_;
   std::atomic<uint64_t> last_unique_ = 0;  // Of the newest request of an anonymous walk.
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  std::optional<Revision> next_revision_;
-  absl::flat_hash_map<std::string, std::string> passed_targets_by_path_;
-  absl::flat_hash_map<std::string, int> stages_by_path_;
-  absl::flat_hash_set<uint64_t> held_uniques_;
-  int closed_stage_ = -1;  // Links up to this stage are held; -1 while the gate is open.
+  mutable Mutex mutex_;
+  std::optional<Revision> next_revision_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, std::string> passed_targets_by_path_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, int> stages_by_path_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<uint64_t> held_uniques_ ABSL_GUARDED_BY(mutex_);
+  int closed_stage_ ABSL_GUARDED_BY(mutex_) =
+      -1;  // Links up to this stage are held; -1 while the gate is open.
 };
 
 }  // namespace zenith

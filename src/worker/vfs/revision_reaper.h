@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <set>
+
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -26,8 +27,8 @@ class RevisionReaper {
   bool HasExcessTrees() const;
 
  private:
-  mutable std::mutex mutex_;
-  std::set<uint64_t> revision_numbers_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::set<uint64_t> revision_numbers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -31,7 +31,7 @@ Status RevisionSwitcher::SwitchTo(const Revision& next,
     }
     if (!status.ok())
       GetCounter("zenith_mount_switch_failures_total", "Switches that failed.").Increment();
-    const std::lock_guard lock(outcome_mutex_);
+    const MutexLock lock(outcome_mutex_);
     if (!status.ok() && status != last_outcome_) LogError("{}", status);
     last_outcome_ = status;
   });
@@ -39,14 +39,14 @@ Status RevisionSwitcher::SwitchTo(const Revision& next,
 }
 
 void RevisionSwitcher::RunExclusively(const std::function<void()>& function) {
-  const std::lock_guard lock(switch_mutex_);
+  const MutexLock lock(switch_mutex_);
   context_.table.BeginSwitch();
   function();
   context_.table.EndSwitch();
 }
 
 Status RevisionSwitcher::GetLastOutcome() const {
-  const std::lock_guard lock(outcome_mutex_);
+  const MutexLock lock(outcome_mutex_);
   return last_outcome_;
 }
 

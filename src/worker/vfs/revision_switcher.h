@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "worker/vfs/mount_context.h"
 #include "worker/vfs/switch_plan.h"
 #include "worker/vfs/walk_monitor.h"
@@ -36,9 +35,9 @@ class RevisionSwitcher {
 
   MountContext& context_;
   WalkMonitor& monitor_;
-  std::mutex switch_mutex_;
-  mutable std::mutex outcome_mutex_;
-  Status last_outcome_;  // Guarded by outcome_mutex_.
+  Mutex switch_mutex_;
+  mutable Mutex outcome_mutex_;
+  Status last_outcome_ ABSL_GUARDED_BY(outcome_mutex_);
 };
 
 }  // namespace zenith

@@ -52,7 +52,7 @@ WalkTracker::WalkTracker(InodeTable* table)
 void WalkTracker::ObserveRequest(const Request& request) {
   const fuse_in_header& header = request.header();
   if (!is_active_ || !(IsWalkRequest(header) || UsesOpenFile(header))) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Walk* walk = FindWalk(request);
   // Read-ahead is asynchronous, so a READ can be older than the walk.
   if (walk == nullptr || header.unique <= walk->last_unique ||
@@ -71,7 +71,7 @@ void WalkTracker::ObserveRequest(const Request& request) {
 
 bool WalkTracker::MayPrecede(const Request& request, uint32_t sequence) {
   if (sequence <= oldest_sequence_) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Walk* walk = FindWalk(request);
   return walk != nullptr && walk->first_sequence < sequence;
 }
@@ -79,7 +79,7 @@ bool WalkTracker::MayPrecede(const Request& request, uint32_t sequence) {
 void WalkTracker::RecordReply(const Request& request, Reply reply) {
   if (!is_active_ && reply != Reply::kRestart) return;
   const fuse_in_header& header = request.header();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!is_active_ && reply == Reply::kRestart) {  // It was active when MayPrecede was called.
     walks_[header.pid] = {.first_sequence = sequence_, .is_restarted = true};
     UpdateOldestSequence();
@@ -108,12 +108,12 @@ void WalkTracker::RecordReply(const Request& request, Reply reply) {
 
 bool WalkTracker::IsRestartDirectory(NodeId directory_id) const {
   if (!is_active_) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return restart_directory_ids_.contains(directory_id);
 }
 
 bool WalkTracker::TryCommitSwitch(bool force, absl::FunctionRef<bool()> commit) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto& [thread_id, walk] : walks_) {
     if (!walk.is_restarted) continue;
     if (!force) return false;
@@ -130,18 +130,18 @@ bool WalkTracker::TryCommitSwitch(bool force, absl::FunctionRef<bool()> commit) 
 }
 
 bool WalkTracker::WaitUntilActive(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   return activated_.wait(lock, stop_token, [this] { return is_active_.load(); }) &&
          !stop_token.stop_requested();
 }
 
 std::optional<uint32_t> WalkTracker::BeginThreadListing() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return unlisted_sequence_ < sequence_ ? std::optional(sequence_) : std::nullopt;
 }
 
 void WalkTracker::AddThreads(uint32_t sequence, const std::vector<ThreadId>& thread_ids) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const ThreadId thread_id : thread_ids)
     walks_.try_emplace(thread_id, Walk{.first_sequence = unlisted_sequence_});
   unlisted_sequence_ = sequence;
@@ -149,7 +149,7 @@ void WalkTracker::AddThreads(uint32_t sequence, const std::vector<ThreadId>& thr
 }
 
 std::vector<ThreadSample> WalkTracker::BeginSamples(bool only_restarted) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<ThreadSample> samples;
   for (const auto& [thread_id, walk] : walks_) {
     if (walk.is_restarted || (!only_restarted && walk.first_sequence < sequence_))
@@ -159,7 +159,7 @@ std::vector<ThreadSample> WalkTracker::BeginSamples(bool only_restarted) const {
 }
 
 void WalkTracker::ApplySamples(const std::vector<ThreadSample>& samples) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const ThreadSample& sample : samples) {
     const auto found = walks_.find(sample.thread_id);
     if (found == walks_.end() || found->second.generation != sample.generation) continue;

@@ -6,10 +6,10 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "worker/fuse/request.h"
 #include "worker/vfs/inode_table.h"
 #include "worker/vfs/thread_inspection.h"
@@ -101,22 +101,24 @@ class WalkTracker {
     MonotonicTime last_state_time;
   };
 
-  // These require mutex_. FindWalk returns null if the sender needs no tracking.
-  Walk* FindWalk(const Request& request);
-  void EndWalk(ThreadId thread_id, Walk& walk, uint32_t sequence);
-  void ApplySample(const ThreadSample& sample, Walk& walk);
-  void UpdateOldestSequence();
+  // FindWalk returns null if the sender needs no tracking.
+  Walk* FindWalk(const Request& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EndWalk(ThreadId thread_id, Walk& walk, uint32_t sequence)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ApplySample(const ThreadSample& sample, Walk& walk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UpdateOldestSequence() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   InodeTable& table_;
-  mutable std::mutex mutex_;  // Guards every member below; the atomics may be read without it.
+  mutable Mutex mutex_;  // Changes of the atomics require it too.
   std::condition_variable_any activated_;
   std::atomic<bool> is_active_ = false;
-  uint32_t sequence_;
+  uint32_t sequence_ ABSL_GUARDED_BY(mutex_);
   std::atomic<uint32_t> oldest_sequence_;
-  uint32_t unlisted_sequence_;  // The first_sequence of the threads that walks_ lacks.
-  uint64_t next_generation_ = 1;
-  absl::flat_hash_map<ThreadId, Walk> walks_;
-  absl::flat_hash_set<NodeId> restart_directory_ids_;
+  uint32_t unlisted_sequence_
+      ABSL_GUARDED_BY(mutex_);  // The first_sequence of the threads that walks_ lacks.
+  uint64_t next_generation_ ABSL_GUARDED_BY(mutex_) = 1;
+  absl::flat_hash_map<ThreadId, Walk> walks_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<NodeId> restart_directory_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith
