@@ -19,7 +19,8 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kCatalogCacheBytes = 48 * kMiB;
-constexpr int kMaxDecoderThreads = 4;
+// Blocks use what the catalogs leave of it.
+constexpr uint64_t kDecodedDataBytes = 80 * kMiB;
 constexpr int kMaxPrefetchThreads = 8;
 constexpr size_t kMaxQueuedPrefetchTasks = 4096;
 
@@ -37,7 +38,6 @@ class ClientImpl final : public Client {
     Stop();
     blocks_.Stop();
     prefetch_pool_.WaitUntilIdle();
-    decoder_pool_.WaitUntilIdle();
   }
 
   Status Start() {
@@ -101,10 +101,11 @@ class ClientImpl final : public Client {
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
   CacheWriter writer_{*disk_, *catalog_cache_, *errors_};
   BlockStore blocks_{*fetcher_, *disk_, writer_, *errors_, options_.fetch.timeout};
-  ThreadPool decoder_pool_{"decoder", std::min(GetCoreCount(), kMaxDecoderThreads)};
   ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};
   CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_};
-  BlockCache block_cache_{*catalog_cache_, decoder_pool_};
+  BlockCache block_cache_{[this] {
+    return kDecodedDataBytes - std::min(catalog_cache_->GetTotalCost(), kCatalogCacheBytes);
+  }};
   FileReader files_{blocks_, catalogs_, block_cache_};
   Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_};
   BatchExecutor executor_{blocks_, catalogs_, prefetcher_};

@@ -7,16 +7,17 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kSharedBudgetBytes = 96 * kMiB;
-constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
+constexpr int kMaxDecoderThreads = 4;
 constexpr uint64_t kEntryOverheadBytes = 256;
 constexpr size_t kBlocksPerTask = 6;
 constexpr size_t kMaxQueuedBlocks = 512;
 
 }  // namespace
 
-BlockCache::BlockCache(const CatalogCache& catalogs, ThreadPool& decoder_pool)
-    : catalogs_(catalogs), decoder_pool_(decoder_pool), decoded_(kMinCapacityBytes) {}
+BlockCache::BlockCache(std::function<uint64_t()> get_capacity_bytes)
+    : get_capacity_bytes_(std::move(get_capacity_bytes)),
+      decoded_(get_capacity_bytes_()),
+      decoder_pool_("decoder", std::min(GetCoreCount(), kMaxDecoderThreads)) {}
 
 StatusOr<DecodedBlockPtr> BlockCache::Decode(const StoredBlock& stored) {
   const BlockRef& block = stored.block;
@@ -37,8 +38,7 @@ StatusOr<DecodedBlockPtr> BlockCache::Decode(const StoredBlock& stored) {
   decoded->content = std::make_unique_for_overwrite<char[]>(block.content_size);
   ZENITH_RETURN_IF_ERROR(
       DecompressBlock(block, stored.bytes.view, {decoded->content.get(), block.content_size}));
-  decoded_.SetCapacity(kSharedBudgetBytes -
-                       std::min(catalogs_.GetTotalCost(), kSharedBudgetBytes - kMinCapacityBytes));
+  decoded_.SetCapacity(get_capacity_bytes_());
   decoded_.Insert(key, decoded, block.content_size + kEntryOverheadBytes);
   return decoded;
 }

@@ -9,9 +9,10 @@
 #include <span>
 #include <vector>
 
+#include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
-#include "catalog/tree_reader.h"
+#include "format/block.h"
 #include "worker/content/shared_bytes.h"
 
 namespace zenith {
@@ -31,8 +32,8 @@ using DecodedBlockPtr = std::shared_ptr<DecodedBlock>;
 // decompressing a block until all its files and pages have been read. Thread-safe.
 class BlockCache {
  public:
-  // The cache shares a memory budget with `catalogs`, and uses what those leave.
-  BlockCache(const CatalogCache& catalogs, ThreadPool& decoder_pool);
+  // The capacity may change over time.
+  explicit BlockCache(std::function<uint64_t()> get_capacity_bytes);
 
   // Returns null unless `block` is in memory.
   DecodedBlockPtr Find(const BlockRef& block) {
@@ -55,8 +56,7 @@ class BlockCache {
 
   void DecodeQueued(std::span<const StoredBlock> blocks);
 
-  const CatalogCache& catalogs_;
-  ThreadPool& decoder_pool_;
+  const std::function<uint64_t()> get_capacity_bytes_;
   LruCache<Key, DecodedBlockPtr> decoded_;
 
   Mutex mutex_;
@@ -64,6 +64,7 @@ class BlockCache {
   absl::flat_hash_set<Key> decoding_ ABSL_GUARDED_BY(mutex_);
   // Awaiting the pool. A reader that gets there first removes its key.
   absl::flat_hash_set<Key> queued_ ABSL_GUARDED_BY(mutex_);
+  ThreadPool decoder_pool_;
 };
 
 }  // namespace zenith

@@ -5,8 +5,7 @@
 namespace zenith {
 namespace {
 
-// It covers the backlog of the cache writer, so that a block is always in memory or on disk.
-constexpr uint64_t kWindowBytes = CacheWriter::kMaxQueuedBytes;
+constexpr uint64_t kMinWindowBytes = 24 * kMiB;
 // A reader waits for the whole response that holds its block.
 constexpr uint64_t kMaxRequestBytes = kMiB;
 // The failure of a transfer that began this long before a read may be out of date for that read.
@@ -53,7 +52,6 @@ BlockStore::BlockStore(Fetcher& fetcher, DiskCache& disk, CacheWriter& writer, E
       writer_(writer),
       errors_(errors),
       disk_timeout_(disk_timeout),
-      window_(kWindowBytes),
       demand_disk_pool_("disk-read", kDiskThreadsPerPool, kMaxQueuedDiskReads),
       prefetch_disk_pool_("disk-prefetch", kDiskThreadsPerPool, kMaxQueuedDiskReads) {}
 
@@ -236,12 +234,15 @@ void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<Shar
                                  : is_whole_pack ? ExtractBlock(block, *bytes)
                                                  : bytes->GetSlice(offset, block.stored_size));
   }
+  // The window covers the backlog of the writer, so that a block is always in memory or on disk.
+  const uint64_t window_bytes =
+      std::max(kMinWindowBytes, writer_.GetQueuedBytes() + kMinWindowBytes / 2);
   MutexLock lock(mutex_);
   if (std::exchange(transfer->is_finished, true)) return;
-  if (is_whole_pack) window_.Insert(first.pack.hash, *bytes);
+  if (is_whole_pack) window_.Insert(first.pack.hash, *bytes, window_bytes);
   for (const auto& [hash, outcome] : outcomes) {
     transfers_by_block_.erase(hash);
-    if (outcome.ok() && !is_whole_pack) window_.Insert(hash, *outcome);
+    if (outcome.ok() && !is_whole_pack) window_.Insert(hash, *outcome, window_bytes);
   }
   disk_reads_.erase(transfer);
   const std::shared_ptr<FetchCall> call = std::move(transfer->call);

@@ -30,6 +30,10 @@ class CacheWriter {
   // once and may exceed the backlog a little.
   void QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedBytes bytes);
   void QueueObject(const ObjectRef& object, SharedBytes bytes);
+  uint64_t GetQueuedBytes() {
+    const MutexLock lock(mutex_);
+    return queued_bytes_;
+  }
 
  private:
   struct Write {

@@ -14,19 +14,17 @@ namespace zenith {
 // thread-safe.
 class MemoryWindow {
  public:
-  explicit MemoryWindow(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
-
   // The result is valid until the next Insert.
   const SharedBytes* Find(const Hash& hash) const {
     const auto found = entries_.find(hash);
     return found == entries_.end() ? nullptr : &found->second;
   }
 
-  void Insert(const Hash& hash, const SharedBytes& bytes) {
+  void Insert(const Hash& hash, const SharedBytes& bytes, uint64_t capacity_bytes) {
     if (!entries_.try_emplace(hash, bytes).second) return;
     arrival_order_.push_back(hash);
     used_bytes_ += GetCost(bytes);
-    for (; used_bytes_ > capacity_bytes_; arrival_order_.pop_front()) {
+    for (; used_bytes_ > capacity_bytes; arrival_order_.pop_front()) {
       used_bytes_ -= GetCost(entries_.extract(arrival_order_.front()).mapped());
     }
   }
@@ -37,7 +35,6 @@ class MemoryWindow {
     return bytes.view.size() + kEntryOverheadBytes;
   }
 
-  const uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
   absl::flat_hash_map<Hash, SharedBytes> entries_;
   std::deque<Hash> arrival_order_;

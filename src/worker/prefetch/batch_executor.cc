@@ -155,6 +155,12 @@ void BatchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget*
       if (outcome.ok()) loaded_blocks.emplace(block.hash, *std::move(outcome));
     }
     if (loaded_blocks.size() < slice->blocks.size()) CancelBatches(batch->job);
+    std::vector<StoredBlock> checkpoint_blocks;
+    for (const BlockRef& block : slice->checkpoint_blocks) {
+      checkpoint_blocks.push_back(
+          {block, loads->FindOutcome(block).value_or(SharedBytes()).value_or(SharedBytes())});
+    }
+    prefetcher_.StartDecoding(checkpoint_blocks);
     if (slice->ranges.empty()) return end_slice();
     target->StorePages(batch->plan.tree, std::move(slice->ranges), std::move(loaded_blocks),
                        [this, end_slice] { PostEvent(end_slice); });

@@ -22,6 +22,7 @@ class Prefetcher {
 
   // Makes `loads` wait for `blocks`, at once, and counts the absent ones as prefetched.
   void StartLoads(const std::vector<BlockRef>& blocks, LoadContext& loads);
+  void StartDecoding(std::span<const StoredBlock> blocks) { cache_.StartDecoding(blocks); }
 
   // Brings `blocks` into the disk cache, and with `should_decode` also into memory.
   void PrefetchBlocks(std::vector<BlockRef> blocks, bool should_decode);

@@ -45,7 +45,10 @@ class SliceBuilder {
         if (item.file_offset >= range.end_offset) break;
         if (item.file_offset + item.extent.length <= range.begin_offset) continue;
         if (should_store) range.extents.push_back(item);
-        if (item.extent.block) AddBlock(*item.extent.block);
+        if (!item.extent.block) continue;
+        AddBlock(*item.extent.block);
+        if (target_ != nullptr && step.is_checkpoint)
+          slice.checkpoint_blocks.push_back(*item.extent.block);
       }
       if (should_store) slice.ranges.push_back(std::move(range));
     }

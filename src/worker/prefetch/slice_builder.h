@@ -24,6 +24,7 @@ struct Slice {
   std::span<const PrefetchStep> steps;  // Those that it covers wholly or in part.
   std::vector<PageRange> ranges;        // Claimed.
   std::vector<BlockRef> blocks;         // In order of first use.
+  std::vector<BlockRef> checkpoint_blocks;
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
 };

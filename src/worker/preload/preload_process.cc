@@ -19,6 +19,7 @@
 namespace zenith {
 namespace {
 
+constexpr uint64_t kBlockCacheBytes = 24 * kMiB;
 constexpr int kMaxStoreThreads = 8;
 constexpr int kMaxLookupThreads = 4;
 // So many tasks wait in a socket, so that a thread need not wait for the daemon between two.
@@ -105,7 +106,7 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
   if (kind == PreloadTaskKind::kLookup) {
     memory_->lookup_thread_ids.at(memory_->lookup_thread_count++) = gettid();
   }
-  StoreTaskRunner store_runner(device_descriptor);
+  static BlockCache cache([] { return kBlockCacheBytes; });
   while (true) {
     size_t slot_index = 0;
     if (TEMP_FAILURE_RETRY(recv(socket, &slot_index, sizeof(slot_index), MSG_PEEK)) <= 0) _exit(0);
@@ -114,7 +115,7 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
     if (ReceiveWithDescriptor(socket, {&part, 1}, mount) <= 0) continue;  // Another thread has it.
     PreloadSlot& slot = GetSlot(kind, slot_index);
     ++slot.handover_count;
-    kind == PreloadTaskKind::kStore ? store_runner.RunTask(slot)
+    kind == PreloadTaskKind::kStore ? RunStoreTask(slot, device_descriptor, cache)
                                     : RunLookupTask(slot.GetBytes(), mount);
     ++slot.handover_count;
     SendWithDescriptor(socket, {&part, 1}, -1);

@@ -156,7 +156,7 @@ class PreloaderTest : public testing::Test {
   const std::shared_ptr<CatalogCache> catalog_cache_ = std::make_shared<CatalogCache>(kMiB);
   const std::unique_ptr<DiskCache> disk_ =
       DiskCache::Open({.directory = cache_directory_.path()}).value();
-  BlockCache block_cache_{*catalog_cache_, pool_};
+  BlockCache block_cache_{[] { return kMiB; }};
   std::unique_ptr<Fetcher> fetcher_;
   std::optional<CacheWriter> writer_;
   std::optional<BlockStore> blocks_;

@@ -5,16 +5,64 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/byte_stream.h"
-#include "base/compression.h"
 
 namespace zenith {
+namespace {
+
+using PieceState = PreloadSlot::PieceState;
+
+std::vector<StoredBlock> ReadBlocks(ByteReader& reader) {
+  std::vector<StoredBlock> blocks;
+  while (reader.remaining_size() > 0) {
+    StoredBlock& stored = blocks.emplace_back();
+    stored.block.hash = reader.ReadHash();
+    stored.block.content_size = reader.ReadVarint();
+    stored.bytes.view = reader.ReadString();
+    stored.block.stored_size = stored.bytes.view.size();
+  }
+  return blocks;
+}
+
+// Returns the bytes of the next extent in `record`.
+StatusOr<SharedBytes> DecodeExtent(ByteReader& record, const std::vector<StoredBlock>& blocks,
+                                   BlockCache& cache, uint64_t& decoded_bytes) {
+  const uint64_t block_number = record.ReadVarint();
+  const uint64_t offset = record.ReadVarint();
+  const uint64_t length = record.ReadVarint();
+  if (block_number == 0) return SharedBytes::FromString(std::string(length, '\0'));
+  const StoredBlock& stored = blocks.at(block_number - 1);
+  if (!stored.block.IsCompressed()) return stored.bytes.GetSlice(offset, length);
+  DecodedBlockPtr decoded = cache.Find(stored.block);
+  if (decoded == nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(decoded, cache.Decode(stored));
+    decoded_bytes += stored.block.content_size;
+  }
+  cache.Consume(stored.block, *decoded, length);
+  return SharedBytes{decoded, {decoded->content.get() + offset, length}};
+}
+
+bool WriteStoreMessage(int device_descriptor, fuse_notify_store_out store,
+                       std::span<const SharedBytes> parts) {
+  fuse_out_header header = {.error = FUSE_NOTIFY_STORE};
+  std::vector<iovec> vectors = {{&header, sizeof(header)}, {&store, sizeof(store)}};
+  for (const SharedBytes& part : parts) {
+    vectors.push_back({const_cast<char*>(part.view.data()), part.view.size()});
+    store.size += part.view.size();
+  }
+  header.len = sizeof(header) + sizeof(store) + store.size;
+  return store.size > 0 &&
+         writev(device_descriptor, vectors.data(), static_cast<int>(vectors.size())) > 0;
+}
+
+}  // namespace
 
 std::vector<PageRange> CutIntoPieces(std::span<const PageRange> ranges) {
   static const uint64_t kPageBytes = getpagesize();
-  absl::flat_hash_map<Hash, size_t> ranks_by_block;
-  std::vector<std::vector<PageRange>> pieces_by_rank;
+  absl::flat_hash_map<Hash, size_t> ranks_by_pack;
+  std::map<std::pair<size_t, uint32_t>, std::vector<PageRange>> pieces_by_position;
   for (const PageRange& range : ranges) {
     PageRange piece{range.file, range.begin_offset};
     for (const FileExtent& item : range.extents) {
@@ -24,15 +72,17 @@ std::vector<PageRange> CutIntoPieces(std::span<const PageRange> ranges) {
           extent_end >= range.end_offset ? range.end_offset : extent_end - extent_end % kPageBytes;
       if (end_offset <= piece.begin_offset) continue;
       piece.end_offset = end_offset;
-      const Hash hash = item.extent.block.value_or(BlockRef()).hash;
-      const size_t rank = ranks_by_block.try_emplace(hash, ranks_by_block.size()).first->second;
-      pieces_by_rank.resize(ranks_by_block.size());
-      pieces_by_rank[rank].push_back(std::exchange(piece, {range.file, end_offset}));
+      const BlockRef block = item.extent.block.value_or(BlockRef());
+      const size_t rank =
+          ranks_by_pack.try_emplace(block.pack.hash, ranks_by_pack.size()).first->second;
+      pieces_by_position[{rank, block.pack_offset}].push_back(
+          std::exchange(piece, {range.file, end_offset}));
       if (extent_end > end_offset) piece.extents.push_back(item);
     }
   }
   std::vector<PageRange> pieces;
-  for (auto& group : pieces_by_rank) std::ranges::move(group, std::back_inserter(pieces));
+  for (auto& [position, group] : pieces_by_position)
+    std::ranges::move(group, std::back_inserter(pieces));
   return pieces;
 }
 
@@ -72,75 +122,35 @@ bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t
   return slot.AppendBytes(header.bytes()) &&
          std::ranges::all_of(used_blocks, [&](const BlockRef* block) {
            const auto found = blocks.find(block->hash);
-           ByteWriter sizes;
-           sizes.WriteVarint(block->content_size);
-           sizes.WriteVarint(block->stored_size);
+           ByteWriter fields;
+           fields.WriteHash(block->hash);
+           fields.WriteVarint(block->content_size);
+           fields.WriteVarint(block->stored_size);
            return found != blocks.end() && found->second.view.size() == block->stored_size &&
-                  slot.AppendBytes(sizes.bytes()) && slot.AppendBytes(found->second.view);
+                  slot.AppendBytes(fields.bytes()) && slot.AppendBytes(found->second.view);
          });
 }
 
-void StoreTaskRunner::RunTask(PreloadSlot& slot) {
+void RunStoreTask(PreloadSlot& slot, int device_descriptor, BlockCache& cache) {
   ByteReader task(slot.GetBytes());
   ByteReader records(task.ReadString());
-  blocks_.clear();
-  while (task.remaining_size() > 0) {
-    const uint64_t content_size = task.ReadVarint();
-    blocks_.push_back({task.ReadString(), content_size});
-  }
-  for (Buffer& buffer : buffers_) buffer.block_index = SIZE_MAX;
+  const std::vector<StoredBlock> blocks = ReadBlocks(task);
   for (size_t index = 0; records.remaining_size() > 0; ++index) {
-    auto& state = slot.piece_states.at(index);
-    if (StorePiece(records.ReadString(), state, slot)) state = PreloadSlot::PieceState::kStored;
-  }
-}
-
-const char* StoreTaskRunner::DecodeBlock(size_t block_index, PreloadSlot& slot) {
-  const Block& block = blocks_.at(block_index);
-  if (block.stored_bytes.size() == block.content_size) return block.stored_bytes.data();
-  Buffer& buffer = buffers_.front();
-  if (buffer.block_index != block_index) std::swap(buffer, buffers_.back());
-  if (buffer.block_index == block_index) return buffer.content.data();
-  buffer.content.resize(std::max(buffer.content.size(), block.content_size));
-  const bool is_valid =
-      DecompressInto(block.stored_bytes, {buffer.content.data(), block.content_size}).ok();
-  slot.decoded_bytes += block.content_size;
-  buffer.block_index = is_valid ? block_index : SIZE_MAX;
-  return is_valid ? buffer.content.data() : nullptr;
-}
-
-bool StoreTaskRunner::StorePiece(std::string_view record,
-                                 std::atomic<PreloadSlot::PieceState>& state, PreloadSlot& slot) {
-  if (state != PreloadSlot::PieceState::kQueued) return false;
-  ByteReader reader(record);
-  fuse_notify_store_out store = {};
-  store.nodeid = reader.ReadVarint();
-  store.offset = reader.ReadVarint();
-  head_.clear();
-  std::string_view tail;
-  while (reader.remaining_size() > 0) {
-    const uint64_t block_number = reader.ReadVarint();
-    const uint64_t offset = reader.ReadVarint();
-    const uint64_t length = reader.ReadVarint();
-    head_.append(std::exchange(tail, {}));
-    if (block_number == 0) {
-      head_.append(length, '\0');
-    } else if (const char* content = DecodeBlock(block_number - 1, slot)) {
-      tail = {content + offset, length};
-    } else {
-      return false;
+    std::atomic<PieceState>& state = slot.piece_states.at(index);
+    ByteReader record(records.ReadString());
+    fuse_notify_store_out store = {};
+    store.nodeid = record.ReadVarint();
+    store.offset = record.ReadVarint();
+    std::vector<SharedBytes> parts;
+    while (state == PieceState::kQueued && record.remaining_size() > 0) {
+      const StatusOr<SharedBytes> part = DecodeExtent(record, blocks, cache, slot.decoded_bytes);
+      if (!part.ok()) state = PieceState::kCancelled;
+      parts.push_back(part.value_or(SharedBytes()));
+    }
+    if (state == PieceState::kQueued && WriteStoreMessage(device_descriptor, store, parts)) {
+      state = PieceState::kStored;
     }
   }
-  store.size = head_.size() + tail.size();
-  fuse_out_header header = {
-      .len = static_cast<uint32_t>(sizeof(header) + sizeof(store) + store.size),
-      .error = FUSE_NOTIFY_STORE};
-  const std::array<iovec, 4> vectors = {{{&header, sizeof(header)},
-                                         {&store, sizeof(store)},
-                                         {head_.data(), head_.size()},
-                                         {const_cast<char*>(tail.data()), tail.size()}}};
-  return store.size > 0 && state == PreloadSlot::PieceState::kQueued &&
-         writev(device_descriptor_, vectors.data(), vectors.size()) > 0;
 }
 
 }  // namespace zenith
