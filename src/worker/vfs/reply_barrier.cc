@@ -31,7 +31,7 @@ void ReplyBarrier::ObserveRequest(const Request& request) {
   const fuse_in_header& header = request.header();
   if (!is_enabled_) return;
   const ThreadId thread_id = GetSenderId(header);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!LocksDirectory(header)) {
     const auto found = last_requests_.find(thread_id);
     if (thread_id != 0 && found != last_requests_.end() && found->second.unique < header.unique)
@@ -51,7 +51,7 @@ void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
   std::vector<fuse_in_header> headers;
   uint64_t max_unique = 0;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [thread_id, header] : last_requests_) {
       max_unique = std::max<uint64_t>(max_unique, header.unique);
       if (thread_id == 0 || ids.contains(header.nodeid)) headers.push_back(header);
@@ -74,7 +74,8 @@ void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
 void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime deadline) {
   using enum SchedulerState::Activity;
   const ThreadId thread_id = GetSenderId(header);
-  const auto find_request = [&] {  // Requires mutex_.
+  const auto find_request = [&] {
+    mutex_.AssumeHeld();
     const auto found = last_requests_.find(thread_id);
     const bool is_last = found != last_requests_.end() && found->second.unique == header.unique;
     return is_last ? found : last_requests_.end();
@@ -87,12 +88,12 @@ void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime d
       const SchedulerState::Activity activity = ReadSchedulerState(thread_id).activity;
       if (activity == kSleeping || activity == kExited || ReadCpuTime(thread_id) > cpu_deadline)
         return true;
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       return find_request() == last_requests_.end();
     };
     PollUntil(is_stored, deadline - GetMonotonicTime(), kPollInterval);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto found = find_request(); found != last_requests_.end()) last_requests_.erase(found);
 }
 

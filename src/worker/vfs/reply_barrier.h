@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <span>
 
+#include "base/mutex.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/vfs/node_storage.h"
 #include "worker/vfs/thread_inspection.h"
@@ -30,8 +30,8 @@ class ReplyBarrier {
 
   const bool is_enabled_;
   const PendingRequestLister list_pending_requests_;
-  std::mutex mutex_;
-  absl::flat_hash_map<ThreadId, fuse_in_header> last_requests_;  // Guarded by mutex_.
+  Mutex mutex_;
+  absl::flat_hash_map<ThreadId, fuse_in_header> last_requests_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith
