@@ -115,3 +115,18 @@ def test_ordinary_user_changes_a_release_of_root_in_a_transaction(run_script, cl
     """)
     assert output[:2] == ["65534", "cat: mount/tree/private: Permission denied"]
     assert output[-5:] == ["1", "2", "bin/tool 0", "lib64/library 0", "share/new 65534"]
+
+
+def test_ordinary_user_mount_preloads_files_that_no_job_has_opened(cluster, run_script):
+    files = {f"lib/{index}": f"{index:200000}" for index in range(20)}
+    profile = "zenith-profile 1\n" + "".join(f"0 200000 200000 {name}\n" for name in files)
+    cluster.publish({**files, ".zenith-profiles/job": profile}, "/app")
+    output = run_script("""
+        $AS_USER $MOUNT
+        $AS_USER cat mount/app/lib/0 mount/app/lib/1 >/dev/null
+        timeout 60 $AS_USER sh -c 'until ./zenith status mount --metrics |
+            grep -qE "preloaded_bytes_total ([5-9][0-9]{5}|[0-9]{7})"; do sleep 0.05; done'
+        $AS_USER cat mount/app/lib/5
+        $AS_USER fusermount3 -u mount
+    """)
+    assert output == [files["lib/5"]]
