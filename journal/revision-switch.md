@@ -90,7 +90,7 @@ instead ordered by whose target leads to whom, and held in up to four stages.
 
 The drain is time-based. The kernel does not tell a file system where a walk begins or ends, so a
 walk that stalls for longer than the drain, on a fetch or for a core, can still straddle a switch.
-Pinned mounts have no such limit.
+Pinned mounts have no such limit. [walk-restart.md](walk-restart.md) describes what replaced the drain.
 
 A directory that a switch has replaced with a link needs no drain. Operations inside it answer
 `ESTALE`, and the kernel repeats the walk.
