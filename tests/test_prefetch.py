@@ -44,8 +44,9 @@ def start_cold_site(cluster, *options):
 @pytest.mark.sanitizers
 def test_recorded_profile_is_replayed_when_its_program_is_read(running_cluster, release, tmp_path):
     profile = record_and_publish_profile(running_cluster, tmp_path)
-    assert list(dict.fromkeys(line.split()[3] for line in profile.splitlines()[1:])) == [
-        "bin/job", *USED_NAMES]
+    reads = [line for line in profile.splitlines()[1:] if not line.startswith("#")]
+    assert list(dict.fromkeys(line.split()[3] for line in reads)) == ["bin/job", *USED_NAMES]
+    assert "#lookup data\n" in profile
 
     proxy, mount = start_cold_site(running_cluster)
     (mount.path / "app/1/bin/job").read_bytes()

@@ -47,7 +47,9 @@ void AddClientOptions(Command& command, ClientOptions& options) {
   command.AddByteSizeOption("--peer-upload-rate", options.peers.upload_bytes_per_second,
                             "Limit of the bytes per second sent to other workers");
   command.AddNegatedFlag("--no-prefetch", options.enable_speculation,
-                         "Fetch only what is read: no read-ahead, hints or access profiles");
+                         "Fetch only what is read: no read-ahead, hints or access traces");
+  command.AddNegatedFlag("--no-trace-reports", options.report_traces,
+                         "Do not report which published files jobs read");
 }
 
 }  // namespace zenith

@@ -19,9 +19,9 @@ struct RecordOptions {
 void PrintSummary(const Profile& profile, const std::string& output, const TreePath& release) {
   std::set<std::string_view> paths;
   uint64_t byte_count = 0;
-  for (const ProfileRange& range : profile) {
-    paths.insert(range.path);
-    byte_count += range.length;
+  for (const ProfileStep& step : profile) {
+    if (step.kind == StepKind::kRead) paths.insert(step.path);
+    byte_count += step.length;
   }
   TreePath destination = release;
   destination.emplace_back(kProfileDirectoryName);
@@ -55,7 +55,7 @@ StatusOr<int> RecordProfile(const RecordOptions& options) {
   }
   const TreePath release = options.release.empty() ? recorder.GetCommonDirectory() : mount.path;
   const Profile profile = recorder.BuildProfile(release);
-  if (profile.empty()) {
+  if (std::ranges::count(profile, StepKind::kRead, &ProfileStep::kind) == 0) {
     return FailedPreconditionError("the job read no file in {}", Quote(mount.mount_point));
   }
   ZENITH_RETURN_IF_ERROR(WriteFileDurably(GetRealFileSystem(), output, EncodeProfile(profile)));

@@ -37,8 +37,6 @@ struct ProfileStep {
   friend bool operator==(const ProfileStep&, const ProfileStep&) = default;
 };
 
-using ProfileRange = ProfileStep;
-inline constexpr size_t kMaxProfileRanges = kMaxProfileSteps;
 using Profile = std::vector<ProfileStep>;
 
 // True if `path` is a non-empty value of ProfileStep::path.

@@ -23,6 +23,9 @@ inline constexpr std::string_view kHealthUrlPath = "/health";
 // kPaddingBytes of zeros, with which a proxy takes a new connection through TCP slow start.
 inline constexpr std::string_view kPaddingUrlPath = "/padding";
 inline constexpr uint64_t kPaddingBytes = kMiB;
+
+// GET returns a TraceIndex, and POST takes a TraceReport.
+inline constexpr std::string_view kTracesUrlPath = "/traces";
 // POST, through a Zenith proxy only, with a body from EncodePrefetchHints. The proxy answers 202 at
 // once and fetches the objects from that base URL, in order, after all demand.
 inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";

@@ -8,8 +8,7 @@
 #include "worker/content/file_reader.h"
 #include "worker/content/worker_cache.h"
 #include "worker/prefetch/batch_executor.h"
-#include "worker/prefetch/speculator.h"
-#include "worker/prefetch/trace/profile_recorder.h"
+#include "worker/prefetch/prefetch_planner.h"
 #include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
 #include "worker/revision/revision_finder.h"
@@ -41,6 +40,7 @@ class ClientImpl final : public Client {
   }
 
   Status Start() {
+    if (options_.enable_speculation) planner_.LoadIndex();
     ZENITH_RETURN_IF_ERROR(tracker_.Start());
     poller_.Start();
     return OkStatus();
@@ -63,13 +63,15 @@ class ClientImpl final : public Client {
   const TreeReader& GetBlockingReader() const override { return catalogs_.blocking_reader(); }
   const TreeReader& GetLocalReader() const override { return catalogs_.local_reader(); }
   const TreeReader& GetMemoryReader() const override { return catalogs_.memory_reader(); }
-  Status Read(const Access& read, std::span<char> output, LoadContext& loads) override;
+  Status Read(const Access& read, std::span<char> output, LoadContext& loads) override {
+    return files_.Read(*read.entry, read.offset, output, loads);
+  }
   Duration GetPinnedRetryTime() const override {
     const FetcherOptions& fetch = options_.fetch;
     return fetch.pinned_timeout > fetch.timeout ? fetch.pinned_timeout : Duration::zero();
   }
   AccessObserver* GetAccessObserver() override {
-    return options_.enable_speculation ? &speculator_ : nullptr;
+    return options_.enable_speculation ? &planner_ : options_.recorder;
   }
   void SetPreloadTarget(PreloadTarget* target) override { executor_.SetPreloadTarget(target); }
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override {
@@ -87,6 +89,7 @@ class ClientImpl final : public Client {
   }
   void Stop() override {
     executor_.Stop();
+    planner_.FlushReports();
     fetcher_->Stop();
   }
 
@@ -109,31 +112,14 @@ class ClientImpl final : public Client {
   FileReader files_{blocks_, catalogs_, block_cache_};
   Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_};
   BatchExecutor executor_{blocks_, catalogs_, prefetcher_};
-  PreloadQueue preloads_{executor_, catalogs_.memory_reader()};
-  Speculator speculator_{{.blocking_reader = catalogs_.blocking_reader(),
-                          .non_blocking_reader = catalogs_.prefetching_reader(),
-                          .catalogs = catalogs_,
-                          .files = files_,
-                          .blocks = blocks_,
-                          .block_cache = block_cache_,
-                          .prefetcher = prefetcher_,
-                          .executor = executor_,
-                          .preloads = preloads_,
-                          .errors = *errors_,
-                          .pool = prefetch_pool_,
-                          .max_lookahead_bytes = options_.cache_bytes / 4}};
+  PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, blocks_, prefetcher_, executor_, *errors_,
+                            prefetch_pool_, /*max_lookahead_bytes=*/options_.cache_bytes / 4},
+                           options_.report_traces,
+                           options_.recorder};
   RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};
   RevisionFinder finder_{options_, fetcher_->sources(), tracker_, catalogs_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };
-
-Status ClientImpl::Read(const Access& read, std::span<char> output, LoadContext& loads) {
-  ZENITH_RETURN_IF_ERROR(files_.Read(*read.entry, read.offset, output, loads));
-  if (options_.recorder != nullptr && !output.empty()) {
-    options_.recorder->RecordRead(read.path, read.entry->size, read.offset, output.size());
-  }
-  return OkStatus();
-}
 
 }  // namespace
 

@@ -10,7 +10,7 @@
 
 namespace zenith {
 
-class ProfileRecorder;
+class AccessObserver;
 
 struct ClientOptions {
   FetcherOptions fetch;
@@ -20,11 +20,12 @@ struct ClientOptions {
   uint64_t cache_bytes = 20 * kGiB;
   // Read-ahead, catalog prefetch, hints and access profiles. See docs/prefetch.md.
   bool enable_speculation = true;
+  bool report_traces = true;
   // If the cache directory records a revision, start from it without asking any replica first. For
   // the restart of a daemon whose readers are waiting.
   bool start_from_record = false;
-  // If set, it is told of every successful read. It must outlive the client.
-  ProfileRecorder* recorder = nullptr;
+  // If set, it is told of every access. It must outlive the client.
+  AccessObserver* recorder = nullptr;
 };
 
 }  // namespace zenith

@@ -58,6 +58,7 @@ StatusOr<int> RunRecordedJob(const MountedPath& mount, const std::vector<std::st
   ZENITH_RETURN_IF_ERROR(EnterMountNamespace(mount.mount_point));
   ClientOptions options = mount.options;
   options.recorder = &recorder;
+  options.report_traces = false;
   options.cache_directory = std::filesystem::temp_directory_path(error) / "zenith-record-XXXXXX";
   if (mkdtemp(options.cache_directory.data()) == nullptr) {
     return ErrnoError(errno, Quote(options.cache_directory));

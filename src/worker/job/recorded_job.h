@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "worker/job/mounted_path.h"
-#include "worker/prefetch/trace/profile_recorder.h"
+#include "worker/job/profile_recorder.h"
 
 namespace zenith {
 

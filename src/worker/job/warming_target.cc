@@ -2,7 +2,7 @@
 
 #include "base/first_error.h"
 #include "base/thread_pool.h"
-#include "worker/prefetch/trace/profile_resolver.h"
+#include "trace/step_resolver.h"
 
 namespace zenith {
 namespace {
@@ -76,12 +76,13 @@ Status VisitProfile(const TreeReader& reader, const WarmingTarget& target, const
                     const RangeVisitor& visit) {
   const size_t task_count = (profile.size() + kRangesPerTask - 1) / kRangesPerTask;
   return RunInParallel(task_count, kThreadCount, [&](size_t task) -> Status {
-    ProfileResolver resolver(target.root, target.path);
+    StepResolver resolver(target.root, FormatTreePath(target.path).substr(1));
     const auto rest = std::span(profile).subspan(task * kRangesPerTask);
-    for (const ProfileRange& range : rest.first(std::min(rest.size(), kRangesPerTask))) {
-      ZENITH_ASSIGN_OR_RETURN(const auto found, resolver.Resolve(reader, range));
-      if (!found) continue;
-      ZENITH_RETURN_IF_ERROR(visit(found->path, *found->file, found->offset, found->length));
+    for (const ProfileStep& step : rest.first(std::min(rest.size(), kRangesPerTask))) {
+      ZENITH_ASSIGN_OR_RETURN(const auto found, resolver.Resolve(reader, step));
+      if (!found || step.kind != StepKind::kRead) continue;
+      ZENITH_RETURN_IF_ERROR(
+          visit(found->step.path, *found->entry, found->step.offset, found->step.length));
     }
     return OkStatus();
   });

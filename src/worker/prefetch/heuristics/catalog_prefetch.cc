@@ -1,6 +1,6 @@
 #include "worker/prefetch/heuristics/catalog_prefetch.h"
 
-#include "worker/prefetch/tree_walk.h"
+#include "worker/prefetch/heuristics/tree_walk.h"
 
 namespace zenith {
 namespace {
@@ -10,20 +10,12 @@ constexpr uint64_t kMaxSubtreeEntries = 100'000;
 constexpr uint64_t kMaxHintedSubtreeEntries = 1'000'000;
 constexpr uint64_t kEntryBytes = 80;  // Stored; a high estimate.
 constexpr SpeculationBudget::Limits kBudget{
-    .initial_bytes = 6 * kMiB, .waste_ratio = 0.1, .max_credit_bytes = 16 * kMiB};
+    .initial_bytes = 6 * kMiB, .waste_ratio = 0.1, .max_bytes = 16 * kMiB};
 
 }  // namespace
 
-CatalogPrefetch::CatalogPrefetch(const SpeculationContext& context, SmallFilePrefetch& small_files)
+CatalogPrefetch::CatalogPrefetch(const HeuristicContext& context, SmallFilePrefetch& small_files)
     : context_(context), small_files_(small_files), budget_(kBudget), hint_budget_(kBudget) {}
-
-void CatalogPrefetch::Reset() {
-  const std::lock_guard lock(mutex_);
-  budget_.Reset();
-  hint_budget_.Reset();
-  requested_.Clear();
-  directories_.Clear();
-}
 
 void CatalogPrefetch::HandleRead(const ReadEvent& event) {
   {
@@ -73,13 +65,14 @@ void CatalogPrefetch::PrefetchOwnShards(const Listing& listing) {
   if (should_hint && listing.shards().empty()) HintNestedCatalogs(listing);
   for (const Shard& shard : listing.shards()) {
     if (const std::lock_guard lock(mutex_); !budget_.TrySpend(shard.catalog.size)) return;
-    context_.prefetcher.PrefetchMetadata(shard.catalog, [this, shard, should_hint] {
-      if (!should_hint) return;
-      context_.pool.TrySubmit([this, shard] {
-        const StatusOr<ListingPtr> child = context_.non_blocking_reader.LoadShard(shard);
-        if (child.ok()) HintNestedCatalogs(**child);
-      });
-    });
+    context_.prefetcher.PrefetchMetadata(
+        shard.catalog, context_.BindToJob([this, shard, should_hint] {
+          if (!should_hint) return;
+          context_.Submit([this, shard] {
+            const StatusOr<ListingPtr> child = context_.non_blocking_reader.LoadShard(shard);
+            if (child.ok()) HintNestedCatalogs(**child);
+          });
+        }));
   }
 }
 
@@ -106,7 +99,7 @@ void CatalogPrefetch::CollectHints(const Listing& listing, std::vector<ObjectRef
 void CatalogPrefetch::PrefetchListing(const Listing& listing) {
   for (const Shard& shard : listing.shards()) {
     PrefetchObject(shard.catalog, [this, shard] {
-      context_.pool.TrySubmit([this, shard] {
+      context_.Submit([this, shard] {
         const StatusOr<ListingPtr> child = context_.non_blocking_reader.LoadShard(shard);
         if (child.ok()) PrefetchListing(**child);
       });
@@ -131,7 +124,7 @@ void CatalogPrefetch::PrefetchObject(const ObjectRef& object, std::function<void
     }
     requested_.Insert(object.hash);
   }
-  context_.prefetcher.PrefetchMetadata(object, std::move(on_cached));
+  context_.prefetcher.PrefetchMetadata(object, context_.BindToJob(std::move(on_cached)));
 }
 
 }  // namespace zenith

@@ -3,9 +3,9 @@
 
 #include <mutex>
 
+#include "worker/prefetch/heuristics/heuristic_context.h"
 #include "worker/prefetch/heuristics/small_file_prefetch.h"
-#include "worker/prefetch/speculation_budget.h"
-#include "worker/prefetch/speculation_context.h"
+#include "worker/prefetch/heuristics/speculation_budget.h"
 
 namespace zenith {
 
@@ -14,13 +14,12 @@ namespace zenith {
 class CatalogPrefetch {
  public:
   // `small_files` is shown every listing of a prefetched subtree.
-  CatalogPrefetch(const SpeculationContext& context, SmallFilePrefetch& small_files);
+  CatalogPrefetch(const HeuristicContext& context, SmallFilePrefetch& small_files);
 
   void HandleRead(const ReadEvent& event);
   // A program such as `find` lists `path`, and has listed other directories that share its first
   // `common_depth` names.
   void HandleTreeWalk(const ObjectRef& root, const TreePath& path, size_t common_depth);
-  void Reset();
 
  private:
   void PrefetchSubtree(const ObjectRef& root, const TreePath& path, size_t min_depth);
@@ -31,7 +30,7 @@ class CatalogPrefetch {
   void PrefetchListing(const Listing& listing);
   void PrefetchObject(const ObjectRef& object, std::function<void()> on_cached);
 
-  const SpeculationContext& context_;
+  const HeuristicContext& context_;
   SmallFilePrefetch& small_files_;
   std::mutex mutex_;  // Guards every member below.
   SpeculationBudget budget_;

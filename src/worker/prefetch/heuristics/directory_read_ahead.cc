@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "worker/prefetch/tree_walk.h"
+#include "worker/prefetch/heuristics/tree_walk.h"
 
 namespace zenith {
 namespace {
@@ -13,33 +13,29 @@ namespace {
 constexpr SpeculationBudget::Limits kBudget{.initial_bytes = 3 * kMiB / 2,
                                             .waste_ratio = 0.02,
                                             .trusted_hit_rate = 0.72,
-                                            .max_credit_bytes = 64 * kMiB};
-// Preloading turns the hit rate into an estimate, so that is first measured on this many bytes.
-constexpr uint64_t kMinHitBytesForPreloading = 4 * kMiB;
+                                            .max_bytes = 64 * kMiB};
 constexpr uint64_t kMaxEntryCount = 4096;
 // In bytes of content. ReadAhead takes over inside a larger file.
 constexpr uint64_t kMaxBytesPerFile = kMiB;
 constexpr uint64_t kMaxDecodedBytes = 32 * kMiB;
 
-// Calls `visit` for the leading extents, except runs of zeros, of the files in `listing`. It also
-// gets the path of their directory, which starts with `prefix` and ends with a slash. Returns false
-// if a catalog is not cached.
-bool VisitExtents(
-    const TreeReader& reader, const Listing& listing, const std::string& prefix, bool is_recursive,
-    absl::FunctionRef<void(const std::string&, const Entry&, const FileExtent&)> visit) {
+// Calls `visit` for the leading blocks of the files in `listing`. Returns false if a catalog is not
+// cached.
+bool VisitBlocks(const TreeReader& reader, const Listing& listing, bool is_recursive,
+                 absl::FunctionRef<void(const BlockRef&)> visit) {
   bool is_complete = true;
   for (const Shard& shard : listing.shards()) {
     const StatusOr<ListingPtr> child = reader.LoadShard(shard);
-    is_complete &= child.ok() && VisitExtents(reader, **child, prefix, is_recursive, visit);
+    is_complete &= child.ok() && VisitBlocks(reader, **child, is_recursive, visit);
   }
   for (const Entry& entry : listing.entries()) {
     if (entry.is_directory() && is_recursive) {
-      is_complete &= VisitExtents(reader, *entry.listing, prefix + entry.name + "/", true, visit);
+      is_complete &= VisitBlocks(reader, *entry.listing, true, visit);
     }
     uint64_t offset = 0;
     for (auto extent = entry.extents.begin();
          extent != entry.extents.end() && offset < kMaxBytesPerFile; offset += extent++->length) {
-      if (extent->block) visit(prefix, entry, {offset, *extent});
+      if (extent->block) visit(*extent->block);
     }
   }
   return is_complete;
@@ -47,19 +43,11 @@ bool VisitExtents(
 
 }  // namespace
 
-DirectoryReadAhead::DirectoryReadAhead(const SpeculationContext& context, PreloadSampler& sampler)
-    : context_(context),
-      sampler_(sampler),
-      budget_(kBudget.CapCredit(context.max_lookahead_bytes)) {}
-
-void DirectoryReadAhead::Reset() {
-  budget_.Reset();
-  directories_.Clear();
-  blocks_.Clear();
-}
+DirectoryReadAhead::DirectoryReadAhead(const HeuristicContext& context)
+    : context_(context), budget_(kBudget.CapAt(context.max_lookahead_bytes)) {}
 
 void DirectoryReadAhead::HandleRead(const ReadEvent& event) {
-  for (const BlockRef& block : event.ListUsedBlocks()) {
+  for (const BlockRef& block : event.new_blocks) {
     budget_.RecordUse(block.stored_size, !blocks_.Insert(block.hash));
   }
   if (!event.is_first_read) return;
@@ -92,16 +80,14 @@ bool DirectoryReadAhead::TryPrefetch(const ReadEvent& event, size_t depth, bool 
   const Listing& listing = *directory->listing;
   const uint64_t entry_count = is_recursive ? listing.counts().entry_count : listing.name_count();
   // Walking, and fetching catalogs, is pointless if even the smallest files would exceed the
-  // credit.
-  if (entry_count > std::min(kMaxEntryCount, budget_.credit_bytes() / kKiB)) return false;
+  // budget.
+  if (entry_count > std::min(kMaxEntryCount, budget_.available_bytes() / kKiB)) return false;
   std::vector<BlockRef> blocks;
   absl::flat_hash_set<Hash> hashes;
-  const auto add_block = [&](const std::string&, const Entry&, const FileExtent& item) {
-    const BlockRef& block = *item.extent.block;
+  const auto add_block = [&](const BlockRef& block) {
     if (!blocks_.Contains(block.hash) && hashes.insert(block.hash).second) blocks.push_back(block);
   };
-  if (!VisitExtents(context_.non_blocking_reader, listing, "", is_recursive, add_block))
-    return false;
+  if (!VisitBlocks(context_.non_blocking_reader, listing, is_recursive, add_block)) return false;
   uint64_t stored_bytes = 0;
   uint64_t content_bytes = 0;
   for (const BlockRef& block : blocks) {
@@ -111,16 +97,6 @@ bool DirectoryReadAhead::TryPrefetch(const ReadEvent& event, size_t depth, bool 
   if (!budget_.TrySpend(stored_bytes)) return false;
   for (const BlockRef& block : blocks) blocks_.Insert(block.hash);
   context_.prefetcher.PrefetchBlocks(std::move(blocks), content_bytes <= kMaxDecodedBytes);
-  if (!context_.preloads.IsEnabled() || !budget_.IsTrusted(kMinHitBytesForPreloading)) return true;
-  const auto add_extent = [&](const std::string& prefix, const Entry& file,
-                              const FileExtent& item) {
-    if (hashes.contains(item.extent.block->hash))
-      sampler_.AddExtent(prefix + file.name, file, item);
-  };
-  std::string prefix;
-  for (const std::string& name : std::span(event.path).first(depth)) prefix += name + "/";
-  VisitExtents(context_.non_blocking_reader, listing, prefix, is_recursive, add_extent);
-  sampler_.Submit(event.root);
   return true;
 }
 

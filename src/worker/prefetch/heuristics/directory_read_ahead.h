@@ -1,9 +1,8 @@
 // Fetches and decompresses the other files of the directories that a job reads.
 #pragma once
 
-#include "worker/prefetch/preload_sampler.h"
-#include "worker/prefetch/speculation_budget.h"
-#include "worker/prefetch/speculation_context.h"
+#include "worker/prefetch/heuristics/heuristic_context.h"
+#include "worker/prefetch/heuristics/speculation_budget.h"
 
 namespace zenith {
 
@@ -13,10 +12,9 @@ namespace zenith {
 // scattered reads. Not thread-safe; never blocks.
 class DirectoryReadAhead {
  public:
-  DirectoryReadAhead(const SpeculationContext& context, PreloadSampler& sampler);
+  DirectoryReadAhead(const HeuristicContext& context);
 
   void HandleRead(const ReadEvent& event);
-  void Reset();
 
  private:
   struct DirectoryState {
@@ -25,11 +23,10 @@ class DirectoryReadAhead {
   };
 
   // Requests the files of the ancestor of event.file that has `depth` names. Returns false, and
-  // requests nothing, if the credit is too low or a catalog is not cached.
+  // requests nothing, if the budget is too low or a catalog is not cached.
   bool TryPrefetch(const ReadEvent& event, size_t depth, bool is_recursive);
 
-  const SpeculationContext& context_;
-  PreloadSampler& sampler_;
+  const HeuristicContext& context_;
   SpeculationBudget budget_;
   RecentMap<size_t, DirectoryState> directories_{8192};  // By a hash of the root and the path.
   RecentSet<Hash> blocks_{16384};                        // Requested or read.

@@ -6,7 +6,7 @@ namespace zenith {
 namespace {
 
 constexpr SpeculationBudget::Limits kBudget{
-    .initial_bytes = 192 * kMiB, .waste_ratio = 0.5, .max_credit_bytes = 512 * kMiB};
+    .initial_bytes = 192 * kMiB, .waste_ratio = 0.5, .max_bytes = 512 * kMiB};
 // This much of the end, and twice as much of the start, is requested a round trip before the header
 // shows what matters. The dynamic section is usually near the end.
 constexpr uint64_t kEndBytes = 3 * kMiB;
@@ -23,14 +23,8 @@ bool MayBeElfFile(const Entry& file) {
   return file.size >= 4 * kKiB && ((file.mode & 0111) != 0 || IsSharedLibraryName(file.name));
 }
 
-LibraryPrefetch::LibraryPrefetch(const SpeculationContext& context)
+LibraryPrefetch::LibraryPrefetch(const HeuristicContext& context)
     : context_(context), budget_(context, kBudget) {}
-
-void LibraryPrefetch::Reset() {
-  budget_.Reset();
-  const std::lock_guard lock(mutex_);
-  visited_contents_.Clear();
-}
 
 void LibraryPrefetch::HandleRead(const ReadEvent& event) {
   budget_.RecordUse(event.new_packs);
@@ -44,7 +38,7 @@ void LibraryPrefetch::Submit(const Library& library) {
       !visited_contents_.Insert(library.file.entry->content_hash)) {
     return;
   }
-  context_.pool.TrySubmit([this, library] { Visit(library); });
+  context_.Submit([this, library] { Visit(library); });
 }
 
 void LibraryPrefetch::Visit(const Library& library) {

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "worker/prefetch/heuristics/elf_dependencies.h"
-#include "worker/prefetch/pack_budget.h"
-#include "worker/prefetch/tree_walk.h"
+#include "worker/prefetch/heuristics/pack_budget.h"
+#include "worker/prefetch/heuristics/tree_walk.h"
 
 namespace zenith {
 
@@ -19,10 +19,9 @@ bool MayBeElfFile(const Entry& file);
 // packs to the site. Thread-safe.
 class LibraryPrefetch {
  public:
-  explicit LibraryPrefetch(const SpeculationContext& context);
+  explicit LibraryPrefetch(const HeuristicContext& context);
 
   void HandleRead(const ReadEvent& event);
-  void Reset();
 
   struct Library {
     ObjectRef root;
@@ -41,7 +40,7 @@ class LibraryPrefetch {
   void Visit(const Library& library);
   void SubmitDependencies(const Library& library, const ElfDependencies& dependencies);
 
-  const SpeculationContext& context_;
+  const HeuristicContext& context_;
   PackBudget budget_;
   std::mutex mutex_;
   RecentSet<Hash> visited_contents_{4096};  // Guarded by mutex_.

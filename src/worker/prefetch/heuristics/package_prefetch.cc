@@ -16,7 +16,7 @@ constexpr uint64_t kMaxModuleBytes = 64 * kMiB;
 constexpr uint64_t kMaxFollowedPackageBytes = 256 * kMiB;
 // Following dependencies costs LAN bytes, and the modules of one package share most of them.
 constexpr size_t kFollowedModuleCount = 2;
-constexpr int kMaxCredit = 4;
+constexpr int kMaxBudget = 4;
 
 // Appends the modules of `directory` and of `level_count` levels of subdirectories. A directory
 // with versioned libraries serves the linker, so it has none.
@@ -46,26 +46,21 @@ void ListModules(const TreeReader& reader, const ResolvedEntry& directory, int l
 
 }  // namespace
 
-void PackagePrefetch::Reset() {
-  entered_directories_.Clear();
-  credit_ = 0;
-}
-
 void PackagePrefetch::HandleRead(const ReadEvent& event) {
   if (!event.is_first_read) return;
-  if (event.is_executed) credit_ = kMaxCredit;
-  if (event.file->name.ends_with(".so") && credit_ < kMaxCredit) ++credit_;
+  if (event.is_executed) budget_ = kMaxBudget;
+  if (event.file->name.ends_with(".so") && budget_ < kMaxBudget) ++budget_;
   size_t key = event.root.hash.GetPrefix();
   for (size_t depth = 1; depth < event.path.size(); ++depth) {
     key = absl::HashOf(key, event.path[depth - 1]);
     const size_t entry_depth = event.path.size() - depth;
-    if (!entered_directories_.Insert(key) || !event.is_in_job || credit_ <= 0 ||
+    if (!entered_directories_.Insert(key) || !event.is_in_job || budget_ <= 0 ||
         depth <= event.job_depth || entry_depth == 1 || entry_depth > kMaxEntryDepth ||
         !context_.prefetcher.IsSiteCold()) {
       continue;
     }
     const TreePath path(event.path.begin(), event.path.begin() + static_cast<ptrdiff_t>(depth));
-    context_.pool.TrySubmit([this, root = event.root, path] { PrefetchModules(root, path); });
+    context_.Submit([this, root = event.root, path] { PrefetchModules(root, path); });
   }
 }
 
@@ -77,7 +72,7 @@ void PackagePrefetch::PrefetchModules(const ObjectRef& root, const TreePath& pat
   uint64_t module_bytes = 0;
   for (const ResolvedEntry& module : modules) module_bytes += module.entry->size;
   if (modules.empty() || module_bytes > kMaxModuleBytes) return;
-  --credit_;
+  --budget_;
   // The main module is usually the shallowest, or else the largest.
   std::ranges::stable_sort(modules, std::greater(), [](const ResolvedEntry& module) {
     return std::pair(-std::ssize(module.path), module.entry->size);

@@ -13,21 +13,20 @@ namespace zenith {
 // blocks. Not thread-safe.
 class PackagePrefetch {
  public:
-  PackagePrefetch(const SpeculationContext& context, LibraryPrefetch& libraries)
+  PackagePrefetch(const HeuristicContext& context, LibraryPrefetch& libraries)
       : context_(context), libraries_(libraries) {}
 
   void HandleRead(const ReadEvent& event);
-  void Reset();
 
  private:
   // Blocks. Thread-safe.
   void PrefetchModules(const ObjectRef& root, const TreePath& path);
 
-  const SpeculationContext& context_;
+  const HeuristicContext& context_;
   LibraryPrefetch& libraries_;
   RecentSet<size_t> entered_directories_{8192};
   // In packages. Only a job that runs programs or loads modules earns it.
-  std::atomic<int> credit_ = 0;
+  std::atomic<int> budget_ = 0;
 };
 
 }  // namespace zenith

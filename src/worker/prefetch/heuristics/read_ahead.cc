@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "worker/prefetch/heuristics/library_prefetch.h"
-#include "worker/prefetch/tree_walk.h"
+#include "worker/prefetch/heuristics/tree_walk.h"
 
 namespace zenith {
 namespace {
@@ -17,18 +17,12 @@ constexpr size_t kMaxVisitedEntries = 16384;
 constexpr SpeculationBudget::Limits kBudget{.initial_bytes = 3 * kMiB / 2,
                                             .waste_ratio = 0.01,
                                             .trusted_hit_rate = 0.88,
-                                            .max_credit_bytes = 32 * kMiB};
+                                            .max_bytes = 32 * kMiB};
 
 }  // namespace
 
-ReadAhead::ReadAhead(const SpeculationContext& context)
-    : context_(context), budget_(kBudget.CapCredit(context.max_lookahead_bytes)) {}
-
-void ReadAhead::Reset() {
-  budget_.Reset();
-  read_block_ends_.Clear();
-  unread_blocks_.Clear();
-}
+ReadAhead::ReadAhead(const HeuristicContext& context)
+    : context_(context), budget_(kBudget.CapAt(context.max_lookahead_bytes)) {}
 
 bool ReadAhead::HandleRead(const ReadEvent& event) {
   const BlockRef& first = event.new_blocks.front();
@@ -53,7 +47,7 @@ bool ReadAhead::HandleRead(const ReadEvent& event) {
 
 uint64_t ReadAhead::RecordBlocks(const ReadEvent& event, bool is_in_stream) {
   uint64_t window_bytes = 0;
-  for (const BlockRef& block : event.ListUsedBlocks()) {
+  for (const BlockRef& block : event.new_blocks) {
     read_block_ends_.Insert({block.pack.hash, block.pack_offset + block.stored_size}, is_in_stream);
     const std::shared_ptr<Window>* window = unread_blocks_.Find(block.hash);
     budget_.RecordUse(block.stored_size, window != nullptr);

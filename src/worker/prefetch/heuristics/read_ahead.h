@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "worker/prefetch/speculation_budget.h"
-#include "worker/prefetch/speculation_context.h"
+#include "worker/prefetch/heuristics/heuristic_context.h"
+#include "worker/prefetch/heuristics/speculation_budget.h"
 
 namespace zenith {
 
@@ -13,11 +13,10 @@ namespace zenith {
 // files once a job is running. Not thread-safe; never blocks.
 class ReadAhead {
  public:
-  explicit ReadAhead(const SpeculationContext& context);
+  explicit ReadAhead(const HeuristicContext& context);
 
   // Returns true if `event` starts or continues a stream.
   bool HandleRead(const ReadEvent& event);
-  void Reset();
 
  private:
   struct Window {
@@ -30,7 +29,7 @@ class ReadAhead {
   uint64_t RecordBlocks(const ReadEvent& event, bool is_in_stream);
   void OpenWindow(const ReadEvent& event, uint64_t content_bytes, bool may_leave_file);
 
-  const SpeculationContext& context_;
+  const HeuristicContext& context_;
   SpeculationBudget budget_;
   // The value is true if the block was read as part of a stream.
   RecentMap<PackPosition, bool> read_block_ends_{8192};

@@ -14,23 +14,16 @@ constexpr uint64_t kMaxWindowBytes = 4 * kMiB;
 constexpr uint64_t kMinDataFileBytes = kMiB;
 
 constexpr SpeculationBudget::Limits kLibraryBudget{
-    .initial_bytes = kMiB / 2, .waste_ratio = 0.05, .max_credit_bytes = 32 * kMiB};
+    .initial_bytes = kMiB / 2, .waste_ratio = 0.05, .max_bytes = 32 * kMiB};
 constexpr SpeculationBudget::Limits kDataBudget{
-    .initial_bytes = kMiB, .waste_ratio = 0.3, .max_credit_bytes = 32 * kMiB};
+    .initial_bytes = kMiB, .waste_ratio = 0.3, .max_bytes = 32 * kMiB};
 
 }  // namespace
 
-ReadAround::ReadAround(const SpeculationContext& context, PreloadSampler& sampler)
+ReadAround::ReadAround(const HeuristicContext& context)
     : context_(context),
-      sampler_(sampler),
-      library_budget_(kLibraryBudget.CapCredit(context.max_lookahead_bytes)),
-      data_budget_(kDataBudget.CapCredit(context.max_lookahead_bytes)) {}
-
-void ReadAround::Reset() {
-  library_budget_.Reset();
-  data_budget_.Reset();
-  window_bytes_by_block_.Clear();
-}
+      library_budget_(kLibraryBudget.CapAt(context.max_lookahead_bytes)),
+      data_budget_(kDataBudget.CapAt(context.max_lookahead_bytes)) {}
 
 void ReadAround::HandleRead(const ReadEvent& event, bool may_prefetch) {
   const bool is_library = MayBeElfFile(*event.file);
@@ -40,9 +33,6 @@ void ReadAround::HandleRead(const ReadEvent& event, bool may_prefetch) {
   for (const BlockRef& block : event.new_blocks) {
     budget.RecordUse(block.stored_size, !window_bytes_by_block_.Insert(block.hash));
     window_bytes = std::max(window_bytes, 2 * *window_bytes_by_block_.Find(block.hash));
-  }
-  for (const BlockRef& block : event.implied_blocks) {
-    if (window_bytes_by_block_.Contains(block.hash)) budget.RecordUse(block.stored_size, true);
   }
   if (may_prefetch) OpenWindow(event, std::min(window_bytes, kMaxWindowBytes), budget);
 }
@@ -62,22 +52,13 @@ void ReadAround::OpenWindow(const ReadEvent& event, uint64_t forward_bytes,
     blocks.push_back(*block);
     return true;
   };
-  // The nearest blocks get the credit first.
+  // The nearest blocks get the budget first.
   auto first = std::ranges::lower_bound(*extents, event.offset, {}, &FileExtent::file_offset);
   auto last = first;
   while (last != extents->end() && try_request(*last)) ++last;
   while (first != extents->begin() && try_request(first[-1])) --first;
 
-  const std::string path = FormatTreePath(event.path).substr(1);
-  for (const FileExtent& item : std::span(first, last)) {
-    if (std::ranges::count(blocks, item.extent.block) +
-            std::ranges::count(event.new_blocks, item.extent.block) >
-        0) {
-      sampler_.AddExtent(path, *event.file, item);
-    }
-  }
   context_.prefetcher.PrefetchBlocks(std::move(blocks), true);
-  sampler_.Submit(event.root);
 }
 
 }  // namespace zenith

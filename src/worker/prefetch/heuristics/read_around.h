@@ -1,9 +1,8 @@
-// Fetches and preloads the surroundings of a read inside a large file.
+// Fetches and decompresses the surroundings of a read inside a large file.
 #pragma once
 
-#include "worker/prefetch/preload_sampler.h"
-#include "worker/prefetch/speculation_budget.h"
-#include "worker/prefetch/speculation_context.h"
+#include "worker/prefetch/heuristics/heuristic_context.h"
+#include "worker/prefetch/heuristics/speculation_budget.h"
 
 namespace zenith {
 
@@ -12,17 +11,15 @@ namespace zenith {
 // thread-safe; never blocks.
 class ReadAround {
  public:
-  ReadAround(const SpeculationContext& context, PreloadSampler& sampler);
+  ReadAround(const HeuristicContext& context);
 
   // Opens no window unless `may_prefetch` is set.
   void HandleRead(const ReadEvent& event, bool may_prefetch);
-  void Reset();
 
  private:
   void OpenWindow(const ReadEvent& event, uint64_t forward_bytes, SpeculationBudget& budget);
 
-  const SpeculationContext& context_;
-  PreloadSampler& sampler_;
+  const HeuristicContext& context_;
   // Programs use only a small part of most libraries, and most of other mapped files.
   SpeculationBudget library_budget_;
   SpeculationBudget data_budget_;

@@ -6,22 +6,15 @@ namespace zenith {
 namespace {
 
 constexpr SpeculationBudget::Limits kBudget{
-    .initial_bytes = 4 * kMiB, .waste_ratio = 0.12, .max_credit_bytes = 64 * kMiB};
+    .initial_bytes = 4 * kMiB, .waste_ratio = 0.12, .max_bytes = 64 * kMiB};
 constexpr uint64_t kMaxSmallFileBytes = 64 * kKiB;
 constexpr size_t kMaxCandidateCount = 1024;
 constexpr uint64_t kMinBatchBytes = 5 * kMiB;
 
 }  // namespace
 
-SmallFilePrefetch::SmallFilePrefetch(const SpeculationContext& context)
+SmallFilePrefetch::SmallFilePrefetch(const HeuristicContext& context)
     : context_(context), budget_(kBudget) {}
-
-void SmallFilePrefetch::Reset() {
-  const std::lock_guard lock(mutex_);
-  budget_.Reset();
-  candidates_.clear();
-  paid_packs_.Clear();
-}
 
 void SmallFilePrefetch::AddCandidates(const Listing& listing) {
   const std::lock_guard lock(mutex_);
@@ -40,12 +33,12 @@ void SmallFilePrefetch::HandleRead(const ReadEvent& event) {
   if (event.new_packs.empty() || !context_.prefetcher.IsSiteCold()) return;
   const std::lock_guard lock(mutex_);
   for (const ObjectRef& pack : event.new_packs) {
-    budget_.RecordUse(pack.size, paid_packs_.Contains(pack.hash));
+    budget_.RecordUse(pack.size, prefetched_packs_.Contains(pack.hash));
   }
-  if (!event.is_in_job || budget_.credit_bytes() < kMinBatchBytes) return;
+  if (!event.is_in_job || budget_.available_bytes() < kMinBatchBytes) return;
 
   absl::erase_if(candidates_, [this](const auto& item) {
-    return paid_packs_.Contains(item.first) || context_.prefetcher.IsPackKnown(item.first) ||
+    return prefetched_packs_.Contains(item.first) || context_.prefetcher.IsPackKnown(item.first) ||
            context_.blocks.Locate(item.second.block) != BlockStore::Location::kAbsent;
   });
   std::vector<const Candidate*> ranking;
@@ -57,7 +50,7 @@ void SmallFilePrefetch::HandleRead(const ReadEvent& event) {
   for (const Candidate* candidate : ranking) {
     const ObjectRef& pack = candidate->block.pack;
     if (!budget_.TrySpend(pack.size)) break;
-    paid_packs_.Insert(pack.hash);
+    prefetched_packs_.Insert(pack.hash);
     packs.push_back(pack);
   }
   context_.prefetcher.HintInBackground(packs);

@@ -5,8 +5,8 @@
 
 #include <mutex>
 
-#include "worker/prefetch/speculation_budget.h"
-#include "worker/prefetch/speculation_context.h"
+#include "worker/prefetch/heuristics/heuristic_context.h"
+#include "worker/prefetch/heuristics/speculation_budget.h"
 
 namespace zenith {
 
@@ -15,12 +15,11 @@ namespace zenith {
 // to hold one. Thread-safe; never blocks.
 class SmallFilePrefetch {
  public:
-  explicit SmallFilePrefetch(const SpeculationContext& context);
+  explicit SmallFilePrefetch(const HeuristicContext& context);
 
   // Makes the packs of the small files directly in `listing` candidates.
   void AddCandidates(const Listing& listing);
   void HandleRead(const ReadEvent& event);
-  void Reset();
 
  private:
   struct Candidate {
@@ -28,11 +27,11 @@ class SmallFilePrefetch {
     int directory_count = 0;
   };
 
-  const SpeculationContext& context_;
+  const HeuristicContext& context_;
   std::mutex mutex_;  // Guards every member below.
   SpeculationBudget budget_;
   absl::flat_hash_map<Hash, Candidate> candidates_;  // By pack.
-  RecentSet<Hash> paid_packs_{8192};
+  RecentSet<Hash> prefetched_packs_{8192};
 };
 
 }  // namespace zenith

@@ -1,50 +1,45 @@
 #include "fetch/latest_manifest.h"
+#include "trace/step_resolver.h"
 #include "worker/job/cache_warmer.h"
-#include "worker/prefetch/trace/profile_recorder.h"
-#include "worker/prefetch/trace/profile_resolver.h"
-#include "worker/prefetch/trace/replay_sequence.h"
+#include "worker/job/profile_recorder.h"
 #include "worker/testing/client_fixture.h"
 
 namespace zenith {
 namespace {
 
 using ::testing::ElementsAre;
-using ::testing::IsEmpty;
-
-TEST(ReplaySequenceTest, LeadGrowsWithUseAndFollowsAJump) {
-  ReplaySequence sequence({.initial_bytes = 20, .waste_ratio = 1, .max_credit_bytes = 1000});
-  const auto make_hash = [](int index) { return ComputeHash(std::to_string(index)); };
-  for (int index = 0; index < 100; ++index) sequence.Append(make_hash(index), 10);
-  EXPECT_THAT(sequence.TakeDueItems(0), ElementsAre(0, 1));
-  EXPECT_THAT(sequence.TakeDueItems(0), IsEmpty());
-  EXPECT_EQ(sequence.RecordUse(make_hash(0)), 0);
-  EXPECT_EQ(sequence.RecordUse(make_hash(0)), 0);
-  EXPECT_THAT(sequence.TakeDueItems(0), ElementsAre(2, 3));
-  sequence.RecordUse(make_hash(50));
-  EXPECT_THAT(sequence.TakeDueItems(0), ElementsAre(51));
-  EXPECT_EQ(sequence.RecordUse(make_hash(100)), std::nullopt);
-}
 
 TEST(ProfileRecorderTest, MergesAdjacentReadsAndMakesPathsRelative) {
   ProfileRecorder recorder;
-  recorder.RecordRead("sw/app/bin/main", 100, 0, 10);
-  recorder.RecordRead("sw/gcc/libc.so", 5, 0, 5);
-  recorder.RecordRead("sw/app/bin/main", 100, 10, 10);
-  recorder.RecordRead("sw/app/bin/main", 100, 50, 10);
+  const auto record_read = [&](const char* path, uint64_t size, uint64_t offset, uint64_t length) {
+    recorder.ObserveAccess({.kind = Access::Kind::kRead,
+                            .path = path,
+                            .entry = std::make_shared<Entry>(Entry{.size = size}),
+                            .offset = offset,
+                            .length = length});
+  };
+  recorder.ObserveAccess({.kind = Access::Kind::kListing, .path = "sw"});
+  record_read("sw/app/bin/main", 100, 0, 10);
+  record_read("sw/gcc/libc.so", 5, 0, 5);
+  record_read("sw/app/bin/main", 100, 10, 10);
+  record_read("sw/app/bin/main", 100, 50, 10);
   EXPECT_THAT(recorder.GetCommonDirectory(), ElementsAre("sw"));
   EXPECT_EQ(
       recorder.BuildProfile({"sw", "app"}),
       (Profile{{"bin/main", 100, 0, 20}, {"../gcc/libc.so", 5, 0, 5}, {"bin/main", 100, 50, 10}}));
 }
 
-TEST(ProfileResolverTest, MasksVersionNumbers) {
+TEST(StepResolverTest, MasksVersionNumbers) {
   EXPECT_EQ(MaskVersions("lib/python3.12/a-1.so.2.10."), "lib/python#/a-#.so.#.");
-  EXPECT_EQ(JoinProfilePath(TreePath{"a"}, "../../b"), std::nullopt);
+  EXPECT_EQ(JoinStepPath("a", "../../b"), std::nullopt);
 }
 
 class ProfileReplayTest : public ClientFixture {
  protected:
-  ProfileReplayTest() { UseProxy(); }
+  ProfileReplayTest() {
+    UseProxy();
+    SimulateColdProxy();
+  }
 
   void PublishWithProfile(const std::string& text) {
     files_["app/.zenith-profiles/job"] = text;
@@ -80,7 +75,6 @@ TEST_F(ProfileReplayTest, FetchesTheListedRangesOnceTheJobStarts) {
   StartJob();
   EXPECT_TRUE(WaitForRequest("app/share/data", 200));
   EXPECT_TRUE(WaitForRequest("base/library"));
-  EXPECT_TRUE(WaitUntil([&] { return WasHinted(GetBlocks("app/share/data").at(200).pack); }));
   EXPECT_FALSE(WasRequested(GetBlocks("app/share/data").at(199)));
 }
 
@@ -99,6 +93,7 @@ TEST_F(ProfileReplayTest, AWrongProfileCostsABoundedNumberOfBytes) {
   PublishWithProfile(EncodeProfile(profile_));
   StartJob();
   ASSERT_TRUE(WaitForRequest("app/share/huge", 15 * kMiB / kBlockBytes));
+  EXPECT_TRUE(WaitUntil([&] { return WasHinted(GetBlocks("app/share/huge").back().pack); }));
   client_.reset();
   EXPECT_FALSE(WasRequested(GetBlocks("app/share/huge").at(17 * kMiB / kBlockBytes)));
 }

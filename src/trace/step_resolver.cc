@@ -1,0 +1,139 @@
+#include "trace/step_resolver.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "trace/trace_model.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxProfilesPerRelease = 16;
+// A larger directory is not searched for a renamed entry.
+constexpr uint64_t kMaxSearchedNames = 8192;
+
+// Pages move within a rebuilt file, so only the region of a range carries over. An extent is the
+// least that a read fetches.
+Status ScaleRange(const TreeReader& reader, const Entry& file, ProfileStep& step) {
+  const uint64_t begin = ScaleOffset(step.offset, step.file_size, file.size);
+  const uint64_t end = ScaleOffset(step.offset + step.length, step.file_size, file.size);
+  const uint64_t length = std::clamp<uint64_t>(end - begin, 1, TraceModel::kMaxBytesPerTrace);
+  ZENITH_ASSIGN_OR_RETURN(const auto extents, reader.GetExtents(file, begin, length));
+  step.file_size = file.size;
+  step.offset = extents.front().file_offset;
+  step.length = extents.back().file_offset + extents.back().extent.length - step.offset;
+  return OkStatus();
+}
+
+}  // namespace
+
+std::string MaskVersions(std::string_view path) {
+  std::string masked;
+  bool is_in_version = false;
+  for (size_t index = 0; index < path.size(); ++index) {
+    const bool joins_digits = is_in_version && path[index] == '.' && index + 1 < path.size() &&
+                              absl::ascii_isdigit(path[index + 1]);
+    if (!joins_digits && !absl::ascii_isdigit(path[index])) {
+      masked += path[index];
+      is_in_version = false;
+    } else if (!std::exchange(is_in_version, true)) {
+      masked += '#';
+    }
+  }
+  return masked;
+}
+
+std::optional<std::string> JoinStepPath(std::string_view release, std::string_view relative_path) {
+  for (; relative_path.starts_with("../"); relative_path.remove_prefix(3)) {
+    if (release.empty()) return std::nullopt;
+    const size_t slash = release.rfind('/');
+    release = release.substr(0, slash == std::string_view::npos ? 0 : slash);
+  }
+  std::string path(release);
+  if (!path.empty() && !relative_path.empty()) path += '/';
+  return path.append(relative_path);
+}
+
+StatusOr<std::vector<Entry>> ListProfiles(const TreeReader& reader, const Entry& release) {
+  std::vector<Entry> profiles;
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, reader.LookUp(release, kProfileDirectoryName));
+  if (directory == nullptr || !directory->is_directory()) return profiles;
+  size_t visited_count = 0;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& entry) {
+    if (entry.is_file() && entry.size <= kMaxProfileBytes) profiles.push_back(entry);
+    return ++visited_count < kMaxProfilesPerRelease;
+  }));
+  return profiles;
+}
+
+StatusOr<EntryPtr> StepResolver::FindChild(const TreeReader& reader, const Directory& directory,
+                                           std::string_view name, bool may_be_symlink) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader.LookUp(*directory.entry, name));
+  if (child != nullptr && (may_be_symlink || !child->is_symlink())) return child;
+  const std::string masked_name = MaskVersions(name);
+  if (masked_name == name || directory.entry->listing->name_count() > kMaxSearchedNames) {
+    return nullptr;
+  }
+  const std::string key = directory.prefix + masked_name;
+  if (!replacements_.Contains(key)) {
+    std::vector<std::string> matches;
+    ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory.entry, 0, [&](const Entry& entry) {
+      if (!entry.is_symlink() && MaskVersions(entry.name) == masked_name) {
+        matches.push_back(entry.name);
+      }
+      return matches.size() < 2;
+    }));
+    replacements_.Insert(key, matches.size() == 1 ? matches.front() : "");
+  }
+  return reader.LookUp(*directory.entry, *replacements_.Find(key));
+}
+
+StatusOr<StepResolver::Directory> StepResolver::FindDirectory(const TreeReader& reader,
+                                                              const std::string& prefix) {
+  if (const Directory* cached = directories_.Find(prefix)) return *cached;
+  Directory directory;
+  ZENITH_ASSIGN_OR_RETURN(directory.entry, reader.LoadRoot(root_));
+  for (const std::string_view name : SplitText(prefix, '/')) {
+    if (name.empty() || directory.entry == nullptr) break;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr child, FindChild(reader, directory, name, false));
+    directory.entry = child != nullptr && child->is_directory() ? child : nullptr;
+    if (directory.entry != nullptr) directory.prefix.append(child->name).push_back('/');
+  }
+  directories_.Insert(prefix, directory);
+  return directory;
+}
+
+StatusOr<std::optional<ResolvedStep>> StepResolver::Resolve(const TreeReader& reader,
+                                                            const ProfileStep& step) {
+  std::optional<std::string> path = JoinStepPath(release_, step.path);
+  if (!path) return std::nullopt;
+  if (step.kind == StepKind::kListing) path->push_back('/');
+  const size_t name_index = path->rfind('/') + 1;
+  ZENITH_ASSIGN_OR_RETURN(Directory directory, FindDirectory(reader, path->substr(0, name_index)));
+  if (directory.entry == nullptr) return std::nullopt;
+  if (step.kind == StepKind::kListing) {
+    if (!directory.prefix.empty()) directory.prefix.pop_back();
+    return ResolvedStep{{.path = std::move(directory.prefix), .kind = step.kind}, directory.entry};
+  }
+
+  const std::string name = path->substr(name_index);
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                          step.kind == StepKind::kAbsent
+                              ? reader.LookUp(*directory.entry, name)
+                              : FindChild(reader, directory, name, step.kind != StepKind::kRead));
+  if (entry == nullptr && step.kind != StepKind::kAbsent) return std::nullopt;
+  ResolvedStep result{{directory.prefix + (entry == nullptr ? name : entry->name), step.file_size,
+                       step.offset, step.length, step.kind},
+                      entry};
+  if (step.kind != StepKind::kRead) {
+    if (entry != nullptr) result.step.kind = StepKind::kLookup;
+    return result;
+  }
+  if (!entry->is_file() || entry->size == 0) return std::nullopt;
+  if (entry->size != step.file_size)
+    ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *entry, result.step));
+  return result;
+}
+
+}  // namespace zenith

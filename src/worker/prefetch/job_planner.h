@@ -1,0 +1,86 @@
+// Plans the prefetching of one job on one tree, and records its trace.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "worker/prefetch/access_observer.h"
+#include "worker/prefetch/heuristics/heuristics.h"
+#include "worker/prefetch/trace/job_replay.h"
+#include "worker/prefetch/trace/trace_recorder.h"
+#include "worker/prefetch/trace/trace_source.h"
+
+namespace zenith {
+
+// Traces predict what they can, and the heuristics see the other reads. Thread-safe; never blocks.
+class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
+ public:
+  struct Options {
+    JobId job = 0;
+    MountedTree tree;
+    uint64_t random_id = 0;
+    bool should_record = false;
+    // Nothing is stored in the kernel's caches, so that the recorded trace is exact.
+    bool is_sampled = false;
+  };
+
+  JobPlanner(const PrefetchContext& context, TraceSource& source, const Options& options);
+
+  // Call once, before ObserveAccess.
+  void Start();
+
+  void ObserveAccess(const Access& access);
+  bool NeedsExactPages(const Access& read) const;
+
+  MonotonicTime last_access_time() const { return last_access_time_; }
+  uint64_t GetRecorderBytes() const;
+
+  // Returns a report if the trace has grown by much since the last one. With `is_final`, recording
+  // ends and its memory is freed.
+  std::optional<TraceReport> TakeReport(bool is_final);
+
+ private:
+  struct DeferredAccess {
+    Access access;  // Its path is `path`.
+    std::string path;
+  };
+  using Tasks = std::vector<std::function<void()>>;
+
+  // Appends the loads to start, once mutex_ is released, for the directories of `access`.
+  void SearchTraces(const Access& access, Tasks& tasks) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  TraceSource::LoadCallback BeginLoad() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PlanDeferredAccesses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PlanAccess(const Access& access) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsRecording() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const PrefetchContext& context_;
+  TraceSource& source_;
+  const Options options_;
+  std::atomic<MonotonicTime> last_access_time_ = GetMonotonicTime();
+
+  mutable Mutex mutex_;
+  // Until it reads an executable file or a second file, a process is just looking at the tree.
+  bool is_running_job_ ABSL_GUARDED_BY(mutex_) = false;
+  std::optional<ProfileStep> first_read_ ABSL_GUARDED_BY(mutex_);  // Until it is replayed.
+
+  BundleMapPtr bundles_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string> loaded_releases_ ABSL_GUARDED_BY(mutex_);
+  RecentSet<size_t> searched_directories_ ABSL_GUARDED_BY(mutex_){4096};  // For profiles.
+  // While traces are loading, accesses wait here, so that no heuristic guesses what they know.
+  size_t load_count_ ABSL_GUARDED_BY(mutex_) = 1;
+  std::vector<DeferredAccess> deferred_accesses_ ABSL_GUARDED_BY(mutex_);
+
+  JobReplay replay_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Heuristics> heuristics_ ABSL_GUARDED_BY(mutex_);
+  uint64_t predicted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t unpredicted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+
+  std::optional<TraceRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
+  bool is_exact_ ABSL_GUARDED_BY(mutex_) = true;
+  size_t reported_step_count_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace zenith

@@ -1,0 +1,37 @@
+// The traces of one release on a worker, shared by the jobs of its mount.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "worker/prefetch/trace/trace_replay.h"
+
+namespace zenith {
+
+struct ReleaseTraces {
+  // With `may_be_renamed`, the paths of `bundle` may come from an earlier release.
+  ReleaseTraces(std::string release_path, TraceBundle bundle, bool may_be_renamed);
+
+  // `path` starts at the root.
+  std::optional<uint32_t> FindPath(std::string_view path) const;
+
+  // Returns the first index and the end index of the units that a job's `step` touches.
+  std::pair<uint32_t, uint32_t> FindUnits(const ProfileStep& step) const;
+
+  const std::string release;  // What the model's paths are relative to.
+  const TraceModel model;
+  const std::vector<ObjectRef> catalogs;
+  // Path indexes by the hash of the masked path, where that is unique.
+  const absl::flat_hash_map<size_t, std::optional<uint32_t>> masked_paths;
+
+  Mutex mutex;  // Held during each call of a TraceReplay of `model`, which uses `resident`.
+  ResidentUnits resident;
+};
+
+using ReleaseTracesPtr = std::shared_ptr<ReleaseTraces>;
+
+}  // namespace zenith

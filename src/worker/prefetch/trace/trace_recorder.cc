@@ -1,0 +1,110 @@
+#include "worker/prefetch/trace/trace_recorder.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+namespace zenith {
+namespace {
+
+// A smaller file shares its block with others, so its pages are not worth a request each.
+constexpr uint64_t kMinSparseFileBytes = 128 * kKiB;
+// Twice the kernel's first read-ahead, which is all that a dynamic loader reads before it maps.
+constexpr uint64_t kMinSequentialRunBytes = 32 * kKiB;
+// The kernel's concurrent requests for a sequential reader arrive in any order.
+constexpr uint64_t kMaxReorderingBytes = 256 * kKiB;
+constexpr uint64_t kPathOverheadBytes = 96;
+
+}  // namespace
+
+ProfileStep MakeStep(const Access& access) {
+  std::string path(access.path);
+  if (access.kind == Access::Kind::kRead) {
+    return {std::move(path), access.entry->size, access.offset, access.length};
+  }
+  if (access.kind == Access::Kind::kListing)
+    return {.path = std::move(path), .kind = StepKind::kListing};
+  return {.path = std::move(path), .kind = access.entry ? StepKind::kLookup : StepKind::kAbsent};
+}
+
+void TraceRecorder::RecordStep(const ProfileStep& step) {
+  const auto [found, is_new] = states_by_path_.try_emplace(step.path);
+  PathState& state = found->second;
+  if (is_new) {
+    state.index = paths_.size();
+    paths_.push_back(&*found);
+    memory_bytes_ += step.path.size() + kPathOverheadBytes;
+  }
+  steps_.push_back({state.index, step.kind, step.offset, step.length});
+  memory_bytes_ += sizeof(TraceSet::Step);
+  if (step.kind != StepKind::kRead) return;
+  state.file_size = std::max(state.file_size, step.file_size);
+  if (step.offset != state.run_end_offset) state.run_begin_offset = step.offset;
+  state.run_end_offset = step.offset + step.length;
+}
+
+bool TraceRecorder::IsMostlyReadAhead(const ProfileStep& read) const {
+  if (read.offset == 0 || read.file_size < kMinSparseFileBytes) return false;
+  const auto found = states_by_path_.find(read.path);
+  if (found == states_by_path_.end()) return true;
+  const PathState& state = found->second;
+  return state.run_end_offset - state.run_begin_offset < kMinSequentialRunBytes ||
+         read.offset > state.run_end_offset + kMaxReorderingBytes ||
+         read.offset + kMaxReorderingBytes < state.run_begin_offset;
+}
+
+Profile TraceRecorder::BuildSteps() const {
+  std::vector<uint32_t> sorted(steps_.size());
+  std::iota(sorted.begin(), sorted.end(), 0);
+  std::ranges::sort(sorted, {}, [&](uint32_t index) {
+    return std::tie(steps_[index].path_index, steps_[index].kind, steps_[index].offset);
+  });
+  // A merged step takes the position of its earliest part.
+  std::vector<std::pair<uint32_t, TraceSet::Step>> merged;
+  for (const uint32_t index : sorted) {
+    const TraceSet::Step& step = steps_[index];
+    if (!merged.empty() && merged.back().second.path_index == step.path_index) {
+      auto& [position, last] = merged.back();
+      if (last.kind == StepKind::kRead && step.kind == StepKind::kLookup) continue;
+      if (last.kind == step.kind && step.offset <= last.offset + last.length) {
+        last.length = std::max(last.length, step.offset + step.length - last.offset);
+        position = std::min(position, index);
+        continue;
+      }
+    }
+    merged.emplace_back(index, step);
+  }
+  std::ranges::sort(merged, {}, [](const auto& item) { return item.first; });
+  Profile profile;
+  for (const auto& [position, step] : merged) {
+    const auto& [path, state] = *paths_[step.path_index];
+    profile.push_back({path, step.kind == StepKind::kRead ? state.file_size : 0, step.offset,
+                       step.length, step.kind});
+  }
+  return profile;
+}
+
+void RemovePrivateSteps(Profile& steps) {
+  absl::flat_hash_set<std::string> public_parts = {
+      "",    "__pycache__", "aarch64",  "atomics",   "avx512_1",  "glibc-hwcaps", "haswell",
+      "tls", "x86_64",      "xeon_phi", "x86-64-v2", "x86-64-v3", "x86-64-v4",    "gch"};
+  const auto split_parts = [](const std::string& path) {
+    return absl::StrSplit(path, absl::ByAnyChar("/."));
+  };
+  for (const ProfileStep& step : steps) {
+    if (step.kind == StepKind::kAbsent) continue;
+    for (const absl::string_view part : split_parts(step.path)) public_parts.emplace(part);
+  }
+  std::erase_if(steps, [&](const ProfileStep& step) {
+    if (step.kind != StepKind::kAbsent) return false;
+    const std::string name = step.path.substr(step.path.rfind('/') + 1);
+    const auto parts = split_parts(name);
+    return !std::all_of(parts.begin(), parts.end(),
+                        [&](absl::string_view part) { return public_parts.contains(part); });
+  });
+}
+
+}  // namespace zenith

@@ -1,0 +1,49 @@
+#include "worker/prefetch/trace/trace_recorder.h"
+
+#include <gtest/gtest.h>
+
+namespace zenith {
+namespace {
+
+ProfileStep MakeMetadataStep(StepKind kind, std::string path) {
+  return {.path = std::move(path), .kind = kind};
+}
+
+TEST(TraceRecorderTest, MergesPagesAndDropsTheLookupOfAFileThatIsRead) {
+  const ProfileStep absent = MakeMetadataStep(StepKind::kAbsent, "b");
+  TraceRecorder recorder;
+  for (const ProfileStep& step : Profile{MakeMetadataStep(StepKind::kLookup, "a"),
+                                         {"a", 90, 10, 10},
+                                         absent,
+                                         {"a", 90, 50, 10},
+                                         absent,
+                                         {"a", 90, 0, 10}}) {
+    recorder.RecordStep(step);
+  }
+  EXPECT_EQ(recorder.BuildSteps(), (Profile{{"a", 90, 0, 20}, absent, {"a", 90, 50, 10}}));
+}
+
+TEST(TraceRecorderTest, TellsPageFaultsFromSequentialReads) {
+  TraceRecorder recorder;
+  recorder.RecordStep({"mapped", kGiB, 0, 16 * kKiB});
+  recorder.RecordStep({"copied", kGiB, 0, 128 * kKiB});
+  EXPECT_TRUE(recorder.IsMostlyReadAhead({"mapped", kGiB, 16 * kKiB, 112 * kKiB}));
+  EXPECT_FALSE(recorder.IsMostlyReadAhead({"copied", kGiB, 128 * kKiB, 128 * kKiB}));
+  EXPECT_TRUE(recorder.IsMostlyReadAhead({"copied", kGiB, 9 * kMiB, 128 * kKiB}));
+}
+
+TEST(TraceRecorderTest, KeepsOnlyAbsentNamesThatDeriveFromPublishedOnes) {
+  Profile expected = {{"lib/libz.so.1", 1, 0, 1}, {"python/module.py", 1, 0, 1}};
+  for (const char* path : {"python/libz.so.1", "python/module.so", "lib/glibc-hwcaps"}) {
+    expected.push_back(MakeMetadataStep(StepKind::kAbsent, path));
+  }
+  Profile steps = expected;
+  for (const char* path : {"python/secret.py", "lib/libz.secret", "lib/libz-secret.so.1"}) {
+    steps.push_back(MakeMetadataStep(StepKind::kAbsent, path));
+  }
+  RemovePrivateSteps(steps);
+  EXPECT_EQ(steps, expected);
+}
+
+}  // namespace
+}  // namespace zenith

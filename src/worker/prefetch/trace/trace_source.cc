@@ -1,0 +1,145 @@
+#include "worker/prefetch/trace/trace_source.h"
+
+#include "base/logging.h"
+#include "http/protocol.h"
+#include "trace/step_resolver.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::chrono::seconds kIndexLifetime{2};
+constexpr size_t kMaxIndexCallbacks = 1024;
+
+}  // namespace
+
+void TraceSource::LoadIndex(std::function<void(const BundleMapPtr&)> callback) {
+  MutexLock lock(mutex_);
+  if ((index_time_ && GetMonotonicTime() - *index_time_ < kIndexLifetime) ||
+      index_callbacks_.size() == kMaxIndexCallbacks) {
+    const BundleMapPtr index = index_;
+    lock.unlock();
+    return callback(index);
+  }
+  index_callbacks_.push_back(std::move(callback));
+  if (index_callbacks_.size() > 1) return;
+  lock.unlock();
+  const HttpClientRequest request{.url = std::string(kTracesUrlPath),
+                                  .max_response_bytes = kMaxTraceMessageBytes,
+                                  .stall_timeout = kIndexLifetime};
+  context_.fetcher.SendRequest(request, [this](StatusOr<HttpClientResponse> response) {
+    const Status status = response.ok() ? response->ToStatus() : response.status();
+    const auto bytes = status.ok() ? StatusOr<std::string>(std::move(response->body)) : status;
+    const auto finish = [this, bytes] { FinishIndexFetch(bytes); };
+    if (!bytes.ok() || !context_.pool.TrySubmit(finish)) finish();
+  });
+}
+
+void TraceSource::FinishIndexFetch(const StatusOr<std::string>& bytes) {
+  const StatusOr<TraceIndex> entries = bytes.ok() ? DecodeTraceIndex(*bytes) : bytes.status();
+  const auto bundles = std::make_shared<absl::flat_hash_map<std::string, ObjectRef>>();
+  if (entries.ok()) {
+    for (const TraceIndexEntry& entry : *entries) bundles->emplace(entry.release, entry.bundle);
+  } else {
+    LogDebug("no trace index: {}", entries.status());
+  }
+  MutexLock lock(mutex_);
+  if (entries.ok()) index_ = bundles;
+  index_time_ = GetMonotonicTime();
+  const BundleMapPtr index = index_;
+  const auto callbacks = std::exchange(index_callbacks_, {});
+  lock.unlock();
+  for (const auto& callback : callbacks) callback(index);
+}
+
+void TraceSource::LoadTraces(size_t key, Builder build, LoadCallback callback) {
+  if (const auto cached = cache_.Find(key)) return callback(*cached);
+  const auto attempt = [this, key, build = std::move(build)](const TreeReader&,
+                                                             LoadContext& loads) -> Status {
+    const MutexLock lock(decoding_mutex_);
+    if (cache_.Contains(key)) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const ReleaseTracesPtr traces, build(loads));
+    cache_.Insert(key, traces, kKiB + traces->model.EstimateMemoryBytes());
+    return OkStatus();
+  };
+  const auto finish = [this, key, callback = std::move(callback)](const Status& status) {
+    if (!status.ok()) LogDebug("cannot load traces: {}", status);
+    callback(cache_.Find(key).value_or(nullptr));
+  };
+  // A job's start waits for this as for a read.
+  const auto start = [=, this] {
+    context_.catalogs.RunOperation(FetchPriority::kDemand, attempt, finish);
+  };
+  if (!context_.pool.TrySubmit(start)) finish(UnavailableError("the prefetch queue is full"));
+}
+
+void TraceSource::LoadBundle(const std::string& release, const ObjectRef& bundle,
+                             LoadCallback callback) {
+  const auto build = [this, release, bundle](LoadContext& loads) -> StatusOr<ReleaseTracesPtr> {
+    ZENITH_ASSIGN_OR_RETURN(const SharedBytes bytes, context_.catalogs.LoadObject(bundle, loads));
+    ZENITH_ASSIGN_OR_RETURN(TraceBundle decoded, DecodeTraceBundle(bytes.view));
+    LogInfo("loaded {} learned traces of {}", decoded.set.traces.size(), Quote("/" + release));
+    return std::make_shared<ReleaseTraces>(release, std::move(decoded), false);
+  };
+  LoadTraces(absl::HashOf(release, bundle), build, std::move(callback));
+}
+
+StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
+                                                     std::span<const Entry> files,
+                                                     LoadContext& loads) {
+  Status status;
+  std::vector<std::string> texts;
+  uint64_t total_bytes = 0;
+  for (const Entry& file : files) {
+    if ((total_bytes += file.size) > 2 * kMaxProfileBytes) break;
+    StatusOr<std::string> text = context_.files.ReadRange(file, 0, file.size, loads);
+    status.Update(text.status());
+    texts.push_back(std::move(text).value_or(""));
+  }
+  ZENITH_RETURN_IF_ERROR(status);
+
+  std::vector<Trace> traces;
+  for (size_t index = 0; index < texts.size(); ++index) {
+    const std::string description = Quote(
+        *JoinStepPath(release, fmt::format("{}/{}", kProfileDirectoryName, files[index].name)));
+    StatusOr<Profile> profile = DecodeProfile(std::exchange(texts[index], {}));
+    if (!profile.ok()) {
+      context_.errors.AddWarning(
+          fmt::format("ignoring profile {}: {}", description, profile.status()));
+      continue;
+    }
+    LogInfo("replaying profile {} of {} steps for the jobs that match it", description,
+            profile->size());
+    Profile& steps = traces.emplace_back().steps;
+    for (ProfileStep& step : *profile) {
+      std::optional<std::string> path = JoinStepPath(release, step.path);
+      if (!path) continue;
+      step.path = *std::move(path);
+      steps.push_back(std::move(step));
+    }
+  }
+  return std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet(traces)}, true);
+}
+
+void TraceSource::LoadProfiles(const ObjectRef& root, const std::string& release,
+                               LoadCallback callback) {
+  const auto files = std::make_shared<std::vector<Entry>>();
+  const auto list_files = [=](const TreeReader& reader, LoadContext&) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(release));
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, reader.LoadRoot(root));
+    ZENITH_ASSIGN_OR_RETURN(directory, reader.LookUpPath(directory, path));
+    if (directory == nullptr) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(*files, ListProfiles(reader, *directory));
+    return OkStatus();
+  };
+  const auto load_files = [=, this, callback = std::move(callback)](const Status&) {
+    if (files->empty()) return callback(nullptr);
+    size_t key = absl::HashOf(release);
+    for (const Entry& file : *files) key = absl::HashOf(key, file.content_hash);
+    LoadTraces(
+        key, [=, this](LoadContext& loads) { return ReadProfiles(release, *files, loads); },
+        callback);
+  };
+  context_.catalogs.RunOperation(FetchPriority::kSpeculative, list_files, load_files);
+}
+
+}  // namespace zenith
