@@ -147,7 +147,7 @@ def test_readers_notice_no_kill_of_the_supervisor_and_no_reload(cluster, mount):
             for _ in range(5):
                 status = mount.get_status()
                 os.kill(status["supervisor_pid"], signal.SIGKILL)
-                wait_until(lambda: mount.get_status()["supervisor_pid"] == status["worker_pid"])
+                wait_until(lambda: mount.get_status()["supervisor_pid"] != status["supervisor_pid"])
                 run_zenith("reload", mount.path)
                 time.sleep(0.2)
         status = mount.get_status()
@@ -171,7 +171,7 @@ def test_takeover_neither_searches_the_mount_nor_inherits_sockets(cluster, monke
         os.kill(status["supervisor_pid"], signal.SIGKILL)
         wait_until(lambda: mount.read_log().count("serving revision") == 2, "the next worker")
         assert (mount.path / "tree/file").read_text() == "content"
-        descriptors = Path(f"/proc/{status['worker_pid']}/fd").iterdir()
+        descriptors = Path(f"/proc/{mount.get_status()['supervisor_pid']}/fd").iterdir()
         assert not [path for path in descriptors if os.readlink(path).startswith("socket:")]
     finally:
         os.killpg(mount.process.pid, signal.SIGKILL)

@@ -4,16 +4,12 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "worker/daemon/mount_arguments.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {
-
-// These take effect only when mounting, or a wrong value would leave running jobs without a daemon.
-constexpr std::array kFixedOptions = {
-    "MOUNTPOINT",   "--allow-other", "--cache",          "--config",      "--context",
-    "--foreground", "--log-file",    "--metrics-listen", "--peer-listen", "--trust"};
 
 struct ReloadOptions {
   std::string mount_point;
@@ -43,18 +39,6 @@ Status AddChange(const std::string& text, ArgumentMap& changes) {
   return AddContext(option->store(value), name);
 }
 
-std::vector<std::string> FormatMountArguments(const ArgumentMap& arguments) {
-  std::vector<std::string> words = {"mount"};
-  for (const char* positional_name : {"URL", "MOUNTPOINT"}) {
-    if (arguments.contains(positional_name)) words.push_back(arguments.at(positional_name).front());
-  }
-  for (const auto& [name, values] : arguments) {
-    if (!name.starts_with("--")) continue;
-    for (const std::string& value : values) words.push_back(fmt::format("{}={}", name, value));
-  }
-  return words;
-}
-
 // Returns the status of the new daemon.
 StatusOr<nlohmann::json> ReloadWithChanges(const std::string& mount_point,
                                            const ArgumentMap& changes) {
@@ -64,15 +48,13 @@ StatusOr<nlohmann::json> ReloadWithChanges(const std::string& mount_point,
         "the running daemon is too old to change options; first run `zenith reload {}`",
         mount_point);
   }
-  auto arguments = status["arguments"].get<ArgumentMap>();
+  const auto current_arguments = status["arguments"].get<ArgumentMap>();
+  ArgumentMap arguments = current_arguments;
   for (const auto& [name, values] : changes) {
     if (name == "URL" && status["source"] == values.front()) continue;
-    if (std::exchange(arguments[name], values) != values &&
-        std::ranges::count(kFixedOptions, name) > 0) {
-      return FailedPreconditionError("{} of a running mount cannot change; unmount and mount again",
-                                     name);
-    }
+    arguments[name] = values;
   }
+  ZENITH_RETURN_IF_ERROR(CheckFixedOptions(current_arguments, arguments));
   ZENITH_ASSIGN_OR_RETURN(status, ReloadMount(mount_point, FormatMountArguments(arguments)));
   if (status.value("arguments", ArgumentMap()) != arguments)
     return AbortedError("another reload of {} intervened; try again", Quote(mount_point));

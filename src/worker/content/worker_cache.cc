@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/confined_file_system.h"
 #include "base/logging.h"
 #include "base/text.h"
+#include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
@@ -61,7 +61,7 @@ class LayeredCache final : public DiskCache {
 
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes) {
-  std::unique_ptr<FileSystem> file_system = MakeConfinedFileSystem(directory);
+  std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
   const auto get_path = [&](int index) { return fmt::format("{}/data-{}", directory, index); };
   int own_index = 0;
   auto own = DiskCache::Open({.directory = get_path(0),

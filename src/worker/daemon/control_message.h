@@ -1,6 +1,6 @@
 // The control channel of a mount: JSON requests and replies carried by an ioctl on any of its
 // directories. Unlike a socket, it is reachable from every namespace that sees the mount, the
-// kernel reports the caller's user ID, and a request survives a crash of the worker.
+// kernel reports the caller's user ID, and a request survives a crash of the daemon.
 //
 // A request is an object with a "command". A reply is an object; one with "error" is a failure.
 #pragma once

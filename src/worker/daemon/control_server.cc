@@ -1,10 +1,9 @@
 #include "worker/daemon/control_server.h"
 
-#include <unistd.h>
-
 #include "base/metrics.h"
 #include "worker/daemon/control_message.h"
 #include "worker/daemon/mount_health.h"
+#include "worker/privilege/credentials.h"
 
 namespace zenith {
 namespace {
@@ -16,7 +15,7 @@ std::string GetStringField(const nlohmann::json& object, const char* key) {
   return found != object.end() && found->is_string() ? found->get<std::string>() : "";
 }
 
-bool IsPrivileged(uint32_t user_id) { return user_id == 0 || user_id == geteuid(); }
+bool IsPrivileged(uint32_t user_id) { return user_id == 0 || user_id == GetMountOwner().user_id; }
 
 // Error messages tell which paths and releases a user has read.
 void RemoveErrorsOfOtherUsers(uint32_t user_id, nlohmann::json& status) {
@@ -29,7 +28,7 @@ void RemoveErrorsOfOtherUsers(uint32_t user_id, nlohmann::json& status) {
 
 }  // namespace
 
-// Reply IDs start at the monotonic time, so that those of an earlier worker are not found.
+// Reply IDs start at the monotonic time, so that those of an earlier daemon are not found.
 ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher, ControlHooks hooks)
     : context_(*context),
       switcher_(*switcher),
@@ -75,7 +74,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   }
   if (!IsPrivileged(user_id)) {
     return PermissionDeniedError("permission denied: user {} may not {} a mount of user {}",
-                                 user_id, name, geteuid());
+                                 user_id, name, GetMountOwner().user_id);
   }
   if (name == "switch") return SwitchRevision(node);
   nlohmann::json status = GetStatus(node, user_id);
@@ -83,7 +82,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   for (const nlohmann::json& argument : command.value("arguments", nlohmann::json::array())) {
     if (argument.is_string()) arguments.push_back(argument);
   }
-  hooks_.request_reload(arguments);
+  ZENITH_RETURN_IF_ERROR(hooks_.request_reload(arguments));
   return status;
 }
 

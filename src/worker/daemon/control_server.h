@@ -15,7 +15,7 @@ namespace zenith {
 // What the process around a mount adds to the control channel. Either function may be empty.
 struct ControlHooks {
   std::function<void(nlohmann::json& status)> add_status;
-  std::function<void(const std::vector<std::string>& arguments)> request_reload;
+  std::function<Status(const std::vector<std::string>& arguments)> request_reload;
 };
 
 // Answers the control channel (see control_message.h). Any user who can open the mount may send

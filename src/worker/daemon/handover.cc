@@ -34,6 +34,8 @@ std::optional<Handover> TakeHandover() {
   Handover handover = {get_number(0), get_number(1), get_number(2), get_number(3) != 0,
                        get_path(4),   get_path(5),   get_path(6)};
   if (fields.size() > kFieldCount) handover.previous_arguments = get_path(kFieldCount);
+  if (fields.size() > kFieldCount + 1)
+    handover.device_number = ParseUint64(fields[kFieldCount + 1]).value_or(0);
   fcntl(handover.device_descriptor, F_SETFD, FD_CLOEXEC);
   fcntl(handover.state_descriptor, F_SETFD, FD_CLOEXEC);
   return handover;
@@ -55,11 +57,12 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover,
     words.push_back(&command_line[start]);
   }
   words.push_back(nullptr);
-  std::string variable = fmt::format(
-      "{}={} {} {} {:d} {} {} {} {}", kVariableName, handover.device_descriptor,
-      handover.state_descriptor, handover.worker_pid, handover.is_trial,
-      PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
-      PercentEncode(handover.start_directory), PercentEncode(handover.previous_arguments));
+  std::string variable =
+      fmt::format("{}={} {} {} {:d} {} {} {} {} {}", kVariableName, handover.device_descriptor,
+                  handover.state_descriptor, handover.daemon_pid, handover.is_trial,
+                  PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
+                  PercentEncode(handover.start_directory),
+                  PercentEncode(handover.previous_arguments), handover.device_number);
   std::vector<char*> environment = {variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);

@@ -15,13 +15,15 @@ namespace zenith {
 struct Handover {
   int device_descriptor = -1;   // /dev/fuse
   int state_descriptor = -1;    // The SharedStateFile.
-  pid_t worker_pid = 0;         // A child that is still serving the mount, or 0.
+  pid_t daemon_pid = 0;         // A daemon that is still serving the mount, or 0.
   bool is_trial = false;        // Only check that the program could take over.
   std::string mount_point;      // Canonical.
   std::string program_path;     // Where an upgrade installs the program.
   std::string start_directory;  // Against which the command line's relative paths resolve.
-  // If a reload has changed the arguments, those to go back to should no worker start.
+  // If a reload has changed the arguments, those to go back to should no daemon start.
   std::string previous_arguments;
+  // The st_dev of the mount, where the daemon cannot change it. Version 0.1.0 passes none.
+  dev_t device_number = 0;
 };
 
 // Returns the handover that this process was executed with, and removes it from the environment.

@@ -1,6 +1,7 @@
 #include "worker/daemon/mount_daemon.h"
 
 #include <malloc.h>
+#include <netinet/in.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -11,8 +12,11 @@
 #include "base/metrics.h"
 #include "base/resource_limits.h"
 #include "http/server.h"
+#include "worker/daemon/broker.h"
 #include "worker/daemon/mount_health.h"
 #include "worker/daemon/reattachment.h"
+#include "worker/privilege/broker_client.h"
+#include "worker/privilege/credentials.h"
 
 namespace zenith {
 namespace {
@@ -41,7 +45,7 @@ StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& addr
       });
 }
 
-ControlHooks MakeControlHooks(const WorkerProcess& process, const MountOptions& options,
+ControlHooks MakeControlHooks(const DaemonProcess& process, const MountOptions& options,
                               std::string metrics_url) {
   const auto add_status = [&process, switch_automatically = options.server.switch_automatically,
                            arguments = options.arguments, source = options.launch.kernel.source,
@@ -56,13 +60,42 @@ ControlHooks MakeControlHooks(const WorkerProcess& process, const MountOptions& 
     status["failed_reload_count"] = std::atomic_ref(process.state().failed_reload_count).load();
     if (!metrics_url.empty()) status["metrics_url"] = metrics_url;
   };
-  return {add_status, std::bind_front(&WorkerProcess::RequestReload, &process)};
+  return {add_status, &DaemonProcess::RequestReload};
 }
 
-Status RunWorker(MountOptions options, const WorkerProcess& process) {
+bool UsesPrivilegedPort(const MountOptions& options) {
+  const auto is_privileged = [](const HostPort& address) {
+    return address.port > 0 && address.port < IPPORT_RESERVED;
+  };
+  return is_privileged(ParseHostPort(options.metrics_address).value_or(HostPort())) ||
+         is_privileged(options.client.peers.listen_address.value_or(HostPort()));
+}
+
+// Drops the privileges, and makes `options` use the broker instead.
+Status DelegatePrivileges(const Identity& identity, MountOptions& options) {
+  options.server.preload.open_mount = []() -> StatusOr<FileDescriptor> {
+    ZENITH_ASSIGN_OR_RETURN(BrokerReply reply, CallBroker({BrokerOperation::kCloneMount}));
+    return std::move(reply.descriptor);
+  };
+  options.server.drop_unused_inodes = [] {
+    return CallBroker({BrokerOperation::kDropUnusedInodes}).status();
+  };
+  return DropPrivileges({.identity = identity,
+                         .may_leave_idle_policy = options.server.scheduling.follow_job_core,
+                         .may_bind_privileged_ports = UsesPrivilegedPort(options)});
+}
+
+Status RunDaemon(MountOptions options, const Identity& identity, const DaemonProcess& process) {
   // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
   // held. See journal/speculation.md.
   LimitMemoryReservations(/*max_arena_count=*/6);
+  ZENITH_RETURN_IF_ERROR(StartBroker(
+      process, {.cache_directory = options.client.cache_directory,
+                .arguments = options.arguments,
+                .run_maintenance = std::bind_front(RotateLogFile, options.launch.log_path)}));
+  FileDescriptor reattachment_socket = ListenForReattachment(
+      GetReattachmentName(options.launch, process.mount_point(), STDERR_FILENO));
+  ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
   if (options.client.enable_speculation) {
     auto preload_process = PreloadProcess::Start(process.device_descriptor());
     if (!preload_process.ok()) LogWarning("preloading is off: {}", preload_process.status());
@@ -70,7 +103,7 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
   }
   StartLogWriterThread();  // The log is usually on the cache disk.
   const bool is_restart = process.state().has_started;
-  GetCounter("zenith_mount_restarts_total", "Worker processes that replaced another.")
+  GetCounter("zenith_mount_restarts_total", "Mount daemons that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
   // A LAN round trip takes several times as long as a job takes between two requests.
   options.client.fetch.max_poll_time = 4 * options.server.scheduling.max_poll_time;
@@ -86,15 +119,14 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
 
   options.server.mount_point = process.mount_point();
   options.server.fail_pending_requests = process.is_crash_looping();
-  options.server.on_unmount = &WorkerProcess::ReportUnmount;
+  options.server.on_unmount = &DaemonProcess::ReportUnmount;
   options.server.hooks = MakeControlHooks(
       process, options, metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
   MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(),
                      &process.state(), std::move(options.server));
   health.SetCheck([&] { return CheckMountHealth(*client, server.table(), server.switcher()); });
   const ReattachmentServer reattachment_server(
-      GetReattachmentName(options.launch, process.mount_point(), STDERR_FILENO),
-      process.device_descriptor(),
+      std::move(reattachment_socket), process.device_descriptor(),
       [&] { return !client->IsRevisionVoided(server.table().GetLiveRevision()); });
   LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
           Quote(process.mount_point()));
@@ -102,7 +134,6 @@ Status RunWorker(MountOptions options, const WorkerProcess& process) {
     server.RunMaintenance();
     health.CheckHealth().IgnoreError();  // For the metric.
     TrimLargeHeap();
-    RotateLogFile(options.launch.log_path);
   });
   health.SetCheck(nullptr);
   LogInfo("{} is unmounted", Quote(process.mount_point()));
@@ -121,8 +152,10 @@ Status RunMountDaemon(MountOptions options) {
   options.launch.kernel.source = options.client.fetch.replica_urls.empty()
                                      ? "zenith"
                                      : options.client.fetch.replica_urls.front();
-  return AddResourceLimits(LaunchMount(
-      options.launch, [&](const WorkerProcess& process) { return RunWorker(options, process); }));
+  const Identity identity = FindDaemonIdentity();
+  return AddResourceLimits(LaunchMount(options.launch, [&](const DaemonProcess& process) {
+    return RunDaemon(options, identity, process);
+  }));
 }
 
 }  // namespace zenith

@@ -27,10 +27,10 @@ constexpr mode_t kLogPermissions = 0640;
 // What the background process sends to its parent in place of an error message.
 constexpr std::string_view kReadyMessage = "\n";
 
-Status SuperviseMount(const Handover& handover, SharedState& state, const WorkerMain& worker_main,
+Status SuperviseMount(const Handover& handover, SharedState& state, const DaemonMain& daemon_main,
                       std::function<void()> on_ready) {
   if (chdir("/") != 0) return ErrnoError(errno, "change the working directory to /");
-  return Supervisor(handover, &state, worker_main, std::move(on_ready)).Run();
+  return Supervisor(handover, &state, daemon_main, std::move(on_ready)).Run();
 }
 
 Status PreventSelfAccess(const LaunchOptions& options, const std::string& mount_point) {
@@ -51,15 +51,15 @@ Status ReattachMount(const LaunchOptions& options, const std::string& mount_poin
   return ReattachFileSystem(device, mount_point, options.kernel);
 }
 
-Status ResumeMount(const LaunchOptions& options, const Handover& handover,
-                   const WorkerMain& worker_main) {
+Status ResumeMount(const LaunchOptions& options, Handover handover, const DaemonMain& daemon_main) {
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (handover.is_trial) return OkStatus();
-  ApplyKernelReadAhead(options, state_file.state().device_number);
+  if (handover.device_number == 0) handover.device_number = state_file.state().device_number;
+  ApplyKernelReadAhead(options, handover.device_number);
   Supervisor::BlockSignals();
-  return SuperviseMount(handover, state_file.state(), worker_main, nullptr);
+  return SuperviseMount(handover, state_file.state(), daemon_main, nullptr);
 }
 
 StatusOr<FileDescriptor> OpenLogFile(const std::string& path) {
@@ -86,7 +86,7 @@ void DetachFromTerminal(FileDescriptor log_file) {
   dup2(log_file.get(), STDERR_FILENO);
 }
 
-// Runs in the parent. The workers inherit the pipe, so this reads one message and not to the end.
+// Runs in the parent. The daemons inherit the pipe, so this reads one message and not to the end.
 // SIGINT and SIGTERM, which must be blocked, cancel the mount: it would otherwise appear later.
 Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
   const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM});
@@ -105,24 +105,23 @@ Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
   return message == kReadyMessage ? OkStatus() : UnavailableError("{}", message);
 }
 
-Status UnmountOnError(Status status, const Handover& handover, const SharedState& state) {
-  if (!status.ok()) UnmountFileSystem(handover.mount_point, state.device_number).IgnoreError();
+Status UnmountOnError(Status status, const Handover& handover) {
+  if (!status.ok()) UnmountFileSystem(handover.mount_point, handover.device_number).IgnoreError();
   return status;
 }
 
 // After a failed start the parent unmounts, because an automounter blocks the new session.
 Status SuperviseInBackground(const Handover& handover, SharedState& state,
-                             const WorkerMain& worker_main, FileDescriptor log_file) {
+                             const DaemonMain& daemon_main, FileDescriptor log_file) {
   std::array<int, 2> pipe_ends{};
   const pid_t pid = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
-  if (pid < 0)
-    return UnmountOnError(ErrnoError(errno, "start the background process"), handover, state);
+  if (pid < 0) return UnmountOnError(ErrnoError(errno, "start the background process"), handover);
   FileDescriptor reader(pipe_ends[0]);
   FileDescriptor writer(pipe_ends[1]);
   if (pid > 0) {
     writer.Reset();
     UnblockSignals({SIGHUP});
-    return UnmountOnError(WaitForBackgroundMount(reader.get(), pid), handover, state);
+    return UnmountOnError(WaitForBackgroundMount(reader.get(), pid), handover);
   }
   reader.Reset();
   DetachFromTerminal(std::move(log_file));
@@ -131,18 +130,18 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state,
     return write(descriptor.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF)) > 0;
   };
   Status status =
-      SuperviseMount(handover, state, worker_main, [&] { send_message(kReadyMessage); });
+      SuperviseMount(handover, state, daemon_main, [&] { send_message(kReadyMessage); });
   if (!writer.is_valid()) return status;
   status.Update(CancelledError("terminated before the mount was usable"));
   const bool is_parent_alive = send_message(GetMessage(status));
-  return is_parent_alive ? status : UnmountOnError(status, handover, state);
+  return is_parent_alive ? status : UnmountOnError(status, handover);
 }
 
 }  // namespace
 
-Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) {
+Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) {
   if (const std::optional<Handover> inherited = TakeHandover())
-    return ResumeMount(options, *inherited, worker_main);
+    return ResumeMount(options, *inherited, daemon_main);
 
   Handover handover;
   std::error_code error;
@@ -166,17 +165,18 @@ Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main) 
   handover.device_descriptor = device.get();
   handover.state_descriptor = state_file.descriptor();
   SharedState& state = state_file.state();
-  ZENITH_ASSIGN_OR_RETURN(state.device_number, GetDeviceNumber(handover.mount_point));
-  ApplyKernelReadAhead(options, state.device_number);
+  ZENITH_ASSIGN_OR_RETURN(handover.device_number, GetDeviceNumber(handover.mount_point));
+  state.device_number = handover.device_number;
+  ApplyKernelReadAhead(options, handover.device_number);
   if (!options.stay_in_foreground)
-    return SuperviseInBackground(handover, state, worker_main, std::move(log_file));
+    return SuperviseInBackground(handover, state, daemon_main, std::move(log_file));
   bool is_ready = false;
-  Status status = SuperviseMount(handover, state, worker_main, [&] {
+  Status status = SuperviseMount(handover, state, daemon_main, [&] {
     is_ready = true;
     fmt::print("mounted on {}\n", handover.mount_point);
     std::fflush(stdout);
   });
-  if (!is_ready) status.Update(UnmountFileSystem(handover.mount_point, state.device_number));
+  if (!is_ready) status.Update(UnmountFileSystem(handover.mount_point, handover.device_number));
   return status;
 }
 

@@ -21,13 +21,13 @@ struct LaunchOptions {
   uint64_t kernel_read_ahead_bytes = 128 * kKiB;
 };
 
-// Mounts and supervises a file system that `worker_main` serves; in a process that was executed
+// Mounts and supervises a file system that `daemon_main` serves; in a process that was executed
 // with a Handover, takes that mount over instead. In the foreground it returns after the unmount.
 // Otherwise it returns once the mount is usable, and a new session carries on. The process must
-// have one thread. `worker_main` runs with the working directory "/", and must not resolve the
+// have one thread. `daemon_main` runs with the working directory "/", and must not resolve the
 // mount point before it reports that the mount is usable: until then, an automounter blocks every
 // process group but the caller's.
-Status LaunchMount(const LaunchOptions& options, const WorkerMain& worker_main);
+Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main);
 
 // Returns the name under which a daemon that logs to `log_descriptor` offers its reattachment.
 std::string GetReattachmentName(const LaunchOptions& options, const std::string& mount_point,

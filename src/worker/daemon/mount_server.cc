@@ -83,7 +83,9 @@ void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The task was queued during the previous drop.
   const size_t inode_count = context_.table.GetNodeCount();
   reaper_.RecordDrop();
-  const Status status = DropUnusedInodes(options_.mount_point, device_number_);
+  const Status status = options_.drop_unused_inodes
+                            ? options_.drop_unused_inodes()
+                            : DropUnusedInodes(options_.mount_point, device_number_);
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   next_inode_drop_time_ = GetMonotonicTime() + kMinInodeDropInterval;
 }

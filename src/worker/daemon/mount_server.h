@@ -21,6 +21,7 @@ struct MountServerOptions {
   // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when memory is
   // short, which on a large machine is after the inode table is full (13 million longest names).
   size_t max_inode_count = 8'000'000;
+  std::function<Status()> drop_unused_inodes;  // By default, DropUnusedInodes.
   ControlHooks hooks;
   std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
 };

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/descriptor_passing.h"
+#include "worker/privilege/credentials.h"
 
 namespace zenith {
 namespace {
@@ -25,19 +26,26 @@ FileDescriptor OpenSocket(const std::string& name, int flags, decltype(connect)*
   return descriptor;
 }
 
-bool IsSameUser(const FileDescriptor& connection) {
+bool IsMountOwner(const FileDescriptor& connection) {
   ucred peer = {};
   socklen_t size = sizeof(peer);
   return getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == geteuid();
+         peer.uid == GetMountOwner().user_id;
 }
 
 }  // namespace
 
-ReattachmentServer::ReattachmentServer(const std::string& name, int device_descriptor,
-                                       std::function<bool()> is_reusable) {
-  if (!name.empty()) socket_ = OpenSocket(name, 0, bind);
-  if (!socket_.is_valid() || listen(socket_.get(), kMaxPendingConnections) != 0) return;
+FileDescriptor ListenForReattachment(const std::string& name) {
+  if (name.empty()) return {};
+  FileDescriptor socket = OpenSocket(name, 0, bind);
+  if (socket.is_valid() && listen(socket.get(), kMaxPendingConnections) != 0) socket.Reset();
+  return socket;
+}
+
+ReattachmentServer::ReattachmentServer(FileDescriptor socket, int device_descriptor,
+                                       std::function<bool()> is_reusable)
+    : socket_(std::move(socket)) {
+  if (!socket_.is_valid()) return;
   thread_ = std::jthread([this, device_descriptor,
                           is_reusable = std::move(is_reusable)](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
@@ -46,7 +54,7 @@ ReattachmentServer::ReattachmentServer(const std::string& name, int device_descr
         std::this_thread::sleep_for(kAcceptRetryInterval);
       char byte = 0;
       iovec part = {&byte, sizeof(byte)};
-      if (IsSameUser(connection) && is_reusable())
+      if (IsMountOwner(connection) && is_reusable())
         SendWithDescriptor(connection.get(), {&part, 1}, device_descriptor);
     }
   });
@@ -59,7 +67,7 @@ ReattachmentServer::~ReattachmentServer() {
 
 StatusOr<FileDescriptor> RequestDevice(const std::string& name) {
   const FileDescriptor connection = OpenSocket(name, SOCK_NONBLOCK, connect);
-  if (!IsSameUser(connection)) return NotFoundError("no daemon has the same options");
+  if (!IsMountOwner(connection)) return NotFoundError("no daemon has the same options");
   pollfd event = {connection.get(), POLLIN, 0};
   TEMP_FAILURE_RETRY(poll(&event, 1, kReplyTimeoutMs));
   char byte = 0;

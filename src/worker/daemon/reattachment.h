@@ -2,7 +2,7 @@
 // alive after the unmount. Otherwise each expiry of an automount would add a daemon and a cache.
 //
 // Both sides derive `name` from everything that determines the daemon's behaviour, and accept only
-// a process of their own user.
+// a process of the mounting user.
 #pragma once
 
 #include <functional>
@@ -14,11 +14,15 @@
 
 namespace zenith {
 
-// Hands out the /dev/fuse descriptor on an abstract Unix socket, until it is destroyed.
+// Returns an abstract Unix socket, or none if `name` is empty or in use. Call before
+// DropPrivileges, because a client checks the user who made this call.
+FileDescriptor ListenForReattachment(const std::string& name);
+
+// Hands out the /dev/fuse descriptor on a listening socket, until it is destroyed.
 class ReattachmentServer {
  public:
-  // `is_reusable` runs on the server's thread. Does nothing if `name` is empty or in use.
-  ReattachmentServer(const std::string& name, int device_descriptor,
+  // `is_reusable` runs on the server's thread. Does nothing if `socket` is invalid.
+  ReattachmentServer(FileDescriptor socket, int device_descriptor,
                      std::function<bool()> is_reusable);
   ~ReattachmentServer();
 

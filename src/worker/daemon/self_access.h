@@ -1,5 +1,5 @@
 // Keeps the daemon out of its own mount. A request of its own blocks forever if it is made while no
-// worker reads requests: when a worker starts, and when one takes over from the supervisor.
+// daemon reads requests: when a daemon starts, and when one takes over from the supervisor.
 //
 // `mount_point` must be canonical. Neither function accesses it.
 #pragma once

@@ -15,14 +15,14 @@ namespace zenith {
 // only to a program with the same version.
 inline constexpr uint64_t kSharedStateVersion = 2;
 
-// The state of a mount that outlives its worker processes. It starts as all zeros.
+// The state of a mount that outlives its daemon processes. It starts as all zeros.
 struct SharedState {
   uint64_t version;
   uint64_t device_number;  // The st_dev of the mount.
-  uint64_t restart_count;  // Workers that replaced another.
+  uint64_t restart_count;  // Daemons that replaced another.
   uint64_t failed_reload_count;
-  bool has_started;                    // A worker has served the mount.
-  std::array<char, 2048> start_error;  // Why the last worker did not start; NUL-terminated.
+  bool has_started;                    // A daemon has served the mount.
+  std::array<char, 2048> start_error;  // Why the last daemon did not start; NUL-terminated.
   JournalStorage journal;
   NodeStorage nodes;
 };

@@ -8,11 +8,13 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <thread>
 
 #include "base/logging.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "worker/daemon/process_handle.h"
 #include "worker/fuse/mount_point.h"
 
 namespace zenith {
@@ -21,16 +23,17 @@ namespace {
 constexpr int kMaxFailedStartCount = 60;
 constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
 constexpr Duration kEarlyCrashTime = std::chrono::seconds(2);
+constexpr Duration kKillWarningInterval = std::chrono::seconds(60);
 constexpr int kCrashLoopCount = 4;
-constexpr timespec kWorkerExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
+constexpr timespec kDaemonExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
 
 }  // namespace
 
-Supervisor::Supervisor(Handover handover, SharedState* state, WorkerMain worker_main,
+Supervisor::Supervisor(Handover handover, SharedState* state, DaemonMain daemon_main,
                        std::function<void()> on_ready)
     : handover_(std::move(handover)),
       state_(*state),
-      worker_main_(std::move(worker_main)),
+      daemon_main_(std::move(daemon_main)),
       on_ready_(std::move(on_ready)) {
   std::array<int, 2> pipe_ends = {-1, -1};
   std::ignore = pipe2(pipe_ends.data(), O_CLOEXEC | O_DIRECT | O_NONBLOCK);
@@ -46,9 +49,8 @@ void Supervisor::BlockSignals() {
 
 Status Supervisor::Run() {
   prctl(PR_SET_NAME, "zenith");
-  prctl(PR_SET_PDEATHSIG, 0);
-  KillWorker();
-  Status status = StartWorker();
+  KillDaemon();
+  Status status = StartDaemon();
   const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1});
   while (status.ok()) {
     const int signal_number = sigwaitinfo(&signals, nullptr);
@@ -60,57 +62,63 @@ Status Supervisor::Run() {
       LogError("reload failed, and the running program stays: {}", Reload());
       ++std::atomic_ref(state_.failed_reload_count);
     }
-    const std::optional<int> wait_status = ReapWorker();
+    const std::optional<int> wait_status = ReapDaemon();
     if (wait_status == 0) return OkStatus();
-    if (wait_status) status = ReplaceWorker(*wait_status);
+    if (wait_status) status = ReplaceDaemon(*wait_status);
   }
   if (!on_ready_) status.Update(Unmount());
-  KillWorker();
+  KillDaemon();
   return status;
 }
 
-Status Supervisor::StartWorker() {
+Status Supervisor::StartDaemon() {
   if (state_.has_started) ++state_.restart_count;
   const pid_t supervisor_pid = getpid();
   const pid_t pid = fork();
-  if (pid < 0) return ErrnoError(errno, "fork a worker");
+  if (pid < 0) return ErrnoError(errno, "fork the mount daemon");
   if (pid > 0) {
-    handover_.worker_pid = pid;
-    worker_start_time_ = GetMonotonicTime();
+    handover_.daemon_pid = pid;
+    daemon_start_time_ = GetMonotonicTime();
     return OkStatus();
   }
   const Status status =
-      worker_main_(WorkerProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
+      daemon_main_(DaemonProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
                                  early_crash_count_ >= kCrashLoopCount));
   state_.start_error.fill(0);
   GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
   std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
 }
 
-void Supervisor::KillWorker() {
-  if (handover_.worker_pid == 0) return;
-  kill(handover_.worker_pid, SIGKILL);
-  WaitForProcess(handover_.worker_pid).IgnoreError();
-  handover_.worker_pid = 0;
+void Supervisor::KillDaemon() {
+  if (handover_.daemon_pid == 0) return;
+  // The daemon is no child of a supervisor that was its broker.
+  const ProcessHandle daemon(handover_.daemon_pid);
+  daemon.SendSignal(SIGKILL);
+  while (!daemon.WaitForExit(kKillWarningInterval))
+    LogWarning("mount daemon {} has not exited after SIGKILL", handover_.daemon_pid);
+  WaitForProcess(handover_.daemon_pid).IgnoreError();
+  handover_.daemon_pid = 0;
 }
 
-std::optional<int> Supervisor::ReapWorker() {
+std::optional<int> Supervisor::ReapDaemon() {
   int wait_status = 0;
-  // A supervisor that was a worker may have other children.
+  // A supervisor that was a broker, or is process 1, may have other children.
   for (pid_t pid = 0; (pid = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
-    if (pid != handover_.worker_pid) continue;
-    handover_.worker_pid = 0;
+    if (pid != handover_.daemon_pid) continue;
+    handover_.daemon_pid = 0;
     return wait_status;
   }
   return std::nullopt;
 }
 
-Status Supervisor::ReplaceWorker(int wait_status) {
+Status Supervisor::ReplaceDaemon(int wait_status) {
   if (WIFEXITED(wait_status)) {
-    const Status error = UnavailableError(
-        "{}", state_.start_error[0] != 0 ? state_.start_error.data() : "the worker failed");
+    const std::string message(state_.start_error.data(),
+                              strnlen(state_.start_error.data(), state_.start_error.size()));
+    const Status error =
+        UnavailableError("{}", message.empty() ? "the mount daemon failed" : message);
     if (!state_.has_started || ++failed_start_count_ >= kMaxFailedStartCount) return error;
-    LogError("the worker exited with status {}: {}", WEXITSTATUS(wait_status), error);
+    LogError("the mount daemon exited with status {}: {}", WEXITSTATUS(wait_status), error);
     if (const std::string arguments = std::exchange(handover_.previous_arguments, "");
         !arguments.empty()) {
       LogWarning("going back to the previous options");
@@ -118,18 +126,18 @@ Status Supervisor::ReplaceWorker(int wait_status) {
       LogError("{}", ExecuteWithHandover("/proc/self/exe", handover_, arguments));
     }
     std::this_thread::sleep_for(kRestartDelay);
-    return StartWorker();
+    return StartDaemon();
   }
   const int signal_number = WTERMSIG(wait_status);
   if (!state_.has_started)
-    return AbortedError("the worker received signal {} while it started", signal_number);
-  LogWarning("the worker received signal {}; starting another", signal_number);
+    return AbortedError("the mount daemon received signal {} while it started", signal_number);
+  LogWarning("the mount daemon received signal {}; starting another", signal_number);
   const bool has_crashed = signal_number != SIGKILL && signal_number != SIGTERM;
-  const bool is_early = GetMonotonicTime() - worker_start_time_ < kEarlyCrashTime;
+  const bool is_early = GetMonotonicTime() - daemon_start_time_ < kEarlyCrashTime;
   failed_start_count_ = 0;
   early_crash_count_ = has_crashed && is_early ? early_crash_count_ + 1 : 0;
   if (early_crash_count_ >= kCrashLoopCount) std::this_thread::sleep_for(kRestartDelay);
-  return StartWorker();
+  return StartDaemon();
 }
 
 Status Supervisor::Reload() {
@@ -154,11 +162,11 @@ Status Supervisor::Reload() {
 }
 
 Status Supervisor::Unmount() {
-  Status status = UnmountFileSystem(handover_.mount_point, state_.device_number);
+  Status status = UnmountFileSystem(handover_.mount_point, handover_.device_number);
   const sigset_t signals = MakeSignalSet({SIGCHLD});
-  // The worker exits by itself unless the detached mount is still in use.
-  while (handover_.worker_pid != 0 && !ReapWorker()) {
-    if (sigtimedwait(&signals, nullptr, &kWorkerExitTimeout) < 0) break;
+  // The daemon exits by itself unless the detached mount is still in use.
+  while (handover_.daemon_pid != 0 && !ReapDaemon()) {
+    if (sigtimedwait(&signals, nullptr, &kDaemonExitTimeout) < 0) break;
   }
   return status;
 }

@@ -13,6 +13,7 @@
 #include "base/process.h"
 #include "base/text.h"
 #include "base/thread_pool.h"
+#include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
@@ -157,7 +158,8 @@ void CoreFollower::RunMonitor() {
 void CoreFollower::MonitorJob() {
   const uint64_t job_change_count = job_change_count_;
   const std::string stat_path = fmt::format("/proc/{0}/task/{0}/stat", job_thread_id_.load());
-  const FileDescriptor stat_file(open(stat_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor stat_file =
+      GetProcFileSystem().OpenDescriptor(stat_path, O_RDONLY, 0).value_or(FileDescriptor());
   uint64_t reply_count = UINT64_MAX;
   int quiet_tick_count = 0;
   int busy_tick_count = 0;

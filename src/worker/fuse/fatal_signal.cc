@@ -5,6 +5,7 @@
 
 #include "base/file_system.h"
 #include "base/text.h"
+#include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
@@ -23,7 +24,7 @@ uint64_t ParseSignalSet(std::string_view status, std::string_view label) {
 
 bool HasFatalSignal(uint32_t thread_id) {
   const std::string status =
-      ReadFile(GetRealFileSystem(), fmt::format("/proc/{}/status", thread_id), kMiB).value_or("");
+      ReadFile(GetProcFileSystem(), fmt::format("/proc/{}/status", thread_id), kMiB).value_or("");
   uint64_t signals = ParseSignalSet(status, "\nSigPnd:\t") | ParseSignalSet(status, "\nShdPnd:\t");
   for (const std::string_view label : {"\nSigBlk:\t", "\nSigIgn:\t", "\nSigCgt:\t"}) {
     signals &= ~ParseSignalSet(status, label);

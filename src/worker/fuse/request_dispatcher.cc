@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "pin/mount_info.h"
 #include "worker/daemon/control_message.h"
+#include "worker/privilege/broker_client.h"
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/sparse_file.h"
 #include "worker/vfs/walk_guard.h"
@@ -71,7 +72,7 @@ bool RequestDispatcher::IsPinnedRequest(const Request& request) {
   // The trees share the inode of an unchanged file, so the requester's mounts decide.
   const std::string path = fmt::format("/proc/{}/mountinfo", request.header().pid);
   const MountTable mounts =
-      ParseMountTable(ReadFile(GetRealFileSystem(), path, kMaxMountTableBytes).value_or(""));
+      ParseMountTable(ReadFile(GetProcFileSystem(), path, kMaxMountTableBytes).value_or(""));
   return std::ranges::any_of(mounts, [this](const MountInfo& mount) {
     return mount.device_number == device_number_ &&
            mount.root.starts_with(fmt::format("/{}/", kRevisionsDirectoryPath));

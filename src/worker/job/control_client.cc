@@ -18,7 +18,7 @@ namespace {
 constexpr int kMaxAttemptCount = 64;
 constexpr Duration kReloadTimeout = std::chrono::seconds(60);
 
-// Returns the reply, or nullopt if the worker was replaced before it had sent all of it.
+// Returns the reply, or nullopt if the daemon was replaced before it had sent all of it.
 StatusOr<std::optional<std::string>> ExchangeMessages(int descriptor, const std::string& request) {
   ControlMessage message = {};
   if (request.size() > message.data.size()) {
@@ -64,7 +64,7 @@ StatusOr<nlohmann::json> SendControlRequest(const std::string& path,
     if (!reply.ok()) return AddContext(reply.status(), Quote(path));
     if (reply->has_value()) return ParseReply(**reply);
   }
-  return UnavailableError("{}: the mount's worker process keeps restarting", Quote(path));
+  return UnavailableError("{}: the mount daemon keeps restarting", Quote(path));
 }
 
 StatusOr<nlohmann::json> ReloadMount(const std::string& path,

@@ -17,7 +17,7 @@ inline StatusOr<nlohmann::json> FetchMountStatus(const std::string& path) {
 }
 
 // Makes the mount at `path` execute the installed program and read its options again, and returns
-// the status of the new worker. Unless they are empty, `arguments` replace its command line.
+// the status of the new daemon. Unless they are empty, `arguments` replace its command line.
 StatusOr<nlohmann::json> ReloadMount(const std::string& path,
                                      const std::vector<std::string>& arguments = {});
 

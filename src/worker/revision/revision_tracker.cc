@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/confined_file_system.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "fetch/latest_manifest.h"
+#include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
@@ -26,7 +26,7 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       fetcher_(fetcher),
       catalogs_(catalogs),
       errors_(errors),
-      file_system_(MakeConfinedFileSystem(options.cache_directory)),
+      file_system_(MakeCacheFileSystem(options.cache_directory)),
       trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
 
 Status RevisionTracker::Start() {

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "worker/privilege/credentials.h"
 #include "worker/vfs/sparse_file.h"
 
 namespace zenith {
@@ -19,7 +20,7 @@ uint64_t GetTimeoutSeconds(bool may_cache) { return may_cache ? kUnlimitedTimeou
 }  // namespace
 
 AttributeEncoder::IdMap::IdMap(const std::string& map_path, uint32_t own_id) : own_id_(own_id) {
-  if (geteuid() != 0) return;
+  if (GetMountOwner().user_id != 0) return;
   std::ifstream file(map_path);
   // A kernel without user namespaces has no such file.
   if (!file) ranges_.emplace_back(0, UINT32_MAX);
@@ -36,7 +37,8 @@ uint32_t AttributeEncoder::IdMap::MapId(uint32_t id) const {
 }
 
 AttributeEncoder::AttributeEncoder()
-    : user_ids_("/proc/self/uid_map", geteuid()), group_ids_("/proc/self/gid_map", getegid()) {}
+    : user_ids_("/proc/self/uid_map", GetMountOwner().user_id),
+      group_ids_("/proc/self/gid_map", GetMountOwner().group_id) {}
 
 fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, uint64_t inode_number,
                                                  bool may_cache) const {

@@ -11,6 +11,8 @@
 #include "base/file_system.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "worker/privilege/broker_client.h"
+#include "worker/privilege/credentials.h"
 
 namespace zenith {
 namespace {
@@ -18,7 +20,7 @@ namespace {
 // Returns an empty string if the thread has exited.
 StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name) {
   const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
-  StatusOr<std::string> content = ReadFile(GetRealFileSystem(), path, kMiB);
+  StatusOr<std::string> content = ReadFile(GetProcFileSystem(), path, kMiB);
   return absl::IsNotFound(content.status()) ? std::string() : std::move(content);
 }
 
@@ -36,11 +38,20 @@ bool IsProcOfOwnNamespace() {
   return GetStatusField(status, "NSpid") == std::to_string(getpid());
 }
 
+bool IsVisible(const std::string& path) {
+  // The first attempt fails with ESRCH if the process exits during it.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Status status = GetProcFileSystem().OpenDescriptor(path, O_RDONLY, 0).status();
+    if (absl::IsNotFound(status) || absl::IsPermissionDenied(status)) return false;
+  }
+  return true;
+}
+
 Status AppendThreads(const std::string& process_id, std::vector<ThreadId>& thread_ids) {
   const StatusOr<std::vector<std::string>> names =
-      GetRealFileSystem().ListDirectory(fmt::format("/proc/{}/task", process_id));
+      GetProcFileSystem().ListDirectory(fmt::format("/proc/{}/task", process_id));
   if (!names.ok()) {
-    const bool is_visible = access(fmt::format("/proc/{}/task", process_id).c_str(), R_OK) == 0;
+    const bool is_visible = IsVisible(fmt::format("/proc/{}/task", process_id));
     return is_visible ? names.status() : OkStatus();
   }
   for (const std::string& name : *names) thread_ids.push_back(ParseUint64(name).value_or(0));
@@ -56,15 +67,16 @@ SystemCallKind ClassifyByFlags(std::string_view hexadecimal_flags) {
 
 bool IsAnonymousRequest(const fuse_in_header& header) {
   static const bool kHasOwnProc = IsProcOfOwnNamespace();
-  static const bool kSeesOtherUsers = access("/proc/1/status", R_OK) == 0;
-  return header.pid == 0 || !kHasOwnProc || (!kSeesOtherUsers && header.uid != geteuid());
+  static const bool kSeesOtherUsers = IsVisible("/proc/1/status");
+  return header.pid == 0 || !kHasOwnProc ||
+         (!kSeesOtherUsers && header.uid != GetMountOwner().user_id);
 }
 
 StatusOr<std::vector<ThreadId>> ListThreads() {
   std::vector<ThreadId> thread_ids;
-  if (IsAnonymousRequest({.uid = geteuid(), .pid = 1})) return thread_ids;
+  if (IsAnonymousRequest({.uid = GetMountOwner().user_id, .pid = 1})) return thread_ids;
   ZENITH_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                          GetRealFileSystem().ListDirectory("/proc"));
+                          GetProcFileSystem().ListDirectory("/proc"));
   for (const std::string& name : names) {
     if (!ParseUint64(name)) continue;
     const size_t previous_count = thread_ids.size();
@@ -103,6 +115,11 @@ Duration ReadCpuTime(ThreadId thread_id) {
 }
 
 SystemCallKind ReadSystemCallKind(ThreadId thread_id) {
+  if (HasBroker()) {
+    const auto reply =
+        CallBroker({BrokerOperation::kReadSystemCallKind, std::to_string(thread_id)});
+    return reply.ok() ? static_cast<SystemCallKind>(reply->bytes[0]) : SystemCallKind::kUnknown;
+  }
   const std::string text = ReadThreadFile(thread_id, "syscall").value_or("");
   if (text.starts_with("running")) return SystemCallKind::kNotBlocked;
   // The number, six arguments and two registers.

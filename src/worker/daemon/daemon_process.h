@@ -11,31 +11,33 @@
 
 namespace zenith {
 
-// A worker's view of the mount and of its supervisor, which is its parent process.
-class WorkerProcess {
+// A mount daemon's view of the mount and of its supervisor, which is its parent process.
+class DaemonProcess {
  public:
   // Call in the new process, before it starts any thread. `is_crash_looping` means that the last
-  // workers crashed as soon as they started. `argument_descriptor` takes new arguments to the
-  // supervisor.
-  WorkerProcess(Handover handover, SharedState* state, pid_t supervisor_pid,
+  // daemons crashed as soon as they started. `argument_descriptor` takes new arguments to the
+  // supervisor; only the broker keeps it open.
+  DaemonProcess(Handover handover, SharedState* state, pid_t supervisor_pid,
                 int argument_descriptor, bool is_crash_looping);
 
+  // What a new supervisor needs to replace this daemon.
+  const Handover& handover() const { return handover_; }
   int device_descriptor() const { return handover_.device_descriptor; }
+  int argument_descriptor() const { return argument_descriptor_; }
   const std::string& mount_point() const { return handover_.mount_point; }
   SharedState& state() const { return state_; }
   pid_t supervisor_pid() const { return supervisor_pid_; }
   bool is_crash_looping() const { return is_crash_looping_; }
 
-  // Tells the supervisor that the mount is usable. Calls `run_maintenance` first, and every second
-  // until ReportUnmount. If the supervisor dies, this process executes the program again to replace
-  // it.
+  // Tells the supervisor, through the broker, that the mount is usable. Calls `run_maintenance`
+  // first, and every second until ReportUnmount.
   void WaitForUnmount(const std::function<void()>& run_maintenance) const;
 
   // Thread-safe.
   static void ReportUnmount();
-  // Asks the supervisor to execute the installed program and replace this worker. Empty `arguments`
-  // keep the command line. Thread-safe.
-  void RequestReload(const std::vector<std::string>& arguments) const;
+  // Asks the supervisor, through the broker, to execute the installed program and replace this
+  // daemon. Empty `arguments` keep the command line. Thread-safe.
+  static Status RequestReload(const std::vector<std::string>& arguments);
 
  private:
   Handover handover_;

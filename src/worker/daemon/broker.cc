@@ -1,0 +1,150 @@
+#include "worker/daemon/broker.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "base/logging.h"
+#include "base/process.h"
+#include "base/text.h"
+#include "base/thread_pool.h"
+#include "worker/daemon/process_handle.h"
+#include "worker/fuse/mount_point.h"
+#include "worker/preload/mount_clone.h"
+#include "worker/privilege/broker_client.h"
+#include "worker/privilege/broker_file_service.h"
+#include "worker/vfs/thread_inspection.h"
+
+namespace zenith {
+namespace {
+
+// More than the daemon has threads, so requests that wait for a stalled disk delay no others.
+constexpr int kMaxThreadCount = 64;
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+// Whoever kills both the supervisor and the daemon intends to end the mount. The daemon keeps
+// serving during this time.
+constexpr Duration kTakeoverDelay = std::chrono::milliseconds(200);
+constexpr Duration kTakeoverTimeout = std::chrono::seconds(10);
+
+class Broker {
+ public:
+  // Call in the daemon.
+  Broker(const DaemonProcess& process, const BrokerOptions& options)
+      : process_(process),
+        options_(options),
+        device_number_(process.handover().device_number),
+        supervisor_(process.supervisor_pid()),
+        daemon_(getpid()),
+        files_(options.cache_directory) {}
+
+  bool can_monitor_daemon() const { return daemon_.is_valid(); }
+
+  [[noreturn]] void Run(int socket) const {
+    prctl(PR_SET_NAME, "zenith-broker");
+    BlockSignals({SIGTERM});
+    std::thread(&Broker::ServeRequests, this, socket).detach();
+    std::thread([this] {
+      while (!daemon_.WaitForExit(kMaintenanceInterval)) options_.run_maintenance();
+    }).detach();
+    ProcessHandle::WaitForEitherExit(daemon_, supervisor_);
+    for (Duration delay = kTakeoverDelay; !daemon_.WaitForExit(delay); delay = kTakeoverTimeout) {
+      LogWarning("supervisor {} is gone; taking over", process_.supervisor_pid());
+      LogError("{}", ExecuteWithHandover("/proc/self/exe", process_.handover()));
+    }
+    _exit(EXIT_SUCCESS);
+  }
+
+ private:
+  void ServeRequests(int socket) const {
+    ThreadPool pool("broker", kMaxThreadCount, /*max_queued_tasks=*/kMaxThreadCount);
+    for (pollfd event = {socket, POLLIN, 0}; (event.revents & POLLHUP) == 0; poll(&event, 1, -1)) {
+      const auto reply_socket = std::make_shared<FileDescriptor>();
+      if (std::optional<BrokerRequest> request = ReceiveBrokerRequest(socket, *reply_socket)) {
+        pool.Submit([this, reply_socket, request = *std::move(request)] {
+          SendBrokerReply(reply_socket->get(), HandleRequest(request));
+        });
+      }
+    }
+  }
+
+  StatusOr<BrokerReply> HandleRequest(const BrokerRequest& request) const {
+    BrokerReply reply;
+    switch (request.operation) {
+      case BrokerOperation::kReadSystemCallKind:
+        reply.bytes = static_cast<char>(ReadSystemCallKind(ParseUint64(request.text).value_or(0)));
+        return reply;
+      case BrokerOperation::kCloneMount: {
+        ZENITH_ASSIGN_OR_RETURN(reply.descriptor,
+                                CloneMountAsAnyUser(process_.mount_point(), device_number_));
+        return reply;
+      }
+      case BrokerOperation::kDropUnusedInodes:
+        ZENITH_RETURN_IF_ERROR(DropUnusedInodes(process_.mount_point(), device_number_));
+        return reply;
+      case BrokerOperation::kReportReady:
+        supervisor_.SendSignal(SIGUSR1);
+        return reply;
+      case BrokerOperation::kReload:
+        ZENITH_RETURN_IF_ERROR(RequestReload(request.text));
+        return reply;
+      default:
+        return files_.HandleRequest(request);
+    }
+  }
+
+  Status RequestReload(const std::string& arguments) const {
+    if (!arguments.empty()) {
+      // The supervisor reads one packet, and a prefix of valid arguments need not be valid.
+      if (arguments.size() > PIPE_BUF) return ErrnoError(E2BIG, "reload");
+      ZENITH_RETURN_IF_ERROR(CheckReloadArguments(options_.arguments, arguments));
+      std::ignore = write(process_.argument_descriptor(), arguments.data(), arguments.size());
+    }
+    supervisor_.SendSignal(SIGHUP);
+    return OkStatus();
+  }
+
+  const DaemonProcess& process_;
+  const BrokerOptions& options_;
+  const dev_t device_number_;
+  const ProcessHandle supervisor_;
+  const ProcessHandle daemon_;
+  const BrokerFileService files_;
+};
+
+// Runs in the daemon.
+void HandleBrokerExit(pid_t supervisor_pid) {
+  if (getppid() == supervisor_pid) raise(SIGKILL);
+  // The broker has become the supervisor, which is about to replace this process.
+  std::this_thread::sleep_for(kTakeoverTimeout);
+  LogError("the mount has lost its supervisor and cannot adopt revisions; unmount and mount again");
+}
+
+}  // namespace
+
+Status StartBroker(const DaemonProcess& process, const BrokerOptions& options) {
+  std::array<int, 2> sockets = {};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0)
+    return ErrnoError(errno, "create a socket pair");
+  FileDescriptor daemon_end(sockets[0]);
+  const FileDescriptor broker_end(sockets[1]);
+  const Broker broker(process, options);
+  if (!broker.can_monitor_daemon()) return ErrnoError(errno, "pidfd_open");
+  // With the second fork, a signal to the children of either other process misses the broker.
+  const pid_t pid = fork();
+  if (pid == 0) {
+    daemon_end.Reset();
+    const pid_t broker_pid = fork();
+    if (broker_pid == 0) broker.Run(broker_end.get());
+    _exit(broker_pid > 0 ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+  if (pid < 0 || !WaitForSuccessfulExit(pid))
+    return ResourceExhaustedError("cannot fork the mount's broker process");
+  close(process.argument_descriptor());  // Whoever can write to it runs commands as the supervisor.
+  ConnectToBroker(std::move(daemon_end),
+                  std::bind_front(HandleBrokerExit, process.supervisor_pid()));
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,118 @@
+"""The processes of root's mount that parse untrusted data have no privileges."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness.shell import Shell
+from test_mount_recovery import apply_load, mount  # noqa: F401 (a fixture)
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+CAP_SYS_NICE = 23
+
+
+def parse_status(text):
+    return {line.split(":")[0]: line.split()[1:] for line in text.splitlines()}
+
+
+def assert_unprivileged(daemon_pid):
+    preload_pids = Path(f"/proc/{daemon_pid}/task/{daemon_pid}/children").read_text().split()
+    for pid in (daemon_pid, *preload_pids):
+        status = parse_status(Path(f"/proc/{pid}/status").read_text())
+        assert not {"0", "65534"} & {*status["Uid"], *status["Gid"]}
+        assert (status["Groups"], status["NoNewPrivs"]) == ([], ["1"])
+        assert int(status["CapPrm"][0], 16) & ~(1 << CAP_SYS_NICE) == 0
+        assert Path(f"/proc/{pid}/mem").stat().st_uid == 0  # Only root may trace it.
+
+
+def find_broker(process_group_id):
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            pid, name, state, _, group_id = (path / "stat").read_text().split()[:5]
+            if (name, group_id) == ("(zenith-broker)", str(process_group_id)) and state != "Z":
+                return int(pid)
+    return None
+
+
+def test_readers_notice_no_kill_of_any_process_and_each_daemon_is_unprivileged(
+        cluster, mount):  # noqa: F811
+    try:
+        with apply_load(cluster, mount):
+            for field in ("broker_pid", "supervisor_pid", "broker_pid", "worker_pid"):
+                status = mount.get_status()
+                status["broker_pid"] = find_broker(mount.process.pid)
+                assert_unprivileged(status["worker_pid"])
+                os.kill(status[field], signal.SIGKILL)
+                wait_until(lambda: mount.get_status()["restart_count"] > status["restart_count"])
+        run_zenith("reload", mount.path, "--set", "no-core-sharing")
+        daemon_pid = mount.get_status()["worker_pid"]
+        assert_unprivileged(daemon_pid)
+        assert parse_status(Path(f"/proc/{daemon_pid}/status").read_text())["CapPrm"] == ["0" * 16]
+    finally:
+        os.killpg(mount.process.pid, signal.SIGKILL)
+        mount.kill()
+
+
+def test_cache_stays_root_s_and_is_created_again_after_its_removal(cluster, mount):  # noqa: F811
+    cluster.directory.chmod(0o700)
+    wait_until(lambda: shutil.rmtree(mount.cache_directory, ignore_errors=True)
+               or not mount.cache_directory.exists())
+    mount.wait_for_revision(cluster.publish({"file": "new"}, "/other")["revision"])
+    assert (mount.path / "other/file").read_text() == "new"
+    assert {path.stat().st_uid for path in mount.cache_directory.rglob("*")} == {0}
+
+
+def test_certificate_file_that_only_root_can_read(cluster, tmp_path, monkeypatch):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "/tree")
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    subprocess.check_output(
+        "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext "
+        f"subjectAltName=IP:127.0.0.1 -keyout {key} -out {certificate}".split())
+    certificate.chmod(0o600)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    handler = partial(SimpleHTTPRequestHandler, directory=cluster.origin.directory)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+            path = cluster.start_mount(sources=[f"https://127.0.0.1:{server.server_port}"]).path
+            assert (path / "tree/file").read_text() == "content"
+        finally:
+            server.shutdown()
+
+
+def test_package_user_and_privileged_port(start_worker_node):
+    node = start_worker_node()
+    node.run("sed -i '1i zenith-mount:x:4200:4201::/:/bin/false' /etc/passwd")
+    node.mount_repository("/mnt/other", "--metrics-listen 127.0.0.1:80")
+    status = json.loads(node.run("zenith status /mnt/other --json"))
+    assert status["metrics_url"] == "http://127.0.0.1:80"
+    assert node.run(f"ps -o uid=,gid= {status['worker_pid']}") == "4200 4201"
+
+
+def test_user_namespace_that_maps_only_root(cluster, tmp_path):
+    cluster.start_origin()
+    with Shell("unshare", "--map-root-user", "--mount", cwd=tmp_path) as shell:
+        options = f"--trust {cluster.trust_key} --cache cache"
+        shell.run(f"mkdir mount; {ZENITH_BINARY} mount {cluster.origin.url} mount {options}")
+        try:
+            pid = json.loads(shell.run(f"{ZENITH_BINARY} status mount --json"))["worker_pid"]
+            status = parse_status(Path(f"/proc/{pid}/status").read_text())
+            assert (status["CapPrm"], status["NoNewPrivs"]) == (["0" * 16], ["1"])
+        finally:
+            shell.run("umount mount")
