@@ -1,0 +1,124 @@
+"""The directories of every tier, as version 0.1.0 (19ae344) left them, must open whole.
+
+With ZENITH_BINARY set to that version, running this file as a program writes the archive.
+"""
+
+import os
+import random
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, run_zenith, wait_until
+from harness.processes import PROJECT_ROOT
+from harness.static_server import serve_directory
+from harness.worker_node import enter_network_namespace
+
+ARCHIVE = PROJECT_ROOT / "tests/golden/deployment-v1.tar.xz"
+DIRECTORIES = ["keys", "origin", "replica0", "proxy0", "mount0.cache"]
+FILES = {
+    "empty": b"",
+    "large": b"0123456789" * 2_000_000,
+    "random": random.Random(1).randbytes(5000),
+    **{f"many/{index}": b"%d\n" % index * 100 for index in range(300)},
+}
+PROFILED_NAMES = ["random", "many/7", "many/100", "many/200", "large"]
+
+
+def assert_release_matches(mount):
+    root = mount.path / "app"
+    names = {str(path.relative_to(root)) for path in root.rglob("*") if path.is_file()}
+    assert names == {*FILES, ".zenith-profiles/cat"}
+    assert [name for name, content in FILES.items() if (root / name).read_bytes() != content] == []
+
+
+def write_archive(directory):
+    cluster = Cluster(directory)
+    try:
+        cluster.start_origin(replica_count=1)
+        cluster.start_proxy()
+        cluster.publish({"file": "first\n"}, "/app", "--tag", "first")
+        cluster.publish(FILES, "/app")
+        mount = cluster.start_mount()
+        paths = [mount.path / "app" / name for name in PROFILED_NAMES]
+        job = ["sh", "-c", 'cat "$@" >/dev/null', "sh", *paths]
+        options = ["--name", "cat", "--release", mount.path / "app"]
+        run_zenith("profile", "record", *options, "--", *job, cwd=directory)
+        cluster.publish(directory / ".zenith-profiles", "/app/.zenith-profiles", "--overlay")
+        mount.restart().wait_for_revision(3)
+        assert_release_matches(mount)
+    finally:
+        cluster.close()
+    subprocess.check_call(["tar", "-cJf", ARCHIVE, "-C", directory, "--sparse", *DIRECTORIES])
+
+
+@pytest.fixture
+def stored(cluster):
+    """A cluster whose first node of each kind starts from the stored directory."""
+    for name in ("keys", "origin"):
+        shutil.rmtree(cluster.directory / name)
+    subprocess.check_call(["tar", "-xf", ARCHIVE, "-C", cluster.directory])
+    return cluster
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a network namespace")
+def test_origin_keeps_its_history_and_publishes_to_its_replica(stored):
+    trust_option = ["--trust", stored.trust_key]
+    for name in ("origin", "replica0"):
+        run_zenith("check", stored.directory / name, *trust_option)
+    shutil.rmtree(stored.directory / "mount0.cache")
+    # The origin has recorded the replica's port, which is free only in a new namespace.
+    epoch = (stored.directory / "origin/state/epoch").read_text()
+    replica_url, port = re.search(r"(http://127.0.0.1:(\d+))", epoch).groups()
+    with enter_network_namespace():
+        origin = stored.start_origin("--replica", replica_url)
+        stored.start_replica(port=int(port))
+        assert stored.publish({"file": "new"}, "/other")["revision"] == 4
+        assert_release_matches(stored.start_mount(sources=[origin]))
+        tagged = run_zenith("cat", origin.url, "app/file", "--tag", "first", *trust_option)
+        assert tagged.stdout == "first\n"
+
+
+@pytest.fixture
+def empty_server(tmp_path):
+    (tmp_path / "served").mkdir()
+    with serve_directory(tmp_path / "served") as url:
+        yield url
+
+
+def test_replica_serves_without_its_upstream_and_the_profile_is_replayed(stored, empty_server):
+    stored.start_replica(upstreams=[empty_server])
+    shutil.rmtree(stored.directory / "mount0.cache")
+    mount = stored.start_mount()
+
+    def is_replayed():
+        (mount.path / "app" / next(names, "empty")).read_bytes()
+        return "replaying profile" in mount.read_log()
+
+    names = iter(PROFILED_NAMES)
+    wait_until(is_replayed)
+    assert_release_matches(mount)
+    assert "profile" not in str(mount.get_status()["recent_errors"])
+
+
+def test_proxy_cache_has_every_object(stored, empty_server, tmp_path):
+    shutil.copytree(stored.directory / "replica0", tmp_path / "served", dirs_exist_ok=True,
+                    ignore=shutil.ignore_patterns("objects"))
+    stored.start_proxy(allowed=[empty_server])
+    shutil.rmtree(stored.directory / "mount0.cache")
+    assert_release_matches(stored.start_mount(sources=[empty_server]))
+
+
+def test_worker_cache_serves_offline(stored, empty_server):
+    mount = stored.start_mount(sources=[empty_server])
+    assert mount.get_revision() == 3
+    assert_release_matches(mount)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        write_archive(Path(temporary_directory))
