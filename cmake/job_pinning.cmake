@@ -8,6 +8,7 @@ file(GLOB slurm_sources CONFIGURE_DEPENDS src/slurm/*.cc)
 add_library(zenith-slurm MODULE ${slurm_sources} ${mount_sources})
 set_target_properties(zenith-slurm PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden)
 target_link_options(zenith-slurm PRIVATE -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL)
+target_link_libraries(zenith-slurm PRIVATE ${CMAKE_DL_LIBS})
 zenith_link_against_sysroot(zenith-slurm)
 
 foreach(target zenith-launcher zenith-slurm)

@@ -11,6 +11,7 @@ from harness.shell import Shell
 from harness.worker_node import AS_USER, publish_during_job
 
 LAUNCHER = "/usr/libexec/zenith/zenith-launcher"
+NO_REVISION = 2**64 - 1
 CALLERS = {"root": "", "launcher": AS_USER, "user_namespace": f"{AS_USER} --no-new-privs"}
 for_each_caller = pytest.mark.parametrize("caller", CALLERS.values(), ids=CALLERS)
 
@@ -91,6 +92,34 @@ def test_all_mounts_and_their_bind_mounts_are_pinned_and_inner_mounts_stay(node,
         assert job.run(f"cd /mnt; zenith run --all -- {read}") == "three " * 4 + "one local"
 
 
+@for_each_caller
+def test_bind_mounts_keep_their_flags_and_are_empty_if_the_revision_lacks_their_path(node, caller):
+    node.wait_for_revision(node.cluster.publish({"file": "new"}, "/added")["revision"])
+    node.run("""
+        cd /mnt; mkdir added data; touch file
+        mount --bind sw/added added; mount --bind sw/added/file file
+        mount --bind -o ro,noexec sw/app data
+    """)
+    with start_job(node, caller, "/mnt/sw --revision 1") as job:
+        assert job.run("ls -A /mnt/added") == ""
+        assert job.run("zenith run /mnt/sw -- cat /mnt/added/file") == "new"
+        assert "noexec" in job.run("grep '/revisions/1/app /mnt/data ' /proc/self/mountinfo")
+
+
+@for_each_caller
+def test_job_starts_beside_a_dead_mount_and_never_reads_its_replacement(node, caller):
+    node.mount_repository("/mnt/dead")
+    node.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
+    node.write_script("job", "wait_for_publish; ls -A /mnt/dead; cat /mnt/sw/app/file")
+    job = node.start(f"{caller} zenith run --all -- ./job 2>errors")
+    wait_until(lambda: (node.shared_directory / "waiting").exists() or job.poll() is not None)
+    node.run("umount /mnt/dead")
+    node.mount_repository("/mnt/dead")
+    publish_during_job(node, process=job)
+    assert job.communicate()[0] == "one\n"
+    assert "not connected" in node.run("cat errors")
+
+
 def test_daemon_in_its_own_pid_namespace_drops_only_unused_trees(node):
     node.cluster.publish({f"{index}/file": "" for index in range(50)}, "/tree")
     outside_pid_namespace = [word for word in node.command_prefix if not word.startswith("--pid")]
@@ -150,6 +179,7 @@ def test_launcher_is_static_and_refuses_bad_arguments(node):
     assert node.run(f"stat -c '%a %U' {LAUNCHER}") == "4755 root"
     assert "INTERP" not in node.run(f"readelf --program-headers {LAUNCHER}")
     node.run("ln -s /mnt/sw link; mkdir -m 700 /mnt/private")
+    node.run("mount -t tmpfs tmpfs /mnt/sw/.zenith/revisions/0")
     node.mount_repository("/mnt/private/sw")
     for arguments, message in {
         "/etc 1 -- true": "/etc is not a Zenith mount",
@@ -157,6 +187,17 @@ def test_launcher_is_static_and_refuses_bad_arguments(node):
         "/mnt/shared/link 1 -- true": "symbolic links",
         "/mnt/private/sw 1 -- true": "Permission denied",
         "/mnt/sw ../.. -- true": "is not a number",
+        f"/etc {NO_REVISION} -- true": "/etc is not a Zenith mount",
+        f"/mnt/sw/app {NO_REVISION} -- true": "must be a mount point",
+        f"/mnt/sw {NO_REVISION + 1} -- true": "is not a number",
+        "/mnt/sw -1 -- true": "is not a number",
+        "/mnt/sw/.. 1 -- true": "is not a Zenith mount",
+        "../sw 1 -- true": "must be a mount point",
+        "/proc/self/root/mnt/sw 1 -- true": "symbolic links",
+        "'' 1 -- true": "No such file",
+        f"/{'x' * 5000} 1 -- true": "too long",
+        "$(seq 2050) -- true": "more than 1024",
+        "/mnt/sw 0 -- true": "another file system covers",
         "/mnt/sw 9 -- true": "No such file",
         "/mnt/sw 1 --": "no command",
         "": "no command",

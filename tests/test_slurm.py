@@ -116,11 +116,41 @@ def test_opting_out_and_failure_to_pin(nodes):
     assert login.run(job) == live_listing
     first.run("rm /etc/zenith/no-job-pinning")
 
-    # With the mount busy, --force only aborts its connection.
-    first.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
+    login.write_script("wrapper", "echo 'ld.so: a warning' >&2; echo /mnt/sw 1")
+    first.run("mount --bind wrapper /usr/bin/zenith")
+    assert login.run(job) == pinned_listing
+    login.write_script("wrapper", "exit 1")
     assert "cannot pin the job" in login.run(job, expected_exit_code=1)
-    first.run("umount --lazy /mnt/sw")
+
+
+def test_dead_mount_is_empty_and_the_others_are_pinned(nodes):
+    login, first, _ = nodes
+    first.mount_repository("/mnt/dead")
+    # With the mount busy, --force only aborts its connection.
+    first.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
+    job = "$AS_USER srun --quiet --nodelist first sh -c 'ls -A /mnt/dead; ls /mnt/sw/.zenith'"
+    assert login.run(f"{job} 2>errors") == "revision"
+    assert "is empty for new jobs" in login.run("cat errors")
+    first.run("umount --lazy /mnt/dead /mnt/sw")
     assert login.run("$AS_USER srun --quiet --nodelist first echo unmounted") == "unmounted"
+
+
+def test_plugin_names_a_release_that_departs_from_slurm_s_schedule(start_worker_node):
+    node = start_worker_node()
+    (node.shared_directory / "host.c").write_text("""
+        #include <dlfcn.h>
+        #include <stdio.h>
+        long slurm_api_version(void) { return 60 << 16; }
+        int main(void) {
+          dlopen("./auth_mock.so", RTLD_LAZY);
+          void* plugin = dlopen("/usr/lib/zenith/zenith-slurm.so", RTLD_LAZY);
+          printf("%x", *(unsigned*)dlsym(plugin, "plugin_version"));
+        }
+    """)
+    assert node.run("""
+        echo 'unsigned plugin_version = 0x1f0300;' | cc -shared -xc -o auth_mock.so -
+        cc -rdynamic host.c -ldl; ./a.out
+    """) == "1f0300"
 
 
 def test_existing_plugin_stack_is_extended_once_and_restored(start_worker_node):

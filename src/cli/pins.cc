@@ -9,7 +9,7 @@ namespace {
 Status PrintPins() {
   ZENITH_ASSIGN_OR_RETURN(const Pins pins, SelectNodeRevisions());
   for (const auto& [mount_point, revision] : pins)
-    fmt::print("{} {}\n", EscapeMountField(mount_point), revision);
+    fmt::print("{} {}\n", EscapeMountField(mount_point), FormatRevision(revision));
   return OkStatus();
 }
 

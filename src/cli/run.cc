@@ -37,7 +37,7 @@ StatusOr<Pins> SelectPins(const RunOptions& options) {
   std::error_code error;
   const std::string mount_point = std::filesystem::canonical(options.mount_point, error);
   if (error) return ErrnoError(error.value(), Quote(options.mount_point));
-  return Pins{{mount_point, revision}};
+  return MakeSinglePin(mount_point, revision);
 }
 
 StatusOr<int> RunPinned(RunOptions options) {
@@ -46,7 +46,8 @@ StatusOr<int> RunPinned(RunOptions options) {
     options.command_line.insert(options.command_line.begin(), options.mount_point);
   ZENITH_ASSIGN_OR_RETURN(const Pins pins, SelectPins(options));
   unsetenv("ZENITH_REVISION");
-  if (pins.size() == 1) setenv("ZENITH_REVISION", std::to_string(pins.begin()->second).c_str(), 1);
+  if (const Pins readable = GetReadablePins(pins); readable.size() == 1)
+    setenv("ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
   ZENITH_ASSIGN_OR_RETURN(const int error_number, ExecutePinned(pins, options.command_line));
   fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(options.command_line[0])));
   return GetExecFailureExitCode(error_number);

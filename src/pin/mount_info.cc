@@ -43,7 +43,8 @@ MountInfo ParseMountLine(std::string_view line) {
   mount.device_number = makedev(major_number, TakeNumber(line, " "));
   mount.root = UnescapeMountField(TakeField(line, " "));
   mount.mount_point = UnescapeMountField(TakeField(line, " "));
-  TakeField(line, " - ");
+  std::string_view mount_fields = TakeField(line, " - ");
+  mount.mount_options = TakeField(mount_fields, " ");
   mount.type = TakeField(line, " ");
   mount.source = UnescapeMountField(TakeField(line, " "));
   mount.file_system_options = line;

@@ -21,6 +21,7 @@ struct MountInfo {
   // The directory of the file system that is mounted: "/" unless it is a bind mount.
   std::string root;
   std::string mount_point;
+  std::string mount_options;  // Those of this mount alone, such as "ro,noexec".
   std::string type;
   std::string source;
   std::string file_system_options;

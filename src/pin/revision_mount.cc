@@ -23,7 +23,9 @@ constexpr long kOpenAt2Call = 437;
 constexpr unsigned kOpenTreeCloneRecursive = 0x1 | 0x8000;
 constexpr unsigned kMoveMountEmptyPaths = 0x4 | 0x40;
 constexpr uint64_t kResolveNoSymlinks = 0x4;
+constexpr unsigned long kNoSymfollowFlag = 0x100;
 
+constexpr unsigned long kFixedFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
 constexpr const char* kRevisionsPath = ".zenith/revisions";
 
 std::string DescribeErrno(const std::string& operation) {
@@ -43,9 +45,17 @@ FileDescriptor OpenMount(const MountTable& table, const MountInfo& mount) {
   return root;
 }
 
-bool SetPropagation(const FileDescriptor& root, unsigned long flags) {
-  const std::string path = "/proc/self/fd/" + std::to_string(root.get());
-  return mount(nullptr, path.c_str(), nullptr, flags, nullptr) == 0;
+bool CallMount(const FileDescriptor& target, unsigned long flags, const char* type = nullptr) {
+  const std::string path = "/proc/self/fd/" + std::to_string(target.get());
+  return mount(type, path.c_str(), type, flags, nullptr) == 0;
+}
+
+unsigned long GetMountFlags(const MountInfo& mount) {
+  const auto has_option = [&](const char* name) {
+    return mount.mount_options.find(name) != std::string::npos;
+  };
+  return kFixedFlags | (has_option("noexec") ? MS_NOEXEC : 0) |
+         (has_option("nosymfollow") ? kNoSymfollowFlag : 0);
 }
 
 // Returns the root of the new mount, which has the flags (ro, nosuid, nodev) of `source`.
@@ -57,6 +67,10 @@ FileDescriptor BindMount(const FileDescriptor& source, const FileDescriptor& tar
     root.Reset();
   }
   return root;
+}
+
+bool IsDirectory(const FileDescriptor& file) {
+  return OpenPath(file.get(), ".").is_valid() || errno != ENOTDIR;
 }
 
 // For a path that a revision lacks, has replaced with a link, or hides from this user.
@@ -71,7 +85,7 @@ bool IsolateParentMount(const MountTable& table, const MountInfo& mount) {
   const MountInfo* parent = FindMountById(table, FindBottomMount(table, mount).parent_id);
   if (parent == nullptr || parent->type == "autofs") return true;
   const FileDescriptor root = OpenMount(table, *parent);
-  return !root.is_valid() || SetPropagation(root, MS_PRIVATE);
+  return !root.is_valid() || CallMount(root, MS_PRIVATE);
 }
 
 // Returns the path that `mount` shows, relative to the root of its revision.
@@ -82,16 +96,26 @@ std::string GetPathInRevision(const MountInfo& mount) {
   return "." + path->substr(std::min(path->find('/'), path->size()));
 }
 
-// Covers `mount` with its counterpart in the revision whose root is `tree`. Sets errno on failure.
+// Covers `mount` with its counterpart in the revision whose root is `tree`, or with an empty
+// directory if there is none or `tree` is invalid. Sets errno on failure.
 bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescriptor& tree) {
   const FileDescriptor old_root = OpenMount(table, mount);
   if (!old_root.is_valid()) return true;
-  const FileDescriptor source = OpenPath(tree.get(), GetPathInRevision(mount));
-  if (!source.is_valid()) return IsUnreachableError();
-  if (!SetPropagation(old_root, MS_SLAVE | MS_REC) || !IsolateParentMount(table, mount))
-    return false;
+  if (!CallMount(old_root, MS_SLAVE | MS_REC) || !IsolateParentMount(table, mount)) return false;
+  // A mounted file needs no cover: like an open one, it keeps its bytes.
+  if (!tree.is_valid()) return CallMount(old_root, kFixedFlags, "tmpfs") || errno == ENOTDIR;
+  const bool is_directory = IsDirectory(old_root);
+  FileDescriptor source = OpenPath(tree.get(), GetPathInRevision(FindBottomMount(table, mount)));
+  if (!source.is_valid() && !IsUnreachableError()) return false;
+  if (!source.is_valid() || IsDirectory(source) != is_directory) {
+    if (!is_directory) return true;
+    source = OpenPath(tree.get(), kRevisionsPath);  // It is empty in the tree of a revision.
+  }
   const FileDescriptor new_root = BindMount(source, old_root);
   if (!new_root.is_valid()) return false;
+  // A user namespace may add noexec, but gets EPERM if it tries to clear it.
+  if (!CallMount(new_root, MS_REMOUNT | MS_BIND | GetMountFlags(mount)) && errno != EPERM)
+    return false;
 
   std::set<std::string> inner_paths = {kRevisionsPath};
   for (const MountInfo& child : table) {
@@ -110,24 +134,31 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
 
 std::optional<std::string> MountRevision(const std::string& mount_point, uint64_t revision,
                                          const std::string& working_directory) {
-  const std::string number = std::to_string(revision);
+  const std::string number = FormatRevision(revision);
   const std::string operation = "mount revision " + number + " on ";
   const FileDescriptor root = OpenPath(AT_FDCWD, mount_point);
   if (!root.is_valid()) return DescribeErrno(operation + mount_point);
   const std::optional<MountTable> table = ReadMountTable();
   if (!table) return DescribeErrno("read /proc/self/mountinfo");
   const MountInfo* named = FindMountOfDescriptor(*table, root.get());
+  if (named != nullptr && named->type == "autofs" && revision == kNoRevision) {
+    if (CallMount(root, MS_PRIVATE)) return std::nullopt;
+    return DescribeErrno("make " + mount_point + " private");
+  }
   if (named == nullptr || !named->is_zenith()) return mount_point + " is not a Zenith mount";
   if (named->mount_point != mount_point) return mount_point + " must be a mount point";
   // Before the first bind mount, which would otherwise share mount events with the host.
-  if (!SetPropagation(root, MS_SLAVE | MS_REC)) return DescribeErrno(operation + mount_point);
+  if (!CallMount(root, MS_SLAVE | MS_REC)) return DescribeErrno(operation + mount_point);
 
-  const std::string tree_path = std::string(kRevisionsPath) + "/" + number;
-  const FileDescriptor tree = OpenPath(root.get(), tree_path);
-  if (!tree.is_valid()) return DescribeErrno("open " + mount_point + "/" + tree_path);
-  const MountInfo* source = FindMountOfDescriptor(*table, tree.get());
-  if (source == nullptr || source->device_number != named->device_number)
-    return "another file system covers " + mount_point + "/" + tree_path;
+  FileDescriptor tree;
+  if (revision != kNoRevision) {
+    const std::string tree_path = std::string(kRevisionsPath) + "/" + number;
+    tree = OpenPath(root.get(), tree_path);
+    if (!tree.is_valid()) return DescribeErrno("open " + mount_point + "/" + tree_path);
+    const MountInfo* source = FindMountOfDescriptor(*table, tree.get());
+    if (source == nullptr || source->device_number != named->device_number)
+      return "another file system covers " + mount_point + "/" + tree_path;
+  }
 
   for (const MountInfo& mount : *table) {
     if (mount.device_number != named->device_number) continue;

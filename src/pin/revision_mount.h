@@ -11,13 +11,27 @@ namespace zenith {
 // Revision numbers by canonical mount point.
 using Pins = std::map<std::string, uint64_t>;
 
+// In place of a revision, for a path at which the job could otherwise reach a live tree later. A
+// Zenith mount is covered with an empty directory, and an autofs mount receives no further mounts.
+inline constexpr uint64_t kNoRevision = UINT64_MAX;
+
+// As `zenith pins` prints it.
+inline std::string FormatRevision(uint64_t revision) {
+  return revision == kNoRevision ? "none" : std::to_string(revision);
+}
+
+inline Pins GetReadablePins(Pins pins) {
+  std::erase_if(pins, [](const auto& pin) { return pin.second == kNoRevision; });
+  return pins;
+}
+
 // Makes each mount point of `pins` show its revision, and likewise every other mount of that live
 // tree or of a part of it. Mounts inside them stay, and a working directory inside them moves to
 // the revision. `.zenith/revisions` stays reachable, so that a nested job can be pinned anew.
 //
 // The process must have one thread, CAP_SYS_ADMIN, and a mount namespace that it has just created.
 // `pins` may come from an untrusted user: only Zenith mounts are covered, each with a directory of
-// its own file system, and no symbolic link is followed.
+// its own file system or an empty one, and no symbolic link is followed.
 //
 // Returns an error message, or nullopt. After an error the namespace is unfit for a job.
 [[nodiscard]] std::optional<std::string> MountRevisions(const Pins& pins);

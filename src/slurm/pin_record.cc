@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <charconv>
 #include <fstream>
 #include <sstream>
 
@@ -21,7 +22,7 @@ std::string GetRecordPath(uint32_t job_id) { return kRecordDirectory + std::to_s
 std::string FormatPinRecord(const PinRecord& record) {
   std::string text = std::to_string(record.job_id);
   for (const auto& [mount_point, revision] : record.pins)
-    text += " " + EscapeMountField(mount_point) + " " + std::to_string(revision);
+    text += " " + EscapeMountField(mount_point) + " " + FormatRevision(revision);
   return text;
 }
 
@@ -29,10 +30,22 @@ PinRecord ParsePinRecord(const std::string& text) {
   PinRecord record;
   std::istringstream fields(text);
   fields >> record.job_id;
-  std::string mount_point;
-  for (uint64_t revision = 0; fields >> mount_point >> revision;)
+  for (std::string mount_point, field; fields >> mount_point >> field;) {
+    uint64_t revision = kNoRevision;
+    std::from_chars(field.data(), field.data() + field.size(), revision);
+    if (field != FormatRevision(revision)) break;
     record.pins[UnescapeMountField(mount_point)] = revision;
+  }
   return record;
+}
+
+Pins ParsePinListing(const std::string& text) {
+  Pins pins;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with('/')) pins.merge(ParsePinRecord("0 " + line).pins);
+  }
+  return pins;
 }
 
 std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite) {

@@ -21,6 +21,9 @@ struct PinRecord {
 std::string FormatPinRecord(const PinRecord& record);
 PinRecord ParsePinRecord(const std::string& text);
 
+// Parses the output of `zenith pins`, which may be mixed with warnings.
+Pins ParsePinListing(const std::string& text);
+
 // Stores `record` on this node unless its job has a record and `overwrite` is false. Returns the
 // stored record, or nullopt with errno set. Several processes may call this at once.
 std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite);

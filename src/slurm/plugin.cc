@@ -20,6 +20,7 @@
 #include "base/file_descriptor.h"
 #include "slurm/pin_record.h"
 #include "slurm/record_exchange.h"
+#include "slurm/slurm_release.h"
 #include "slurm/spank_api.h"
 #include "slurm/subprocess.h"
 
@@ -35,6 +36,7 @@ constexpr int kMaxVariableBytes = 128 << 10;
 struct Step {
   Pins pins;
   std::optional<std::string> error;
+  std::string warning;
   std::vector<FileDescriptor> mount_roots;  // Keep the host's mounts from being unmounted.
 } step;
 
@@ -67,9 +69,9 @@ std::optional<PinRecord> GetInheritedRecord(spank_t spank) {
 }
 
 // This node may use a replica that lags behind the first node's. PinTask reports a timeout.
-void WaitForRevision(const std::string& mount_point, uint64_t revision) {
+void WaitForRevision(const std::string& mount_point, uint64_t revision,
+                     std::chrono::steady_clock::time_point deadline) {
   const std::string path = mount_point + "/.zenith/revisions/" + std::to_string(revision);
-  const auto deadline = std::chrono::steady_clock::now() + kRevisionTimeout;
   while (access(path.c_str(), F_OK) != 0 && std::chrono::steady_clock::now() < deadline) sleep(1);
 }
 
@@ -77,8 +79,9 @@ void WaitForRevision(const std::string& mount_point, uint64_t revision) {
 std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
   std::string output;
   if (!RunCommand({zenith_path, "pins"}, {}, output)) return "zenith pins failed: " + output;
-  PinRecord record =
-      ParsePinRecord(std::to_string(GetNumberItem(spank, kSpankItemJobId)) + " " + output);
+  PinRecord record = {GetNumberItem(spank, kSpankItemJobId), ParsePinListing(output)};
+  if (output.find("warning: ") != std::string::npos)
+    step.warning = output.substr(0, output.find("\n/"));
   step.pins = record.pins;
   // A batch step starts the job, also when that is requeued.
   const bool is_batch_step = GetNumberItem(spank, kSpankItemStepId) == kSlurmBatchStepId;
@@ -91,24 +94,28 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   if (!stored) return std::string("cannot store the job's revisions: ") + std::strerror(errno);
   if (inherited) stored->job_id = inherited->job_id;
 
+  const auto deadline = std::chrono::steady_clock::now() + kRevisionTimeout;
   // The user controls the inherited record, so it selects revisions but never paths.
   for (auto& [mount_point, revision] : step.pins) {
     const uint64_t newest_revision = revision;
     revision = stored->pins.emplace(mount_point, revision).first->second;
-    if (revision > newest_revision) WaitForRevision(mount_point, revision);
+    if (newest_revision == kNoRevision) revision = kNoRevision;
+    if (revision == kNoRevision) continue;
+    if (revision > newest_revision) WaitForRevision(mount_point, revision, deadline);
     step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   }
   if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*stored).c_str(), 1) != kSpankSuccess)
     return std::string("cannot set ") + kRecordVariable;
   spank_unsetenv(spank, "ZENITH_REVISION");
-  if (step.pins.size() == 1)
-    spank_setenv(spank, "ZENITH_REVISION", std::to_string(step.pins.begin()->second).c_str(), 1);
+  if (const Pins readable = GetReadablePins(step.pins); readable.size() == 1)
+    spank_setenv(spank, "ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
   return std::nullopt;
 }
 
 // Runs in a task, as root. Returns an error message, or nullopt.
 std::optional<std::string> PinTask() {
   if (step.error || step.pins.empty()) return step.error;
+  if (!step.warning.empty()) slurm_error("%s", step.warning.c_str());
   if (unshare(CLONE_NEWNS) != 0)
     return std::string("create a mount namespace: ") + std::strerror(errno);
   return MountRevisions(step.pins);
@@ -132,8 +139,7 @@ extern "C" {
 
 extern const char plugin_name[] = "zenith";
 extern const char plugin_type[] = "spank";
-// Slurm loads only plugins that name its own release; see spank_api.h.
-unsigned plugin_version = zenith::GetSlurmRelease(slurm_api_version());
+unsigned plugin_version = zenith::FindSlurmRelease();
 
 // The one argument in plugstack.conf is the path of the zenith program.
 int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** arguments) {

@@ -15,15 +15,6 @@ inline constexpr int kSpankItemJobId = 2;    // S_JOB_ID
 inline constexpr int kSpankItemStepId = 3;   // S_JOB_STEPID
 inline constexpr unsigned kSlurmBatchStepId = 0xfffffffb;
 
-// Returns the release, as year << 16 | month << 8, whose slurm_api_version() is `api_version`. Each
-// release increments the API's major version. Release 23.11 has 40; releases were nine months apart
-// before it, and are six months apart since.
-constexpr unsigned GetSlurmRelease(long api_version) {
-  const long release_index = (api_version >> 16) - 40;
-  const long month_index = 23 * 12 + 10 + release_index * (release_index < 0 ? 9 : 6);
-  return (month_index / 12) << 16 | (month_index % 12 + 1) << 8;
-}
-
 }  // namespace zenith
 
 extern "C" {

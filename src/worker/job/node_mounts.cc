@@ -3,55 +3,18 @@
 #include <fcntl.h>
 
 #include <cerrno>
-#include <filesystem>
-#include <fstream>
 #include <set>
-#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "pin/mount_info.h"
+#include "worker/job/automount_maps.h"
 #include "worker/job/pinned_mount.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kFirstOrdinaryUserId = 1000;
-
-// Returns the fields of each entry of an fstab or autofs map file, or nothing if it is unreadable.
-std::vector<std::vector<std::string>> ReadEntries(const std::string& path) {
-  std::vector<std::vector<std::string>> entries(1);
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) {
-    const bool is_continued = line.ends_with('\\');
-    std::istringstream fields(line.substr(0, line.size() - is_continued));
-    for (std::string field; fields >> field && !field.starts_with('#');)
-      entries.back().push_back(field);
-    if (!is_continued) entries.emplace_back();
-  }
-  return entries;
-}
-
-bool IsZenithMapOption(const std::string& field) {
-  return field.starts_with('-') && (field + ",").find("fstype=zenith,") != std::string::npos;
-}
-
-std::set<std::string> ListAutomountPoints(const MountTable& table) {
-  std::set<std::string> paths;
-  for (const MountInfo& mount : table) {
-    if (mount.type != "autofs") continue;
-    for (const std::vector<std::string>& entry : ReadEntries("/etc/fstab")) {
-      if (entry.size() > 2 && entry[2] == "zenith") paths.insert(UnescapeMountField(entry[1]));
-    }
-    // automount(8) gives the path of the map as the source. The keys of a direct map are absolute.
-    if (!mount.source.starts_with('/')) continue;
-    for (const std::vector<std::string>& entry : ReadEntries(mount.source)) {
-      if (std::ranges::any_of(entry, IsZenithMapOption) && entry[0] != "*")
-        paths.insert(std::filesystem::path(mount.mount_point) / entry[0]);
-    }
-  }
-  return paths;
-}
 
 bool IsOwnOrSystemMount(const MountInfo& mount) {
   constexpr std::string_view kOwnerPrefix = "user_id=";
@@ -67,25 +30,48 @@ bool IsOwnOrSystemMount(const MountInfo& mount) {
 }  // namespace
 
 StatusOr<Pins> SelectNodeRevisions() {
-  const auto open_directory = [](const std::string& path) {
-    return FileDescriptor(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  // Only with O_DIRECTORY does the kernel trigger an automount.
+  const auto open_path = [](const std::string& path, int flags = 0) {
+    return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC | flags));
   };
-  for (const std::string& path : ListAutomountPoints(ReadMountTable().value_or(MountTable())))
-    open_directory(path);
+  const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
+  for (const std::string& path : automounts.mount_points) open_path(path, O_DIRECTORY);
   const std::optional<MountTable> table = ReadMountTable();
   if (!table) return ErrnoError(errno, "read /proc/self/mountinfo");
 
   Pins pins;
   std::set<dev_t> device_numbers;
   for (const MountInfo& mount : *table) {
+    const std::string& path = mount.mount_point;
+    const auto is_visible = [&] {
+      return FindMountOfDescriptor(*table, open_path(path).get()) == &mount;
+    };
+    if (mount.type == "autofs" &&
+        (automounts.exclusive_directories.contains(path) ||
+         automounts.mount_points.contains(path)) &&
+        is_visible()) {
+      pins[path] = kNoRevision;
+    }
     if (!mount.is_zenith() || FindBottomMount(*table, mount).root != "/" ||
-        !IsOwnOrSystemMount(mount)) {
+        !IsOwnOrSystemMount(mount) || !is_visible() ||
+        !device_numbers.insert(mount.device_number).second) {
       continue;
     }
-    const bool is_visible =
-        FindMountOfDescriptor(*table, open_directory(mount.mount_point).get()) == &mount;
-    if (!is_visible || !device_numbers.insert(mount.device_number).second) continue;
-    ZENITH_ASSIGN_OR_RETURN(pins[mount.mount_point], SelectRevision(mount.mount_point, {}));
+    const StatusOr<uint64_t> revision = SelectRevision(path, {});
+    if (!revision.ok()) {
+      fmt::print(stderr, "zenith: warning: {} is empty for new jobs: {}\n", Quote(path),
+                 revision.status());
+    }
+    pins[path] = revision.value_or(kNoRevision);
+  }
+  return pins;
+}
+
+Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
+  Pins pins = {{mount_point, revision}};
+  const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
+  for (const auto& [directory, mount_points] : automounts.exclusive_directories) {
+    if (mount_points == std::set{mount_point}) pins[directory] = kNoRevision;
   }
   return pins;
 }

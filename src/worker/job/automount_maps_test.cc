@@ -1,0 +1,34 @@
+#include "worker/job/automount_maps.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/testing/temporary_directory.h"
+
+namespace zenith {
+namespace {
+
+TEST(AutomountMapsTest, ListsTheKeysOfAWildcardAndTellsWhetherOtherEntriesExist) {
+  const TemporaryDirectory directory;
+  const std::string map_path = directory.GetPath("map");
+  const MountTable table = {{.mount_point = "/auto",
+                             .type = "autofs",
+                             .source = map_path,
+                             .file_system_options = "rw,indirect"}};
+  for (const char* name : {"atlas.pub", "cms.org.pub"})
+    std::ofstream(directory.GetPath(name)) << "";
+  std::ofstream(map_path) << "# comment\nsw -fstype=zenith \\\n :url\n* -fstype=fuse.zenith,trust="
+                          << directory.GetPath("&.pub") << " :url/&\n";
+  const std::set<std::string> expected = {"/auto/atlas", "/auto/cms.org", "/auto/sw"};
+  EXPECT_EQ(ListAutomounts(table).exclusive_directories["/auto"], expected);
+
+  for (const char* entry : {"data server:/data", "+other.map", "* -fstype=zenith :url/&"}) {
+    std::ofstream(map_path) << "sw -fstype=zenith :url\n" << entry;
+    EXPECT_TRUE(ListAutomounts(table).mount_points.contains("/auto/sw"));
+    EXPECT_TRUE(ListAutomounts(table).exclusive_directories.empty()) << entry;
+  }
+}
+
+}  // namespace
+}  // namespace zenith
