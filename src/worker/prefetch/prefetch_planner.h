@@ -54,6 +54,7 @@ class PrefetchPlanner final : public AccessObserver {
   RecentMap<JobId, MountedTree> trees_by_job_ ABSL_GUARDED_BY(mutex_){1024};
   // By a hash of the job and its revision.
   absl::flat_hash_map<JobId, std::shared_ptr<JobPlanner>> jobs_ ABSL_GUARDED_BY(mutex_);
+  uint64_t job_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_maintenance_scheduled_ ABSL_GUARDED_BY(mutex_) = false;
   size_t unanswered_report_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::condition_variable report_answered_;
