@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import threading
 
 import pytest
 
@@ -87,3 +88,13 @@ def test_daemon_of_a_container_is_reused_with_equal_options(cluster, mount, opti
         assert read_file() == "content"
     cluster.publish({"file": "new"}, "/app")
     wait_until(lambda: (mount.path / "app/file").read_text() == "new")
+
+
+def test_daemon_that_exits_slowly_causes_no_second_cache(mount):
+    mount.run_helper()
+    pid = mount.get_status()["worker_pid"]
+    os.kill(pid, signal.SIGSTOP)
+    threading.Timer(4, os.kill, (pid, signal.SIGCONT)).start()
+    assert mount.unmount("--lazy") == 0
+    mount.run_helper()
+    assert mount.count_caches() == 1

@@ -46,9 +46,11 @@ void ApplyKernelReadAhead(const LaunchOptions& options, dev_t device_number) {
 
 Status ReattachMount(const LaunchOptions& options, const std::string& mount_point,
                      const FileDescriptor& log_file) {
-  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device,
-                          RequestDevice(GetReattachmentName(options, mount_point, log_file.get())));
-  return ReattachFileSystem(device, mount_point, options.kernel);
+  const std::string name = GetReattachmentName(options, mount_point, log_file.get());
+  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device, RequestDevice(name));
+  Status status = ReattachFileSystem(device, mount_point, options.kernel);
+  if (!status.ok()) RequestDevice(name).IgnoreError();  // Waits for a daemon that is exiting.
+  return status;
 }
 
 Status ResumeMount(const LaunchOptions& options, Handover handover, const DaemonMain& daemon_main) {

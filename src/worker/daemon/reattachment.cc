@@ -1,9 +1,11 @@
 #include "worker/daemon/reattachment.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
 #include <cerrno>
 
 #include "base/descriptor_passing.h"
@@ -12,7 +14,7 @@
 namespace zenith {
 namespace {
 
-constexpr int kReplyTimeoutMs = 2000;
+constexpr int kReplyTimeoutMs = 10'000;
 constexpr int kMaxPendingConnections = 16;
 constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
 
@@ -44,14 +46,15 @@ FileDescriptor ListenForReattachment(const std::string& name) {
 
 ReattachmentServer::ReattachmentServer(FileDescriptor socket, int device_descriptor,
                                        std::function<bool()> is_reusable)
-    : socket_(std::move(socket)) {
-  if (!socket_.is_valid()) return;
-  thread_ = std::jthread([this, device_descriptor,
-                          is_reusable = std::move(is_reusable)](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
+    : socket_(std::move(socket)), stop_event_(eventfd(0, EFD_CLOEXEC)) {
+  if (!socket_.is_valid() || !stop_event_.is_valid()) return;
+  thread_ = std::jthread([this, device_descriptor, is_reusable = std::move(is_reusable)] {
+    std::array<pollfd, 3> events = {
+        {{socket_.get(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}, {device_descriptor, 0, 0}}};
+    // Every request would wake a thread that waits for the device, so that is only checked.
+    while (TEMP_FAILURE_RETRY(poll(events.data(), 2, -1)) > 0 && poll(&events[1], 2, 0) <= 0) {
       const FileDescriptor connection(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-      if (!connection.is_valid() && errno != EINVAL)
-        std::this_thread::sleep_for(kAcceptRetryInterval);
+      if (!connection.is_valid()) std::this_thread::sleep_for(kAcceptRetryInterval);
       char byte = 0;
       iovec part = {&byte, sizeof(byte)};
       if (IsMountOwner(connection) && is_reusable())
@@ -61,8 +64,9 @@ ReattachmentServer::ReattachmentServer(FileDescriptor socket, int device_descrip
 }
 
 ReattachmentServer::~ReattachmentServer() {
-  thread_.request_stop();
-  shutdown(socket_.get(), SHUT_RDWR);  // Makes accept4 fail with EINVAL.
+  eventfd_write(stop_event_.get(), 1);
+  thread_ = {};
+  socket_.Release();  // Clients wait until the exit of the process closes it.
 }
 
 StatusOr<FileDescriptor> RequestDevice(const std::string& name) {

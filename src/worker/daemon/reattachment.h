@@ -28,10 +28,12 @@ class ReattachmentServer {
 
  private:
   FileDescriptor socket_;
+  FileDescriptor stop_event_;
   std::jthread thread_;
 };
 
-// Returns the /dev/fuse descriptor of the daemon that serves `name`.
+// Returns the /dev/fuse descriptor of the daemon that serves `name`. If that daemon's file system
+// has ended, waits for its exit, which releases its cache, and fails.
 StatusOr<FileDescriptor> RequestDevice(const std::string& name);
 
 }  // namespace zenith
