@@ -4,6 +4,7 @@
 
 #include "base/file_system.h"
 #include "cli/command.h"
+#include "cli/learned_traces.h"
 #include "worker/job/recorded_job.h"
 
 namespace zenith {
@@ -65,6 +66,7 @@ StatusOr<int> RecordProfile(const RecordOptions& options) {
 
 const CommandRegistration kRegistration(
     "profile", "Work with access profiles, which let a cold job start fast", [](Command& parent) {
+      AddLearnedTraceCommands(parent);
       Command& command =
           parent.AddSubcommand("record", "Run a job and record what it reads from a mount");
       auto options = std::make_shared<RecordOptions>();

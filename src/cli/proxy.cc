@@ -36,6 +36,9 @@ void DefineProxy(Command& command) {
                    "Another proxy of the site, as workers name it; lets hot packs spread");
   command.AddByteSizeOption("--hot-rate", options->hot_bytes_per_second,
                             "Bytes per second of one pack from which it spreads to siblings");
+  command.AddParsedOption("--push-budget", "SIZE", options->daily_push_bytes, ParseByteSize,
+                          "Bytes per day to fetch ahead of jobs, as access traces predict them "
+                          "(default: a quarter of --cache-size)");
   command.AddOption("--threads", options->thread_count, "Event loops; 0 means one per core");
   command.AddOption("--max-connections", options->max_connections,
                     "Limit of open worker connections, lowered to fit the descriptor limit");

@@ -10,6 +10,7 @@
 #include "base/signing.h"
 #include "fetch/latency_prober.h"
 #include "fetch/pending_fetches.h"
+#include "fetch/site_shard.h"
 #include "format/manifest.h"
 #include "http/url.h"
 
@@ -89,6 +90,7 @@ class FetcherImpl final : public Fetcher {
   SourceSelector selector_{options_.replica_urls, options_.proxy_urls, options_.allow_direct};
   FetchCounters counters_;
   std::atomic<MonotonicTime> last_miss_time_;
+  std::atomic<bool> has_sent_request_ = false;
   ThreadPool verification_pool_{"verify", std::min(GetCoreCount(), 8)};
   HintSender hint_sender_{*http_, selector_, counters_};
   TransferContext context_{options_,           *http_,    selector_,
@@ -120,11 +122,28 @@ void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& r
 }
 
 void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback callback) {
-  const Route route{selector_.RankProxies(manifest_key_).front(), selector_.RankReplicas().front()};
-  HttpClientRequest target = MakeRouteRequest(selector_, route, request.url);
-  request.url = std::move(target.url);
-  request.proxy_url = std::move(target.proxy_url);
-  http_->Start(std::move(request), std::move(callback));
+  const std::vector<int> proxies = selector_.RankProxies(manifest_key_);
+  const auto address_request = [&, replica = selector_.RankReplicas().front()](int proxy) {
+    HttpClientRequest target = MakeRouteRequest(selector_, {proxy, replica}, request.url);
+    HttpClientRequest addressed = request;
+    addressed.url = std::move(target.url);
+    addressed.proxy_url = std::move(target.proxy_url);
+    AddShardHeader(options_.proxy_urls, proxy, addressed.headers);
+    return addressed;
+  };
+  // Every proxy of the site must learn its shard, and which releases the site runs.
+  const bool is_first_request = !has_sent_request_.exchange(true);
+  for (const int proxy : std::span(proxies).subspan(1)) {
+    if (proxy == kDirect || !selector_.IsProxyHealthy(proxy)) continue;
+    if (request.method == "POST" ? !selector_.IsZenithProxy(proxy) : !is_first_request) continue;
+    HttpClientRequest copy = address_request(proxy);
+    if (copy.method == "GET") copy.method = "HEAD";
+    copy.headers.Add(kCopyHeader, "1");
+    http_->Start(std::move(copy), [this, proxy](const StatusOr<HttpClientResponse>& response) {
+      if (response.ok()) selector_.ReportProxyKind(proxy, IsFromZenithProxy(response->headers));
+    });
+  }
+  http_->Start(address_request(proxies.front()), std::move(callback));
 }
 
 void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback callback) {

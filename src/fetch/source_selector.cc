@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "fetch/site_shard.h"
+
 namespace zenith {
 namespace {
 
@@ -53,18 +55,17 @@ SourceSelector::SourceSelector(std::vector<std::string> replica_urls,
   for (const std::string& url : replica_urls_) replicas_.emplace_back().status.url = url;
   for (const std::string& url : proxy_urls_) {
     proxies_.emplace_back().status.url = url;
-    proxy_seeds_.push_back(ComputeHash(url).GetPrefix());
+    proxy_seeds_.push_back(GetProxySeed(url));
   }
 }
 
 std::vector<int> SourceSelector::RankProxies(const Hash& key) const {
   std::vector<int> order(proxy_urls_.size());
   std::iota(order.begin(), order.end(), 0);
-  const uint64_t prefix = key.GetPrefix();
   const std::lock_guard lock(mutex_);
   const auto is_healthy = [&](int proxy) { return proxies_[proxy].status.is_healthy; };
   std::ranges::sort(order, std::greater(), [&](int proxy) {
-    return std::pair(is_healthy(proxy), MixBits(prefix ^ proxy_seeds_[proxy]));
+    return std::pair(is_healthy(proxy), GetProxyScore(key, proxy_seeds_[proxy]));
   });
   if (allow_direct_) order.insert(std::ranges::partition_point(order, is_healthy), kDirect);
   return order;

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "origin/traces/trace_learner.h"
 #include "replica/repository.h"
 
 namespace zenith {
@@ -40,9 +41,13 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
   ZENITH_RETURN_IF_ERROR(server->StartReplication(options));
   server->publish_service_ = std::make_unique<PublishService>(PublishService::Dependencies{
       *server->repository_, *server->index_, *server->committer_, *server->replication_});
+  server->traces_ = std::make_unique<TraceLearner>(*server->repository_, options.trace_lifetime);
   ZENITH_RETURN_IF_ERROR(server->StartHttpServer(options));
   return server;
 }
+
+OriginServer::OriginServer(const OriginOptions& options)
+    : signing_keys_(options.signing_key_paths) {}
 
 OriginServer::~OriginServer() {
   if (replication_ != nullptr) replication_->Stop();
@@ -108,7 +113,7 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
           HttpRequest request, HttpResponder responder) {
         if (request.method == "POST" && request.path == kPublishUrlPath) {
           handle_publish(std::move(request), std::move(responder));
-        } else {
+        } else if (!traces_->TryHandleRequest(request, responder)) {
           replication_->HandleRequest(std::move(request), std::move(responder));
         }
       };

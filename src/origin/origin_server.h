@@ -11,6 +11,8 @@
 
 namespace zenith {
 
+class TraceLearner;
+
 struct OriginOptions {
   std::string directory;
   HostPort listen_address{"127.0.0.1", 0};
@@ -25,6 +27,8 @@ struct OriginOptions {
   bool allow_unlisted_key = false;
   // For new manifests. Unset keeps the lifetime of the current one.
   std::optional<uint64_t> lifetime_seconds;
+  // An access trace expires this long after its last report.
+  Duration trace_lifetime = std::chrono::days(30);
 };
 
 class OriginServer {
@@ -41,7 +45,7 @@ class OriginServer {
   std::string url() const { return http_server_->url(); }
 
  private:
-  explicit OriginServer(const OriginOptions& options) : signing_keys_(options.signing_key_paths) {}
+  explicit OriginServer(const OriginOptions& options);
 
   Status OpenRepository(FileSystem& file_system, const OriginOptions& options);
   Status StartReplication(const OriginOptions& options);
@@ -55,6 +59,7 @@ class OriginServer {
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Replication> replication_;
   std::unique_ptr<PublishService> publish_service_;
+  std::unique_ptr<TraceLearner> traces_;
   std::unique_ptr<HttpServer> http_server_;
 };
 

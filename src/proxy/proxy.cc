@@ -13,6 +13,7 @@
 #include "proxy/manifest_cache.h"
 #include "proxy/metrics.h"
 #include "proxy/miss_collapser.h"
+#include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
 
 namespace zenith {
@@ -54,12 +55,14 @@ bool ReportProgress(const HttpResponder& responder, uint64_t bytes_per_second) {
 class SiteProxy final : public Proxy {
  public:
   SiteProxy(const ProxyOptions& options, std::unique_ptr<DiskCache> disk_cache,
-            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> object_client)
+            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> object_client,
+            std::unique_ptr<HttpClient> trace_client)
       : allow_list_(options.allowed_upstreams),
         hot_objects_(options.hot_bytes_per_second),
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
-        object_client_(std::move(object_client)) {
+        object_client_(std::move(object_client)),
+        traces_(options, cache_, misses_, std::move(trace_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     for (const Url& upstream : options.allowed_upstreams) {
       KeepConnectionsOpen(*client_, {upstream.ToString()});
@@ -77,6 +80,7 @@ class SiteProxy final : public Proxy {
 
   ~SiteProxy() override {
     server_.reset();
+    traces_.Stop();
     manifests_.Stop();
     client_->Stop();
     object_client_->Stop();
@@ -86,6 +90,7 @@ class SiteProxy final : public Proxy {
     HttpServerOptions server_options{.listen_address = options.listen_address,
                                      .thread_count = options.thread_count,
                                      .max_connections = options.max_connections,
+                                     .max_body_bytes = kMaxTraceMessageBytes,
                                      .congestion_control = kLanCongestionControl};
     server_options.response_headers.Add(kProxyHeader, "1");
     server_options.response_headers.Add("Connection", kProxyHeader);
@@ -98,7 +103,7 @@ class SiteProxy final : public Proxy {
   std::string url() const override { return server_->url(); }
 
  private:
-  void RouteRequest(const HttpRequest& request, const HttpResponder& responder) {
+  void RouteRequest(HttpRequest request, const HttpResponder& responder) {
     if (request.origin.empty()) return responder.Send(HandleDirectRequest(request));
     const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
     const std::string_view path = request.path;
@@ -111,6 +116,10 @@ class SiteProxy final : public Proxy {
           403,
           Quote(request.origin + request.path) + " is not below an --allow URL of this proxy"));
     }
+    if (resource == kTracesUrlPath && (request.method == "GET" || request.method == "POST")) {
+      return traces_.HandleRequest(*upstream_url, std::move(request), responder);
+    }
+    if (object) traces_.RecordObjectRequest(*upstream_url, object->hash, request);
     if (request.method == "POST" && resource == kPrefetchUrlPath) {
       return responder.Send(AcceptHints(*upstream_url, request));
     }
@@ -156,6 +165,7 @@ class SiteProxy final : public Proxy {
         SerializeJson({{"role", "proxy"},
                        {"revision", highest_revision ? nlohmann::json(*highest_revision) : nullptr},
                        {"upstreams", upstreams},
+                       {"prefetch", traces_.DescribePushes()},
                        {"cache_objects", cache.entry_count},
                        {"cache_used_bytes", cache.used_bytes},
                        {"cache_evicted_bytes", cache.evicted_bytes},
@@ -267,6 +277,7 @@ class SiteProxy final : public Proxy {
   ManifestCache manifests_{client_.get()};
   MissCollapser misses_{&cache_, object_client_.get()};
   AnnouncementHandler announcements_{&cache_, &misses_};
+  SiteTraces traces_;
   std::unique_ptr<HttpServer> server_;
 };
 
@@ -285,8 +296,9 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
       .max_idle_connections = 2048, .ca_file = options.ca_file, .check_redirect = check_redirect};
   ZENITH_ASSIGN_OR_RETURN(auto client, HttpClient::Create(client_options));
   ZENITH_ASSIGN_OR_RETURN(auto object_client, HttpClient::Create(client_options));
+  ZENITH_ASSIGN_OR_RETURN(auto trace_client, HttpClient::Create(client_options));
   auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client),
-                                           std::move(object_client));
+                                           std::move(object_client), std::move(trace_client));
   ZENITH_RETURN_IF_ERROR(proxy->Listen(options));
   return proxy;
 }

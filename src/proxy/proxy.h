@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,8 @@ struct ProxyOptions {
   // The site's other proxies; this one may be listed too. Without any, hot objects are not spread.
   std::vector<Url> siblings;
   uint64_t hot_bytes_per_second = 16 * kMiB;
-  int thread_count = 0;  // 0: one per core.
+  std::optional<uint64_t> daily_push_bytes;  // Unset: a quarter of `cache_bytes`.
+  int thread_count = 0;                      // 0: one per core.
   uint64_t max_connections = 65536;
   bool warms_up_connections = true;
   std::string ca_file;  // For HTTPS upstreams. Empty: the system's certificates.

@@ -22,6 +22,7 @@ class RepositoryBrowser {
 
   const Manifest& manifest() const { return manifest_; }
   const TreeReader& reader() const { return reader_; }
+  Fetcher& fetcher() const { return *fetcher_; }
   StatusOr<RevisionIndex> OpenRevisionIndex() const;
 
   // `name` is a revision number or a tag. Nullopt is the current revision.

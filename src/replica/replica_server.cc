@@ -9,6 +9,7 @@
 #include "replica/catch_up.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
+#include "replica/trace_mirror.h"
 
 namespace zenith {
 namespace {
@@ -40,8 +41,8 @@ class ReplicaServerImpl final : public ReplicaServer {
   Status Listen() {
     HttpServerOptions options;
     options.listen_address = options_.listen_address;
-    options.max_body_bytes = 8 * kMaxKeyListBytes;
-    options.max_total_body_bytes = 8 * options.max_body_bytes;
+    options.max_body_bytes = std::max(8 * kMaxKeyListBytes, kMaxTraceMessageBytes);
+    options.max_total_body_bytes = 32 * options.max_body_bytes;
     options.congestion_control = kWanCongestionControl;
     options.check_health = [this] { return GetCatchUpStatus(); };
     ZENITH_ASSIGN_OR_RETURN(
@@ -60,6 +61,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
  private:
   void HandleRequest(HttpRequest request, HttpResponder responder) {
+    if (traces_.TryHandleRequest(request, responder)) return;
     if (request.path == kCollectUrlPath) return collector_.HandleRequest(request, responder);
     if (request.path != kEpochUrlPath || request.method != "POST") {
       return service_.HandleRequest(request, responder);
@@ -203,6 +205,7 @@ class ReplicaServerImpl final : public ReplicaServer {
       options_.sync_interval, [this] { NotifyProgress(); }, stop_token_};
   ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
                               [this] { return CanCollectGarbage(); }, stop_token_};
+  TraceMirror traces_{*repository_, *http_, options_.upstream_urls, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;
   std::jthread catch_up_thread_;

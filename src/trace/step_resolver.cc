@@ -1,7 +1,5 @@
 #include "trace/step_resolver.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "trace/trace_model.h"
@@ -10,8 +8,6 @@ namespace zenith {
 namespace {
 
 constexpr size_t kMaxProfilesPerRelease = 16;
-// A larger directory is not searched for a renamed entry.
-constexpr uint64_t kMaxSearchedNames = 8192;
 
 // Pages move within a rebuilt file, so only the region of a range carries over. An extent is the
 // least that a read fetches.
@@ -27,22 +23,6 @@ Status ScaleRange(const TreeReader& reader, const Entry& file, ProfileStep& step
 }
 
 }  // namespace
-
-std::string MaskVersions(std::string_view path) {
-  std::string masked;
-  bool is_in_version = false;
-  for (size_t index = 0; index < path.size(); ++index) {
-    const bool joins_digits = is_in_version && path[index] == '.' && index + 1 < path.size() &&
-                              absl::ascii_isdigit(path[index + 1]);
-    if (!joins_digits && !absl::ascii_isdigit(path[index])) {
-      masked += path[index];
-      is_in_version = false;
-    } else if (!std::exchange(is_in_version, true)) {
-      masked += '#';
-    }
-  }
-  return masked;
-}
 
 std::optional<std::string> JoinStepPath(std::string_view release, std::string_view relative_path) {
   for (; relative_path.starts_with("../"); relative_path.remove_prefix(3)) {
@@ -67,28 +47,6 @@ StatusOr<std::vector<Entry>> ListProfiles(const TreeReader& reader, const Entry&
   return profiles;
 }
 
-StatusOr<EntryPtr> StepResolver::FindChild(const TreeReader& reader, const Directory& directory,
-                                           std::string_view name, bool may_be_symlink) {
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader.LookUp(*directory.entry, name));
-  if (child != nullptr && (may_be_symlink || !child->is_symlink())) return child;
-  const std::string masked_name = MaskVersions(name);
-  if (masked_name == name || directory.entry->listing->name_count() > kMaxSearchedNames) {
-    return nullptr;
-  }
-  const std::string key = directory.prefix + masked_name;
-  if (!replacements_.Contains(key)) {
-    std::vector<std::string> matches;
-    ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory.entry, 0, [&](const Entry& entry) {
-      if (!entry.is_symlink() && MaskVersions(entry.name) == masked_name) {
-        matches.push_back(entry.name);
-      }
-      return matches.size() < 2;
-    }));
-    replacements_.Insert(key, matches.size() == 1 ? matches.front() : "");
-  }
-  return reader.LookUp(*directory.entry, *replacements_.Find(key));
-}
-
 StatusOr<StepResolver::Directory> StepResolver::FindDirectory(const TreeReader& reader,
                                                               const std::string& prefix) {
   if (const Directory* cached = directories_.Find(prefix)) return *cached;
@@ -96,7 +54,8 @@ StatusOr<StepResolver::Directory> StepResolver::FindDirectory(const TreeReader& 
   ZENITH_ASSIGN_OR_RETURN(directory.entry, reader.LoadRoot(root_));
   for (const std::string_view name : SplitText(prefix, '/')) {
     if (name.empty() || directory.entry == nullptr) break;
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr child, FindChild(reader, directory, name, false));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr child,
+                            names_.FindChild(reader, *directory.entry, name, false));
     directory.entry = child != nullptr && child->is_directory() ? child : nullptr;
     if (directory.entry != nullptr) directory.prefix.append(child->name).push_back('/');
   }
@@ -118,10 +77,11 @@ StatusOr<std::optional<ResolvedStep>> StepResolver::Resolve(const TreeReader& re
   }
 
   const std::string name = path->substr(name_index);
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
-                          step.kind == StepKind::kAbsent
-                              ? reader.LookUp(*directory.entry, name)
-                              : FindChild(reader, directory, name, step.kind != StepKind::kRead));
+  ZENITH_ASSIGN_OR_RETURN(
+      const EntryPtr entry,
+      step.kind == StepKind::kAbsent
+          ? reader.LookUp(*directory.entry, name)
+          : names_.FindChild(reader, *directory.entry, name, step.kind != StepKind::kRead));
   if (entry == nullptr && step.kind != StepKind::kAbsent) return std::nullopt;
   ResolvedStep result{{directory.prefix + (entry == nullptr ? name : entry->name), step.file_size,
                        step.offset, step.length, step.kind},

@@ -10,12 +10,9 @@
 #include "catalog/tree_reader.h"
 #include "format/path.h"
 #include "format/profile.h"
+#include "trace/name_matcher.h"
 
 namespace zenith {
-
-// Replaces each version number by '#', so "lib/python3.12/a.so.1" and "lib/python3.13/a.so.2.1"
-// match.
-std::string MaskVersions(std::string_view path);
 
 // Returns the path from the root of a step's `relative_path`, or std::nullopt if it leaves the
 // repository. Neither `release` nor the result has a leading slash.
@@ -34,7 +31,7 @@ struct ResolvedStep {
   EntryPtr entry;    // Null for an absent name.
 };
 
-// A name that is gone is replaced by the only one that differs just in version numbers. If a file's
+// A name that is gone is replaced by the one that NameMatcher finds. If a file's
 // size has changed, its ranges are scaled and extended to whole extents. Not thread-safe.
 class StepResolver {
  public:
@@ -51,14 +48,11 @@ class StepResolver {
   };
 
   StatusOr<Directory> FindDirectory(const TreeReader& reader, const std::string& prefix);
-  StatusOr<EntryPtr> FindChild(const TreeReader& reader, const Directory& directory,
-                               std::string_view name, bool may_be_symlink);
 
   const ObjectRef root_;
   const std::string release_;
   RecentMap<std::string, Directory> directories_{256};
-  // For a directory's prefix and a masked name, the only name that matches, or an empty string.
-  RecentMap<std::string, std::string> replacements_{4096};
+  NameMatcher names_;
 };
 
 }  // namespace zenith

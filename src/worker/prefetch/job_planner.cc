@@ -1,5 +1,7 @@
 #include "worker/prefetch/job_planner.h"
 
+#include "trace/report_validation.h"
+
 namespace zenith {
 namespace {
 

@@ -1,8 +1,5 @@
 #include "worker/prefetch/trace/trace_recorder.h"
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <numeric>
 #include <tuple>
@@ -85,26 +82,6 @@ Profile TraceRecorder::BuildSteps() const {
                        step.length, step.kind});
   }
   return profile;
-}
-
-void RemovePrivateSteps(Profile& steps) {
-  absl::flat_hash_set<std::string> public_parts = {
-      "",    "__pycache__", "aarch64",  "atomics",   "avx512_1",  "glibc-hwcaps", "haswell",
-      "tls", "x86_64",      "xeon_phi", "x86-64-v2", "x86-64-v3", "x86-64-v4",    "gch"};
-  const auto split_parts = [](const std::string& path) {
-    return absl::StrSplit(path, absl::ByAnyChar("/."));
-  };
-  for (const ProfileStep& step : steps) {
-    if (step.kind == StepKind::kAbsent) continue;
-    for (const absl::string_view part : split_parts(step.path)) public_parts.emplace(part);
-  }
-  std::erase_if(steps, [&](const ProfileStep& step) {
-    if (step.kind != StepKind::kAbsent) return false;
-    const std::string name = step.path.substr(step.path.rfind('/') + 1);
-    const auto parts = split_parts(name);
-    return !std::all_of(parts.begin(), parts.end(),
-                        [&](absl::string_view part) { return public_parts.contains(part); });
-  });
 }
 
 }  // namespace zenith

@@ -48,9 +48,4 @@ class TraceRecorder {
   uint64_t memory_bytes_ = 0;
 };
 
-// Removes each absent name that might be private, as a user's own text can be. A name stays if a
-// published path of `steps` has it, if each of its dot-separated parts is a part of such a name, or
-// if loaders search for it by convention.
-void RemovePrivateSteps(Profile& steps);
-
 }  // namespace zenith

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "trace/report_validation.h"
+
 namespace zenith {
 namespace {
 

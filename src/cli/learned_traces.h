@@ -1,0 +1,10 @@
+// zenith profile list, and zenith profile show
+#pragma once
+
+#include "cli/command.h"
+
+namespace zenith {
+
+void AddLearnedTraceCommands(Command& profile);
+
+}  // namespace zenith

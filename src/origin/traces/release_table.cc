@@ -1,0 +1,206 @@
+#include "origin/traces/release_table.h"
+
+#include <bit>
+
+#include "base/logging.h"
+#include "trace/bundle_builder.h"
+#include "trace/path_lookup.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMaxHistoryBytes = 256 * kMiB;  // Of cached ones, and again of changed ones.
+constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
+constexpr uint64_t kMaxTotalPathBytes = kMaxTraceMessageBytes / 2;
+constexpr int kBundleThreadCount = 4;
+// Fractions of the lifetime: a removed directory can still be a predecessor for a thirtieth, and a
+// release without a report for a tenth is the first to be evicted.
+constexpr int64_t kRemovalPeriodsPerLifetime = 30;
+constexpr int64_t kIdlePeriodsPerLifetime = 10;
+
+int64_t GetLastReportTime(const TraceRecord& record) {
+  return record.attributes.last_report_unix_seconds;
+}
+
+}  // namespace
+
+ReleaseTable::ReleaseTable(TraceStore& store, const TracedTree& tree, LearnerState& state,
+                           int64_t lifetime_seconds)
+    : store_(store),
+      tree_(tree),
+      state_(state),
+      lifetime_seconds_(lifetime_seconds),
+      index_(*store.GetIndex()),
+      histories_(kMaxHistoryBytes) {
+  std::erase_if(state_.releases, [&](const auto& item) {
+    const auto found = index_.releases.find(item.first);
+    return found == index_.releases.end() || found->second.bundle != item.second.bundle;
+  });
+}
+
+ReleaseTable::HistoryPtr ReleaseTable::OpenHistory(const std::string& release) {
+  if (const auto found = changes_.find(release); found != changes_.end()) {
+    return found->second.history;
+  }
+  if (auto cached = histories_.Find(release)) return *std::move(cached);
+  const auto found = index_.releases.find(release);
+  if (found == index_.releases.end()) {
+    return std::make_shared<ReleaseHistory>(lifetime_seconds_, TraceSet(),
+                                            std::vector<TraceRecord>());
+  }
+  const StatusOr<TraceBundle> bundle = store_.LoadBundle(found->second.bundle);
+  LearnerState::Release& state = state_.releases[release];
+  auto history = std::make_shared<ReleaseHistory>(
+      lifetime_seconds_, bundle.ok() ? bundle->set : TraceSet(), state.records);
+  if (!bundle.ok()) return history;
+  state.bundle = found->second.bundle;
+  state.records = history->ListRecords();
+  histories_.Insert(release, history, history->EstimateMemoryBytes());
+  return history;
+}
+
+void ReleaseTable::RecordVotes(const std::string& release, const HistoryPtr& history) {
+  const auto found = state_.releases.find(release);
+  if (found == state_.releases.end() || changes_.contains(release)) return;
+  // Every site that runs the release fetches a new bundle, so its attributes are only approximate.
+  const auto approximate = [&](const TraceRecord& record) {
+    return std::pair(std::bit_width(record.attributes.report_count),
+                     GetLastReportTime(record) * kRemovalPeriodsPerLifetime / lifetime_seconds_);
+  };
+  std::vector<TraceRecord> records = history->ListRecords();
+  if (!std::ranges::equal(records, found->second.records, {}, approximate, approximate)) {
+    RecordNewSteps(release, history);
+  }
+  found->second.records = std::move(records);
+}
+
+void ReleaseTable::RecordNewSteps(const std::string& release, const HistoryPtr& history,
+                                  const std::optional<std::string>& predecessor) {
+  Change& change = changes_[release];
+  if (change.history == nullptr) changed_memory_bytes_ += history->EstimateMemoryBytes();
+  change.history = history;
+  if (predecessor) change.predecessor = predecessor;
+  if (changed_memory_bytes_ > kMaxHistoryBytes) Flush();
+}
+
+StatusOr<ObjectRef> ReleaseTable::WriteBundle(const std::string& release, ReleaseHistory& history) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
+                          PathLookup(tree_.reader, tree_.root).FindEntry(release));
+  history.SortTraces();
+  const std::vector<Trace> traces = history.ListTraces();
+  if (traces.empty() || !IsDirectory(directory.get())) return ObjectRef();
+  ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, BuildBundle(tree_.loader, directory, traces));
+  const std::string bytes = EncodeTraceBundle(bundle);
+  ZENITH_RETURN_IF_ERROR(DecodeTraceBundle(bytes).status());  // Checks the format's limits.
+  return store_.WriteBundle(bytes);
+}
+
+void ReleaseTable::Flush() {
+  const std::vector<std::pair<std::string, Change>> changes(changes_.begin(), changes_.end());
+  changes_.clear();
+  changed_memory_bytes_ = 0;
+  std::vector<StatusOr<ObjectRef>> bundles(changes.size());
+  RunInParallel(changes.size(), kBundleThreadCount, [&](size_t index) {
+    bundles[index] = WriteBundle(changes[index].first, *changes[index].second.history);
+    return OkStatus();
+  }).IgnoreError();
+
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const auto& [release, change] = changes[index];
+    const StatusOr<ObjectRef>& bundle = bundles[index];
+    if (!bundle.ok()) {
+      LogWarning("cannot update the traces of {}: {}", Quote("/" + release), bundle.status());
+      histories_.Erase(release);
+    } else if (bundle->size == 0) {
+      RemoveRelease(release);
+    } else {
+      TraceIndexEntry& entry = index_.releases[release];
+      const TraceIndexEntry updated{release, *bundle,
+                                    change.predecessor ? change.predecessor : entry.predecessor};
+      is_index_changed_ |= std::exchange(entry, updated) != updated;
+      state_.releases[release] = {*bundle, change.history->ListRecords()};
+      histories_.Insert(release, change.history, change.history->EstimateMemoryBytes());
+    }
+  }
+  if (!is_index_changed_) return;
+  EnforceLimits();
+  is_index_changed_ = false;
+  index_.version = std::max<uint64_t>(index_.version + 1, GetUnixNanoseconds() / 1'000'000);
+  index_.revision = tree_.revision;
+  if (const Status status = store_.SetIndex(index_); !status.ok()) {
+    LogWarning("cannot store the trace index: {}", status);
+  }
+  store_.RemoveSupersededBundles();
+}
+
+void ReleaseTable::RemoveRelease(const std::string& release) {
+  is_index_changed_ |= index_.releases.erase(release) > 0;
+  state_.releases.erase(release);
+  histories_.Erase(release);
+}
+
+void ReleaseTable::EnforceLimits() {
+  // Idle releases are evicted first, the longest idle before the others. Then come the newest of
+  // those that only reports have created, so a flood evicts only itself.
+  const int64_t idle_time = GetUnixSeconds() - lifetime_seconds_ / kIdlePeriodsPerLifetime;
+  std::vector<std::tuple<int, int64_t, std::string>> ranked;
+  for (const auto& [release, entry] : index_.releases) {
+    int64_t last_time = 0;
+    uint64_t first_id = INT64_MAX;
+    for (const TraceRecord& record : state_.releases[release].records) {
+      last_time = std::max(last_time, GetLastReportTime(record));
+      first_id = std::min(first_id, record.id);
+    }
+    if (last_time < idle_time) {
+      ranked.emplace_back(2, -last_time, release);
+    } else if (entry.predecessor) {
+      ranked.emplace_back(0, -last_time, release);
+    } else {
+      ranked.emplace_back(1, first_id, release);
+    }
+  }
+  std::ranges::sort(ranked);
+  size_t release_count = 0;
+  uint64_t bundle_bytes = 0;
+  uint64_t path_bytes = 0;
+  for (const auto& [group, order, release] : ranked) {
+    const TraceIndexEntry& entry = index_.releases.at(release);
+    bundle_bytes += entry.bundle.size;
+    path_bytes += release.size() + entry.predecessor.value_or("").size();
+    if (++release_count > kMaxTracedReleases || bundle_bytes > kMaxTotalBundleBytes ||
+        path_bytes > kMaxTotalPathBytes) {
+      RemoveRelease(release);
+    }
+  }
+}
+
+void ReleaseTable::RemoveObsoleteTraces() {
+  const int64_t now = GetUnixSeconds();
+  const auto is_expired = [&](const TraceRecord& record) {
+    return GetLastReportTime(record) < now - lifetime_seconds_;
+  };
+  PathLookup lookup(tree_.reader, tree_.root);
+  for (const auto& [release, entry] : ReleaseMap(index_.releases)) {
+    const StatusOr<EntryPtr> directory = lookup.FindEntry(release);
+    if (!directory.ok() || changes_.contains(release) || !index_.releases.contains(release))
+      continue;
+    LearnerState::Release& state = state_.releases[release];
+    if (!IsDirectory(directory->get())) {
+      if (state.removal_unix_seconds == 0) state.removal_unix_seconds = now;
+      if (now - state.removal_unix_seconds >= lifetime_seconds_ / kRemovalPeriodsPerLifetime) {
+        RemoveRelease(release);
+      }
+      continue;
+    }
+    state.removal_unix_seconds = 0;
+    if (state.records.empty() || std::ranges::any_of(state.records, is_expired) ||
+        !store_.HasBundle(entry.bundle)) {
+      const HistoryPtr history = OpenHistory(release);
+      history->RemoveExpiredTraces(now);
+      RecordNewSteps(release, history);
+    }
+  }
+  store_.RemoveSupersededBundles();
+}
+
+}  // namespace zenith

@@ -1,0 +1,160 @@
+#include "origin/traces/trace_inheritance.h"
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "trace/name_matcher.h"
+#include "trace/path_lookup.h"
+#include "trace/trace_mapping.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxNewDirectories = 1024;
+// Sites fetch what a successor inherits, so only the newest ones get traces after their publish.
+constexpr int kMaxLateSuccessors = 2;
+
+}  // namespace
+
+TraceInheritance::TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
+                                   ReleaseTable& table)
+    : store_(store),
+      tree_(tree),
+      state_(state),
+      table_(table),
+      finder_(tree.reader, std::bind_front(&TraceStore::ReadBundle, &store)) {}
+
+Status TraceInheritance::ApplyCommit(const EntryPtr& old_root) {
+  TreeChanges changes;
+  if (old_root != nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(changes,
+                            FindTreeChanges(tree_.reader, old_root, tree_.root, table_.releases()));
+  } else {
+    for (const auto& [release, entry] : table_.releases()) {
+      changes.changed_releases.push_back(release);
+    }
+  }
+  RecordNewDirectories(changes.new_directories);
+  ZENITH_ASSIGN_OR_RETURN(const auto successions,
+                          finder_.FindSuccessors(tree_.root, changes, table_.releases()));
+  ApplySuccessions(successions);
+  return OkStatus();
+}
+
+void TraceInheritance::RecordNewDirectories(const std::vector<std::string>& paths) {
+  auto& directories = state_.new_directories;
+  for (const std::string& path : paths) {
+    directories[path] = tree_.revision;
+    if (directories.size() <= kMaxNewDirectories) continue;
+    directories.erase(
+        std::ranges::min_element(directories, {}, [](const auto& item) { return item.second; }));
+  }
+}
+
+uint64_t TraceInheritance::GetCreationRevision(std::string_view path) const {
+  uint64_t revision = 0;
+  for (; !path.empty(); path = GetDirectoryPath(path)) {
+    const auto found = state_.new_directories.find(path);
+    if (found != state_.new_directories.end()) revision = std::max(revision, found->second);
+  }
+  return revision;
+}
+
+StatusOr<std::vector<Succession>> TraceInheritance::FindLateSuccessors(
+    const ReleaseMap& predecessors) {
+  absl::flat_hash_map<std::string, std::pair<uint64_t, size_t>> descriptions;
+  const auto describe = [&](const std::string& path) {
+    const auto [found, is_new] = descriptions.try_emplace(path);
+    if (is_new) found->second = {GetCreationRevision(path), absl::HashOf(MaskVersions(path))};
+    return found->second;
+  };
+  uint64_t min_revision = UINT64_MAX;
+  for (const auto& [release, entry] : predecessors) {
+    min_revision = std::min(min_revision, describe(release).first);
+  }
+  std::vector<std::string> directories;
+  for (const auto& [path, revision] : state_.new_directories) {
+    if (revision >= min_revision) directories.push_back(path);
+  }
+  return finder_.SearchDirectories(
+      tree_.root, directories, predecessors, [&](const Succession& succession) {
+        const auto [revision, name_hash] = describe(succession.release);
+        const auto [old_revision, old_name_hash] = describe(succession.predecessor);
+        const bool is_later = revision == old_revision
+                                  ? name_hash == old_name_hash &&
+                                        IsLaterVersion(succession.release, succession.predecessor)
+                                  : revision > old_revision;
+        return is_later && !table_.releases().contains(succession.release);
+      });
+}
+
+Status TraceInheritance::PropagateReports(const std::set<std::string>& changed_releases,
+                                          const std::set<std::string>& new_releases) {
+  ReleaseMap new_entries;
+  std::vector<Succession> successions;
+  for (const auto& [release, entry] : table_.releases()) {
+    if (new_releases.contains(release)) new_entries.emplace(release, entry);
+    if (entry.predecessor && entry.predecessor != release &&
+        changed_releases.contains(*entry.predecessor)) {
+      successions.push_back({release, *entry.predecessor});
+    }
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto late_successions, FindLateSuccessors(new_entries));
+  std::ranges::copy(late_successions, std::back_inserter(successions));
+  std::ranges::sort(successions, IsLaterVersion, &Succession::release);
+  std::ranges::stable_sort(successions, std::greater(), [&](const Succession& succession) {
+    return GetCreationRevision(succession.release);
+  });
+  std::map<std::string, int> successor_counts;
+  std::erase_if(successions, [&](const Succession& succession) {
+    return ++successor_counts[succession.predecessor] > kMaxLateSuccessors;
+  });
+
+  // A release that gets its first report also learns the other programs of an established one.
+  const std::vector<std::string> paths(new_releases.begin(), new_releases.end());
+  const auto is_first_report = [&](const Succession& succession) {
+    return new_releases.contains(succession.release) &&
+           !new_releases.contains(succession.predecessor);
+  };
+  ZENITH_ASSIGN_OR_RETURN(
+      const auto first_successions,
+      finder_.SearchDirectories(tree_.root, paths, table_.releases(), is_first_report));
+  ApplySuccessions(successions);
+  ApplySuccessions(first_successions);
+  return OkStatus();
+}
+
+void TraceInheritance::ApplySuccessions(const std::vector<Succession>& successions) {
+  for (const Succession& succession : successions) {
+    if (const Status status = ApplySuccession(succession); !status.ok()) {
+      LogWarning("{} inherits no traces: {}", Quote("/" + succession.release), status);
+    }
+  }
+}
+
+Status TraceInheritance::ApplySuccession(const Succession& succession) {
+  static Counter& inheritance_count = GetCounter(
+      "zenith_trace_inheritances_total", "Times that traces were mapped to a release's content.");
+  const auto& [release, predecessor] = succession;
+  const ReleaseMap& releases = table_.releases();
+  const auto source = releases.find(predecessor);
+  if (source == releases.end()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, store_.LoadBundle(source->second.bundle));
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Trace> traces,
+                          MapTraces(tree_.reader, tree_.root_catalog, release, bundle.set));
+  const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
+  const auto target = releases.find(release);
+  std::optional<std::string> recorded_predecessor = predecessor;
+  if (release == predecessor) {
+    history->ReplaceSteps(std::move(traces));
+    // Sites that have run only the earlier release must still fetch this one after a fix.
+    if (target->second.predecessor) recorded_predecessor.reset();
+  } else {
+    history->AddInheritedTraces(std::move(traces));
+  }
+  table_.RecordNewSteps(release, history, recorded_predecessor);
+  inheritance_count.Increment();
+  LogDebug("{} inherits the traces of {}", Quote("/" + release), Quote("/" + predecessor));
+  return OkStatus();
+}
+
+}  // namespace zenith

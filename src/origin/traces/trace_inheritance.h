@@ -1,0 +1,40 @@
+// Passes traces from each release to its successors.
+#pragma once
+
+#include <set>
+
+#include "origin/traces/release_table.h"
+#include "trace/predecessor_finder.h"
+
+namespace zenith {
+
+// Not thread-safe. The references must outlive it.
+class TraceInheritance {
+ public:
+  TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
+                   ReleaseTable& table);
+
+  // Call after the tree has changed. `old_root` is null if the previous tree is unknown.
+  Status ApplyCommit(const EntryPtr& old_root);
+
+  // Call after reports have changed the traces of `changed_releases`, and the table has been
+  // flushed. `new_releases` are those among them that had none before.
+  Status PropagateReports(const std::set<std::string>& changed_releases,
+                          const std::set<std::string>& new_releases);
+
+ private:
+  void RecordNewDirectories(const std::vector<std::string>& paths);
+  // Returns the revision that created `path`, or 0 if that was long ago.
+  uint64_t GetCreationRevision(std::string_view path) const;
+  StatusOr<std::vector<Succession>> FindLateSuccessors(const ReleaseMap& predecessors);
+  void ApplySuccessions(const std::vector<Succession>& successions);
+  Status ApplySuccession(const Succession& succession);
+
+  TraceStore& store_;
+  const TracedTree& tree_;
+  LearnerState& state_;
+  ReleaseTable& table_;
+  PredecessorFinder finder_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,175 @@
+#include "origin/traces/trace_learner.h"
+
+#include "base/metrics.h"
+#include "http/protocol.h"
+#include "trace/release_splitter.h"
+#include "trace/report_validation.h"
+#include "trace/service/state_file.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kHeadCheckInterval = milliseconds(50);
+constexpr Duration kMinFlushInterval = milliseconds(250);
+constexpr Duration kMinSaveInterval = seconds(2);
+constexpr Duration kMaxExpiryInterval = std::chrono::minutes(10);
+// Each new bundle crosses the WAN to every site that runs its release.
+const TokenBucket kReleaseChangeLimit(64, seconds(30));
+
+// Runs `task` if it is due. It then takes at most a fifth of the time, however slow it is.
+void RunIfDue(MonotonicTime& due_time, Duration min_interval, absl::FunctionRef<void()> task) {
+  const MonotonicTime start_time = GetMonotonicTime();
+  if (start_time < due_time) return;
+  task();
+  due_time = start_time + std::max(min_interval, 5 * (GetMonotonicTime() - start_time));
+}
+
+void LogFailure(std::string_view action, const Status& status) {
+  if (!status.ok()) LogWarning("cannot {}: {}", action, status);
+}
+
+void CountLearnedReport(const char* result) {
+  GetCounter("zenith_trace_learned_reports_total",
+             "Invalid reports, and the effect of each valid one on each of its releases.",
+             {{"result", result}})
+      .Increment();
+}
+
+}  // namespace
+
+TraceLearner::TraceLearner(Repository& repository, Duration lifetime)
+    : repository_(repository),
+      lifetime_(std::max(std::chrono::ceil<seconds>(lifetime), seconds(1))),
+      tree_{[&repository](const ObjectRef& object) { return repository.objects().Get(object); }},
+      state_(LoadStateFile(GetRealFileSystem(), state_path_, DecodeLearnerState)),
+      thread_([this](const std::stop_token& stop_token) { RunUntilStopped(stop_token); }) {}
+
+bool TraceLearner::TryHandleRequest(HttpRequest& request, const HttpResponder& responder) {
+  return intake_.TryHandleRequest(request, responder) ||
+         store_.TryHandleRequest(request, responder);
+}
+
+void TraceLearner::RunUntilStopped(const std::stop_token& stop_token) {
+  for (bool is_stopping = false; !is_stopping; SleepUnlessStopped(kHeadCheckInterval, stop_token)) {
+    is_stopping = stop_token.stop_requested();
+    const MutexLock lock(mutex_);
+    RunDueTasks(is_stopping);
+  }
+}
+
+void TraceLearner::ConsumeReport(TraceReport report) {
+  const MutexLock lock(mutex_);
+  RunDueTasks(false);  // A stream of reports could keep the other thread from the lock.
+  if (const Status status = LearnReport(std::move(report)); !status.ok()) {
+    CountLearnedReport("invalid");
+    LogDebug("ignoring a trace report: {}", status);
+  }
+}
+
+void TraceLearner::RunDueTasks(bool is_stopping) {
+  if (is_stopping) next_flush_time_ = next_save_time_ = {};
+  LogFailure("pass traces to the new revision", FollowHead());
+  if (tree_.root == nullptr) return;
+  RunIfDue(next_expiry_time_, std::min(Duration(lifetime_) / 10, kMaxExpiryInterval), [&] {
+    table_.RemoveObsoleteTraces();
+    is_state_changed_ |= !table_.releases().empty();
+  });
+  if (table_.HasChanges()) {
+    is_state_changed_ = true;
+    RunIfDue(next_flush_time_, kMinFlushInterval, [&] { table_.Flush(); });
+  }
+  if (!changed_releases_.empty() && !table_.HasChanges()) {
+    RunIfDue(next_propagation_time_, kMinFlushInterval, [&] {
+      LogFailure("pass traces to other releases",
+                 inheritance_.PropagateReports(std::exchange(changed_releases_, {}),
+                                               std::exchange(new_releases_, {})));
+      table_.Flush();
+      is_state_changed_ = true;
+    });
+  }
+  if (!is_state_changed_) return;
+  RunIfDue(next_save_time_, kMinSaveInterval, [&] {
+    is_state_changed_ = false;
+    FileSystem& file_system = GetRealFileSystem();
+    Status status = file_system.CreateDirectories(store_.directory());
+    if (status.ok())
+      status = WriteFileDurably(file_system, state_path_, EncodeLearnerState(state_));
+    LogFailure("store the state of the traces", status);
+  });
+}
+
+Status TraceLearner::FollowHead() {
+  static Histogram& inheritance_seconds = GetLatencyHistogram(
+      "zenith_trace_inheritance_seconds", "Time to bring the traces up to a new revision.");
+  const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  if (head == nullptr || followed_revision_ == head->manifest.revision) return OkStatus();
+  const MonotonicTime start_time = GetMonotonicTime();
+  const Manifest& manifest = head->manifest;
+  followed_revision_ = manifest.revision;
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, tree_.reader.LoadRoot(manifest.root));
+  table_.Flush();  // The pending changes fit the old tree.
+  EntryPtr old_root = std::exchange(tree_.root, root);
+  tree_.root_catalog = manifest.root;
+  tree_.revision = manifest.revision;
+  const ObjectRef old_catalog = std::exchange(state_.root, manifest.root);
+  if (old_catalog == manifest.root) return OkStatus();
+  if (old_root == nullptr && repository_.IsComplete(old_catalog)) {
+    old_root = tree_.reader.LoadRoot(old_catalog).value_or(nullptr);
+  }
+  is_state_changed_ = true;
+  ZENITH_RETURN_IF_ERROR(inheritance_.ApplyCommit(old_root));
+  table_.Flush();
+  inheritance_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));
+  return OkStatus();
+}
+
+Status TraceLearner::LearnReport(TraceReport report) {
+  if (tree_.root == nullptr) return UnavailableError("the origin has no revision yet");
+  Trace& trace = report.trace;
+  ZENITH_RETURN_IF_ERROR(ValidateTrace(tree_.reader, tree_.root, trace));
+  ZENITH_ASSIGN_OR_RETURN(auto pieces,
+                          SplitIntoReleases(tree_.reader, tree_.root, std::move(trace.steps)));
+  trace.attributes.last_report_unix_seconds = GetUnixSeconds();
+  for (auto& [release, steps] : pieces) {
+    LearnTrace(report.report_id, release, {std::move(steps), trace.attributes});
+  }
+  is_state_changed_ = true;
+  return OkStatus();
+}
+
+void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, Trace trace) {
+  Contribution contribution{.step_count = trace.steps.size()};
+  for (const ProfileStep& step : trace.steps) contribution.byte_count += step.length;
+  const size_t key = absl::HashOf(report_id, release);
+  if (const Contribution* earlier = contributions_.Find(key)) {
+    // Reports can overtake each other. A longer one may have fewer steps, since ranges merge.
+    if (std::pair(contribution.byte_count, contribution.step_count) <=
+        std::pair(earlier->byte_count, earlier->step_count)) {
+      return CountLearnedReport("ignored");
+    }
+    contribution.trace_id = earlier->trace_id;
+  }
+  change_tokens_.Insert(release, kReleaseChangeLimit);
+  TokenBucket& tokens = *change_tokens_.Find(release);
+  const MonotonicTime now = GetMonotonicTime();
+  const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
+  const bool is_new_release = history->ListRecords().empty();
+  const auto [trace_id, has_changed_steps] =
+      history->AddReport(std::move(trace), contribution.trace_id, tokens.HasToken(now));
+  contribution.trace_id = trace_id;
+  contributions_.InsertOrAssign(key, contribution);
+  if (!has_changed_steps) {
+    table_.RecordVotes(release, history);
+    return CountLearnedReport(trace_id ? "vote" : "ignored");
+  }
+  tokens.TakeToken(now);
+  changed_releases_.insert(release);
+  if (is_new_release) new_releases_.insert(release);
+  table_.RecordNewSteps(release, history);
+  CountLearnedReport("stored");
+}
+
+}  // namespace zenith

@@ -1,0 +1,65 @@
+// The origin's part in access traces: it learns from reports, and passes traces to new releases.
+#pragma once
+
+#include <set>
+#include <thread>
+
+#include "origin/traces/trace_inheritance.h"
+#include "trace/service/report_intake.h"
+
+namespace zenith {
+
+// Works on threads of its own and only reads the repository, so no publish waits for it or fails
+// because of it. Thread-safe. The HTTP server must stop before this is destroyed.
+class TraceLearner {
+ public:
+  // A trace expires `lifetime` after its last report.
+  TraceLearner(Repository& repository, Duration lifetime);
+
+  // Answers `request` and returns true if it concerns traces. Never blocks.
+  bool TryHandleRequest(HttpRequest& request, const HttpResponder& responder);
+
+ private:
+  // What a job's last report did to one release.
+  struct Contribution {
+    size_t step_count = 0;
+    uint64_t byte_count = 0;
+    std::optional<uint64_t> trace_id;
+  };
+
+  void RunUntilStopped(const std::stop_token& stop_token);
+  void ConsumeReport(TraceReport report);
+  void RunDueTasks(bool is_stopping) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status FollowHead() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status LearnReport(TraceReport report) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LearnTrace(uint64_t report_id, const std::string& release, Trace trace)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  Repository& repository_;
+  const std::chrono::seconds lifetime_;
+  TraceStore store_{repository_, /*is_origin=*/true};
+  const std::string state_path_ = store_.directory() + "/learner";
+
+  Mutex mutex_;  // Guards the members from here to intake_.
+  TracedTree tree_;
+  LearnerState state_;
+  ReleaseTable table_{store_, tree_, state_, lifetime_.count()};
+  TraceInheritance inheritance_{store_, tree_, state_, table_};
+  std::optional<uint64_t> followed_revision_;
+  RecentMap<size_t, Contribution> contributions_{65'536};  // By a hash of report id and release.
+  RecentMap<std::string, TokenBucket> change_tokens_{kMaxTracedReleases};
+  // Arguments for the next TraceInheritance::PropagateReports.
+  std::set<std::string> changed_releases_;
+  std::set<std::string> new_releases_;
+  bool is_state_changed_ = false;
+  MonotonicTime next_flush_time_;
+  MonotonicTime next_propagation_time_;
+  MonotonicTime next_expiry_time_;
+  MonotonicTime next_save_time_;
+
+  std::jthread thread_;  // Stops after the intake, and then stores what is pending.
+  ReportIntake intake_{
+      [this](const HttpRequest&, TraceReport report) { ConsumeReport(std::move(report)); }};
+};
+
+}  // namespace zenith

@@ -1,0 +1,265 @@
+#include "proxy/traces/release_pusher.h"
+
+#include <unistd.h>
+
+#include <future>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "catalog/tree_reader.h"
+#include "format/manifest.h"
+#include "http/protocol.h"
+#include "trace/path_lookup.h"
+
+namespace zenith {
+namespace {
+
+// Enough packs to fill 10 Gbit/s at 200 ms.
+constexpr size_t kMaxFetchCount = 128;
+constexpr int kMaxFailuresPerPush = 32;
+constexpr Duration kFirstRetryDelay = std::chrono::seconds(2);
+constexpr Duration kMaxRetryDelay = std::chrono::hours(1);
+constexpr int64_t kSecondsPerDay = 86'400;
+
+struct PushMetrics {
+  static PushMetrics& Get() {
+    static PushMetrics metrics;
+    return metrics;
+  }
+
+  Counter& pushed_bytes =
+      GetCounter("zenith_proxy_pushed_bytes_total", "Objects fetched because traces name them.");
+  Counter& read_bytes = GetCounter("zenith_proxy_pushed_read_bytes_total",
+                                   "Pushed objects that a worker then requested.");
+  Counter& skipped_pushes = GetCounter("zenith_proxy_pushes_over_budget_total",
+                                       "Pushes that the daily budget cut short.");
+};
+
+StatusOr<std::string> ReadBody(const HttpBody& body) {
+  if (!body.is_file()) return std::string(body.bytes());
+  std::string bytes(body.size(), '\0');
+  if (pread(body.descriptor(), bytes.data(), bytes.size(),
+            static_cast<off_t>(body.file_offset())) != std::ssize(bytes)) {
+    return UnavailableError("cannot read a cached object of {} bytes", bytes.size());
+  }
+  return bytes;
+}
+
+}  // namespace
+
+struct ReleasePusher::Push {
+  bool IsActive() const { return !is_planned || !remaining.empty() || fetch_count > 0; }
+  bool IsComplete() const { return !IsActive() && failure_count == 0 && !is_over_budget; }
+
+  PushRequest request;
+  Duration retry_delay;
+  MonotonicTime start_time = GetMonotonicTime();
+  bool is_planned = false;
+  bool is_superseded = false;
+  bool is_over_budget = false;
+  std::deque<ObjectRef> remaining;
+  int fetch_count = 0;
+  int failure_count = 0;
+  uint64_t total_bytes = 0;
+  uint64_t cached_bytes = 0;
+};
+
+ReleasePusher::ReleasePusher(ProxyCache& cache, MissCollapser& misses, HttpClient& http,
+                             uint64_t daily_bytes, const PushedVolume& pushed,
+                             std::stop_token stop_token)
+    : cache_(cache),
+      misses_(misses),
+      http_(http),
+      daily_bytes_(daily_bytes),
+      stop_token_(std::move(stop_token)),
+      pushed_(pushed) {
+  PushMetrics::Get();
+}
+
+bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteShard& shard,
+                                bool is_urgent) {
+  const MutexLock lock(mutex_);
+  std::erase_if(requests, [&](const PushRequest& request) {
+    mutex_.AssumeHeld();
+    PushPtr& push = pushes_[request.entry.release];
+    Duration retry_delay = kFirstRetryDelay;
+    if (push != nullptr && push->request.entry.bundle == request.entry.bundle) {
+      if (is_urgent && !push->remaining.empty()) {
+        std::erase(queue_, push);
+        queue_.push_front(push);
+      }
+      if (push->IsActive() || push->IsComplete() ||
+          GetMonotonicTime() < push->start_time + push->retry_delay) {
+        return true;
+      }
+      retry_delay = std::min(2 * push->retry_delay, kMaxRetryDelay);
+    }
+    if (push != nullptr) {
+      push->is_superseded = true;
+      std::erase(queue_, push);
+    }
+    push = std::make_shared<Push>(Push{request, retry_delay});
+    if (!pool_.TrySubmit([=, this] { PlanPush(push, shard, is_urgent); })) {
+      pushes_.erase(request.entry.release);
+    }
+    return false;
+  });
+  if (requests.empty()) return false;
+  // The worker behind an urgent push has loaded these already.
+  if (!is_urgent) pool_.TrySubmit([this, requests] { FetchUpperCatalogs(requests).IgnoreError(); });
+  return true;
+}
+
+StatusOr<std::string> ReleasePusher::LoadObject(const std::string& upstream_url,
+                                                const ObjectRef& object) {
+  if (stop_token_.stop_requested()) return CancelledError("the proxy is stopping");
+  if (const std::optional<HttpBody> body = cache_.Find(object.hash)) return ReadBody(*body);
+  const auto promise = std::make_shared<std::promise<StatusOr<MissResult>>>();
+  std::future<StatusOr<MissResult>> future = promise->get_future();
+  misses_.Fetch({object, {upstream_url}, FetchPriority::kSpeculative},
+                {[promise](const StatusOr<MissResult>& result) { promise->set_value(result); }});
+  while (future.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
+    if (stop_token_.stop_requested()) return CancelledError("the proxy is stopping");
+  }
+  ZENITH_ASSIGN_OR_RETURN(const MissResult result, future.get());
+  return ReadBody(result.body);
+}
+
+// The catalogs above a release change with every publish, so no bundle lists them.
+Status ReleasePusher::FetchUpperCatalogs(const std::vector<PushRequest>& requests) {
+  if (daily_bytes_ == 0) return OkStatus();
+  const std::string& upstream_url = requests.front().upstream_url;
+  ZENITH_ASSIGN_OR_RETURN(const std::string text,
+                          http_.FetchBody({.url = upstream_url + std::string(kManifestUrlPath),
+                                           .max_response_bytes = kMaxManifestBytes},
+                                          stop_token_));
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
+  const TreeReader reader(std::bind_front(&ReleasePusher::LoadObject, this, upstream_url));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(manifest.root));
+  PathLookup lookup(reader, root);
+  for (const PushRequest& request : requests) {
+    ZENITH_RETURN_IF_ERROR(lookup.FindEntry(request.entry.release).status());
+  }
+  return OkStatus();
+}
+
+void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool is_urgent) {
+  const auto& [entry, upstream_url] = push->request;
+  const StatusOr<std::string> bytes = LoadObject(upstream_url, entry.bundle);
+  const StatusOr<TraceBundle> bundle = bytes.ok() ? DecodeTraceBundle(*bytes) : bytes.status();
+  const MutexLock lock(mutex_);
+  push->is_planned = true;
+  if (!bundle.ok()) {
+    ++push->failure_count;
+    return LogDebug("cannot push {}: {}", Quote("/" + entry.release), bundle.status());
+  }
+  if (push->is_superseded) return;
+  for (const std::vector<ObjectRef>* objects : {&bundle->catalogs, &bundle->packs}) {
+    for (const ObjectRef& object : *objects) {
+      if (!shard.OwnsObject(object.hash)) continue;
+      push->total_bytes += object.size;
+      if (cache_.Contains(object.hash)) {
+        push->cached_bytes += object.size;
+      } else {
+        push->remaining.push_back(object);
+      }
+    }
+  }
+  queue_.insert(is_urgent ? queue_.begin() : queue_.end(), push);
+  StartFetches();
+}
+
+void ReleasePusher::StartFetches() {
+  if (const int64_t day = GetUnixSeconds() / kSecondsPerDay; day != pushed_.day) pushed_ = {day};
+  while (!queue_.empty() && fetch_counts_.size() < kMaxFetchCount &&
+         !stop_token_.stop_requested()) {
+    const PushPtr push = queue_.front();
+    if (push->remaining.empty() || push->is_over_budget ||
+        push->failure_count >= kMaxFailuresPerPush) {
+      push->remaining = {};
+      queue_.pop_front();
+      continue;
+    }
+    const ObjectRef object = push->remaining.front();
+    push->remaining.pop_front();
+    if (cache_.Contains(object.hash)) {
+      push->cached_bytes += object.size;
+      continue;
+    }
+    if (!fetch_counts_.contains(object.hash)) {
+      push->is_over_budget = pushed_.byte_count + object.size > daily_bytes_;
+      if (push->is_over_budget) {
+        PushMetrics::Get().skipped_pushes.Increment();
+        continue;
+      }
+      pushed_.byte_count += object.size;
+      const std::unique_lock unread_lock(unread_mutex_);
+      unread_sizes_.Insert(object.hash, object.size);
+    }
+    ++fetch_counts_[object.hash];
+    ++push->fetch_count;
+    misses_.Fetch({object, {push->request.upstream_url}, FetchPriority::kBackground},
+                  {[this, push, object](const StatusOr<MissResult>& result) {
+                    FinishFetch(push, object, result.ok());
+                  }});
+  }
+}
+
+void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectRef& object, bool is_stored) {
+  const MutexLock lock(mutex_);
+  --push->fetch_count;
+  if (is_stored) {
+    push->cached_bytes += object.size;
+  } else {
+    ++push->failure_count;
+  }
+  if (--fetch_counts_[object.hash] == 0) {
+    fetch_counts_.erase(object.hash);
+    if (is_stored) {
+      PushMetrics::Get().pushed_bytes.Increment(static_cast<double>(object.size));
+    } else {
+      pushed_.byte_count -= std::min(pushed_.byte_count, object.size);
+      const std::unique_lock unread_lock(unread_mutex_);
+      unread_sizes_.Erase(object.hash);
+    }
+  }
+  StartFetches();
+}
+
+void ReleasePusher::RecordRequest(const Hash& object) {
+  if (const std::shared_lock lock(unread_mutex_); !unread_sizes_.Contains(object)) return;
+  const std::unique_lock lock(unread_mutex_);
+  if (const uint64_t* size = unread_sizes_.Find(object)) {
+    PushMetrics::Get().read_bytes.Increment(static_cast<double>(*size));
+    unread_sizes_.Erase(object);
+  }
+}
+
+void ReleasePusher::ForgetRemovedReleases(const std::string& upstream_url,
+                                          const ReleaseMap& releases) {
+  const MutexLock lock(mutex_);
+  std::erase_if(pushes_, [&](const auto& item) {
+    return !item.second->IsActive() && item.second->request.upstream_url == upstream_url &&
+           !releases.contains(item.first);
+  });
+}
+
+std::vector<PushStatus> ReleasePusher::ListStatuses() const {
+  std::vector<PushStatus> statuses;
+  const MutexLock lock(mutex_);
+  for (const auto& [release, push] : pushes_) {
+    std::string_view state = push->is_over_budget ? "over-budget" : "failed";
+    if (push->IsActive()) state = "fetching";
+    if (push->IsComplete()) state = "complete";
+    statuses.push_back(
+        {release, push->request.entry.bundle, state, push->total_bytes, push->cached_bytes});
+  }
+  return statuses;
+}
+
+PushedVolume ReleasePusher::GetPushedVolume() const {
+  const MutexLock lock(mutex_);
+  return pushed_;
+}
+
+}  // namespace zenith

@@ -1,0 +1,76 @@
+// Fetches what the traces of a release need, before jobs ask for it.
+#pragma once
+
+#include <deque>
+#include <shared_mutex>
+#include <stop_token>
+
+#include "base/mutex.h"
+#include "base/recent_map.h"
+#include "fetch/site_shard.h"
+#include "proxy/miss_collapser.h"
+#include "proxy/traces/site_usage.h"
+
+namespace zenith {
+
+struct PushStatus {
+  std::string release;
+  ObjectRef bundle;
+  std::string_view state;  // "fetching", "complete", "over-budget" or "failed".
+  // Of the objects that this proxy owns. Both are 0 until the bundle has arrived.
+  uint64_t total_bytes = 0;
+  uint64_t cached_bytes = 0;
+};
+
+// Uses only WAN capacity that would be idle. Thread-safe, and no method blocks. Before destroying
+// it, request a stop through `stop_token`, call WaitUntilStopped, and stop the client of `misses`.
+class ReleasePusher {
+ public:
+  ReleasePusher(ProxyCache& cache, MissCollapser& misses, HttpClient& http, uint64_t daily_bytes,
+                const PushedVolume& pushed, std::stop_token stop_token);
+
+  // Ignores the bundles that it has pushed already, but repeats incomplete pushes now and then.
+  // Urgent pushes overtake the others. Returns whether it started any.
+  bool StartPushes(std::vector<PushRequest> requests, const SiteShard& shard, bool is_urgent);
+
+  // Forgets the finished pushes from `upstream_url` whose release is not among `releases`.
+  void ForgetRemovedReleases(const std::string& upstream_url, const ReleaseMap& releases);
+
+  // Call for each request of a worker.
+  void RecordRequest(const Hash& object);
+
+  std::vector<PushStatus> ListStatuses() const;
+  PushedVolume GetPushedVolume() const;
+  void WaitUntilStopped() { pool_.WaitUntilIdle(); }
+
+ private:
+  struct Push;
+  using PushPtr = std::shared_ptr<Push>;
+
+  // These three run on `pool_`.
+  StatusOr<std::string> LoadObject(const std::string& upstream_url, const ObjectRef& object);
+  void PlanPush(const PushPtr& push, const SiteShard& shard, bool is_urgent);
+  Status FetchUpperCatalogs(const std::vector<PushRequest>& requests);
+
+  void StartFetches() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void FinishFetch(const PushPtr& push, const ObjectRef& object, bool is_stored);
+
+  ProxyCache& cache_;
+  MissCollapser& misses_;
+  HttpClient& http_;
+  const uint64_t daily_bytes_;
+  const std::stop_token stop_token_;
+
+  mutable Mutex mutex_;                                            // Also guards every Push.
+  std::map<std::string, PushPtr> pushes_ ABSL_GUARDED_BY(mutex_);  // The last of each release.
+  std::deque<PushPtr> queue_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<Hash, int> fetch_counts_ ABSL_GUARDED_BY(mutex_);  // In progress.
+  PushedVolume pushed_ ABSL_GUARDED_BY(mutex_);
+
+  std::shared_mutex unread_mutex_;  // Guards the next member.
+  RecentMap<Hash, uint64_t> unread_sizes_{131'072};
+
+  ThreadPool pool_{"trace-push", 8, 2 * kMaxTracedReleases};
+};
+
+}  // namespace zenith

@@ -1,0 +1,221 @@
+#include "proxy/traces/site_traces.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/json.h"
+#include "http/protocol.h"
+#include "trace/path_lookup.h"
+#include "trace/service/index_follower.h"
+#include "trace/service/report_forwarding.h"
+#include "trace/service/state_file.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxUpstreamCount = 128;
+// For repositories below an allowed URL, with traces and without.
+constexpr Duration kIdleTimeout = std::chrono::days(14);
+constexpr Duration kUnusedTimeout = std::chrono::minutes(2);
+constexpr int64_t kUsageLifetimeSeconds = std::chrono::seconds(std::chrono::days(14)).count();
+constexpr int64_t kUsageResolutionSeconds = 3600;
+
+}  // namespace
+
+SiteTraces::SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
+                       std::unique_ptr<HttpClient> http)
+    : usage_path_(options.cache_directory + "/site-usage"),
+      siblings_(options.siblings),
+      http_(std::move(http)),
+      usage_(LoadStateFile(GetRealFileSystem(), usage_path_, DecodeSiteUsage)),
+      saved_usage_(usage_),
+      shard_(usage_.shard),
+      pusher_(cache, misses, *http_, options.daily_push_bytes.value_or(options.cache_bytes / 4),
+              usage_.pushed, stop_source_.get_token()),
+      intake_(std::in_place, std::bind_front(&SiteTraces::ConsumeReport, this)) {
+  for (const Url& url : options.allowed_upstreams) FindOrAddUpstream(url.ToString(), true);
+}
+
+void SiteTraces::Stop() {
+  stop_source_.request_stop();
+  intake_.reset();
+  for (const auto& [url, upstream] : upstreams_) upstream->thread.join();
+  pusher_.WaitUntilStopped();
+  http_->Stop();
+  const MutexLock lock(usage_mutex_);
+  SaveUsage();
+}
+
+std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindUpstream(const std::string& url) {
+  const std::shared_lock lock(upstreams_mutex_);
+  const auto found = upstreams_.find(url);
+  return found == upstreams_.end() || found->second->has_ended ? nullptr : found->second;
+}
+
+std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(const std::string& url,
+                                                                    bool is_configured) {
+  if (auto upstream = FindUpstream(url)) return upstream;
+  const std::unique_lock lock(upstreams_mutex_);
+  // No long poll of an upstream is pending once it has been idle for so long.
+  std::erase_if(upstreams_, [](const auto& item) {
+    return item.second->has_ended &&
+           GetMonotonicTime() - item.second->last_request_time.load() > kUnusedTimeout;
+  });
+  if (const auto found = upstreams_.find(url); found != upstreams_.end()) return found->second;
+  if (!is_configured && upstreams_.size() >= kMaxUpstreamCount) return nullptr;
+  const auto upstream = std::make_shared<Upstream>();
+  upstream->url = url;
+  upstream->is_configured = is_configured;
+  upstream->thread = std::jthread([this, &followed = *upstream] { FollowUpstream(followed); });
+  return upstreams_[url] = upstream;
+}
+
+void SiteTraces::HandleRequest(const std::string& upstream_url, HttpRequest request,
+                               const HttpResponder& responder) {
+  const std::shared_ptr<Upstream> upstream = FindOrAddUpstream(upstream_url, false);
+  if (upstream == nullptr) {
+    return responder.Send(MakeTextResponse(429, "this proxy follows too many repositories"));
+  }
+  if (!upstream->has_ended) upstream->last_request_time = GetMonotonicTime();
+  if (request.method == "POST" || request.headers.Contains(kShardHeader)) {
+    SiteShard shard(request.headers.Get(kShardHeader).value_or(""));
+    const std::unique_lock lock(upstreams_mutex_);
+    shard_ = std::move(shard);
+  }
+  request.origin = upstream_url;  // For ConsumeReport.
+  request.path = kTracesUrlPath;
+  if (!intake_->TryHandleRequest(request, responder)) {
+    upstream->index_server.HandleRequest(request, responder);
+  }
+}
+
+SiteShard SiteTraces::GetShard() {
+  const std::shared_lock lock(upstreams_mutex_);
+  return shard_;
+}
+
+void SiteTraces::RecordObjectRequest(const std::string& upstream_url, const Hash& object,
+                                     const HttpRequest& request) {
+  pusher_.RecordRequest(object);
+  if (request.headers.Contains("Range")) return;
+  const std::shared_ptr<Upstream> upstream = FindUpstream(upstream_url);
+  if (upstream == nullptr) return;
+  std::vector<PushRequest> requests;
+  {
+    const std::shared_lock lock(upstreams_mutex_);
+    for (auto [item, end] = upstream->releases_by_bundle.equal_range(object); item != end; ++item) {
+      requests.push_back({item->second, upstream_url});
+    }
+  }
+  if (requests.empty() || !pusher_.StartPushes(std::move(requests), GetShard(), true) ||
+      request.headers.Contains(kCopyHeader)) {
+    return;
+  }
+  // Workers ask only the bundle's owner for it.
+  for (const Url& sibling : siblings_) {
+    HttpClientRequest copy{.method = "HEAD",
+                           .url = upstream_url + MakeObjectUrlPath(object),
+                           .proxy_url = sibling.ToString()};
+    copy.headers.Add(kCopyHeader, "1");
+    http_->Start(std::move(copy), [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
+  }
+}
+
+void SiteTraces::FollowUpstream(Upstream& upstream) {
+  TraceIndexFollower follower(*http_, upstream.url, stop_source_.get_token());
+  const auto is_needed = [&] {
+    return upstream.is_configured ||
+           GetMonotonicTime() - upstream.last_request_time.load() <
+               (follower.index().releases.empty() ? kUnusedTimeout : kIdleTimeout);
+  };
+  for (bool is_first_poll = true; is_needed(); is_first_poll = false) {
+    upstream.is_healthy = follower.Poll().ok();
+    if (stop_source_.stop_requested()) return;
+    const std::shared_ptr<const VersionedIndex> previous = upstream.index_server.GetIndex();
+    if (is_first_poll || previous->version != follower.index().version) {
+      decltype(upstream.releases_by_bundle) releases;
+      for (const auto& [release, entry] : follower.index().releases) {
+        releases.emplace(entry.bundle.hash, entry);
+      }
+      std::unique_lock lock(upstreams_mutex_);
+      upstream.releases_by_bundle.swap(releases);
+      lock.unlock();
+      upstream.index_server.SetIndex(follower.index());
+    }
+    if (upstream.is_healthy) UpdatePushes(upstream, previous->releases);
+  }
+  upstream.has_ended = true;
+}
+
+void SiteTraces::ConsumeReport(const HttpRequest& request, const TraceReport& report) {
+  absl::flat_hash_set<std::string_view> directories;
+  for (const ProfileStep& step : report.trace.steps) {
+    std::string_view path = GetDirectoryPath(step.path);
+    while (step.kind == StepKind::kRead && directories.insert(path).second) {
+      path = GetDirectoryPath(path);
+    }
+  }
+  const auto job = std::make_shared<SiteUsage::Release>(SiteUsage::Release{
+      GetUnixSeconds() / kUsageResolutionSeconds * kUsageResolutionSeconds, request.origin});
+  {
+    const MutexLock lock(usage_mutex_);
+    for (const std::string_view path : directories) {
+      used_directories_.InsertOrAssign(absl::HashOf(path), job);
+    }
+  }
+  if (const auto upstream = FindUpstream(request.origin)) UpdatePushes(*upstream, {});
+  if (!request.headers.Contains(kCopyHeader)) {
+    ForwardTraceReport(*http_, {&request.origin, 1}, request.body, stop_source_.get_token());
+  }
+}
+
+void SiteTraces::UpdateUsage(const ReleaseMap& releases) {
+  for (const auto& [release, entry] : releases) {
+    const auto* job = used_directories_.Find(absl::HashOf(std::string_view(release)));
+    if (job != nullptr &&
+        (usage_.releases.size() < 2 * kMaxTracedReleases || usage_.releases.contains(release))) {
+      usage_.releases[release] = **job;
+    }
+  }
+  std::erase_if(usage_.releases, [now = GetUnixSeconds()](const auto& item) {
+    return item.second.last_job_unix_seconds < now - kUsageLifetimeSeconds;
+  });
+}
+
+void SiteTraces::UpdatePushes(const Upstream& upstream, const ReleaseMap& previous) {
+  const MutexLock lock(usage_mutex_);
+  const std::shared_ptr<const VersionedIndex> index = upstream.index_server.GetIndex();
+  UpdateUsage(index->releases);
+  std::vector<PushRequest> requests;
+  for (PushRequest& request : SelectReleasesToPush(usage_, previous, index->releases)) {
+    // Another replica than the one that the workers prefer may be much farther away.
+    const auto preferred = FindUpstream(request.upstream_url);
+    if (preferred.get() != &upstream && preferred != nullptr && preferred->is_healthy) continue;
+    requests.push_back({std::move(request.entry), upstream.url});
+  }
+  pusher_.StartPushes(std::move(requests), GetShard(), false);
+  pusher_.ForgetRemovedReleases(upstream.url, index->releases);
+  SaveUsage();
+}
+
+void SiteTraces::SaveUsage() {
+  usage_.shard = GetShard().ToString();
+  usage_.pushed = pusher_.GetPushedVolume();
+  if (usage_ == saved_usage_) return;
+  saved_usage_ = usage_;
+  const Status status = WriteFileDurably(GetRealFileSystem(), usage_path_, EncodeSiteUsage(usage_));
+  if (!status.ok()) LogWarning("cannot record the releases that this site runs: {}", status);
+}
+
+nlohmann::json SiteTraces::DescribePushes() const {
+  nlohmann::json pushes = nlohmann::json::array();
+  for (const PushStatus& status : pusher_.ListStatuses()) {
+    pushes.push_back({{"release", "/" + status.release},
+                      {"bundle", status.bundle.hash.ToHex()},
+                      {"state", status.state},
+                      {"total_bytes", status.total_bytes},
+                      {"cached_bytes", status.cached_bytes}});
+  }
+  return pushes;
+}
+
+}  // namespace zenith

@@ -1,0 +1,81 @@
+// A proxy's part in access traces: it serves the index, forwards reports and pushes releases.
+#pragma once
+
+#include <atomic>
+#include <nlohmann/json_fwd.hpp>
+#include <thread>
+#include <unordered_map>
+
+#include "proxy/proxy.h"
+#include "proxy/traces/release_pusher.h"
+#include "trace/service/index_server.h"
+#include "trace/service/report_intake.h"
+
+namespace zenith {
+
+// One thread per upstream follows its index: from the start for an allowed URL, and from the first
+// request for a repository below one. Thread-safe. To shut down, stop the HTTP server, call Stop,
+// and stop the client of `misses`.
+class SiteTraces {
+ public:
+  SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
+             std::unique_ptr<HttpClient> http);
+
+  void Stop();
+
+  // Answers a GET or POST of the traces of `upstream_url`. Never blocks.
+  void HandleRequest(const std::string& upstream_url, HttpRequest request,
+                     const HttpResponder& responder);
+
+  // Call for each request of an object. Never blocks.
+  void RecordObjectRequest(const std::string& upstream_url, const Hash& object,
+                           const HttpRequest& request);
+
+  // Returns the "prefetch" member of the proxy's status.
+  nlohmann::json DescribePushes() const;
+
+ private:
+  struct Upstream {
+    std::string url;
+    bool is_configured = false;
+    std::atomic<bool> is_healthy = true;
+    std::atomic<bool> has_ended = false;
+    std::atomic<MonotonicTime> last_request_time = GetMonotonicTime();
+    TraceIndexServer index_server;
+    // The releases of the index. Guarded by upstreams_mutex_.
+    std::unordered_multimap<Hash, TraceIndexEntry, absl::Hash<Hash>> releases_by_bundle;
+    std::jthread thread;
+  };
+
+  // Returns null if there are too many.
+  std::shared_ptr<Upstream> FindOrAddUpstream(const std::string& url, bool is_configured);
+  std::shared_ptr<Upstream> FindUpstream(const std::string& url);
+  void FollowUpstream(Upstream& upstream);
+  void ConsumeReport(const HttpRequest& request, const TraceReport& report);
+  void UpdatePushes(const Upstream& upstream, const ReleaseMap& previous);
+  void UpdateUsage(const ReleaseMap& releases) ABSL_EXCLUSIVE_LOCKS_REQUIRED(usage_mutex_);
+  void SaveUsage() ABSL_EXCLUSIVE_LOCKS_REQUIRED(usage_mutex_);
+  SiteShard GetShard();
+
+  const std::string usage_path_;
+  const std::vector<Url> siblings_;
+  const std::unique_ptr<HttpClient> http_;
+  std::stop_source stop_source_;
+
+  Mutex usage_mutex_;  // Held during disk writes, so no event loop takes it.
+  SiteUsage usage_ ABSL_GUARDED_BY(usage_mutex_);
+  SiteUsage saved_usage_ ABSL_GUARDED_BY(usage_mutex_);
+  // The directories in which jobs have read, by a hash of the path. The index tells only later
+  // which of them are releases.
+  RecentMap<size_t, std::shared_ptr<const SiteUsage::Release>> used_directories_
+      ABSL_GUARDED_BY(usage_mutex_){131'072};
+
+  std::shared_mutex upstreams_mutex_;  // Guards the next two members.
+  std::map<std::string, std::shared_ptr<Upstream>> upstreams_;
+  SiteShard shard_;
+
+  ReleasePusher pusher_;
+  std::optional<ReportIntake> intake_;
+};
+
+}  // namespace zenith

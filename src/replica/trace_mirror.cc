@@ -1,0 +1,94 @@
+#include "replica/trace_mirror.h"
+
+#include "base/logging.h"
+#include "http/protocol.h"
+#include "trace/service/index_follower.h"
+#include "trace/service/report_forwarding.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kParallelRequestCount = 16;
+constexpr Duration kRevisionCheckInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxRevisionWait = std::chrono::seconds(10);
+
+}  // namespace
+
+TraceMirror::TraceMirror(Repository& repository, HttpClient& http,
+                         std::vector<std::string> upstream_urls, std::stop_token stop_token)
+    : repository_(repository),
+      http_(http),
+      upstream_urls_(std::move(upstream_urls)),
+      stop_token_(std::move(stop_token)) {
+  for (size_t index = 0; index < upstream_urls_.size(); ++index) {
+    threads_.emplace_back([this, index] { FollowUpstream(index); });
+  }
+}
+
+bool TraceMirror::TryHandleRequest(HttpRequest& request, const HttpResponder& responder) {
+  return intake_.TryHandleRequest(request, responder) ||
+         store_.TryHandleRequest(request, responder);
+}
+
+void TraceMirror::ForwardReport(const HttpRequest& request) {
+  std::vector<std::string> urls = upstream_urls_;
+  std::swap(urls.front(), urls[origin_index_]);
+  ForwardTraceReport(http_, urls, request.body, stop_token_);
+}
+
+void TraceMirror::FollowUpstream(size_t upstream_index) {
+  const std::string& url = upstream_urls_[upstream_index];
+  TraceIndexFollower follower(http_, url, stop_token_);
+  for (Status status; !stop_token_.stop_requested();) {
+    status = follower.Poll(/*is_retry=*/!status.ok());
+    if (follower.is_origin()) origin_index_ = upstream_index;
+    if (status.ok()) status = CopyIndex(url, follower.index(), follower.is_origin());
+    if (!status.ok()) LogDebug("cannot copy the traces of {}: {}", url, status);
+  }
+}
+
+Status TraceMirror::CopyBundles(const std::string& url, const VersionedIndex& index) {
+  const std::vector<ObjectRef> absent = store_.MarkAbsentBundles(index);
+  return RunInParallel(absent.size(), kParallelRequestCount, [&](size_t position) -> Status {
+    const ObjectRef& bundle = absent[position];
+    if (store_.HasBundle(bundle)) return OkStatus();
+    const StatusOr<std::string> bytes = http_.FetchBody(
+        {.url = url + MakeObjectUrlPath(bundle.hash), .max_response_bytes = kMaxTraceMessageBytes},
+        stop_token_);
+    // A bundle that the upstream has lost must not hold back the others.
+    if (absl::IsNotFound(bytes.status())) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(bytes.ok() ? VerifyObject(bundle, *bytes) : bytes.status());
+    return store_.WriteBundle(*bytes).status();
+  });
+}
+
+Status TraceMirror::CopyIndex(const std::string& url, const VersionedIndex& offered,
+                              bool is_from_origin) {
+  // An origin that has lost its disk may number its versions from an earlier time.
+  const uint64_t first_version = store_.GetIndex()->version;
+  const auto is_acceptable = [&] {
+    const uint64_t version = store_.GetIndex()->version;
+    return offered.version >= version ||
+           (is_from_origin && offered.version > 0 && version == first_version);
+  };
+  if (!is_acceptable()) return OkStatus();
+  ZENITH_RETURN_IF_ERROR(CopyBundles(url, offered));
+  // Proxies fetch a bundle's packs as soon as they see it.
+  const auto has_revision = [&] {
+    const auto head = repository_.GetHead();
+    return head != nullptr && head->manifest.revision >= offered.revision;
+  };
+  PollUntil([&] { return has_revision() || stop_token_.stop_requested(); }, kMaxRevisionWait,
+            kRevisionCheckInterval);
+  if (!has_revision()) return UnavailableError("revision {} is not stored yet", offered.revision);
+
+  const MutexLock lock(index_mutex_);
+  Status status;
+  if (is_acceptable() && offered.version != store_.GetIndex()->version) {
+    status = store_.SetIndex(offered);
+  }
+  store_.RemoveSupersededBundles();
+  return status;
+}
+
+}  // namespace zenith

@@ -1,0 +1,37 @@
+// A summary of what a trace reads, for cheap comparisons.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "format/profile.h"
+
+namespace zenith {
+
+// A set of regions of files. Each region costs a cold worker about one request. Metadata steps are
+// ignored, because the kernel's caches hide them at random. Takes 8 bytes per region, at most 2
+// MiB.
+class Footprint {
+ public:
+  static constexpr uint64_t kBlockRegionBytes = 128 * kKiB;
+  static constexpr uint64_t kWholeFileRegionBytes = UINT64_MAX;
+
+  Footprint() = default;
+  explicit Footprint(const Profile& steps, uint64_t region_bytes = kBlockRegionBytes);
+
+  size_t size() const { return regions_.size(); }
+
+  // Returns the regions that `other` lacks.
+  Footprint Subtract(const Footprint& other) const;
+
+  // Returns the fraction of these regions that `other` has too, or 0 if there are none.
+  double GetFractionIn(const Footprint& other) const;
+
+  // Returns the size of the intersection divided by that of the union.
+  double GetSimilarity(const Footprint& other) const;
+
+ private:
+  std::vector<uint64_t> regions_;  // Hashes that are valid in this process, in ascending order.
+};
+
+}  // namespace zenith

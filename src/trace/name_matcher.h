@@ -1,0 +1,43 @@
+// Finds the entries of a release that correspond to the names of another version of it.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/recent_map.h"
+#include "catalog/tree_reader.h"
+
+namespace zenith {
+
+// Replaces each version number and each hash by '#', so "lib/python3.12/a.so.1" and
+// "lib/python3.13/a.so.2.1" match. Appends what it replaces to `versions`, unless that is null.
+std::string MaskVersions(std::string_view path, std::vector<std::string_view>* versions = nullptr);
+
+// Compares numbers by their value, so "v10" is later than "v9".
+bool IsLaterVersion(const std::string& left, const std::string& right);
+
+// Caches the names of up to 128 directories. Not thread-safe.
+class NameMatcher {
+ public:
+  // Returns the child `name`, or else the only closest one that differs just in versions, or null.
+  // Unless `may_be_symlink`, a symlink to a sibling stands for its target, and another for nothing.
+  StatusOr<EntryPtr> FindChild(const TreeReader& reader, const Entry& directory,
+                               std::string_view name, bool may_be_symlink);
+
+  // Applies FindChild to each name of `path`. The result is no symlink.
+  StatusOr<EntryPtr> FindPath(const TreeReader& reader, EntryPtr directory, std::string_view path);
+
+ private:
+  struct VersionedName {
+    std::string name;
+    bool is_symlink = false;
+  };
+  using NamesByMask = absl::flat_hash_map<std::string, std::vector<VersionedName>>;
+
+  StatusOr<const NamesByMask*> ListVersionedNames(const TreeReader& reader, const Entry& directory);
+
+  RecentMap<ListingPtr, NamesByMask> directories_{64};
+};
+
+}  // namespace zenith

@@ -1,0 +1,160 @@
+#include "trace/release_splitter.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "trace/path_lookup.h"
+
+namespace zenith {
+namespace {
+
+// A job that reads from this many subdirectories uses their parent as a whole.
+constexpr size_t kMinWideChildCount = 8;
+
+// A directory in or below which the job has read files.
+struct UsedDirectory {
+  std::string_view path;
+  EntryPtr entry;
+  std::vector<const UsedDirectory*> children;
+  bool is_install_prefix = false;
+  // Numbers of distinct files that were read.
+  size_t direct_file_count = 0;
+  size_t total_file_count = 0;
+  size_t prefix_file_count = 0;  // In install prefixes, this directory included.
+};
+
+using UsedDirectories = std::map<std::string_view, UsedDirectory>;
+
+StatusOr<UsedDirectories> ListUsedDirectories(const TreeReader& reader, const EntryPtr& root,
+                                              const Profile& steps) {
+  UsedDirectories directories = {{"", {}}};
+  absl::flat_hash_set<std::string_view> files;
+  for (const ProfileStep& step : steps) {
+    if (step.kind != StepKind::kRead || !files.insert(step.path).second) continue;
+    ++directories[GetDirectoryPath(step.path)].direct_file_count;
+  }
+  PathLookup lookup(reader, root);
+  // A parent sorts before its children, so it is visited after them.
+  for (auto position = directories.end(); position != directories.begin();) {
+    auto& [path, directory] = *--position;
+    directory.path = path;
+    ZENITH_ASSIGN_OR_RETURN(directory.entry, lookup.FindEntry(path));
+    if (!IsDirectory(directory.entry.get())) return NotFoundError("no directory {}", Quote(path));
+    ZENITH_ASSIGN_OR_RETURN(directory.is_install_prefix, IsInstallPrefix(reader, *directory.entry));
+    directory.total_file_count += directory.direct_file_count;
+    if (directory.is_install_prefix) directory.prefix_file_count = directory.total_file_count;
+    if (path.empty()) break;
+    UsedDirectory& parent = directories[GetDirectoryPath(path)];
+    parent.children.push_back(&directory);
+    parent.total_file_count += directory.total_file_count;
+    parent.prefix_file_count += directory.prefix_file_count;
+  }
+  return directories;
+}
+
+// Counts the files in install prefixes below `directory`, and in directories with version names up
+// to `level_count` levels below it.
+size_t CountNestedFiles(const UsedDirectory& directory, int level_count) {
+  size_t file_count = 0;
+  for (const UsedDirectory* child : directory.children) {
+    if (child->is_install_prefix || IsVersionName(child->entry->name)) {
+      file_count += child->total_file_count;
+    } else {
+      file_count +=
+          level_count > 1 ? CountNestedFiles(*child, level_count - 1) : child->prefix_file_count;
+    }
+  }
+  return file_count;
+}
+
+bool IsRelease(const UsedDirectory& directory) {
+  if (directory.is_install_prefix) return true;
+  if (4 * CountNestedFiles(directory, 2) >= directory.total_file_count) return false;
+  const std::string_view name = GetLastName(directory.path);
+  if (IsVersionName(name) || directory.children.size() >= kMinWideChildCount ||
+      2 * directory.direct_file_count >= directory.total_file_count) {
+    return true;
+  }
+  if (name.empty() || (directory.children.size() == 1 && directory.direct_file_count == 0)) {
+    return false;
+  }
+  // No unrelated software of any size lies beside the subdirectories that the job has entered.
+  uint64_t entry_count = directory.entry->listing->name_count();
+  for (const UsedDirectory* child : directory.children) {
+    entry_count += child->entry->listing->counts().entry_count;
+  }
+  return 2 * entry_count >= directory.entry->listing->counts().entry_count;
+}
+
+// Breadth first, so that the limit cuts off the smallest parts.
+std::set<std::string, std::less<>> SelectReleases(const UsedDirectory& root) {
+  std::set<std::string, std::less<>> releases;
+  for (std::deque pending = {&root}; !pending.empty() && releases.size() < kMaxReleasesPerTrace;
+       pending.pop_front()) {
+    const UsedDirectory& directory = *pending.front();
+    const bool is_release = IsRelease(directory);
+    // Several setup scripts above the releases have a trace of their own.
+    if (is_release || directory.direct_file_count > 1) releases.emplace(directory.path);
+    if (!is_release) std::ranges::copy(directory.children, std::back_inserter(pending));
+  }
+  return releases;
+}
+
+}  // namespace
+
+bool IsVersionName(std::string_view name) {
+  for (size_t index = 1; index + 1 < name.size(); ++index) {
+    if (name[index] == '.' && absl::ascii_isdigit(name[index - 1]) &&
+        absl::ascii_isdigit(name[index + 1])) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(SplitText(name, '-'), [](std::string_view part) {
+    if (part.starts_with('v')) part.remove_prefix(1);
+    return !part.empty() && absl::ascii_isdigit(part.front());
+  });
+}
+
+StatusOr<bool> IsInstallPrefix(const TreeReader& reader, const Entry& directory) {
+  SubtreeCounts standard;
+  bool has_programs = false;
+  bool has_libraries = false;
+  for (const std::string_view name :
+       {"bin", "include", "lib", "lib64", "libexec", "share", "usr"}) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr child, reader.LookUp(directory, name));
+    if (child == nullptr || child->is_file()) continue;
+    standard += GetSubtreeCounts(*child);
+    has_programs = has_programs || name == "bin";
+    has_libraries = has_libraries || name.starts_with("lib");
+  }
+  if (standard.entry_count == 0) return false;
+  const SubtreeCounts& total = directory.listing->counts();
+  return ((has_programs && has_libraries) || IsVersionName(directory.name)) &&
+         (standard.entry_count > total.entry_count / 4 ||
+          standard.byte_count > total.byte_count / 4);
+}
+
+StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& reader,
+                                                           const EntryPtr& root, Profile steps) {
+  ZENITH_ASSIGN_OR_RETURN(const auto directories, ListUsedDirectories(reader, root, steps));
+  const auto releases = SelectReleases(directories.at(""));
+  std::map<std::string, Profile> pieces;
+  for (ProfileStep& step : steps) {
+    std::string_view directory =
+        step.kind == StepKind::kListing ? step.path : GetDirectoryPath(step.path);
+    while (!directory.empty() && !releases.contains(directory)) {
+      directory = GetDirectoryPath(directory);
+    }
+    const auto release = releases.find(directory);
+    if (release == releases.end()) continue;
+    if (!release->empty()) step.path.erase(0, release->size() + 1);
+    pieces[*release].push_back(std::move(step));
+  }
+  return pieces;
+}
+
+}  // namespace zenith

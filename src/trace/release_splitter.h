@@ -1,0 +1,25 @@
+// Finds the releases that a job has used, from the shape of the tree. See docs/traces.md.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "catalog/tree_reader.h"
+#include "format/profile.h"
+
+namespace zenith {
+
+inline constexpr size_t kMaxReleasesPerTrace = 512;
+
+// True for names such as "3.12", "v2", "nightly-20270108" and "zlib-1.3-q2w3e4r".
+bool IsVersionName(std::string_view name);
+
+// True if a good part of `directory` lies in subdirectories such as bin, lib and share.
+StatusOr<bool> IsInstallPrefix(const TreeReader& reader, const Entry& directory);
+
+// Returns the steps of each release, with paths relative to it. `steps` have passed ValidateTrace.
+// Steps outside every release are left out.
+StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& reader,
+                                                           const EntryPtr& root, Profile steps);
+
+}  // namespace zenith

@@ -1,0 +1,17 @@
+// Reduces an untrusted report to what the published tree confirms.
+#pragma once
+
+#include "catalog/tree_reader.h"
+#include "format/trace.h"
+
+namespace zenith {
+
+// Removes each absent name that does not consist of parts of the other steps' paths and of the
+// names that loaders search. Such a name may stem from a job's arguments.
+void RemovePrivateSteps(Profile& steps);
+
+// Removes the steps of `trace` that do not hold in the tree `root`, the private ones and repeated
+// ones. Returns kInvalidArgument unless half of its reads remain.
+Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, Trace& trace);
+
+}  // namespace zenith

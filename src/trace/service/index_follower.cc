@@ -1,0 +1,63 @@
+#include "trace/service/index_follower.h"
+
+#include "http/protocol.h"
+#include "trace/service/index_protocol.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::chrono::seconds kPollWait{30};
+constexpr std::chrono::seconds kResponseTimeout{5};
+constexpr Duration kMinPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(3);
+
+}  // namespace
+
+Status TraceIndexFollower::FetchChanges(std::chrono::seconds wait) {
+  const std::string url =
+      fmt::format("{}{}?after={}&wait={}", base_url_, kTracesUrlPath, index_.version, wait.count());
+  ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response,
+                          http_.Send({.url = url,
+                                      .max_response_bytes = kMaxTraceMessageBytes,
+                                      .stall_timeout = wait + kResponseTimeout},
+                                     stop_token_));
+  if (response.status >= 500) return response.ToStatus();
+  const HttpHeaders& headers = response.headers;
+  const std::optional<uint64_t> version = headers.GetNumber(kTraceVersionHeader);
+  if (response.status != 200 || !version) return NotFoundError("{} serves no traces", base_url_);
+  const std::optional<uint64_t> base_version = headers.GetNumber(kTraceBaseHeader);
+  if (headers.Get(kTraceChecksumHeader) != ComputeHash(response.body).ToHex() ||
+      base_version.value_or(index_.version) != index_.version) {
+    return DataLossError("the trace index from {} is damaged", base_url_);
+  }
+  ZENITH_ASSIGN_OR_RETURN(const TraceIndex entries, DecodeTraceIndex(response.body));
+  if (!base_version) index_.releases.clear();
+  for (const TraceIndexEntry& entry : entries) {
+    index_.releases.erase(entry.release);
+    if (entry.bundle.size > 0) index_.releases.emplace(entry.release, entry);
+  }
+  index_.version = *version;
+  index_.revision = headers.GetNumber(kTraceRevisionHeader).value_or(0);
+  is_origin_ = headers.Contains(kTraceOriginHeader);
+  if (index_.releases.size() <= kMaxTracedReleases) return OkStatus();
+  index_ = {};
+  return DataLossError("the trace index of {} exceeds {} releases", base_url_, kMaxTracedReleases);
+}
+
+Status TraceIndexFollower::Poll(bool is_retry) {
+  if (!SleepUnlessStopped(last_poll_time_ + poll_interval_ - GetMonotonicTime(), stop_token_)) {
+    return CancelledError("the server is stopping");
+  }
+  last_poll_time_ = GetMonotonicTime();
+  const uint64_t old_version = index_.version;
+  Status status = FetchChanges(is_current_ && !is_retry ? kPollWait : std::chrono::seconds(0));
+  // An HTTP cache on the way may answer a long poll at once. That is paced like a failure.
+  const bool has_progress = status.ok() && (!is_current_ || index_.version != old_version);
+  poll_interval_ = has_progress ? kMinPollInterval
+                                : std::clamp(2 * poll_interval_, kMinPollInterval, kMaxRetryDelay);
+  if (absl::IsNotFound(status)) poll_interval_ = kPollWait;
+  is_current_ = status.ok();
+  return status;
+}
+
+}  // namespace zenith

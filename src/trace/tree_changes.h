@@ -1,0 +1,31 @@
+// The differences between two revisions that matter to traces.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/tree_reader.h"
+#include "trace/release_map.h"
+
+namespace zenith {
+
+struct TreeChanges {
+  // Of each of the last three lists.
+  static constexpr size_t kMaxListSize = 4096;
+
+  struct MovedLink {
+    std::string old_target;
+    std::string new_target;
+  };
+
+  std::vector<std::string> changed_releases;     // Those that have traces and still exist.
+  std::vector<std::string> new_directories;      // Only the outermost.
+  std::vector<std::string> changed_directories;  // With no traces at or below them.
+  std::vector<MovedLink> moved_links;            // Symlinks from one directory to another.
+};
+
+// The cost follows the difference, without the content of new directories.
+StatusOr<TreeChanges> FindTreeChanges(const TreeReader& reader, const EntryPtr& old_root,
+                                      const EntryPtr& new_root, const ReleaseMap& releases);
+
+}  // namespace zenith

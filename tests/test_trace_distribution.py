@@ -1,0 +1,175 @@
+"""Traces on their way from a job to the origin, and back to the proxies of every site."""
+
+import random
+import subprocess
+
+import pytest
+
+from harness import find_free_port, run_zenith, wait_until
+from harness.third_party import run_nginx_cache, run_squid
+from harness.traces import (
+    encode_report,
+    list_pushes,
+    list_reads,
+    list_releases,
+    post_report,
+    wait_for_push,
+    wait_for_release,
+)
+
+ACCEPTED_REPORTS = 'zenith_trace_reports_total{result="accepted"}'
+JOB_FILES = [f"lib/{letter}.so" for letter in "abcdefghijkl"]
+
+
+def make_release(seed, file_bytes=300_000):
+    generator = random.Random(seed)
+    contents = {name: generator.randbytes(file_bytes + seed) for name in JOB_FILES}
+    return {**contents, "share/unused": generator.randbytes(8_000_000)}
+
+
+@pytest.fixture
+def site(running_cluster):
+    running_cluster.publish(make_release(1), "/app/v1")
+    return running_cluster
+
+
+def read_files(mount, release):
+    subprocess.run(["cat", *JOB_FILES], cwd=mount.path / release, stdout=subprocess.DEVNULL,
+                   check=True, start_new_session=True)
+
+
+def run_job(cluster, release, *options, **sources):
+    """Runs the job on a new worker, which reports when it unmounts. Returns the worker's log."""
+    mount = cluster.start_mount(*options, **sources)
+    read_files(mount, release)
+    mount.stop()
+    return mount.read_log()
+
+
+def test_a_site_fetches_the_successor_of_what_it_ran_also_after_restarts(site):
+    proxy, idle_proxy = site.proxies[0], site.start_proxy()
+    run_job(site, "app/v1", proxies=[proxy])
+    wait_for_push(site, proxy, "/app/v1")
+    for server in (site.origin, site.replicas[0], proxy):
+        server.restart()
+    site.publish(make_release(2), "/app/v2")
+    push = wait_for_push(site, proxy, "/app/v2")
+    assert 3_600_000 < push["total_bytes"] == push["cached_bytes"] < 8_000_000
+    assert proxy.get_metric("zenith_proxy_pushed_bytes_total") == push["total_bytes"]
+    assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == 0
+    assert list_pushes(idle_proxy) == {}
+
+    mount = site.start_mount(proxies=[proxy])
+    site.origin.stop()
+    site.replicas[0].stop()
+    read_files(mount, "app/v2")
+    assert 'learned traces of "/app/v2"' in mount.read_log()
+    assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == push["total_bytes"]
+
+
+def test_another_site_fetches_a_release_at_the_first_request_for_its_traces(site):
+    other_proxy = site.start_proxy()
+    run_job(site, "app/v1", proxies=site.proxies[:1])
+    wait_for_push(site, site.proxies[0], "/app/v1")
+    site.origin.stop()
+    other_proxy.restart()
+    mount = site.start_mount(proxies=[other_proxy])
+    (mount.path / "app/v1/lib/a.so").stat()
+    wait_until(lambda: list_pushes(other_proxy).get("/app/v1", {}).get("state") == "complete")
+    assert other_proxy.get_metric("zenith_proxy_pushed_bytes_total") > 3_600_000
+    output = run_zenith("profile", "show", mount.path / "app/v1/lib").stdout
+    assert output.startswith("/app/v1: 1 trace in ") and output.endswith(" lib/a.so\n")
+    assert run_zenith("profile", "list", mount.path).stdout == output.splitlines(True)[0]
+
+
+def test_each_proxy_of_a_site_fetches_only_what_it_owns(site):
+    site.start_proxy()
+    site.start_proxy()
+    run_job(site, "app/v1")
+    for proxy in site.proxies:
+        wait_for_push(site, proxy, "/app/v1")
+    assert site.replicas[0].get_metric("zenith_trace_reports_total") == 1
+    site.publish(make_release(2, file_bytes=2_000_000), "/app/v2")
+    pushes = [wait_for_push(site, proxy, "/app/v2") for proxy in site.proxies]
+    expected_bytes = list_releases(site)["/app/v2"]["object_bytes"]
+    assert sum(push["total_bytes"] for push in pushes) == expected_bytes
+    run_job(site, "app/v2")
+    for proxy, push in zip(site.proxies, pushes):
+        assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == push["total_bytes"]
+
+
+def test_the_daily_budget_holds_across_a_restart(site):
+    proxy = site.start_proxy("--push-budget", "5M")
+    run_job(site, "app/v1", proxies=[proxy])
+    wait_for_push(site, proxy, "/app/v1")
+    site.publish(make_release(2, file_bytes=2_000_000), "/app/v2")
+    push = wait_for_push(site, proxy, "/app/v2", "over-budget")
+    assert 0 < push["cached_bytes"] <= 5 << 20
+    proxy.restart()
+    assert wait_for_push(site, proxy, "/app/v2", "over-budget") == push
+
+
+@pytest.mark.parametrize("run_cache", [run_squid, run_nginx_cache], ids=["squid", "nginx"])
+def test_traces_pass_through_a_plain_http_cache(site, run_cache, tmp_path):
+    port = find_free_port()
+    replica = site.replicas[0]
+    with run_cache([replica.port, site.origin.port], tmp_path / "cache", port):
+        run_job(site, "app/v1", proxies=[f"http://127.0.0.1:{port}"])
+        site.publish(make_release(2), "/app/v2")
+        wait_for_release(site, "/app/v2", server=replica)
+        mount = site.start_mount(proxies=[f"http://127.0.0.1:{port}"])
+        wait_until(lambda: "/app/v2" in run_zenith("profile", "list", mount.path).stdout)
+        log = run_job(site, "app/v2", proxies=[f"http://127.0.0.1:{port}"])
+    assert 'learned traces of "/app/v2"' in log
+
+
+def test_a_worker_can_use_traces_without_reporting(site):
+    run_job(site, "app/v1")
+    wait_for_push(site, site.proxies[0], "/app/v1")
+    assert 'learned traces of "/app/v1"' in run_job(site, "app/v1", "--no-trace-reports")
+    assert site.proxies[0].get_metric("zenith_trace_reports_total") == 1
+
+
+def test_a_chained_replica_forwards_reports_and_keeps_traces_on_its_disk(site):
+    replica = site.start_replica(upstreams=site.replicas[:1])
+    replica.wait_for_revision(1)
+    post_report(replica, list_reads("app/v1", make_release(1), JOB_FILES))
+    bundle = wait_for_release(site, "/app/v1", server=replica)["bundle"]
+    index = replica.fetch("traces")
+    path = f"objects/{bundle[:2]}/{bundle[2:]}"
+    expected = replica.fetch(path)
+
+    run_zenith("gc", replica.url, "--key", site.publisher_key, "--grace", 0)
+    site.run_publisher_command("gc", "--keep", 0, "--grace", 0)
+    for server in (replica, site.origin):
+        run_zenith("check", server.url, "--trust", site.trust_key)
+        assert server.fetch(path) == expected and not (server.directory / path).exists()
+    for server in (site.origin, *site.replicas):
+        server.kill()
+    replica.start()
+    assert (replica.fetch("traces"), replica.fetch(path)) == (index, expected)
+
+
+def test_every_server_refuses_bad_reports(site):
+    report = encode_report(list_reads("app/v1", make_release(1)))
+    replica = site.replicas[0]
+    for server, proxy in ((site.origin, None), (replica, None), (replica, site.proxies[0])):
+        for body, message in (
+            (b"", "not a trace report"),
+            (report[:-5], "truncated or corrupt"),
+            (b"ZTRR\x01\xff\xff\xff\xff\x7f" + report[7:], "exceeds"),
+        ):
+            status, text = post_report(server, body, proxy)
+            assert status == 400 and message in text
+        assert post_report(server, bytes((8 << 20) + 1), proxy)[0] == 413
+    assert site.origin.get_metric(ACCEPTED_REPORTS) == 0
+
+
+def test_a_storm_of_one_program_does_not_starve_a_rare_one(site):
+    proxy, replica = site.proxies[0], site.replicas[0]
+    steps = list_reads("app/v1", make_release(1))
+    statuses = {post_report(replica, steps[:-1], proxy)[0] for _ in range(1000)}
+    assert statuses == {202, 429}
+    assert post_report(replica, steps[-1:], proxy)[0] == 202
+    wait_for_release(site, "/app/v1", lambda item: len(item["traces"]) == 2)
+    assert replica.get_metric("zenith_trace_reports_total") < 10
