@@ -36,3 +36,10 @@ Core sharing needs `RLIMIT_NICE` or `CAP_SYS_NICE`. The limit was expected to su
 `CAP_SYS_RESOURCE` and cannot raise it. There the daemon keeps the capability, unless it has `--no-core-sharing`.
 
 The preload process no longer enters directories that were published for their owner alone.
+
+The broker's round trips delay `zenith mount`. These are 30 alternating mounts with an empty cache, at a load average of 53 on 32 cores.
+
+| Broker | Median, before and after | Maximum, before and after |
+|---|---|---|
+| One thread receives, and a pool answers | 24 ms, 37 ms | 68 ms, 78 ms |
+| The receiving thread answers, and the daemon lists the cache once instead of probing 15 directories | 27 ms, 32 ms | 65 ms, 133 ms |

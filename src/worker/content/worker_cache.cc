@@ -62,7 +62,8 @@ class LayeredCache final : public DiskCache {
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes) {
   std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
-  const auto get_path = [&](int index) { return fmt::format("{}/data-{}", directory, index); };
+  const auto get_name = [](int index) { return fmt::format("data-{}", index); };
+  const auto get_path = [&](int index) { return directory + "/" + get_name(index); };
   int own_index = 0;
   auto own = DiskCache::Open({.directory = get_path(0),
                               .max_bytes = max_bytes,
@@ -79,8 +80,9 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
   ZENITH_RETURN_IF_ERROR(own.status());
   std::vector<std::unique_ptr<DiskCache>> layers;
   layers.push_back(*std::move(own));
+  const auto names = file_system->ListDirectory(directory).value_or(std::vector<std::string>());
   for (int index = 0; index < kMaxSubdirectoryCount; ++index) {
-    if (index == own_index) continue;
+    if (index == own_index || std::ranges::count(names, get_name(index)) == 0) continue;
     auto other = DiskCache::Open(
         {.directory = get_path(index), .is_read_only = true, .file_system = file_system.get()});
     if (other.ok()) layers.push_back(*std::move(other));

@@ -4,12 +4,12 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/logging.h"
 #include "base/process.h"
 #include "base/text.h"
-#include "base/thread_pool.h"
 #include "worker/daemon/process_handle.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/preload/mount_clone.h"
@@ -41,10 +41,10 @@ class Broker {
 
   bool can_monitor_daemon() const { return daemon_.is_valid(); }
 
-  [[noreturn]] void Run(int socket) const {
+  [[noreturn]] void Run(int socket) {
     prctl(PR_SET_NAME, "zenith-broker");
-    BlockSignals({SIGTERM});
-    std::thread(&Broker::ServeRequests, this, socket).detach();
+    BlockSignals({SIGPIPE, SIGTERM});
+    StartThread(socket);
     std::thread([this] {
       while (!daemon_.WaitForExit(kMaintenanceInterval)) options_.run_maintenance();
     }).detach();
@@ -57,15 +57,22 @@ class Broker {
   }
 
  private:
-  void ServeRequests(int socket) const {
-    ThreadPool pool("broker", kMaxThreadCount, /*max_queued_tasks=*/kMaxThreadCount);
-    for (pollfd event = {socket, POLLIN, 0}; (event.revents & POLLHUP) == 0; poll(&event, 1, -1)) {
-      const auto reply_socket = std::make_shared<FileDescriptor>();
-      if (std::optional<BrokerRequest> request = ReceiveBrokerRequest(socket, *reply_socket)) {
-        pool.Submit([this, reply_socket, request = *std::move(request)] {
-          SendBrokerReply(reply_socket->get(), HandleRequest(request));
-        });
-      }
+  void StartThread(int socket) {
+    ++thread_count_;
+    ++idle_thread_count_;
+    std::thread(&Broker::ServeRequests, this, socket).detach();
+  }
+
+  // The thread that receives a request also answers it, which saves a wakeup.
+  void ServeRequests(int socket) {
+    for (char byte = 0; TEMP_FAILURE_RETRY(recv(socket, &byte, sizeof(byte), MSG_PEEK)) > 0;) {
+      FileDescriptor reply_socket;
+      const std::optional<BrokerRequest> request = ReceiveBrokerRequest(socket, reply_socket);
+      if (!request) continue;
+      if (--idle_thread_count_ == 0 && thread_count_ < kMaxThreadCount) StartThread(socket);
+      const StatusOr<BrokerReply> reply = HandleRequest(*request);
+      ++idle_thread_count_;
+      SendBrokerReply(reply_socket.get(), reply);
     }
   }
 
@@ -111,6 +118,8 @@ class Broker {
   const ProcessHandle supervisor_;
   const ProcessHandle daemon_;
   const BrokerFileService files_;
+  std::atomic<int> thread_count_ = 0;
+  std::atomic<int> idle_thread_count_ = 0;
 };
 
 // Runs in the daemon.
@@ -129,7 +138,7 @@ Status StartBroker(const DaemonProcess& process, const BrokerOptions& options) {
     return ErrnoError(errno, "create a socket pair");
   FileDescriptor daemon_end(sockets[0]);
   const FileDescriptor broker_end(sockets[1]);
-  const Broker broker(process, options);
+  Broker broker(process, options);
   if (!broker.can_monitor_daemon()) return ErrnoError(errno, "pidfd_open");
   // With the second fork, a signal to the children of either other process misses the broker.
   const pid_t pid = fork();

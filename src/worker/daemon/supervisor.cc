@@ -81,6 +81,7 @@ Status Supervisor::StartDaemon() {
     daemon_start_time_ = GetMonotonicTime();
     return OkStatus();
   }
+  argument_reader_.Reset();  // With it, the daemon could cut the start off checked arguments.
   const Status status =
       daemon_main_(DaemonProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
                                  early_crash_count_ >= kCrashLoopCount));

@@ -43,7 +43,7 @@ class Supervisor {
   SharedState& state_;
   const DaemonMain daemon_main_;
   std::function<void()> on_ready_;
-  // A pipe on which a daemon sends the arguments for the next reload, as one packet.
+  // A pipe on which a broker sends the arguments for the next reload, as one packet.
   FileDescriptor argument_reader_;
   FileDescriptor argument_writer_;
   MonotonicTime daemon_start_time_;
