@@ -24,6 +24,7 @@ from harness import (
 )
 from harness.counting_server import CountingServer
 from harness.third_party import load_example, run_nginx, run_nginx_cache, run_server, run_squid
+from history.relay import Relay
 
 CONTENTS = {f"lib/{index}": random.Random(index).randbytes(300_000) for index in range(30)}
 
@@ -86,6 +87,39 @@ def test_the_cache_is_no_open_relay(site, cluster):
         connection.request("GET", f"{unlisted.url}/manifest")
         assert connection.getresponse().status == 403
         assert not unlisted.request_counts
+
+
+def test_squid_caches_what_a_zenith_parent_sends(cluster, tmp_path):
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", CONTENTS)
+    cluster.publish(source, "/release")
+    parent, port = cluster.start_proxy(), find_free_port()
+    settings = (
+        f"cache_peer 127.0.0.1 parent {parent.port} 0 no-query no-digest\nnever_direct allow all\n"
+    )
+    sent_bytes = []
+    with run_squid([cluster.origin.port], tmp_path / "cache", port, settings):
+        for _ in range(2):
+            mount = cluster.start_mount(proxies=[f"http://127.0.0.1:{port}"])
+            assert describe_tree(mount.path / "release") == describe_tree(source)
+            sent_bytes.append(parent.get_metric("zenith_http_response_bytes_total"))
+    assert 9_000_000 < sent_bytes[0] <= sent_bytes[1] < sent_bytes[0] + 1_000_000
+
+
+def test_mounts_behind_squid_agree_on_the_nearest_replica(cluster, tmp_path):
+    origin, port = cluster.start_origin(), find_free_port()
+    cluster.publish(CONTENTS, "/release")
+    far, near = (Relay([], "origin", lambda: origin.port, delay) for delay in (0.8, 0.0))
+    far_targets = []
+    far.request_filters.append(lambda exchange: far_targets.append(exchange.target))
+    with contextlib.closing(far), contextlib.closing(near):
+        with run_squid([far.server_port, near.server_port], tmp_path / "cache", port):
+            for _ in range(4):
+                mount = cluster.start_mount(
+                    sources=[far, near], proxies=[f"http://127.0.0.1:{port}"]
+                )
+                assert (mount.path / "release/lib/0").read_bytes() == CONTENTS["lib/0"]
+    assert far_targets and not any("/objects/" in target for target in far_targets)
 
 
 @pytest.fixture

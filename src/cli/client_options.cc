@@ -20,6 +20,10 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
       .SetValueName("URL");
   command.AddFlag("--allow-direct", options.allow_direct,
                   "Contact the replicas directly when every proxy has failed");
+  command
+      .AddOption("--allow-redirect", options.redirect_hosts,
+                 "Another host to which a replica may redirect")
+      .SetValueName("HOST");
   command.AddCustomOption("--timeout", "DURATION",
                           "How long a read waits while no source makes progress (default: 20s, and "
                           "10m for a pinned job)",

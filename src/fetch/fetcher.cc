@@ -77,6 +77,7 @@ class FetcherImpl final : public Fetcher {
   void Stop() override;
   SourceSelector& sources() override { return selector_; }
   MonotonicTime GetLastMissTime() const override { return last_miss_time_; }
+  bool IsLinkSlow() const override { return context_.scheduler.estimator().IsSlow(); }
   void RecordMiss() override { last_miss_time_ = GetMonotonicTime(); }
   FetchStatistics GetStatistics() const override;
 

@@ -117,6 +117,8 @@ class Fetcher {
   // When an object request last waited for the WAN: it missed in a Zenith proxy, or another source
   // was slow to answer. MonotonicTime() if none has.
   virtual MonotonicTime GetLastMissTime() const = 0;
+  // True if this node's own link is so slow that a reader notices every block beside its own.
+  virtual bool IsLinkSlow() const = 0;
   virtual void RecordMiss() = 0;
   virtual FetchStatistics GetStatistics() const = 0;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/logging.h"
+
 namespace zenith {
 namespace {
 
@@ -12,38 +14,88 @@ constexpr Duration kMinSampleTime = milliseconds(200);
 constexpr Duration kMaxSampleTime = milliseconds(1000);
 constexpr Duration kMinWindowTime = milliseconds(250);
 constexpr Duration kMaxRoundTripTime = milliseconds(1000);
-constexpr Duration kMinWanRoundTripTime = milliseconds(10);
 constexpr Duration kSaturationLifetime = std::chrono::seconds(10);
 constexpr double kTypicalPackBytes = 2 << 20;
 // In multiples of the rate. The excess over 1 stands in the link's queue and detects a higher rate.
 constexpr double kSteadyGain = 1.5;
 constexpr double kRisingGain = 3;
+constexpr double kMaxGain = 16;
 constexpr double kMinRise = 1.25;
+// Per sample. Without the growth, other traffic that lengthens the round trip would take the link.
+constexpr double kLimitGrowth = 1.02;
+constexpr double kLimitReduction = 0.8;
 
 }  // namespace
 
-void LinkEstimator::RecordPeriod(Duration duration, bool was_busy, uint64_t received_bytes,
-                                 MonotonicTime now) {
-  if (received_bytes > 0) last_receive_time_ = now;
-  Sample& sample = samples_.front();
-  sample.duration += duration;
-  if (was_busy) sample.busy_duration += duration;
-  sample.received_bytes += received_bytes;
-  if (sample.duration < std::clamp(round_trip_time() * 5 / 2, kMinSampleTime, kMaxSampleTime))
-    return;
+LinkSample& LinkSample::operator+=(const LinkSample& other) {
+  duration += other.duration;
+  busy_duration += other.busy_duration;
+  received_bytes += other.received_bytes;
+  has_loss |= other.has_loss;
+  return *this;
+}
 
-  const bool is_busy = sample.received_bytes > 0 && sample.busy_duration >= sample.duration * 3 / 4;
-  busy_sample_count_ = is_busy ? busy_sample_count_ + 1 : 0;
-  // A single sample overestimates: the repair of a lost packet releases everything behind it.
-  const double rate = GetMeanRate(2);
-  is_rate_rising_ = rate > kMinRise * bytes_per_second_;
-  if (busy_sample_count_ >= samples_.size()) {
-    bytes_per_second_ = GetMeanRate(samples_.size());
-    saturation_time_ = now;
-  }
-  bytes_per_second_ = std::max(bytes_per_second_, rate);
+double LinkSample::GetBytesPerSecond() const {
+  return static_cast<double>(received_bytes) / ToSeconds(std::max(duration, Duration(1)));
+}
+
+void LinkEstimator::RecordPeriod(const LinkSample& period, MonotonicTime now) {
+  if (period.received_bytes > 0) last_receive_time_ = now;
+  samples_.front() += period;
+  max_window_bytes_ += period.received_bytes;
+  if (samples_.front().duration <
+      std::clamp(round_trip_time() * 5 / 2, kMinSampleTime, kMaxSampleTime))
+    return;
+  EvaluateSamples(now);
   std::shift_right(samples_.begin(), samples_.end(), 1);
   samples_.front() = {};
+  is_slow_ = bytes_per_second_ * ToSeconds(std::max(kMinWindowTime, 3 * round_trip_time())) <
+             kTypicalPackBytes;
+}
+
+void LinkEstimator::EvaluateSamples(MonotonicTime now) {
+  // A single sample overestimates: the repair of a lost packet releases everything behind it.
+  const double recent_rate = SumSamples(2).GetBytesPerSecond();
+  const double gain = recent_rate > kMinRise * bytes_per_second_ && !SumSamples(3).has_loss
+                          ? kRisingGain
+                          : kSteadyGain;
+  rate_limit_ = GetRateLimit(now);
+  // The initial guess yields to the first evidence. A measurement must outlast one slow connection.
+  const bool is_measured = bytes_per_second_ != kInitialBytesPerSecond;
+  const size_t min_sample_count = is_measured ? samples_.size() : 3;
+  for (size_t sample_count = samples_.size(); sample_count >= min_sample_count; --sample_count) {
+    if (!IsSaturated(sample_count)) continue;
+    bytes_per_second_ = std::max(SumSamples(sample_count).GetBytesPerSecond(),
+                                 is_measured ? bytes_per_second_ / 2 : 0);
+    saturation_time_ = now;
+    break;
+  }
+  bytes_per_second_ = std::max(bytes_per_second_, recent_rate);
+  const bool has_loss = samples_.front().has_loss;
+  if (rate_limit_ || (saturation_time_ == now && SumSamples(samples_.size()).has_loss)) {
+    rate_limit_ = std::max(gain * bytes_per_second_,
+                           rate_limit_.value_or(0) * (has_loss ? kLimitReduction : kLimitGrowth));
+    rate_limit_ = std::min(*rate_limit_, kMaxGain * bytes_per_second_);
+  }
+  LogDebug(
+      "link: sample {:.0f} B/s, loss {}, saturated {}, estimate {:.0f} B/s, limit {:.0f} B/s, "
+      "round trip {:.3f} s",
+      samples_.front().GetBytesPerSecond(), has_loss, saturation_time_ == now, bytes_per_second_,
+      rate_limit_.value_or(0), ToSeconds(round_trip_time()));
+}
+
+bool LinkEstimator::IsSaturated(size_t sample_count) const {
+  const auto samples = std::span(samples_).first(sample_count);
+  const LinkSample total = SumSamples(sample_count);
+  if (samples.back().received_bytes == 0 || samples.front().received_bytes == 0 ||
+      total.busy_duration < total.duration * 3 / 4)
+    return false;
+  if (std::ranges::count(samples, true, &LinkSample::has_loss) >= 2) return true;
+  const auto [slowest, fastest] = std::ranges::minmax(samples, {}, &LinkSample::GetBytesPerSecond);
+  // Slow start multiplies the throughput by more than this from one sample to the next.
+  constexpr double kMaxSteadyRatio = 4;
+  return sample_count == samples_.size() &&
+         fastest.GetBytesPerSecond() <= kMaxSteadyRatio * slowest.GetBytesPerSecond();
 }
 
 void LinkEstimator::RecordTimeToFirstByte(Duration duration) {
@@ -54,32 +106,23 @@ void LinkEstimator::RecordTimeToFirstByte(Duration duration) {
 }
 
 uint64_t LinkEstimator::GetWindowBytes() const {
-  return static_cast<uint64_t>(bytes_per_second_ *
-                               ToSeconds(std::max(kMinWindowTime, round_trip_time() * 5 / 2)));
+  const Duration window_time = std::max(kMinWindowTime, round_trip_time() * 5 / 2);
+  return std::min(static_cast<uint64_t>(bytes_per_second_ * ToSeconds(window_time)),
+                  max_window_bytes_);
 }
 
 std::optional<double> LinkEstimator::GetRateLimit(MonotonicTime now) const {
-  if (!saturation_time_) return std::nullopt;
-  const bool is_saturated_wan =
-      now - *saturation_time_ < kSaturationLifetime && round_trip_time() >= kMinWanRoundTripTime;
-  if (!is_saturated_wan && !IsSlow()) return std::nullopt;
-  return bytes_per_second_ * (is_rate_rising_ ? kRisingGain : kSteadyGain);
+  return IsBottleneck(now) ? rate_limit_ : std::nullopt;
 }
 
-bool LinkEstimator::IsSlow() const {
-  return bytes_per_second_ * ToSeconds(std::max(kMinWindowTime, 3 * round_trip_time())) <
-         kTypicalPackBytes;
+bool LinkEstimator::IsBottleneck(MonotonicTime now) const {
+  return saturation_time_ && (now - *saturation_time_ < kSaturationLifetime || IsSlow());
 }
 
-double LinkEstimator::GetRecentBytesPerSecond() const { return GetMeanRate(3); }
-
-double LinkEstimator::GetMeanRate(size_t sample_count) const {
-  Sample total{.duration = Duration(1)};
-  for (const Sample& sample : std::span(samples_).first(sample_count)) {
-    total.duration += sample.duration;
-    total.received_bytes += sample.received_bytes;
-  }
-  return static_cast<double>(total.received_bytes) / ToSeconds(total.duration);
+LinkSample LinkEstimator::SumSamples(size_t sample_count) const {
+  LinkSample total;
+  for (const LinkSample& sample : std::span(samples_).first(sample_count)) total += sample;
+  return total;
 }
 
 }  // namespace zenith

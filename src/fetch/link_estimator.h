@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <optional>
 
@@ -9,15 +10,26 @@
 
 namespace zenith {
 
+// What happened on a link while requests were in flight.
+struct LinkSample {
+  LinkSample& operator+=(const LinkSample& other);
+  double GetBytesPerSecond() const;
+
+  Duration duration{0};
+  Duration busy_duration{0};  // With a body in progress.
+  uint64_t received_bytes = 0;
+  bool has_loss = false;
+};
+
 // A low throughput may mean few requests or TCP slow start. So any sample raises the estimate, but
-// only a link that has been busy for longer than slow start lasts lowers it. Not thread-safe.
+// only saturation lowers it: a busy link whose throughput is steady or that keeps losing packets.
+// journal/failure-model.md has the measurements. Not thread-safe.
 class LinkEstimator {
  public:
-  explicit LinkEstimator(double initial_bytes_per_second)
-      : bytes_per_second_(initial_bytes_per_second) {}
+  // As in TCP slow start, the window grows from its initial size by at most the bytes received.
+  explicit LinkEstimator(uint64_t initial_window_bytes) : max_window_bytes_(initial_window_bytes) {}
 
-  // Records a period with requests in flight. `was_busy` means that a body was in progress.
-  void RecordPeriod(Duration duration, bool was_busy, uint64_t received_bytes, MonotonicTime now);
+  void RecordPeriod(const LinkSample& period, MonotonicTime now);
   void RecordTimeToFirstByte(Duration duration);
 
   // How many requested bytes may be outstanding: enough to fill the link even if single connections
@@ -25,35 +37,36 @@ class LinkEstimator {
   uint64_t GetWindowBytes() const;
 
   // The limit for the receive rates of all connections together, which keeps the senders from
-  // overflowing the link's queue. Unset unless the link is known to be the bottleneck.
+  // overflowing the link's queue. Only packet loss sets or lowers it.
   std::optional<double> GetRateLimit(MonotonicTime now) const;
 
-  // True if finishing a pack takes longer than replacing its connection.
-  bool IsSlow() const;
+  // True if the link is slow or has been saturated lately.
+  bool IsBottleneck(MonotonicTime now) const;
+
+  // True if finishing a pack takes longer than replacing its connection. Thread-safe.
+  bool IsSlow() const { return is_slow_; }
 
   // The throughput of the last moments with requests in flight.
-  double GetRecentBytesPerSecond() const;
+  double GetRecentBytesPerSecond() const { return SumSamples(3).GetBytesPerSecond(); }
 
   double bytes_per_second() const { return bytes_per_second_; }
   Duration round_trip_time() const { return round_trip_time_.value_or(kDefaultRoundTripTime); }
   MonotonicTime last_receive_time() const { return last_receive_time_; }
 
  private:
+  static constexpr double kInitialBytesPerSecond = 64e6;
   static constexpr Duration kDefaultRoundTripTime = std::chrono::milliseconds(200);
 
-  struct Sample {
-    Duration duration{0};
-    Duration busy_duration{0};
-    uint64_t received_bytes = 0;
-  };
+  LinkSample SumSamples(size_t sample_count) const;
+  bool IsSaturated(size_t sample_count) const;
+  void EvaluateSamples(MonotonicTime now);
 
-  double GetMeanRate(size_t sample_count) const;
-
-  double bytes_per_second_;
+  uint64_t max_window_bytes_;
+  double bytes_per_second_ = kInitialBytesPerSecond;
+  std::atomic<bool> is_slow_ = false;
+  std::optional<double> rate_limit_;
   std::optional<Duration> round_trip_time_;
-  std::array<Sample, 5> samples_;  // The newest, which is incomplete, comes first.
-  size_t busy_sample_count_ = 0;   // In a row.
-  bool is_rate_rising_ = false;
+  std::array<LinkSample, 5> samples_;  // The newest, which is incomplete, comes first.
   std::optional<MonotonicTime> saturation_time_;
   MonotonicTime last_receive_time_;
 };

@@ -1,5 +1,7 @@
 #include "fetch/link_scheduler.h"
 
+#include "http/fetch_protocol.h"
+
 namespace zenith {
 namespace {
 
@@ -11,7 +13,6 @@ constexpr size_t kMinDemandTransfers = 4;
 constexpr size_t kMinSpeculativeTransfers = 2;
 constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
 constexpr milliseconds kMinIdleTime{250};
-constexpr double kDemandWeight = 8;  // Its share of the rate, relative to speculation.
 
 bool IsDemand(const LinkTransfer& transfer) {
   return transfer.priority() == FetchPriority::kDemand;
@@ -19,10 +20,10 @@ bool IsDemand(const LinkTransfer& transfer) {
 
 }  // namespace
 
-LinkScheduler::LinkScheduler(HttpClient& http, double initial_bytes_per_second,
+LinkScheduler::LinkScheduler(HttpClient& http, uint64_t initial_window_bytes,
                              size_t max_active_transfers)
     : max_active_transfers_(max_active_transfers),
-      estimator_(initial_bytes_per_second),
+      estimator_(initial_window_bytes),
       update_timer_(http, [this] { Update(); }),
       deferred_update_(http, [this] { Update(); }) {}
 
@@ -43,7 +44,6 @@ bool LinkScheduler::Promote(LinkTransfer& transfer, FetchPriority priority, uint
   if (priority >= transfer.priority_ || transfer.state_ == LinkTransfer::State::kRemoved) {
     return false;
   }
-  if (priority == FetchPriority::kDemand) has_preempted_ = false;
   if (transfer.state_ == LinkTransfer::State::kActive) {
     transfer.priority_ = priority;
     transfer.was_promoted_in_flight_ = true;
@@ -78,19 +78,23 @@ void LinkScheduler::Update() {
     for (SizeClass& size_class : size_classes_)
       StartQueuedTransfers(size_class.queues[priority], now);
   }
-  LimitReceiveRates(now);
+  ControlCongestion(now);
   if (!active_transfers_.empty() || queued_count_ > 0) update_timer_.RunAfter(kUpdateInterval);
 }
 
 void LinkScheduler::MeasureTransfers(MonotonicTime now) {
-  const bool was_busy = std::exchange(is_body_in_progress_, false);
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  if (std::exchange(is_link_used_, false)) period_.duration = elapsed;
+  if (std::exchange(is_response_in_progress_, false)) period_.busy_duration = period_.duration;
   for (LinkTransfer* transfer : active_transfers_) {
     MeasureTransfer(*transfer, now);
-    is_body_in_progress_ |= transfer->is_using_link_ && transfer->received_bytes_ > 0;
+    // A small response arrives at once, so it shows a busy link only by being late.
+    is_response_in_progress_ |=
+        transfer->is_using_link_ &&
+        (transfer->received_bytes_ > 0 ||
+         now - transfer->progress_time_ > 2 * estimator_.round_trip_time() + kUpdateInterval);
   }
-  const Duration elapsed = now - std::exchange(update_time_, now);
-  estimator_.RecordPeriod(std::exchange(is_link_used_, false) ? elapsed : Duration(0), was_busy,
-                          std::exchange(received_bytes_, 0), now);
+  estimator_.RecordPeriod(std::exchange(period_, {}), now);
 }
 
 void LinkScheduler::MeasureTransfer(LinkTransfer& transfer, MonotonicTime now) {
@@ -107,7 +111,7 @@ void LinkScheduler::MeasureTransfer(LinkTransfer& transfer, MonotonicTime now) {
       progress.body_size.value_or(std::max(transfer.expected_bytes_, progress.body_bytes));
   const uint64_t previous_bytes = std::exchange(transfer.received_bytes_, progress.body_bytes);
   if (progress.body_bytes > previous_bytes) {
-    received_bytes_ += progress.body_bytes - previous_bytes;
+    period_.received_bytes += progress.body_bytes - previous_bytes;
     transfer.progress_time_ = now;
     transfer.is_using_link_ = progress.body_bytes != progress.body_size;
     return;
@@ -117,15 +121,20 @@ void LinkScheduler::MeasureTransfer(LinkTransfer& transfer, MonotonicTime now) {
       progress.time_to_first_byte && !progress.body_size && progress.body_bytes == 0;
   const Duration idle_time =
       now - std::max(transfer.progress_time_, estimator_.last_receive_time());
-  if (has_only_interim_response || idle_time > kMinIdleTime + 3 * estimator_.round_trip_time()) {
+  const bool is_overdue = !transfer.is_large_ && now - transfer.progress_time_ > kStallTime;
+  if (has_only_interim_response || is_overdue ||
+      idle_time > kMinIdleTime + 3 * estimator_.round_trip_time()) {
     transfer.is_using_link_ = false;
   }
 }
 
 // Also recomputes the loads. An excess arises when the link turns out slower than expected.
 void LinkScheduler::SuspendExcessTransfers(MonotonicTime now) {
-  for (SizeClass& size_class : size_classes_) size_class.demand_load = size_class.total_load = {};
-  const bool is_saturated = estimator_.GetRateLimit(now).has_value();
+  for (SizeClass& size_class : size_classes_) {
+    size_class.demand_load = size_class.total_load = {};
+    if (!size_class.queues.front().empty()) demand_time_ = now;
+  }
+  const bool is_saturated = estimator_.IsBottleneck(now);
   for (const bool is_demand : {true, false}) {
     std::erase_if(active_transfers_, [&](LinkTransfer* transfer) {
       if (IsDemand(*transfer) != is_demand || !transfer->is_using_link_) return false;
@@ -134,7 +143,7 @@ void LinkScheduler::SuspendExcessTransfers(MonotonicTime now) {
         AddLoad(*transfer, now);
         return false;
       }
-      has_preempted_ |= is_preempted;
+      if (is_preempted) preemption_time_ = now;
       transfer->state_ = LinkTransfer::State::kQueued;
       transfer->queue_position_ = GetQueue(*transfer).PushFront(transfer);
       ++queued_count_;
@@ -164,7 +173,6 @@ void LinkScheduler::StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, Monoto
     transfer.is_using_link_ = true;
     transfer.progress_time_ = now;
     AddLoad(transfer, now);
-    if (!IsDemand(transfer)) has_preempted_ = false;
     std::exchange(transfer.has_started_, true) ? transfer.SetSuspended(false) : transfer.Start();
   }
 }
@@ -172,6 +180,13 @@ void LinkScheduler::StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, Monoto
 bool LinkScheduler::FitsWindow(const LinkTransfer& transfer, uint64_t window_count) const {
   const SizeClass& size_class = size_classes_[transfer.is_large_];
   const Load& load = IsDemand(transfer) ? size_class.demand_load : size_class.total_load;
+  if (!(IsDemand(transfer) && transfer.is_large_) && window_count == 1 && estimator_.IsSlow()) {
+    // Its first byte should arrive just as the link becomes idle. Small responses come as bursts,
+    // which no congestion control restrains.
+    const Duration lead_time = estimator_.round_trip_time() + kUpdateInterval;
+    return static_cast<double>(load.outstanding_bytes) <=
+           estimator_.bytes_per_second() * ToSeconds(lead_time);
+  }
   const size_t min_count = IsDemand(transfer) ? kMinDemandTransfers : kMinSpeculativeTransfers;
   return load.transfer_count < window_count * min_count ||
          load.outstanding_bytes < window_count * estimator_.GetWindowBytes();
@@ -190,26 +205,28 @@ void LinkScheduler::AddLoad(const LinkTransfer& transfer, MonotonicTime now) {
   if (!transfer.was_promoted_in_flight_) demand_time_ = now;
 }
 
-// A job's misses come in series, so speculation that has been suspended waits for a pause in them.
+// A preemption still costs the reader the bytes in flight, perhaps a retransmission timeout, and a
+// new connection. So the next one is risked only once that cost is a twentieth of the time since,
+// or when the readers have paused.
 bool LinkScheduler::IsSpeculationBlocked(MonotonicTime now) const {
-  return estimator_.IsSlow() && now - demand_time_ <= (has_preempted_ ? kMinIdleTime : Duration(0));
+  if (!estimator_.IsSlow()) return false;
+  const Duration cost = kMinIdleTime + 3 * estimator_.round_trip_time();
+  return demand_time_ == now ||
+         (now - preemption_time_ < 20 * cost && now - demand_time_ < 4 * cost);
 }
 
-void LinkScheduler::LimitReceiveRates(MonotonicTime now) {
-  if (now - rate_limit_time_ < kUpdateInterval / 2) return;
-  rate_limit_time_ = now;
-  const auto get_weight = [](const LinkTransfer& transfer) {
-    if (!transfer.is_using_link_ || !transfer.is_large_) return 0.0;
-    return IsDemand(transfer) ? kDemandWeight : 1.0;
-  };
-  double total_weight = 0;
-  for (const LinkTransfer* transfer : active_transfers_) total_weight += get_weight(*transfer);
-  const double rate_per_weight =
-      estimator_.GetRateLimit(now).value_or(0) / std::max(total_weight, 1.0);
+// The shares are equal. A sender that has learned a low rate would keep it after a promotion.
+void LinkScheduler::ControlCongestion(MonotonicTime now) {
+  if (now - control_time_ < kUpdateInterval) return;
+  control_time_ = now;
+  const auto sharing_count =
+      static_cast<double>(std::max<size_t>(size_classes_.back().total_load.transfer_count, 1));
+  const double share = estimator_.GetRateLimit(now).value_or(0) / sharing_count;
   for (const LinkTransfer* transfer : active_transfers_) {
-    if (HttpCall* call = transfer->GetLeadingCall()) {
-      call->LimitReceiveRate(rate_per_weight * get_weight(*transfer));
-    }
+    HttpCall* call = transfer->GetLeadingCall();
+    if (call == nullptr || !transfer->is_using_link_) continue;
+    period_.has_loss |= call->CheckPacketLoss();
+    call->LimitReceiveRate(transfer->is_large_ ? share : 0);
   }
 }
 

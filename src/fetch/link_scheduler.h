@@ -51,7 +51,7 @@ class LinkTransfer {
 // For use on the HTTP client's thread only.
 class LinkScheduler {
  public:
-  LinkScheduler(HttpClient& http, double initial_bytes_per_second, size_t max_active_transfers);
+  LinkScheduler(HttpClient& http, uint64_t initial_window_bytes, size_t max_active_transfers);
 
   // Demand may start inside this call. `transfer` must be removed before it is destroyed.
   void Add(LinkTransfer& transfer, FetchPriority priority, uint64_t flow_id,
@@ -86,7 +86,7 @@ class LinkScheduler {
   void MeasureTransfer(LinkTransfer& transfer, MonotonicTime now);
   void SuspendExcessTransfers(MonotonicTime now);
   void StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, MonotonicTime now);
-  void LimitReceiveRates(MonotonicTime now);
+  void ControlCongestion(MonotonicTime now);
   bool FitsWindow(const LinkTransfer& transfer, uint64_t window_count) const;
   void AddLoad(const LinkTransfer& transfer, MonotonicTime now);
   bool IsSpeculationBlocked(MonotonicTime now) const;
@@ -94,20 +94,20 @@ class LinkScheduler {
   const size_t max_active_transfers_;
   LinkEstimator estimator_;
   LoopTimer update_timer_;
-  LoopTimer deferred_update_;  // Merges the changes of one turn of the loop.
-  std::array<SizeClass, 2> size_classes_;
+  LoopTimer deferred_update_;                    // Merges the changes of one turn of the loop.
+  std::array<SizeClass, 2> size_classes_;        // Small, then large.
   std::vector<LinkTransfer*> active_transfers_;  // The oldest first.
   size_t queued_count_ = 0;
 
   // Since the last update.
   MonotonicTime update_time_;
-  uint64_t received_bytes_ = 0;
+  LinkSample period_;
   bool is_link_used_ = false;
-  bool is_body_in_progress_ = false;
+  bool is_response_in_progress_ = false;
 
   MonotonicTime demand_time_;      // When unpredicted demand last needed the whole link.
-  bool has_preempted_ = false;     // Demand has suspended speculation, and none was useful since.
-  MonotonicTime rate_limit_time_;  // When the limits were last set.
+  MonotonicTime preemption_time_;  // When demand last suspended speculation.
+  MonotonicTime control_time_;     // Of the last ControlCongestion.
 };
 
 }  // namespace zenith

@@ -53,6 +53,7 @@ class PeerFetcher final : public Fetcher {
 
   SourceSelector& sources() override { return fallback_->sources(); }
   MonotonicTime GetLastMissTime() const override { return fallback_->GetLastMissTime(); }
+  bool IsLinkSlow() const override { return fallback_->IsLinkSlow(); }
   void RecordMiss() override { fallback_->RecordMiss(); }
   FetchStatistics GetStatistics() const override { return fallback_->GetStatistics(); }
 

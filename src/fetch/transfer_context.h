@@ -44,8 +44,7 @@ class ComparisonBudget {
 
 // The plain members belong to the network thread.
 struct TransferContext {
-  // Until it is measured. The window at this rate fills a LAN, and drains soon from a slow link.
-  static constexpr double kInitialBytesPerSecond = 32e6;
+  static constexpr uint64_t kInitialWindowBytes = 256 * kKiB;
 
   // Calls Transfer::CheckProgress for each of `transfers`, periodically while there are any.
   void CheckTransfers();
@@ -57,7 +56,7 @@ struct TransferContext {
   FetchCounters& counters;
   HintSender& hint_sender;
   ProxyMonitor proxy_monitor{http, selector};
-  LinkScheduler scheduler{http, kInitialBytesPerSecond, options.max_concurrent_fetches};
+  LinkScheduler scheduler{http, kInitialWindowBytes, options.max_concurrent_fetches};
   ComparisonBudget comparison_budget;
   MonotonicTime upstream_progress_time;  // When a proxy last reported progress.
   std::mt19937_64 random{std::random_device()()};

@@ -82,6 +82,9 @@ class HttpCall {
   virtual void Suspend() = 0;
   virtual void Resume() = 0;
 
+  // Returns true if packets have arrived out of order since the last call.
+  virtual bool CheckPacketLoss() = 0;
+
   // Limits the bytes that the server may have in flight to one round trip at this rate. Zero
   // removes the limit. Best effort; repeat it often, because the kernel's own tuning overrides it.
   virtual void LimitReceiveRate(double bytes_per_second) = 0;

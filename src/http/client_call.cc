@@ -211,6 +211,10 @@ void ClientCall::Resume() {
   exchange_ = StartExchange(false);
 }
 
+bool ClientCall::CheckPacketLoss() {
+  return exchange_ && exchange_->socket() && exchange_->socket()->CheckPacketLoss();
+}
+
 void ClientCall::LimitReceiveRate(double bytes_per_second) {
   constexpr std::chrono::milliseconds kHostDelay{5};
   ClientSocket* socket = exchange_ ? exchange_->socket() : nullptr;

@@ -29,6 +29,7 @@ class ClientCall final : public HttpCall, public std::enable_shared_from_this<Cl
   const HttpProgress& GetProgress() const override { return progress_; }
   void Suspend() override;
   void Resume() override;
+  bool CheckPacketLoss() override;
   void LimitReceiveRate(double bytes_per_second) override;
 
  private:

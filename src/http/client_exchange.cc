@@ -52,6 +52,7 @@ void ClientExchange::PostSocketEvent() {
 Status ClientExchange::UseSocket(StatusOr<std::unique_ptr<ClientSocket>> socket) {
   ZENITH_ASSIGN_OR_RETURN(socket_, std::move(socket));
   send_time_ = GetMonotonicTime();
+  if (!body_.empty()) socket_->UseLossBasedCongestionControl();
   if (endpoint_->url.scheme == "https" && !connection_idle_time_) {
     ZENITH_RETURN_IF_ERROR(socket_->EnableTls(pool_.tls_context(), endpoint_->url.authority.host));
   }

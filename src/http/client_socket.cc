@@ -98,6 +98,15 @@ bool ClientSocket::IsPathUnresponsive() const {
   return GetTcpState(descriptor_.get()).timeout_count >= 2;
 }
 
+bool ClientSocket::CheckPacketLoss() {
+  const uint32_t count = GetTcpState(descriptor_.get()).out_of_order_count;
+  return std::exchange(out_of_order_count_, count) != count;
+}
+
+void ClientSocket::UseLossBasedCongestionControl() {
+  SetCongestionControl(descriptor_.get(), "cubic");
+}
+
 Duration ClientSocket::GetMinRoundTripTime() const {
   return GetTcpState(descriptor_.get()).min_round_trip_time;
 }

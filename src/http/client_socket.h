@@ -41,6 +41,12 @@ class ClientSocket {
   // True if written bytes have stayed unacknowledged for two retransmission timeouts.
   bool IsPathUnresponsive() const;
 
+  // See HttpCall::CheckPacketLoss.
+  bool CheckPacketLoss();
+
+  // BBR ignores loss, so several uploads that use it keep overflowing their link's queue.
+  void UseLossBasedCongestionControl();
+
   Duration GetMinRoundTripTime() const;
 
   // Limits the bytes that the other end may have in flight. Zero removes the limit.
@@ -57,6 +63,7 @@ class ClientSocket {
   const SocketAddress address_;
   std::shared_ptr<SSL> tls_session_;
   uint64_t received_bytes_ = 0;
+  uint32_t out_of_order_count_ = 0;
   bool has_window_limit_ = false;
 };
 

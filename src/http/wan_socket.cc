@@ -10,7 +10,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kMinResponseBytes = 256 << 10;
-constexpr uint32_t kMinRoundTripMicroseconds = 5'000;
+constexpr std::chrono::milliseconds kMinRoundTripTime{5};
 
 }  // namespace
 
@@ -18,8 +18,12 @@ TcpState GetTcpState(int socket_descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket_descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)), info.tcpi_advmss,
-          info.tcpi_retransmits, info.tcpi_bytes_sent, info.tcpi_bytes_retrans};
+  return {std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          info.tcpi_advmss,
+          info.tcpi_retransmits,
+          info.tcpi_rcv_ooopack,
+          info.tcpi_bytes_sent,
+          info.tcpi_bytes_retrans};
 }
 
 bool SetCongestionControl(int socket_descriptor, std::string_view algorithm) {
@@ -34,13 +38,11 @@ uint64_t GetSendQueueBytes(int socket_descriptor) {
 }
 
 void RestartBandwidthProbing(int socket_descriptor, uint64_t response_size) {
-  tcp_info info{};
-  socklen_t info_size = sizeof info;
-  if (response_size < kMinResponseBytes ||
-      getsockopt(socket_descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
-      info.tcpi_rtt < kMinRoundTripMicroseconds) {
+  if (response_size < kMinResponseBytes) return;
+  const TcpState state = GetTcpState(socket_descriptor);
+  if (state.min_round_trip_time < kMinRoundTripTime ||
+      state.retransmitted_bytes > state.sent_bytes / 50)
     return;
-  }
   // Selecting an algorithm initializes it, unless it is the current one. Reno is always allowed.
   SetCongestionControl(socket_descriptor, "reno");
   SetCongestionControl(socket_descriptor, kWanCongestionControl);

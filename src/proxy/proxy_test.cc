@@ -2,6 +2,7 @@
 
 #include "proxy/allow_list.h"
 #include "proxy/fetch_window.h"
+#include "proxy/metrics.h"
 #include "proxy/testing/proxy_fixture.h"
 
 namespace zenith {
@@ -94,6 +95,33 @@ TEST_F(ProxyTest, AStalledFetchIsOvertakenByOneFromAnotherUpstream) {
   ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(path_) > 0; }));
   EXPECT_TRUE(Get(second_.url() + path_).body == content_);
   EXPECT_TRUE(stalled.get().body == content_);
+}
+
+TEST_F(ProxyTest, ReportsToAWaitingRequestAndDropsItsFetchWhenItIsGone) {
+  first_.HoldRequests(path_);
+  std::atomic<int> report_count = 0;
+  HttpClientRequest request{.url = first_.url() + path_, .proxy_url = proxy_->url()};
+  AddFetchHeader({.needs_progress_reports = true}, request.headers);
+  request.on_interim_response = [&](const HttpHeaders& headers) {
+    EXPECT_EQ(headers.GetNumber(kUpstreamRateHeader), 0);
+    ++report_count;
+  };
+  const double failure_count = ProxyMetrics::Get().fetch_failures.Value();
+  client_->Start(request, [](const auto&) {});
+  EXPECT_TRUE(WaitUntil([&] { return report_count >= 2; }));
+  client_->Stop();
+  EXPECT_TRUE(WaitUntil([] { return ProxyMetrics::Get().pending_objects.Value() == 0; }));
+  EXPECT_EQ(ProxyMetrics::Get().fetch_failures.Value(), failure_count);
+}
+
+TEST_F(ProxyTest, FollowsRedirectsOnlyToAllowedUpstreams) {
+  FakeUpstream unlisted;
+  for (FakeUpstream* target : {&unlisted, &second_}) {
+    target->AddObject(content_);
+    first_.SetResponse(path_, {302, MakeHeaders("Location", target->url() + path_)});
+    EXPECT_EQ(Get(first_.url() + path_).status, target == &unlisted ? 502 : 200);
+  }
+  EXPECT_EQ(unlisted.CountRequests(path_), 0);
 }
 
 TEST_F(ProxyTest, RefetchesOnlyADamagedCopy) {

@@ -32,10 +32,9 @@ constexpr int GetWarmConnectionCount(ObjectClass object_class) {
 
 // The path to one upstream or sibling. A failing source cannot use up another's window.
 struct UpstreamLink {
-  static constexpr double kInitialBytesPerSecond = 64e6;  // Eight packs, like FetchWindow.
-
   explicit UpstreamLink(HttpClient& client)
-      : client(client), scheduler(client, kInitialBytesPerSecond, 2 * FetchWindow::kMaxFetches) {}
+      : client(client),
+        scheduler(client, FetchWindow::kInitialBytes, 2 * FetchWindow::kMaxFetches) {}
 
   HttpClient& client;
   LinkScheduler scheduler;

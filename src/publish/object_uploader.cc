@@ -18,6 +18,7 @@ ObjectUploader::ObjectUploader(OriginClient& origin, bool is_dry_run, PublishSta
     : origin_(origin),
       is_dry_run_(is_dry_run),
       stats_(stats),
+      limiter_(kConnectionCount),
       pool_("upload", kConnectionCount, kMaxQueuedBatchCount) {}
 
 void ObjectUploader::AddObject(UploadObject::Kind kind, const ObjectRef& ref, std::string bytes) {
@@ -58,7 +59,12 @@ StatusOr<std::vector<UploadObject>> ObjectUploader::SelectMissingObjects(
 Status ObjectUploader::UploadBatch(const std::vector<OwnedObject>& objects) {
   ZENITH_RETURN_IF_ERROR(GetStatus());
   ZENITH_ASSIGN_OR_RETURN(const auto selected, SelectMissingObjects(objects));
-  return selected.empty() ? OkStatus() : origin_.Upload(selected);
+  if (selected.empty()) return OkStatus();
+  limiter_.BeginUpload();
+  const MonotonicTime start_time = GetMonotonicTime();
+  Status status = origin_.Upload(selected);
+  limiter_.FinishUpload(GetMonotonicTime() - start_time);
+  return status;
 }
 
 }  // namespace zenith

@@ -8,6 +8,7 @@
 #include "base/thread_pool.h"
 #include "publish/origin_client.h"
 #include "publish/publish_stats.h"
+#include "publish/upload_limiter.h"
 
 namespace zenith {
 
@@ -47,6 +48,7 @@ class ObjectUploader {
   uint64_t batch_bytes_ = 0;
 
   FirstError first_error_;
+  UploadLimiter limiter_;
   ThreadPool pool_;
 };
 

@@ -87,7 +87,7 @@ def run_nginx_cache(replica_ports, directory, port):
 
 
 @contextlib.contextmanager
-def run_squid(replica_ports, directory, port):
+def run_squid(replica_ports, directory, port, extra_settings=""):
     # Squid switches to an unprivileged user, who cannot enter pytest's directories.
     with tempfile.TemporaryDirectory(prefix=directory.name) as spool_directory:
         os.chmod(spool_directory, 0o777)
@@ -102,6 +102,7 @@ def run_squid(replica_ports, directory, port):
         path.write_text(
             load_example("squid.conf", replacements)
             + SQUID_LOCAL_SETTINGS.format(directory=spool_directory)
+            + extra_settings
         )
         command = [find_program("squid"), "-N", "-n", f"test{port}", "-f", path]
         subprocess.run([*command, "-z"], check=True)

@@ -13,6 +13,7 @@ from harness.cluster import repeat_option
 from .administrator import GC_GRACE_S, SIGNING_KEY_FILES
 from .auditor import Address, Auditor
 from .events import EventLog, Route
+from .host_faults import HostFaults
 from .nodes import Node, build_clock_library
 from .relay import LOOPBACK_HOST, Relay
 
@@ -57,6 +58,7 @@ class Deployment(contextlib.ExitStack):
         self.routes: list[Route] = []
         self.origin_url = ""  # As publishers reach it.
         self._clock_library = build_clock_library(directory)
+        self.host_faults = HostFaults(directory)
         # It stays at revision 0 and never reaches a replica. Faults do not apply to it.
         self.stale_origin = Node("stale-origin", "origin", directory, self._clock_library)
         self.callback(self.stale_origin.close)
@@ -116,6 +118,7 @@ class Deployment(contextlib.ExitStack):
     def _add_node(self, name: str, role: str) -> Node:
         self.nodes[name] = node = Node(name, role, self.directory, self._clock_library)
         self.callback(node.close)
+        self.host_faults.extend_environment(name, node.environment)
         return node
 
     def _add_links(self, callers: list[str], callees: list[Node],
@@ -123,6 +126,8 @@ class Deployment(contextlib.ExitStack):
         links = [Relay(callers, callee.name, callee.get_port, round_trip_s) for callee in callees]
         for link in links:
             self.callback(link.close)
+            if any(node.name in callers for node in self.list_nodes("proxy", "mount")):
+                link.assign_host_name()
         self.links += links
         return links
 

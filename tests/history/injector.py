@@ -99,6 +99,11 @@ class FaultInjector:
             event.damaged_objects = [path.parent.name + path.name for path in paths]
             event.damage_time = get_time()
             time.sleep(MIN_PUBLISH_WINDOW_S)  # Before _wait_for_recovery requests the objects.
+        elif plan.kind == "address_change":
+            for link in self._deployment.links:
+                if link.callee == node.name and link.has_host_name():
+                    self._deployment.host_faults.change_address(link)
+            time.sleep(plan.duration_s)
         elif plan.kind == "stale_origin":
             self._restart_with_stale_origin(node, plan)
         elif plan.kind == "fewer_replicas":
@@ -118,6 +123,8 @@ class FaultInjector:
                 kind, node.name, self._deployment.list_links(node.name), generator, old_manifests)
         if kind == "pause":
             return node.pause()
+        if kind == "hung_disk":
+            return self._deployment.host_faults.hang_disk(node.name, node.data_directory)
         if kind == "full_disk":
             return node.fill_disk(generator.choice((0, 8192, 100_000)))
         assert kind == "clock_jump", kind

@@ -3,13 +3,16 @@
 import contextlib
 import random
 import threading
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, field
 from typing import Callable, Iterator
 
 from .relay import Exchange, Filter, Relay, flip_random_bit
 from .signed_format import forge_manifest
 
 LATE_REPLY_RANGE_S = (0.1, 0.4)
+SLOW_SERVER_DELAY_RANGE_S = (0.5, 4.0)
+SLOW_LINK_BYTES_PER_S = 50_000
 FilterPlacement = tuple[list[Filter], Filter]
 
 
@@ -21,6 +24,8 @@ class LinkFault:
     generator: random.Random
     old_manifests: list[bytes]
     healed: threading.Event
+    start_time: float = field(default_factory=time.monotonic)
+    link_lock: threading.Lock = field(default_factory=threading.Lock)
 
     def hold_message(self, exchange: Exchange) -> None:
         """Loses packets: after the heal, TCP either delivers the message late or has given up."""
@@ -30,6 +35,27 @@ class LinkFault:
 
     def delay_reply(self, exchange: Exchange) -> None:
         self.healed.wait(self.generator.uniform(*LATE_REPLY_RANGE_S))
+
+    def share_slow_link(self, exchange: Exchange) -> None:
+        def transmit(size: int) -> None:
+            with self.link_lock:
+                self.healed.wait(size / SLOW_LINK_BYTES_PER_S)
+
+        transmit(len(exchange.request_body))
+        exchange.throttle = transmit
+
+    def delay_request(self, exchange: Exchange) -> None:
+        self.healed.wait(self.generator.uniform(*SLOW_SERVER_DELAY_RANGE_S))
+
+    def hold_object_request(self, exchange: Exchange) -> None:
+        if exchange.is_object_request():
+            self.healed.wait()
+
+    def drop_old_connection(self, exchange: Exchange) -> None:
+        """Acts as a firewall that has lost its state: only new connections work."""
+        if exchange.connection_time < self.start_time:
+            self.healed.wait()
+            raise ConnectionResetError("the firewall has dropped the connection")
 
     def corrupt_reply(self, exchange: Exchange) -> None:
         exchange.reply_body = flip_random_bit(exchange.reply_body, self.generator)
@@ -79,6 +105,10 @@ LINK_FAULTS: dict[str, Callable[[LinkFault, Relay], list[FilterPlacement]]] = {
                                           (link.request_filters, fault.corrupt_request)],
     "truncated_reply": lambda fault, link: [(link.reply_filters, fault.truncate_reply)],
     "late_reply": lambda fault, link: [(link.reply_filters, fault.delay_reply)],
+    "slow_link": lambda fault, link: [(link.request_filters, fault.share_slow_link)],
+    "slow_server": lambda fault, link: [(link.request_filters, fault.delay_request)],
+    "half_dead_server": lambda fault, link: [(link.request_filters, fault.hold_object_request)],
+    "dropped_connections": lambda fault, link: [(link.request_filters, fault.drop_old_connection)],
     "stalled_reply": lambda fault, link: [(link.reply_filters, fault.stall_reply)],
     "error_reply": lambda fault, link: [(link.reply_filters, fault.replace_with_error)],
     "replayed_manifest": lambda fault, link: [(link.reply_filters, fault.replay_manifest)],

@@ -14,6 +14,7 @@ from typing import Iterator, Optional
 from harness.processes import SANITIZER_REPORT, Process, wait_until
 
 from . import commands
+from .host_faults import build_preload_library
 from .relay import flip_random_bit
 
 DISK_SIZE_BYTES = 2 << 30
@@ -24,10 +25,7 @@ def _run_checked(*command: object) -> None:
 
 
 def build_clock_library(output_directory: Path) -> Path:
-    library = output_directory / "clock_offset.so"
-    _run_checked("cc", "-O2", "-shared", "-fPIC", "-o", library,
-                 Path(__file__).with_name("clock_offset.c"))
-    return library
+    return build_preload_library("clock_offset.c", output_directory)
 
 
 def make_clock_environment(clock_library: Path, offset_path: Path) -> dict[str, str]:

@@ -4,6 +4,7 @@ import http.client
 import http.server
 import random
 import socket
+import socketserver
 import sys
 import threading
 import time
@@ -12,6 +13,8 @@ from dataclasses import dataclass, field
 from typing import Any, Callable, Optional
 
 LOOPBACK_HOST = "127.0.0.1"
+LOOPBACK_HOSTS = (LOOPBACK_HOST, "127.0.0.2")
+THROTTLED_CHUNK_BYTES = 4096
 UPSTREAM_TIMEOUT_S = 300
 _HOP_BY_HOP_HEADERS = frozenset(
     {"connection", "content-length", "expect", "keep-alive", "transfer-encoding"})
@@ -25,12 +28,15 @@ class Exchange:
     target: str
     request_headers: dict[str, str]
     request_body: bytes
+    connection_time: float = 0.0  # When the caller connected, by time.monotonic.
     status: int = 0  # A request filter that sets this answers in place of the server.
     reply_headers: dict[str, str] = field(default_factory=dict)
     reply_body: bytes = b""
     # If set, only this many body bytes are sent; then `on_cut` runs and the connection closes.
     cut_offset: Optional[int] = None
     on_cut: Callable[[], object] = lambda: None
+    # If set, it runs with the size of each chunk of the body before that is sent.
+    throttle: Optional[Callable[[int], object]] = None
 
     def is_manifest_request(self) -> bool:
         return self.method == "GET" and urllib.parse.urlsplit(self.target).path == "/manifest"
@@ -51,10 +57,16 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
     server: "Relay"
     _upstream: Optional[http.client.HTTPConnection] = None
 
+    def setup(self) -> None:
+        super().setup()
+        self._connection_time = time.monotonic()
+
     def relay_request(self) -> None:
+        if self.connection.getsockname()[0] != self.server.current_address:
+            raise ConnectionResetError("the server has moved to another address")
         body_size = int(self.headers.get("Content-Length", 0))
         exchange = Exchange(self.command, self.path, _select_end_to_end(self.headers.items()),
-                            self.rfile.read(body_size))
+                            self.rfile.read(body_size), self._connection_time)
         if len(exchange.request_body) != body_size:
             raise ConnectionError("the caller closed the connection inside the request body")
         for request_filter in list(self.server.request_filters):
@@ -84,12 +96,25 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
         if self._upstream is None or self._upstream.port != port:
             self._upstream = http.client.HTTPConnection(LOOPBACK_HOST, port, UPSTREAM_TIMEOUT_S)
         self._upstream.request(exchange.method, exchange.target, exchange.request_body or None,
-                               exchange.request_headers)
+                               {**exchange.request_headers,
+                                "Connection": self.headers.get("Connection", "keep-alive")})
+        self._relay_interim_replies(self._upstream.sock)
         reply = self._upstream.getresponse()
         exchange.status, exchange.reply_body = reply.status, reply.read()
         exchange.reply_headers = _select_end_to_end(reply.getheaders())
         if exchange.method == "HEAD":
             exchange.reply_headers["Content-Length"] = reply.getheader("Content-Length", "0")
+
+    def _relay_interim_replies(self, upstream: socket.socket) -> None:
+        """Passes on a proxy's progress reports, unless a fault applies to the replies."""
+        prefix = b"HTTP/1.1 102"
+        while upstream.recv(len(prefix), socket.MSG_PEEK) == prefix:
+            with upstream.makefile("rb", buffering=0) as lines:
+                reply = b""
+                while not reply.endswith(b"\r\n\r\n") and (line := lines.readline()):
+                    reply += line
+            if not self.server.reply_filters:
+                self.wfile.write(reply)
 
     def _send_reply(self, exchange: Exchange) -> None:
         self.send_response_only(exchange.status)
@@ -97,7 +122,12 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
         for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(exchange.reply_body[:exchange.cut_offset])
+        body = memoryview(exchange.reply_body)[:exchange.cut_offset]
+        while exchange.throttle and body:
+            chunk, body = body[:THROTTLED_CHUNK_BYTES], body[THROTTLED_CHUNK_BYTES:]
+            exchange.throttle(len(chunk))
+            self.wfile.write(chunk)
+        self.wfile.write(body)
         if exchange.cut_offset is not None:
             exchange.on_cut()
             self.close_connection = True
@@ -126,7 +156,27 @@ class Relay(http.server.ThreadingHTTPServer):
         self.request_filters: list[Filter] = []
         self.reply_filters: list[Filter] = []
         self.url = f"http://{LOOPBACK_HOST}:{self.server_port}"
-        threading.Thread(target=self.serve_forever, args=(0.1,), daemon=True).start()
+        self.current_address = LOOPBACK_HOST
+        self._listeners: list[socketserver.BaseServer] = []
+        self._start_listener(self)
+
+    def assign_host_name(self) -> None:
+        """Puts a name in `url` that host_faults.c resolves, and listens on a second address."""
+        self.url = f"http://link-{self.server_port}.history.test:{self.server_port}"
+        listener = socketserver.ThreadingTCPServer(
+            (LOOPBACK_HOSTS[1], self.server_port),
+            lambda request, address, _: _RelayHandler(request, address, self))
+        listener.daemon_threads = True
+        listener.socket.listen(self.request_queue_size)
+        setattr(listener, "handle_error", self.handle_error)
+        self._start_listener(listener)
+
+    def has_host_name(self) -> bool:
+        return len(self._listeners) > 1
+
+    def _start_listener(self, listener: socketserver.BaseServer) -> None:
+        self._listeners.append(listener)
+        threading.Thread(target=listener.serve_forever, args=(0.1,), daemon=True).start()
 
     def handle_error(self, request: Any, client_address: Any) -> None:
         """Closes the connection silently on network errors, which faults cause all the time."""
@@ -134,8 +184,9 @@ class Relay(http.server.ThreadingHTTPServer):
             super().handle_error(request, client_address)
 
     def close(self) -> None:
-        self.shutdown()
-        self.server_close()
+        for listener in self._listeners:
+            listener.shutdown()
+            listener.server_close()
 
 
 def flip_random_bit(data: bytes, generator: random.Random) -> bytes:

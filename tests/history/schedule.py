@@ -6,8 +6,9 @@ from typing import Iterator, NamedTuple
 from .network_faults import LINK_FAULTS
 
 NODE_FAULTS = ("kill", "terminate", "pause", "old_disk", "empty_disk", "damaged_disk", "full_disk",
-               "clock_jump")
-SERVER_FAULT_CASES = [("origin", "fewer_replicas"), ("replica", "stale_origin")]
+               "hung_disk", "clock_jump")
+SERVER_FAULT_CASES = [("origin", "fewer_replicas"), ("replica", "stale_origin"),
+                      ("replica", "address_change"), ("proxy", "address_change")]
 DATA_LOSS_FAULTS = frozenset({"old_disk", "empty_disk", "damaged_disk", "fewer_replicas"})
 # A confirmed publish is on the origin and two of three replicas, so two of them may lose data.
 CONCURRENT_DATA_LOSS_COUNT_MAX = 2

@@ -124,7 +124,10 @@ BlockStore::Transfer& BlockStore::FindOrAddTransfer(const BlockRef& block, Fetch
   TransferPtr& transfer = transfers_by_block_[block.hash];
   if (transfer != nullptr) return *transfer;
   const bool is_on_disk = IsOnDisk(block);
-  if (is_on_disk || new_transfers.empty() || new_transfers.back()->is_reading_disk ||
+  // Demand for one block of a speculative request would wait for all of them.
+  const bool needs_own_request = priority != FetchPriority::kDemand && fetcher_.IsLinkSlow();
+  if (is_on_disk || needs_own_request || new_transfers.empty() ||
+      new_transfers.back()->is_reading_disk ||
       !CanShareRequest(new_transfers.back()->blocks, block)) {
     new_transfers.push_back(std::make_shared<Transfer>(Transfer{
         .start_time = GetMonotonicTime(), .priority = priority, .is_reading_disk = is_on_disk}));

@@ -1,0 +1,147 @@
+#include "fetch/link_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <map>
+
+#include "http/testing/test_server.h"
+
+namespace zenith {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr uint64_t kPackBytes = 2 * kMiB;
+
+class LinkEstimatorTest : public testing::Test {
+ protected:
+  LinkEstimatorTest() { estimator_.RecordTimeToFirstByte(100ms); }
+
+  void AddSamples(int count, double bytes_per_second, bool has_loss = false, bool is_busy = true) {
+    for (int index = 0; index < count; ++index) {
+      now_ += 250ms;
+      estimator_.RecordPeriod(
+          {250ms, is_busy ? 250ms : 20ms, static_cast<uint64_t>(bytes_per_second / 4), has_loss},
+          now_);
+    }
+  }
+
+  MonotonicTime now_ = GetMonotonicTime();
+  LinkEstimator estimator_{16 * kMiB};
+};
+
+TEST_F(LinkEstimatorTest, NeitherFewRequestsNorSlowStartLowerTheRate) {
+  const double initial_rate = estimator_.bytes_per_second();
+  for (int pack = 0; pack < 5; ++pack) {
+    for (const double rate : {2e5, 1.2e6, 7e6}) AddSamples(1, rate);
+  }
+  AddSamples(20, 1e5, false, false);
+  EXPECT_EQ(estimator_.bytes_per_second(), initial_rate);
+}
+
+TEST_F(LinkEstimatorTest, FollowsABusyLinkDownAndUp) {
+  AddSamples(5, 1e6);
+  EXPECT_TRUE(estimator_.IsSlow());
+  EXPECT_EQ(estimator_.GetWindowBytes(), 250'000);
+  AddSamples(2, 1e9);
+  EXPECT_FALSE(estimator_.IsSlow());
+  EXPECT_EQ(estimator_.GetWindowBytes(), 250'000'000);
+}
+
+TEST_F(LinkEstimatorTest, OnlyLossSetsOrLowersTheRateLimit) {
+  AddSamples(10, 1e6);
+  EXPECT_EQ(estimator_.GetRateLimit(now_), std::nullopt);
+  AddSamples(1, 1e6, true);
+  EXPECT_EQ(estimator_.GetRateLimit(now_), 1.5e6);
+  AddSamples(10, 5e5);
+  EXPECT_GT(estimator_.GetRateLimit(now_), 1.5e6);
+}
+
+// Receives a steady 100 KB/s while it runs.
+class FakeTransfer final : public LinkTransfer, public HttpCall {
+ public:
+  FakeTransfer(std::string name, std::vector<std::string>& events)
+      : name_(std::move(name)), events_(events) {}
+
+  void Start() override { events_.push_back(name_); }
+  void SetSuspended(bool is_suspended) override {
+    events_.push_back((is_suspended ? "suspend " : "resume ") + name_);
+  }
+  HttpCall* GetLeadingCall() const override { return call_; }
+  const HttpProgress& GetProgress() const override {
+    progress_.body_bytes = (GetMonotonicTime() - creation_time_) / 10us;
+    return progress_;
+  }
+  void Cancel() override {}
+  void Suspend() override {}
+  void Resume() override {}
+  bool CheckPacketLoss() override { return false; }
+  void LimitReceiveRate(double /*bytes_per_second*/) override {}
+
+ private:
+  const std::string name_;
+  std::vector<std::string>& events_;
+  HttpCall* const call_ = this;
+  const MonotonicTime creation_time_ = GetMonotonicTime();
+  mutable HttpProgress progress_{.time_to_first_byte = 1ms, .body_size = kGiB};
+};
+
+class LinkSchedulerTest : public testing::Test {
+ protected:
+  void TearDown() override { http_->Stop(); }
+
+  // Returns the events so far.
+  std::vector<std::string> RunOnLoop(const std::function<void()>& task) {
+    const auto events = std::make_shared<std::promise<std::vector<std::string>>>();
+    auto result = events->get_future();
+    http_->Post([this, task, events] {
+      task();
+      http_->Post([this, events] { events->set_value(events_); });
+    });
+    return result.get();
+  }
+
+  FakeTransfer& GetTransfer(const std::string& name) {
+    return transfers_.try_emplace(name, name, events_).first->second;
+  }
+
+  LinkScheduler& CreateScheduler(size_t max_active_transfers) {
+    return scheduler_.emplace(*http_, kMiB, max_active_transfers);
+  }
+
+  const std::unique_ptr<HttpClient> http_ = HttpClient::Create().value();
+  std::vector<std::string> events_;
+  std::map<std::string, FakeTransfer> transfers_;
+  std::optional<LinkScheduler> scheduler_;
+};
+
+TEST_F(LinkSchedulerTest, StartsByPriorityAndLetsWorkersTakeTurns) {
+  LinkScheduler& scheduler = CreateScheduler(1);
+  std::vector<std::string> events = RunOnLoop([&] {
+    scheduler.Add(GetTransfer("background"), FetchPriority::kBackground, 3, kPackBytes);
+    scheduler.Add(GetTransfer("hint"), FetchPriority::kSpeculative, 3, kPackBytes);
+    for (const char* name : {"a1", "a2", "a3", "a4", "b1", "b2"}) {
+      scheduler.Add(GetTransfer(name), FetchPriority::kDemand, name[0], kPackBytes);
+    }
+  });
+  for (int index = 0; index < 8; ++index) {
+    events = RunOnLoop([&] { scheduler.Remove(GetTransfer(events.back())); });
+  }
+  EXPECT_THAT(events, ElementsAre("a1", "a2", "b1", "a3", "b2", "a4", "hint", "background"));
+}
+
+TEST_F(LinkSchedulerTest, DemandSuspendsSpeculationOnASlowLink) {
+  LinkScheduler& scheduler = CreateScheduler(8);
+  RunOnLoop(
+      [&] { scheduler.Add(GetTransfer("hint"), FetchPriority::kSpeculative, 0, kPackBytes); });
+  ASSERT_TRUE(WaitUntil([&] { return scheduler.estimator().IsSlow(); }));
+  RunOnLoop([&] { scheduler.Add(GetTransfer("miss"), FetchPriority::kDemand, 0, kPackBytes); });
+  RunOnLoop([&] { scheduler.Remove(GetTransfer("miss")); });
+  ASSERT_TRUE(WaitUntil([&] { return RunOnLoop([] {}).size() == 4; }));
+  EXPECT_THAT(RunOnLoop([] {}), ElementsAre("hint", "suspend hint", "miss", "resume hint"));
+}
+
+}  // namespace
+}  // namespace zenith

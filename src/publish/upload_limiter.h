@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/clock.h"
+
+namespace zenith {
+
+// Limits the number of concurrent uploads of similar size to what the link carries in a few
+// seconds. Further connections would only overflow its queue and starve each other. Thread-safe.
+class UploadLimiter {
+ public:
+  explicit UploadLimiter(int max_count) : max_count_(max_count) {}
+
+  // Blocks until an upload may start. Call FinishUpload after it.
+  void BeginUpload() {
+    std::unique_lock lock(mutex_);
+    has_capacity_.wait(lock, [this] { return active_count_ < limit_; });
+    ++active_count_;
+  }
+
+  void FinishUpload(Duration duration) {
+    const std::lock_guard lock(mutex_);
+    const double fitting_count =
+        active_count_-- * kTargetSeconds / std::max(ToSeconds(duration), 1e-3);
+    limit_ = static_cast<int>(std::clamp<double>(fitting_count, kMinCount, max_count_));
+    has_capacity_.notify_all();
+  }
+
+ private:
+  static constexpr int kMinCount = 2;  // One sends while the other waits for its response.
+  static constexpr double kTargetSeconds = 4;
+
+  const int max_count_;
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable has_capacity_;
+  int limit_ = 2 * kMinCount;
+  int active_count_ = 0;
+};
+
+}  // namespace zenith
