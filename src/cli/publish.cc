@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <memory>
 
 #include "cli/publish_runner.h"
@@ -9,12 +10,33 @@ struct PublishCommandOptions : PublishRunOptions {
   std::string source;
   std::optional<TreePath> path;
   bool overlay = false;
+  ImageSelector image;
 };
 
 std::optional<PathChange> GetMainChange(const PublishCommandOptions& options) {
   if (!options.path) return std::nullopt;
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
-  return PathChange{type, *options.path, options.source};
+  PathChange change{type, *options.path, options.source};
+  if (!options.image.IsEmpty()) {
+    change.open_source = [&options](const DraftStore&) { return OpenSource(options.source, options.image); };
+  }
+  return change;
+}
+
+void RecordPipedPath(const PathChange& change, LossGuardOptions& guard) {
+  if (change.type != PathChange::Type::kPut) return;
+  std::error_code error;
+  if (std::filesystem::is_other(change.source == "-" ? "/dev/stdin" : change.source, error)) {
+    guard.piped_paths.push_back(change.path);
+  }
+}
+
+StatusOr<int> RunPublishCommand(PublishCommandOptions& options) {
+  const std::optional<PathChange> main_change = GetMainChange(options);
+  LossGuardOptions& guard = options.publish.review.guard;
+  if (main_change) RecordPipedPath(*main_change, guard);
+  for (const PathChange& change : options.further_changes) RecordPipedPath(change, guard);
+  return RunPublish(options, main_change);
 }
 
 Status ValidateOptions(const PublishCommandOptions& options) {
@@ -33,12 +55,14 @@ void DefinePublishCommand(Command& command) {
   AddCommitOptions(command, options->commit);
   command.SetSynopsis("ORIGIN_URL SOURCE --path PATH --key FILE [OPTIONS]");
   command.AddOption("SOURCE", options->source,
-                    "A directory, a tar archive, a file, or - for a tar archive on standard input");
+                    "A directory, a tar archive, a container image, a file, or - for an archive on standard input");
   ReviewOptions& review = options->publish.review;
   command.AddParsedOption("--path", "PATH", options->path,
                           std::bind_front(&LossGuardOptions::ParseTargetPath, &review.guard),
                           "What SOURCE replaces; / is the whole tree");
   command.AddFlag("--overlay", options->overlay, "Keep the entries under --path that SOURCE lacks");
+  command.AddOption("--image", options->image.name, "The image to publish, if SOURCE has several").SetValueName("NAME");
+  command.AddOption("--platform", options->image.platform, "The image's platform, if it has several (default: this machine's)").SetValueName("OS/ARCH");
   command.AddCustomOption(
       "--base-revision", "REVISION",
       "Fail with a conflict if a later revision changed what this publish writes",
@@ -55,10 +79,10 @@ void DefinePublishCommand(Command& command) {
       "zenith publish http://origin:8000 --symlink sw/latest=v1 --key publisher.key");
   command.SetValidator([options] { return ValidateOptions(*options); });
   command.SetActionWithExitCode(
-      [options] { return RunPublish(*options, GetMainChange(*options)); });
+      [options] { return RunPublishCommand(*options); });
 }
 
-const CommandRegistration kRegistration("publish", "Publish a directory, tar archive or file",
+const CommandRegistration kRegistration("publish", "Publish a directory, tar archive, image or file",
                                         DefinePublishCommand);
 
 }  // namespace

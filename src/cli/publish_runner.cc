@@ -64,6 +64,8 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
       {"content_bytes", stats.content_bytes.load()},
       {"skipped_special_files", stats.skipped_special_files.GetCount()},
       {"skipped_special_file_paths", stats.skipped_special_files.GetKeptPaths()},
+      {"omitted_private_entries", stats.omitted_private_entries.GetCount()},
+      {"omitted_private_entry_paths", stats.omitted_private_entries.GetKeptPaths()},
       {"dropped_extended_attributes", stats.dropped_attributes.GetCount()},
       {"dropped_extended_attribute_paths", stats.dropped_attributes.GetKeptPaths()},
       {"new_bytes", stats.new_bytes.load()},
@@ -83,6 +85,9 @@ void PrintStats(const PublishStats& stats, bool dry_run) {
   if (const PathSample& skipped = stats.skipped_special_files; skipped.GetCount() > 0) {
     fmt::print("skipped {} device nodes, sockets or FIFOs: {}\n", skipped.GetCount(),
                skipped.FormatPaths());
+  }
+  if (const PathSample& omitted = stats.omitted_private_entries; omitted.GetCount() > 0) {
+    fmt::print("omitted {} entries of the image that other users cannot read (--world-readable or --keep-modes publishes them): {}\n", omitted.GetCount(), omitted.FormatPaths());
   }
   if (const PathSample& dropped = stats.dropped_attributes; dropped.GetCount() > 0) {
     fmt::print("dropped the extended attributes or ACLs of {} entries: {}\n", dropped.GetCount(),

@@ -13,6 +13,7 @@ namespace zenith {
 namespace {
 
 constexpr size_t kFileBufferBytes = 256 * kKiB;
+constexpr size_t kPlainReadBytes = 32 * kKiB;  // Small, because only the headers are needed.
 constexpr size_t kMinRetainedBytes = 4 * kMiB;
 
 }  // namespace
@@ -45,6 +46,13 @@ StatusOr<std::unique_ptr<ArchiveInput>> ArchiveInput::Open(FileDescriptor input)
   return self;
 }
 
+std::unique_ptr<ArchiveInput> ArchiveInput::OpenPlainFile(SourceFile file, uint64_t padding_bytes) {
+  std::unique_ptr<ArchiveInput> self(new ArchiveInput());
+  self->padded_size_ = file.size + padding_bytes;
+  self->plain_file_ = std::move(file);
+  return self;
+}
+
 ssize_t ArchiveInput::ReadFile(archive* /*handle*/, void* input, const void** bytes) {
   auto& self = *static_cast<ArchiveInput*>(input);
   *bytes = self.file_buffer_.data();
@@ -62,16 +70,46 @@ Status ArchiveInput::MakeDecompressionError() const {
                                                      : file_error_.c_str());
 }
 
-StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
-  if (unread_size_ > 0) {
-    return std::string_view(window_).substr(window_.size() - std::exchange(unread_size_, 0));
-  }
+StatusOr<std::string_view> ArchiveInput::ReadDecompressedBytes() {
   const void* data = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;
   const int result = archive_read_data_block(decompressor_.get(), &data, &size, &offset);
   if (result == ARCHIVE_EOF && file_error_.empty()) return std::string_view();
   if (result != ARCHIVE_OK) return MakeDecompressionError();
+  return std::string_view(static_cast<const char*>(data), size);
+}
+
+StatusOr<std::string_view> ArchiveInput::ReadPlainBytes() {
+  const uint64_t offset = window_offset_ + window_.size();
+  const bool is_padding = offset >= plain_file_.size;
+  const uint64_t end_offset = is_padding ? padded_size_ : plain_file_.size;
+  const auto buffer = std::span(file_buffer_).first(std::min(kPlainReadBytes, end_offset - offset));
+  if (is_padding) {
+    std::ranges::fill(buffer, '\0');
+  } else {
+    ZENITH_RETURN_IF_ERROR(plain_file_.content->Read(offset, buffer));
+  }
+  return std::string_view(buffer.data(), buffer.size());
+}
+
+uint64_t ArchiveInput::SkipBytes(uint64_t max_size) {
+  const uint64_t offset = window_offset_ + window_.size();
+  max_size = std::min(max_size, plain_file_.size - std::min(plain_file_.size, offset));
+  if (unread_size_ > 0 || max_size <= kTarRecordBytes) return 0;
+  // FindAppendedArchive needs the record before an end marker.
+  const uint64_t size = max_size - kTarRecordBytes;
+  window_.clear();
+  window_offset_ = offset + size;
+  return size;
+}
+
+StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
+  if (unread_size_ > 0) {
+    return std::string_view(window_).substr(window_.size() - std::exchange(unread_size_, 0));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::string_view bytes, plain_file_.content != nullptr ? ReadPlainBytes() : ReadDecompressedBytes());
+  if (bytes.empty()) return bytes;
 
   size_t discarded_size = std::max(released_offset_, window_offset_) - window_offset_;
   if (window_.size() - discarded_size > 2 * kMinRetainedBytes) {
@@ -79,7 +117,6 @@ StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
   }
   window_.erase(0, discarded_size);
   window_offset_ += discarded_size;
-  const std::string_view bytes(static_cast<const char*>(data), size);
   window_ += bytes;
   return bytes;
 }

@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "publish/source.h"
 
 struct archive;
 struct gzFile_s;
@@ -18,12 +19,21 @@ inline constexpr uint64_t kTarBlockBytes = 512;
 // The unit in which tar programs write by default.
 inline constexpr uint64_t kTarRecordBytes = 20 * kTarBlockBytes;
 
+inline constexpr std::string_view kNoArchiveContext = "expected a directory or a tar archive";
+
 // The decompressed bytes of an archive. The most recent ones stay accessible by offset, because
 // libarchive's tar reader does not expose the text of a pax header. Not thread-safe.
 class ArchiveInput {
  public:
   // `input` may be a pipe, and is plain or has any compression that libarchive knows.
   static StatusOr<std::unique_ptr<ArchiveInput>> Open(FileDescriptor input);
+  // Reads the uncompressed `file`, followed by `padding_bytes` zeros.
+  static std::unique_ptr<ArchiveInput> OpenPlainFile(SourceFile file, uint64_t padding_bytes = 0);
+
+  // Its content is null unless this object comes from OpenPlainFile.
+  const SourceFile& plain_file() const { return plain_file_; }
+  // Omits up to `max_size` of the next bytes without reading them, and returns how many.
+  uint64_t SkipBytes(uint64_t max_size);
 
   // Returns the next bytes, valid until the next call, or none at the end.
   StatusOr<std::string_view> ReadNextBytes();
@@ -43,7 +53,11 @@ class ArchiveInput {
 
   static ssize_t ReadFile(archive* handle, void* input, const void** bytes);
   Status MakeDecompressionError() const;
+  StatusOr<std::string_view> ReadPlainBytes();
+  StatusOr<std::string_view> ReadDecompressedBytes();
 
+  SourceFile plain_file_;
+  uint64_t padded_size_ = 0;  // Of plain_file_.
   std::vector<char> file_buffer_;
   std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
   std::string file_error_;

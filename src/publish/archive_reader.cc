@@ -128,19 +128,19 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
 ArchiveReader::ArchiveReader(std::unique_ptr<ArchiveInput> input)
     : input_(std::move(input)), archive_(nullptr, archive_read_free) {}
 
-StatusOr<std::unique_ptr<ArchiveReader>> ArchiveReader::Open(FileDescriptor input) {
-  constexpr std::string_view kErrorContext = "expected a directory or a tar archive";
-  auto archive_input = ArchiveInput::Open(std::move(input));
-  if (!archive_input.ok()) return AddContext(archive_input.status(), kErrorContext);
-  std::unique_ptr<ArchiveReader> reader(new ArchiveReader(*std::move(archive_input)));
-  ZENITH_RETURN_IF_ERROR(AddContext(reader->OpenArchive(), kErrorContext));
+StatusOr<std::unique_ptr<ArchiveReader>> ArchiveReader::Open(std::unique_ptr<ArchiveInput> input) {
+  std::unique_ptr<ArchiveReader> reader(new ArchiveReader(std::move(input)));
+  ZENITH_RETURN_IF_ERROR(AddContext(reader->OpenArchive(), kNoArchiveContext));
   return reader;
 }
 
 Status ArchiveReader::OpenArchive() {
   archive_.reset(archive_read_new());
   archive_read_support_format_tar(archive_.get());
-  const int result = archive_read_open(archive_.get(), this, nullptr, ReadInput, nullptr);
+  const auto skip_input = [](archive* /*handle*/, void* reader, la_int64_t size) {
+    return static_cast<la_int64_t>(static_cast<ArchiveReader*>(reader)->input_->SkipBytes(size));
+  };
+  const int result = archive_read_open2(archive_.get(), this, nullptr, ReadInput, skip_input, nullptr);
   return result == ARCHIVE_OK ? OkStatus() : MakeArchiveError();
 }
 
@@ -170,6 +170,9 @@ StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
     const int result = archive_read_next_header(handle, &header);
     const uint64_t header_offset = archive_offset_ + archive_read_header_position(handle);
     if (result == ARCHIVE_OK || (result == ARCHIVE_WARN && IsNameConversionWarning(handle))) {
+      is_content_skipped_ = false;
+      contiguous_size_.reset();
+      if (archive_entry_sparse_count(header) == 0) contiguous_size_ = archive_entry_size(header);
       return ConvertHeader(header, input_->GetRecentBytes(header_offset, GetConsumedOffset()));
     }
     if (result != ARCHIVE_EOF || !input_status_.ok()) return MakeArchiveError();
@@ -185,7 +188,20 @@ StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
   }
 }
 
+StatusOr<std::optional<uint64_t>> ArchiveReader::SkipContiguousContent() {
+  if (input_->plain_file().content == nullptr || !contiguous_size_) return std::nullopt;
+  const uint64_t offset = GetConsumedOffset();
+  if (archive_read_data_skip(archive_.get()) != ARCHIVE_OK) return MakeArchiveError();
+  is_content_skipped_ = true;
+  if (GetConsumedOffset() == offset) return std::nullopt;  // A sparse file without any data.
+  if (offset + *contiguous_size_ > std::min(GetConsumedOffset(), input_->plain_file().size)) {
+    return MakeDamagedArchiveError("a member has less data than its size");
+  }
+  return offset;
+}
+
 StatusOr<std::optional<ArchiveBlock>> ArchiveReader::ReadNextBlock() {
+  if (is_content_skipped_) return std::nullopt;
   const void* bytes = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;

@@ -6,7 +6,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/file_descriptor.h"
 #include "base/status.h"
 #include "format/entry.h"
 #include "publish/archive_input.h"
@@ -34,13 +33,15 @@ struct ArchiveBlock {
 // end marker is ignored. Not thread-safe.
 class ArchiveReader {
  public:
-  // `input` may be a pipe.
-  static StatusOr<std::unique_ptr<ArchiveReader>> Open(FileDescriptor input);
+  static StatusOr<std::unique_ptr<ArchiveReader>> Open(std::unique_ptr<ArchiveInput> input);
 
   // Returns nullopt at the end.
   StatusOr<std::optional<ArchiveMember>> ReadNextMember();
   // Returns nullopt at the end of the current member. The bytes are valid until the next call.
   StatusOr<std::optional<ArchiveBlock>> ReadNextBlock();
+  // If the current member's content is one range of ArchiveInput::plain_file, skips it and returns
+  // its offset. Otherwise returns nullopt, and ReadNextBlock yields the content.
+  StatusOr<std::optional<uint64_t>> SkipContiguousContent();
 
  private:
   explicit ArchiveReader(std::unique_ptr<ArchiveInput> input);
@@ -56,6 +57,8 @@ class ArchiveReader {
   std::unique_ptr<archive, int (*)(archive*)> archive_;
   uint64_t archive_offset_ = 0;  // Where the current one of the concatenated archives starts.
   Status input_status_;
+  std::optional<uint64_t> contiguous_size_;  // Of the current member, unless it is sparse.
+  bool is_content_skipped_ = false;
 };
 
 }  // namespace zenith

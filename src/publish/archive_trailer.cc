@@ -28,6 +28,11 @@ bool IsTarHeader(std::string_view block) {
   return checksum == unsigned_sum || checksum == signed_sum;
 }
 
+bool IsPlainArchive(const SourceFile& file) {
+  std::string block(std::min(file.size, kTarBlockBytes), '\0');
+  return file.content->Read(0, block).ok() && IsTarHeader(block);
+}
+
 StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset) {
   bool has_other_data = false;
   bool has_complete_marker = false;  // Two zero blocks before any other data.

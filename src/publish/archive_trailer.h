@@ -12,6 +12,9 @@ namespace zenith {
 // True if `block` is kTarBlockBytes long and has the checksum of a tar header.
 bool IsTarHeader(std::string_view block);
 
+// True if `file` starts with a tar header, and so is not compressed.
+bool IsPlainArchive(const SourceFile& file);
+
 // Reads on from the end marker at `marker_offset`. Returns the offset of an appended archive, or
 // nullopt at the end of `input`. Fails if the marker turns out to be a header that damage has
 // zeroed.

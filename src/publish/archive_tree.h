@@ -17,9 +17,19 @@ class ArchiveTree {
  public:
   explicit ArchiveTree(MemberTable table);
 
-  // `content_location` is kept as the record's location if the member is a regular file. Refuses
-  // "..", a path through a symlink or file, and replacing a directory that has children.
-  Status AddMember(const ArchiveMember& member, uint64_t content_location);
+  // Makes the following members a layer of a container image. They may replace any directory and
+  // write through symlinks, and whiteouts among them remove entries of the lower layers.
+  void BeginLayer();
+  bool has_layers() const { return layer_number_ > 0; }
+
+  // Stores `record` at member.path, or the target's record if `member` is a hard link. Refuses ".."
+  // and, except in a layer, a path through a symlink and replacing a directory that has children.
+  Status AddMember(const ArchiveMember& member, MemberRecord record);
+
+  // Follows the symlinks on `path` as after chroot to the root. The result need not exist.
+  StatusOr<TreePath> ResolveSymlinks(std::span<const std::string> path);
+  // Returns the record of the non-directory `target`, or a forward link if there is none yet.
+  StatusOr<MemberRecord> FindLinkTarget(const std::string& target);
 
   const MemberRecord& root() const { return root_; }
   // Returns the next children of a directory after `after_name`, with hard links resolved, or none
@@ -30,15 +40,18 @@ class ArchiveTree {
  private:
   // Returns the id of the directory `path`, and implies those of its components that are missing.
   StatusOr<uint64_t> CreateDirectories(std::span<const std::string> path);
-  // Returns the record of the non-directory `target`, or a forward link if there is none yet.
-  StatusOr<MemberRecord> FindLinkTarget(const std::string& target);
-  Status InsertMember(const ArchiveMember& member, uint64_t content_location);
+  // In a layer, also resolves the symlinks above the last component.
+  StatusOr<TreePath> ParseMemberPath(const std::string& text);
+  Status ApplyWhiteout(const TreePath& path);
+  // Removes the child `name`, or every child if it is empty, except for what this layer wrote.
+  Status RemoveLowerEntries(uint64_t directory_id, const std::string& name);
 
   MemberTable table_;
   MemberRecord root_;
   uint64_t next_directory_id_ = 1;
   // The names and ids of the last path that CreateDirectories resolved.
   std::vector<std::pair<std::string, uint64_t>> recent_directories_;
+  uint16_t layer_number_ = 0;
 };
 
 }  // namespace zenith

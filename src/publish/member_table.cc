@@ -26,6 +26,8 @@ struct Attributes {
   bool is_forward_link;
   SpecialKind special_kind;
   bool has_extended_attributes;
+  uint16_t storage_index;
+  uint16_t layer_number;
 };
 
 // `bytes` must stay valid until the statement has run.
@@ -47,7 +49,7 @@ MemberRecord DecodeRow(sqlite3_stmt* statement) {
                       .is_implied = attributes.is_implied,
                       .is_forward_link = attributes.is_forward_link,
                       .special_kind = attributes.special_kind,
-                      .has_extended_attributes = attributes.has_extended_attributes};
+                      .has_extended_attributes = attributes.has_extended_attributes, .storage_index = attributes.storage_index, .layer_number = attributes.layer_number};
   Entry& entry = record.entry;
   entry.name = GetColumnBytes(statement, 0);
   entry.type = attributes.type;
@@ -79,6 +81,7 @@ StatusOr<MemberTable> MemberTable::Create() {
   }
   ZENITH_ASSIGN_OR_RETURN(table.put_,
                           table.PrepareStatement("REPLACE INTO members VALUES (?, ?, ?, ?)"));
+  ZENITH_ASSIGN_OR_RETURN(table.remove_, table.PrepareStatement("DELETE FROM members WHERE parent = ? AND name = ?"));
   ZENITH_ASSIGN_OR_RETURN(table.find_,
                           table.PrepareStatement("SELECT name, attributes, target FROM members "
                                                  "WHERE parent = ? AND name = ?"));
@@ -95,10 +98,14 @@ Status MemberTable::PutRecord(uint64_t parent_id, const MemberRecord& record) {
                                  entry.mode,          entry.uid,
                                  entry.gid,           entry.type,
                                  record.is_implied,   record.is_forward_link,
-                                 record.special_kind, record.has_extended_attributes};
+                                 record.special_kind, record.has_extended_attributes, record.storage_index, record.layer_number};
   BindBytes(put_.get(), 3, {reinterpret_cast<const char*>(&attributes), sizeof(attributes)});
   BindBytes(put_.get(), 4, entry.symlink_target);
   return RunStatement(put_, parent_id, entry.name, 1).status();
+}
+
+Status MemberTable::RemoveRecord(uint64_t parent_id, std::string_view name) {
+  return RunStatement(remove_, parent_id, name, 1).status();
 }
 
 StatusOr<std::optional<MemberRecord>> MemberTable::FindRecord(uint64_t parent_id,

@@ -26,6 +26,8 @@ struct MemberRecord {
   bool is_forward_link = false;
   SpecialKind special_kind = SpecialKind::kNone;
   bool has_extended_attributes = false;
+  uint16_t storage_index = 0;  // Names the file that holds the content.
+  uint16_t layer_number = 0;   // The last image layer that wrote the entry, or one below it.
 };
 
 // A sorted map from (parent id, name) to a record, for more entries than fit in memory. It is a
@@ -36,6 +38,7 @@ class MemberTable {
 
   // Inserts or replaces the record named record.entry.name.
   Status PutRecord(uint64_t parent_id, const MemberRecord& record);
+  Status RemoveRecord(uint64_t parent_id, std::string_view name);
   StatusOr<std::optional<MemberRecord>> FindRecord(uint64_t parent_id, std::string_view name);
   // Returns the first `max_count` records whose names follow `after_name` in byte order.
   StatusOr<std::vector<MemberRecord>> ListRecords(uint64_t parent_id, std::string_view after_name,
@@ -58,6 +61,7 @@ class MemberTable {
 
   std::unique_ptr<sqlite3, Deleter> database_;
   Statement put_;
+  Statement remove_;
   Statement find_;
   Statement list_;
 };

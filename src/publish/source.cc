@@ -10,8 +10,10 @@
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
+#include "format/path.h"
 #include "publish/archive_trailer.h"
 #include "publish/directory_source.h"
+#include "publish/image/image_source.h"
 #include "publish/tar_source.h"
 
 namespace zenith {
@@ -35,26 +37,74 @@ bool HasArchiveHeader(const std::string& path) {
   return input.ok() && IsTarHeader((*input)->PeekBytes(0, kTarBlockBytes).value_or(""));
 }
 
-}  // namespace
+StatusOr<SourceFile> OpenRegularFile(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) {
+    return NotFoundError("{}: {}", Quote(path), error ? error.message() : "not a regular file");
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto source, OpenFileSource(path));
+  ZENITH_ASSIGN_OR_RETURN(const auto item, source->ReadNextItem());
+  return SourceFile{item->content, item->entry.size};
+}
 
-StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path) {
+// `file` is the regular file that `descriptor` reads, if there is one.
+StatusOr<std::unique_ptr<Source>> OpenArchive(FileDescriptor descriptor,
+                                              const StatusOr<SourceFile>& file,
+                                              const ImageSelector& selector) {
+  auto input = file.ok() && IsPlainArchive(*file) ? ArchiveInput::OpenPlainFile(*file)
+                                                  : ArchiveInput::Open(std::move(descriptor));
+  if (!input.ok()) return AddContext(input.status(), kNoArchiveContext);
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<TarSource> archive, TarSource::Create());
+  ZENITH_RETURN_IF_ERROR(archive->LoadArchive(*std::move(input)));
+  const auto find_file = [&](const std::string& path) { return archive->FindFile(path); };
+  if (ContainsImage(find_file)) return OpenImageSource(find_file, selector);
+  return archive;
+}
+
+StatusOr<std::unique_ptr<Source>> OpenDirectory(FileDescriptor descriptor, const std::string& path,
+                                                const ImageSelector& selector) {
+  const auto find_file = [&](const std::string& relative_path) -> StatusOr<SourceFile> {
+    ZENITH_ASSIGN_OR_RETURN(const TreePath names, ParseTreePath(relative_path));
+    return OpenRegularFile(path + FormatTreePath(names));
+  };
+  if (ContainsImage(find_file)) return OpenImageSource(find_file, selector);
+  return OpenDirectorySource(std::move(descriptor), path);
+}
+
+StatusOr<std::unique_ptr<Source>> AddSourceName(StatusOr<std::unique_ptr<Source>> source,
+                                                const std::string& name) {
+  if (!source.ok()) return AddContext(source.status(), name);
+  return source;
+}
+
+StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path, const ImageSelector& selector) {
   if (path == "-") {
     if (isatty(STDIN_FILENO) != 0) {
       return InvalidArgumentError(
           "source \"-\" expects a tar archive, but the input is a terminal");
     }
-    return OpenTarSource(FileDescriptor(dup(STDIN_FILENO)), "standard input");
+    return AddSourceName(OpenArchive(FileDescriptor(dup(STDIN_FILENO)), NotFoundError("no regular file"), selector), "standard input");
   }
   FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat attributes {};
   if (!descriptor.is_valid() || fstat(descriptor.get(), &attributes) != 0) {
     return ErrnoError(errno, fmt::format("cannot open source {}", Quote(path)));
   }
-  if (S_ISDIR(attributes.st_mode)) return OpenDirectorySource(std::move(descriptor), path);
+  if (S_ISDIR(attributes.st_mode)) {
+return AddSourceName(OpenDirectory(std::move(descriptor), path, selector), Quote(path));
+}
   if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
     return OpenFileSource(path);
   }
-  return OpenTarSource(std::move(descriptor), Quote(path));
+  return AddSourceName(OpenArchive(std::move(descriptor), OpenRegularFile(path), selector), Quote(path));
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path, const ImageSelector& selector) {
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, OpenAnySource(path, selector));
+  if (selector.IsEmpty() || source->IsImage()) return source;
+  return InvalidArgumentError("--image and --platform need an OCI layout or a `docker save` archive, and {} is neither", Quote(path));
 }
 
 SpecialKind GetSpecialKind(uint32_t mode, uint64_t device_number) {

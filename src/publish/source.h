@@ -27,6 +27,11 @@ class FileContent {
   virtual std::string GetPath() const = 0;
 };
 
+struct SourceFile {
+  std::shared_ptr<const FileContent> content;
+  uint64_t size = 0;
+};
+
 // The file types that a repository cannot hold.
 enum class SpecialKind : uint8_t {
   kNone,
@@ -75,10 +80,21 @@ class Source {
   virtual std::unique_ptr<Source> SplitDirectory() { return nullptr; }
   // Starts again at the first item.
   virtual void Rewind() = 0;
+  // Whether this is the root filesystem of a container image.
+  virtual bool IsImage() const { return false; }
+};
+
+// Chooses among the images of a source. An empty member matches any.
+struct ImageSelector {
+  bool IsEmpty() const { return name.empty() && platform.empty(); }
+
+  std::string name;
+  std::string platform;  // OS/ARCHITECTURE[/VARIANT].
 };
 
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.
-// A regular file is an archive if its name or its first header says so.
-StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path);
+// A regular file is an archive if its name or its first header says so. A directory or archive that
+// holds a container image yields the image's root filesystem.
+StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path, const ImageSelector& selector = {});
 
 }  // namespace zenith

@@ -115,6 +115,13 @@ class FilteredSource : public Source {
             Quote(GetPath()));
       } else if (item->special_kind == SpecialKind::kOther) {
         stats_.skipped_special_files.AddPath(GetPath());
+      } else if (IsLayerWhiteout(item->entry)) {
+        return InvalidArgumentError(
+            "{} is a whiteout of an image layer, which would delete nothing; publish the whole image",
+            Quote(GetPath()));
+      } else if (IsPrivateImageEntry(item->entry)) {
+        stats_.omitted_private_entries.AddPath(GetPath());
+        if (item->OpensDirectory()) source_.SkipDirectory();
       } else {
         ZENITH_RETURN_IF_ERROR(AcceptItem(*item));
         return item;
@@ -144,6 +151,7 @@ class FilteredSource : public Source {
   struct Level {
     size_t path_size = 0;  // The length of its prefix of relative_path_.
     EntryPtr overlay_base;
+    bool is_private = false;  // In the source, other users cannot read it.
   };
 
   // Returns the current item's path in the repository.
@@ -159,7 +167,24 @@ class FilteredSource : public Source {
            });
   }
 
+  bool IsLayerWhiteout(const Entry& entry) const {
+    return !levels_.empty() && levels_.back().overlay_base != nullptr && entry.is_file() &&
+           entry.size == 0 && entry.name.starts_with(".wh.") && !filter_.allows_type_changes;
+  }
+
+  // Nearly every image has private entries, which an unprivileged job could not read anyway.
+  bool OmitsPrivateEntries() const {
+    return source_.IsImage() && !filter_.options.keeps_modes && !filter_.options.makes_world_readable;
+  }
+
+  // A private directory itself stays, because it may be a mount point.
+  bool IsPrivateImageEntry(const Entry& entry) const {
+    return !levels_.empty() && OmitsPrivateEntries() &&
+           (levels_.back().is_private || (!entry.is_directory() && !IsWorldReadable(entry)));
+  }
+
   Status AcceptItem(SourceItem& item) {
+    const bool is_private = !levels_.empty() && !IsWorldReadable(item.entry);
     EntryPtr base = filter_.overlay_base;
     if (!levels_.empty()) {
       ZENITH_ASSIGN_OR_RETURN(
@@ -168,7 +193,7 @@ class FilteredSource : public Source {
     if (base != nullptr) ZENITH_RETURN_IF_ERROR(MatchOverlayBase(item, *base));
     if (!item.has_published_mode) ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
     if (item.has_extended_attributes) stats_.dropped_attributes.AddPath(GetPath());
-    if (item.OpensDirectory()) levels_.push_back({relative_path_.size(), std::move(base)});
+    if (item.OpensDirectory()) levels_.push_back({relative_path_.size(), std::move(base), is_private});
     return OkStatus();
   }
 
@@ -199,7 +224,7 @@ class FilteredSource : public Source {
     const bool is_staging_directory = levels_.empty() && entry.is_directory() &&
                                       !(options.keeps_modes && (entry.mode & S_IRWXG) != 0);
     if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
-    if (options.keeps_modes || IsWorldReadable(entry)) return OkStatus();
+    if (options.keeps_modes || IsWorldReadable(entry) || OmitsPrivateEntries()) return OkStatus();
     refusals_->unreadable_paths.AddPath(GetPath());
     // No option publishes a key file, so its refusal must not suggest one.
     if (item.content == nullptr || entry.size > kMaxKeyFileBytes ||

@@ -1,6 +1,7 @@
 #include "publish/review/loss_guard.h"
 
 #include <algorithm>
+#include <array>
 
 #include "catalog/tree_diff.h"
 #include "publish/review/rollback_scope.h"
@@ -27,8 +28,19 @@ StatusOr<bool> IsEmptied(const TreeReader& reader, const Entry* before, const En
   return keeps_files ? false : HasFiles(reader, before);
 }
 
+// The names that the FHS, the GNU Coding Standards and conda define for the parts of one
+// installation. No release or package is named like this.
+bool IsInstallationPart(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"bin", "boot", "conda-meta", "dev", "doc", "etc", "home", "include", "info", "lib", "lib32", "lib64", "libexec", "man", "media", "mnt", "opt", "proc", "run", "sbin", "share", "src", "srv", "sys", "tmp", "usr", "var"});
+  return std::ranges::count(kNames, name) != 0;
+}
+
 struct Subdirectories {
+  bool IsOneInstallation() const { return 2 * installation_part_count > count; }
+
   uint64_t count = 0;
+  uint64_t installation_part_count = 0;
   EntryPtr first;
 };
 
@@ -36,7 +48,9 @@ StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const Ent
   Subdirectories result;
   if (!IsDirectory(directory.get())) return result;
   ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& child) {
-    if (child.is_directory() && ++result.count == 1) result.first = std::make_shared<Entry>(child);
+    if (!child.is_directory()) return true;
+    if (IsInstallationPart(child.name)) ++result.installation_part_count;
+    if (++result.count == 1) result.first = std::make_shared<Entry>(child);
     return true;
   }));
   return result;
@@ -81,6 +95,17 @@ StatusOr<bool> HasFarFewerSubdirectories(const TreeChange& change, bool is_root)
   return IsMajorLoss(before.count - std::min(before.count, after.count), before.count, is_root);
 }
 
+// Looks below an only subdirectory, as LosesMostSubdirectories does.
+StatusOr<bool> HasFewerSubdirectories(TreeChange change) {
+  while (true) {
+    ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
+    ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
+    if (before.count != 1 || after.count != 1) return after.count < before.count;
+    change.before = before.first;
+    change.after = after.first;
+  }
+}
+
 // Returns the rest of a sentence whose subject is the target, or "" if the change is ordinary.
 StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& head,
                                    const Operation& operation, const LossGuardOptions& options) {
@@ -91,7 +116,8 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
                                                    ? HasFarFewerSubdirectories(target, is_root)
                                                    : LosesMostSubdirectories(target, is_root));
   if (operation.type == Type::kRemove) {
-    return is_major ? "has several subdirectories, and its trailing or doubled slash may come from "
+    ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(target.reader, target.before));
+    return is_major && !before.IsOneInstallation() ? "has several subdirectories, and its trailing or doubled slash may come from "
                       "an unset variable"
                     : "";
   }
@@ -110,7 +136,10 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
       return "would lose all later work, whereas --path can restore a single release";
     }
   }
-  return is_major ? "would lose most of its subdirectories" : "";
+  if (is_major) return "would lose most of its subdirectories";
+  if (std::ranges::count(options.piped_paths, operation.path) == 0) return "";
+  ZENITH_ASSIGN_OR_RETURN(const bool has_fewer, HasFewerSubdirectories(target));
+  return has_fewer ? "would lose a subdirectory, and the program that wrote to the pipe may have failed" : "";
 }
 
 }  // namespace

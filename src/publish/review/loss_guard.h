@@ -22,6 +22,8 @@ struct LossGuardOptions {
 
   bool force = false;  // Accepts every change.
   std::vector<TreePath> incomplete_paths;
+  // Replaced from a pipe, which does not carry the exit code of `tar c bin missing`.
+  std::vector<TreePath> piped_paths;
   bool rolls_back_to_tag = false;
 };
 

@@ -1,0 +1,112 @@
+#include "publish/image/image_source.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <future>
+
+#include "base/text.h"
+#include "publish/archive_trailer.h"
+#include "publish/spool.h"
+#include "publish/tar_source.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxUnpackThreadCount = 16;
+constexpr uint64_t kReadBytes = 256 * kKiB;
+// Some builders end a layer right after its last file, without padding or an end marker.
+constexpr uint64_t kLayerPaddingBytes = 3 * kTarBlockBytes;
+
+using ByteConsumer = absl::FunctionRef<Status(std::string_view)>;
+
+Status StreamFile(const SourceFile& file, ByteConsumer consume) {
+  std::string buffer;
+  for (uint64_t offset = 0; offset < file.size; offset += buffer.size()) {
+    buffer.resize(std::min(kReadBytes, file.size - offset));
+    ZENITH_RETURN_IF_ERROR(file.content->Read(offset, buffer));
+    ZENITH_RETURN_IF_ERROR(consume(buffer));
+  }
+  return OkStatus();
+}
+
+// Returns kCancelled if the peer closes `socket` early.
+Status SendFile(const SourceFile& file, FileDescriptor socket) {
+  return StreamFile(file, [&](std::string_view bytes) -> Status {
+    while (!bytes.empty()) {
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+      if (size < 0) return CancelledError("the decompressor has stopped");
+      bytes.remove_prefix(size);
+    }
+    return OkStatus();
+  });
+}
+
+Status DecompressStream(FileDescriptor stream, ByteConsumer consume) {
+  ZENITH_ASSIGN_OR_RETURN(const auto input, ArchiveInput::Open(std::move(stream)));
+  for (uint64_t offset = 0;;) {
+    input->ReleaseBytesBefore(offset);
+    ZENITH_ASSIGN_OR_RETURN(const std::string_view bytes, input->ReadNextBytes());
+    if (bytes.empty()) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(consume(bytes));
+    offset += bytes.size();
+  }
+}
+
+// zlib reads from a descriptor, whereas `file` may be a range of an archive.
+Status DecompressFile(const SourceFile& file, ByteConsumer consume) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return ErrnoError(errno, "create a socket pair");
+  }
+  auto sender = std::async(std::launch::async, SendFile, file, FileDescriptor(sockets[1]));
+  const Status status = DecompressStream(FileDescriptor(sockets[0]), consume);
+  const Status send_status = sender.get();
+  return send_status.ok() || absl::IsCancelled(send_status) ? status : send_status;
+}
+
+// Verifies `layer`, and replaces a compressed layer.file with the plain archive.
+Status UnpackLayer(ImageLayer& layer) {
+  Hasher hasher;
+  if (layer.file.size == 0 || IsPlainArchive(layer.file)) {
+    ZENITH_RETURN_IF_ERROR(StreamFile(layer.file, [&](std::string_view bytes) {
+      hasher.Update(bytes);
+      return OkStatus();
+    }));
+  } else {
+    const auto spool = std::make_shared<Spool>();
+    uint64_t size = 0;
+    ZENITH_RETURN_IF_ERROR(DecompressFile(layer.file, [&](std::string_view bytes) {
+      hasher.Update(bytes);
+      return spool->WriteAt(std::exchange(size, size + bytes.size()), bytes);
+    }));
+    ZENITH_RETURN_IF_ERROR(spool->Flush());
+    layer.file = {spool, size};
+  }
+  if (hasher.Finish() == layer.uncompressed_hash) return OkStatus();
+  return InvalidArgumentError("it does not match its digest in the image's configuration");
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
+                                                  const ImageSelector& selector) {
+  StatusOr<std::vector<ImageLayer>> layers = ListImageLayers(find_file, selector);
+  if (!layers.ok()) return InvalidArgumentError("cannot read the image: {}", layers.status());
+  ZENITH_RETURN_IF_ERROR(RunInParallel(
+      layers->size(), std::min(GetCoreCount(), kMaxUnpackThreadCount), [&](size_t index) {
+        ImageLayer& layer = (*layers)[index];
+        return AddContext(UnpackLayer(layer), "layer " + Quote(layer.path));
+      }));
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<TarSource> source, TarSource::Create());
+  for (const ImageLayer& layer : *layers) {
+    ZENITH_RETURN_IF_ERROR(
+        AddContext(source->LoadLayer(ArchiveInput::OpenPlainFile(layer.file, kLayerPaddingBytes)),
+                   "layer " + Quote(layer.path)));
+  }
+  return source;
+}
+
+}  // namespace zenith

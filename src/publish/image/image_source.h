@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "publish/image/image_manifest.h"
+
+namespace zenith {
+
+// Returns the root filesystem of an image, with its layers verified and applied. Compressed layers
+// are unpacked in parallel, each into a Spool.
+StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
+                                                  const ImageSelector& selector);
+
+}  // namespace zenith

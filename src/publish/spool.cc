@@ -1,0 +1,54 @@
+#include "publish/spool.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "publish/spool_file.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kBufferBytes = kMiB;
+
+}  // namespace
+
+Status Spool::WriteAt(uint64_t offset, std::string_view bytes) {
+  if (offset != buffer_offset_ + buffer_.size() || buffer_.size() + bytes.size() > kBufferBytes) {
+    ZENITH_RETURN_IF_ERROR(SubmitBuffer());
+    buffer_offset_ = offset;
+  }
+  buffer_.reserve(kBufferBytes);
+  buffer_ += bytes;
+  return OkStatus();
+}
+
+Status Spool::SubmitBuffer() {
+  if (buffer_.empty()) return OkStatus();
+  if (file_ == nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(file_, CreateSpoolFile());
+  }
+  writer_.Submit([this, offset = buffer_offset_, bytes = std::exchange(buffer_, {})] {
+    write_error_.Update(AddContext(file_->WriteAt(offset, bytes), "cannot unpack it in $TMPDIR"));
+  });
+  return write_error_.GetStatus();
+}
+
+Status Spool::Flush() {
+  ZENITH_RETURN_IF_ERROR(SubmitBuffer());
+  writer_.WaitUntilIdle();
+  return write_error_.GetStatus();
+}
+
+Status Spool::Read(uint64_t offset, std::span<char> buffer) const {
+  size_t size = 0;
+  if (file_ != nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(size, file_->ReadAt(offset, buffer));
+  }
+  std::ranges::fill(buffer.subspan(size), '\0');
+  return OkStatus();
+}
+
+std::string Spool::GetPath() const { return GetSpoolDirectory(); }
+
+}  // namespace zenith
