@@ -17,7 +17,7 @@ install(CODE [[
   file(MAKE_DIRECTORY "${prefix}/share/bash-completion/completions")
   execute_process(COMMAND "${program}" completion bash COMMAND_ERROR_IS_FATAL ANY
                   OUTPUT_FILE "${prefix}/share/bash-completion/completions/zenith")
-  file(GLOB units RELATIVE "${unit_directory}" "${unit_directory}/*.service")
+  file(GLOB units RELATIVE "${unit_directory}" "${unit_directory}/*")
   foreach(unit IN LISTS units)
     file(READ "${unit_directory}/${unit}" text)
     string(REPLACE "/usr/bin/zenith" "${CMAKE_INSTALL_PREFIX}/bin/zenith" text "${text}")

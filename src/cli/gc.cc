@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include <cstdio>
 #include <memory>
 
@@ -24,6 +26,16 @@ void PrintJson(const GcResult& result, bool is_dry_run) {
   fmt::print("{}\n", SerializeJson(value));
 }
 
+void PrintTagUsage(const std::vector<TagUsage>& usages) {
+  if (usages.empty()) return;
+  constexpr std::string_view kRowFormat = "{:>10} {:>12} {:>12}  {}\n";
+  fmt::print("\ntags retain this beyond the current revision; no other row shares the exclusive part\n");
+  fmt::print(kRowFormat, "REVISION", "RETAINED", "EXCLUSIVE", "TAGS");
+  for (const TagUsage& usage : usages) {
+    fmt::print(kRowFormat, usage.revision, FormatByteSize(usage.retained_bytes), FormatByteSize(usage.exclusive_bytes), EscapeControlCharacters(absl::StrJoin(usage.tags, ", ")));
+  }
+}
+
 void PrintText(const GcResult& result, bool is_dry_run) {
   const CollectReport& report = result.report;
   fmt::print("{} {} revisions; the current one is {}\n", is_dry_run ? "would expire" : "expired",
@@ -34,6 +46,7 @@ void PrintText(const GcResult& result, bool is_dry_run) {
              report.deferred_objects, FormatByteSize(report.deferred_bytes));
   fmt::print("kept {} objects, {}, of which {} is dead space inside packs\n", report.live_objects,
              FormatByteSize(report.live_bytes), FormatByteSize(report.dead_bytes_in_live_packs));
+  PrintTagUsage(report.tagged_revisions);
 }
 
 StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
@@ -77,12 +90,13 @@ void DefineGcCommand(Command& command) {
       "At an origin's URL: keep every revision current or tagged within this period"));
   RequireUnit(command.AddOption("--grace", options->gc.grace_period,
                                 "How long an object stays after it has become unreachable"));
-  command.AddFlag("-n,--dry-run", client.dry_run, "Report what would happen, and change nothing");
+  command.AddFlag("-n,--dry-run", client.dry_run, "Report what would happen and what each tag retains, and change nothing");
   command.AddOption("--retry-timeout", client.retry_timeout,
                     "How long to retry an unreachable node");
   command.AddOption("--confirm-timeout", client.confirm_timeout,
                     "How long to wait for the replicas");
   command.AddFlag("--json", options->json, "Print the result as JSON");
+  command.EnableConfigFile();
   command.AddExample("zenith gc http://origin:8000 --key publisher.key --dry-run");
   command.AddExample("zenith gc http://replica1:8000 --key publisher.key --grace 0");
   command.SetValidator([options] {

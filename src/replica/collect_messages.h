@@ -21,6 +21,16 @@ struct CollectOptions {
   std::vector<uint64_t> expiring_revisions;
 };
 
+// The stored bytes that a tagged revision keeps once all untagged ones have expired.
+struct TagUsage {
+  bool operator==(const TagUsage&) const = default;
+
+  uint64_t revision = 0;
+  std::vector<std::string> tags;
+  uint64_t retained_bytes = 0;   // Of the objects that the current revision does not reach.
+  uint64_t exclusive_bytes = 0;  // Of those that no other tagged revision reaches either.
+};
+
 struct CollectReport {
   bool operator==(const CollectReport&) const = default;
 
@@ -31,6 +41,7 @@ struct CollectReport {
   uint64_t deferred_bytes = 0;
   uint64_t removed_objects = 0;
   uint64_t removed_bytes = 0;
+  std::vector<TagUsage> tagged_revisions;  // Only of a dry run.
 };
 
 std::string EncodeCollectOptions(const CollectOptions& options);

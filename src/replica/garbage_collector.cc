@@ -7,6 +7,7 @@
 #include "format/catalog_codec.h"
 #include "replica/object_walker.h"
 #include "replica/pack_usage.h"
+#include "replica/tag_usage.h"
 
 namespace zenith {
 namespace {
@@ -34,10 +35,19 @@ class GarbageCollector {
     }
     report_.deferred_objects += walker_.visited_count() - report_.live_objects;
     report_.deferred_bytes += walker_.visited_bytes() - report_.live_bytes;
+    if (options_.dry_run) {
+      ZENITH_ASSIGN_OR_RETURN(report_.tagged_revisions, MeasureTags(marked_head_->manifest));
+    }
     return report_;
   }
 
  private:
+  StatusOr<std::vector<TagUsage>> MeasureTags(const Manifest& manifest) {
+    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader_, manifest.revision_index));
+    const auto visit = [&](const Reference& reference) { return ReadReferences(reference, nullptr); };
+    return MeasureTagUsage(index, manifest.root, visit, thread_count_);
+  }
+
   // `usage` may be null.
   StatusOr<std::vector<Reference>> ReadReferences(const Reference& reference, PackUsage* usage) {
     if (stop_token_.stop_requested()) return CancelledError("the server is stopping");
@@ -67,9 +77,7 @@ class GarbageCollector {
     if (!options_.dry_run || options_.expiring_revisions.empty()) return roots;
     const absl::flat_hash_set<uint64_t> expiring(options_.expiring_revisions.begin(),
                                                  options_.expiring_revisions.end());
-    const TreeReader reader(
-        [&](const ObjectRef& object) { return repository_.objects().Get(object); });
-    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader_, manifest.revision_index));
     ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
     for (const RevisionRecord& record : records) roots.insert(record.root);
     for (const RevisionRecord& record : records) {
@@ -178,7 +186,9 @@ class GarbageCollector {
   const std::stop_token stop_token_;
   const MonotonicTime retirement_cutoff_;
   const int64_t mtime_cutoff_ns_;
-  ObjectWalker walker_{std::min(GetCoreCount(), kMaxMarkThreadCount)};
+  const TreeReader reader_{[this](const ObjectRef& object) { return repository_.objects().Get(object); }};
+  const int thread_count_ = std::min(GetCoreCount(), kMaxMarkThreadCount);
+  ObjectWalker walker_{thread_count_};
   std::shared_ptr<const RepositoryHead> marked_head_;
   std::shared_ptr<const RepositoryHead> pruned_head_;  // When the complete set was last pruned.
   CollectReport report_;
