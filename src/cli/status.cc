@@ -2,20 +2,28 @@
 #include <memory>
 
 #include "base/text.h"
+#include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
 #include "cli/status_text.h"
+#include "cli/status_wait.h"
 #include "fetch/server_status.h"
 #include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {
 
+constexpr Duration kDefaultRequestTimeout = std::chrono::seconds(10);
+constexpr Duration kDefaultWaitTimeout = std::chrono::minutes(5);
+
 struct StatusOptions {
   std::vector<std::string> targets;
   bool json = false;
   bool metrics = false;
-  Duration timeout = std::chrono::seconds(10);
+  std::optional<Duration> timeout;
+  bool wait = false;
+  ArrivalOptions arrival;
+  TreePath release_path;
 };
 
 void PrintStatus(const nlohmann::json& status, bool as_json) {
@@ -62,15 +70,29 @@ void PrintServerList(const std::vector<nlohmann::json>& statuses, bool as_json) 
   }
 }
 
-Status ShowServerStatuses(const StatusOptions& options) {
+std::vector<std::string> ListUrls(const StatusOptions& options) {
   std::vector<std::string> urls;
   for (const std::string& target : options.targets) {
     for (const std::string_view url : SplitText(target, ',')) {
       if (!url.empty()) urls.emplace_back(url);
     }
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<nlohmann::json> statuses,
-                          FetchServerStatuses(urls, options.timeout));
+  return urls;
+}
+
+Status WaitForServers(const StatusOptions& options) {
+  ArrivalOptions arrival = options.arrival;
+  arrival.timeout = options.timeout.value_or(kDefaultWaitTimeout);
+  for (const std::string& url : ListUrls(options)) {
+    ZENITH_ASSIGN_OR_RETURN(arrival.urls.emplace_back(), NormalizeUrl(url));
+  }
+  return WaitAndPrintArrival(arrival, options.release_path, options.json);
+}
+
+Status ShowServerStatuses(const StatusOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::vector<nlohmann::json> statuses,
+      FetchServerStatuses(ListUrls(options), options.timeout.value_or(kDefaultRequestTimeout)));
   const auto failed = std::ranges::find_if(
       statuses, [](const nlohmann::json& status) { return status.contains("error"); });
   if (statuses.size() != 1) {
@@ -90,6 +112,17 @@ Status ValidateOptions(const StatusOptions& options) {
   if (options.metrics && IsUrl(options.targets.front())) {
     return InvalidArgumentError("--metrics is for a mount; a server has URL/metrics");
   }
+  const ArrivalOptions& arrival = options.arrival;
+  if (options.wait && !IsUrl(options.targets.front())) {
+    return InvalidArgumentError("--wait needs the URLs of servers");
+  }
+  if (!options.wait && (arrival.revision || arrival.tag || !arrival.proxy_urls.empty() ||
+                        !options.release_path.empty())) {
+    return InvalidArgumentError("--revision, --tag, --proxy and --path need --wait");
+  }
+  if (arrival.revision && arrival.tag)
+    return InvalidArgumentError("give only one of --revision and --tag");
+  if (arrival.tag) return ValidateTagName(*arrival.tag);
   return OkStatus();
 }
 
@@ -102,12 +135,29 @@ const CommandRegistration kRegistration(
           .SetRequired();
       command.AddFlag("--json", options->json, "Print JSON");
       command.AddFlag("--metrics", options->metrics, "Print a mount's Prometheus metrics");
-      command.AddOption("--timeout", options->timeout, "How long to wait for a server");
+      command.AddFlag("--wait", options->wait, "Wait until every server serves a revision or tag");
+      ArrivalOptions& arrival = options->arrival;
+      command.AddOption("--revision", arrival.revision,
+                        "The revision to wait for (default: the newest among the servers)");
+      command.AddCustomOption("--tag", "NAME", "The tag to wait for",
+                              [&arrival](const std::string& name) {
+                                arrival.tag = name;
+                                return OkStatus();
+                              });
+      AddUrlListOption(command, "--proxy", arrival.proxy_urls, "Also wait for this forward proxy");
+      command.AddParsedOption("--path", "PATH", options->release_path, ParseTreePath,
+                              "With --wait: show the proxies' prefetching only for this release");
+      command.AddOption("--timeout", options->timeout,
+                        "How long to wait for a server (default: 10s, and 5m with --wait)");
       command.AddExample("zenith status /sw");
       command.AddExample(
           "zenith status http://origin:8000 http://replica1:8000 http://replica2:8000");
+      command.AddExample(
+          "zenith status --wait --tag v2 http://origin:8000 http://replica1:8000 "
+          "http://proxy:3128");
       command.SetValidator([options] { return ValidateOptions(*options); });
       command.SetAction([options] {
+        if (options->wait) return WaitForServers(*options);
         return (IsUrl(options->targets.front()) ? ShowServerStatuses : ShowMountStatus)(*options);
       });
     });

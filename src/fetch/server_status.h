@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/json.h"
 #include "base/status.h"
+#include "http/client.h"
 
 namespace zenith {
 
@@ -16,5 +17,14 @@ namespace zenith {
 // from 0.
 StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std::string>& urls,
                                                           Duration timeout);
+
+struct ServedManifest {
+  std::string url;
+  std::string text;
+};
+
+// Compares the key lists, which it may fetch from the two servers.
+bool IsSameRepository(HttpClient& client, const ServedManifest& left, const ServedManifest& right,
+                      Duration timeout);
 
 }  // namespace zenith
