@@ -31,6 +31,14 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
   command.AddChoiceOption("--switch", *switch_mode, {"auto", "manual"},
                           "Move to each new revision at once, or only on `zenith switch`");
+  VariantLinks& variants = options->server.variants;
+  command.AddFlag("--variant-symlinks", variants.is_enabled,
+                  "Expand $(NAME) and $(NAME:-DEFAULT) in symlink targets");
+  command
+      .AddCustomOption("--variant", "NAME=VALUE",
+                       "Set a variable for --variant-symlinks, which it implies",
+                       std::bind_front(&VariantLinks::SetVariable, &variants))
+      .is_repeatable = true;
   command.AddFlag("--foreground", launch.stay_in_foreground,
                   "Stay in the foreground and log to standard error");
   command.AddFlag("--allow-other", launch.kernel.allow_other_users,

@@ -44,7 +44,7 @@ StatusOr<WorkDirectory> PrepareWork(const TransactionOptions& options, const Mou
 
 Status RunCommand(const TransactionOptions& options, const MountedPath& target,
                   const WorkDirectory& work) {
-  ViewCommand command{target.mount_point, options.command_line, options.commit.json};
+  ViewCommand command{target, options.command_line, options.commit.json};
   if (command.command_line.empty()) {
     const char* shell = std::getenv("SHELL");
     command.command_line = {shell != nullptr && *shell != 0 ? shell : "/bin/sh"};

@@ -51,6 +51,11 @@ StatusOr<bool> BaseDirectory::LoadAttributes(const std::string& path, WorkNode& 
   }
   if (!node.has_own_content) node.size = attributes.st_size;
   if (!S_ISLNK(node.mode)) return true;
+  if (links_.variants().is_enabled && GetBasePath(node).front() != kReservedRootName) {
+    ZENITH_ASSIGN_OR_RETURN(node.symlink_target, links_.ReadTarget(GetBasePath(node)));
+    node.size = node.symlink_target.size();
+    return true;
+  }
   std::array<char, kMaxSymlinkTargetBytes> target;
   const ssize_t size = readlinkat(root_.get(), path.c_str(), target.data(), target.size());
   if (size < 0) return MakeFileSystemError(errno);
@@ -102,6 +107,22 @@ StatusOr<WorkNode*> BaseDirectory::FindChild(WorkNode& directory, const std::str
       directory.is_writable && (&directory != &log_.root() || name != kReservedRootName);
   child = std::move(loaded);
   return directory.children[name] = &child;
+}
+
+StatusOr<WorkNode*> BaseDirectory::LookUpName(WorkNode& directory, const std::string& name) {
+  ZENITH_ASSIGN_OR_RETURN(WorkNode * child, FindChild(directory, name));
+  if (child != nullptr) return child;
+  std::string target = links_.variants().ExpandTarget(name);
+  if (target == name) return nullptr;
+  WorkNode*& link = expansions_[name];
+  if (link == nullptr) {
+    link = &log_.AddNode();
+    link->mode = S_IFLNK | ACCESSPERMS;
+    link->size = target.size();
+    link->symlink_target = std::move(target);
+    link->link_count = 1;
+  }
+  return link;
 }
 
 Status BaseDirectory::LoadChildren(WorkNode& directory) {

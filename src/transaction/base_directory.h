@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "transaction/published_links.h"
 #include "transaction/work_log.h"
 
 namespace zenith {
@@ -14,8 +15,9 @@ int GetErrorNumber(const Status& status);
 // Creates the nodes of the base revision as they are needed. Not thread-safe.
 class BaseDirectory {
  public:
-  // `root` is a directory that shows that revision. `log` must outlive this object.
-  BaseDirectory(FileDescriptor root, WorkLog& log) : root_(std::move(root)), log_(log) {}
+  // `root` is a directory that shows that revision. `log` and `links` must outlive this object.
+  BaseDirectory(FileDescriptor root, WorkLog& log, PublishedLinks& links)
+      : root_(std::move(root)), log_(log), links_(links) {}
 
   // Reads again what the nodes of a replayed log take from their base entries. If the base revision
   // has changed and an entry is gone, only what the transaction itself wrote there remains.
@@ -23,6 +25,10 @@ class BaseDirectory {
 
   // Returns null if `directory` has no such child.
   StatusOr<WorkNode*> FindChild(WorkNode& directory, const std::string& name);
+  // Variant symlinks keep their published targets here, so that a copy of one stays a variant. For
+  // the kernel to follow them, this resolves a name such as "$(ARCH)" as a symlink to its
+  // expansion, which is in no listing. For other names, it is FindChild.
+  StatusOr<WorkNode*> LookUpName(WorkNode& directory, const std::string& name);
   // Completes directory.children.
   Status LoadChildren(WorkNode& directory);
   // Opens the base entry of `node` for reading.
@@ -34,6 +40,8 @@ class BaseDirectory {
 
   const FileDescriptor root_;
   WorkLog& log_;
+  PublishedLinks& links_;
+  std::map<std::string, WorkNode*> expansions_;  // By name.
 };
 
 }  // namespace zenith

@@ -60,7 +60,8 @@ Status MakeStartError(const Status& cause) { return CancelledError("{}", cause);
 
 class WritableView {
  public:
-  Status Mount(const WorkDirectory& work, const std::string& mount_point) {
+  Status Mount(const WorkDirectory& work, const MountedPath& mount) {
+    const std::string& mount_point = mount.mount_point;
     const TransactionBase& base = work.base();
     std::error_code error;
     const std::string working_directory = std::filesystem::current_path(error);
@@ -75,7 +76,8 @@ class WritableView {
       return FailedPreconditionError("{}", *message);
     }
     ZENITH_ASSIGN_OR_RETURN(log_, WorkLog::Open(work.path()));
-    ZENITH_ASSIGN_OR_RETURN(tree_, WorkTree::Open(std::move(base_root), *log_, base.path));
+    links_ = std::make_unique<PublishedLinks>(mount, base.revision);
+    ZENITH_ASSIGN_OR_RETURN(tree_, WorkTree::Open(std::move(base_root), *log_, *links_, base.path));
     const std::string directory = mount_point + FormatTreePath(GetBasePath(tree_->mount_node()));
     ZENITH_ASSIGN_OR_RETURN(server_, ViewServer::Mount(*tree_, directory));
     // The new mount may have covered the working directory.
@@ -107,6 +109,7 @@ class WritableView {
 
  private:
   std::unique_ptr<WorkLog> log_;
+  std::unique_ptr<PublishedLinks> links_;
   std::unique_ptr<WorkTree> tree_;
   std::unique_ptr<ViewServer> server_;
   SpawnOptions spawn_options_;
@@ -118,7 +121,7 @@ class WritableView {
   if (command.writes_output_to_standard_error) dup2(STDERR_FILENO, STDOUT_FILENO);
   prctl(PR_SET_PDEATHSIG, SIGHUP);
   WritableView view;
-  const Status status = view.Mount(work, command.mount_point);
+  const Status status = view.Mount(work, command.mount);
   const StatusOr<int> exit_code =
       status.ok() ? view.RunCommand(command.command_line) : MakeStartError(status);
   if (!exit_code.ok()) {

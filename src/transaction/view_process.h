@@ -4,11 +4,12 @@
 #include <vector>
 
 #include "transaction/work_directory.h"
+#include "worker/job/mounted_path.h"
 
 namespace zenith {
 
 struct ViewCommand {
-  std::string mount_point;  // Canonical.
+  MountedPath mount;
   std::vector<std::string> command_line;
   bool writes_output_to_standard_error = false;
 };

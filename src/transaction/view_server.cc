@@ -62,7 +62,7 @@ void HandleInit(void* /*context*/, fuse_conn_info* connection) {
 }
 
 void HandleLookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  ReplyEntry(request, GetTree(request).base().FindChild(GetNode(request, parent), name));
+  ReplyEntry(request, GetTree(request).base().LookUpName(GetNode(request, parent), name));
 }
 
 void HandleGetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {

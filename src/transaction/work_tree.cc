@@ -54,10 +54,12 @@ bool ShowsRealOwners() {
 }
 
 StatusOr<std::unique_ptr<WorkTree>> WorkTree::Open(FileDescriptor base_root, WorkLog& log,
+                                                   PublishedLinks& links,
                                                    const TreePath& target_path) {
-  std::unique_ptr<WorkTree> tree(new WorkTree(std::move(base_root), log));
+  std::unique_ptr<WorkTree> tree(new WorkTree(std::move(base_root), log, links));
   ZENITH_RETURN_IF_ERROR(tree->base_.RefreshNodes());
   ZENITH_RETURN_IF_ERROR(tree->PrepareTarget(target_path));
+  if (links.variants().is_enabled) tree->mount_node_ = &log.root();
   return tree;
 }
 

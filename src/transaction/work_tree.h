@@ -30,14 +30,17 @@ bool ShowsRealOwners();
 // create is absent. Errors are for GetErrorNumber. Not thread-safe.
 class WorkTree {
  public:
-  // Makes `target_path` writable, and creates it if it is absent. `log` must outlive the tree.
+  // Makes `target_path` writable, and creates it if it is absent. `log` and `links` must outlive
+  // the tree.
   static StatusOr<std::unique_ptr<WorkTree>> Open(FileDescriptor base_root, WorkLog& log,
+                                                  PublishedLinks& links,
                                                   const TreePath& target_path);
 
   WorkLog& log() { return log_; }
   BaseDirectory& base() { return base_; }
   // The directory to mount the tree on: the deepest one above the target that the base has, or the
   // root. The target is no mount point, so that an installer can remove it and create it again.
+  // With variant symlinks it is the root, so that no command can copy an expanded target.
   WorkNode& mount_node() { return *mount_node_; }
 
   // `initial` has the mode, the owner and, for a symlink, the target.
@@ -57,7 +60,8 @@ class WorkTree {
   Status SaveMtimes();
 
  private:
-  WorkTree(FileDescriptor base_root, WorkLog& log) : log_(log), base_(std::move(base_root), log) {}
+  WorkTree(FileDescriptor base_root, WorkLog& log, PublishedLinks& links)
+      : log_(log), base_(std::move(base_root), log, links) {}
 
   Status PrepareTarget(const TreePath& target_path);
   Status CheckWritable(const ChildName& name) const;

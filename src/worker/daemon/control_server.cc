@@ -87,7 +87,9 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
 }
 
 nlohmann::json ControlServer::GetStatus(const Node& node, uint32_t user_id) const {
+  context_.has_outdated_symlinks.wait(true);  // `zenith reload` ends with the first status.
   nlohmann::json status = context_.client.GetStatus();
+  if (context_.variants.is_enabled) status["variants"] = context_.variants.variables;
   status["revision"] = node.revision.number;
   status["publish_time"] = FormatUnixTime(node.revision.publish_unix_seconds);
   status["pinned"] = !node.is_live();

@@ -6,12 +6,15 @@
 #include "base/metrics.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/preload/mount_clone.h"
+#include "worker/vfs/link_invalidation.h"
 
 namespace zenith {
 namespace {
 
 // The inodes may be in use, or their FORGET requests still queued.
 constexpr Duration kMinInodeDropInterval = std::chrono::seconds(30);
+// No settings have this digest, so a daemon that is killed in ApplyVariants leaves it to the next.
+constexpr uint32_t kMixedVariantsDigest = 2;
 
 }  // namespace
 
@@ -19,7 +22,9 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                          SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
       device_number_(state->device_number),
+      variant_digest_(state->variant_digest),
       context_{*client,
+               options_.variants,
                Channel(device_descriptor),
                InodeTable(&state->nodes, first_revision),
                LinkGate(options_.mount_point, options_.drain_time, MakePendingRequestLister()),
@@ -34,9 +39,14 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
             dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
+  if (variant_digest_ != options_.variants.ComputeDigest()) {
+    variant_digest_ = kMixedVariantsDigest;
+    context_.has_outdated_symlinks = true;
+  }
   if (options_.preload.process != nullptr) StartPreloading();
   loop_.Start(context_.table, options_.fail_pending_requests);
   walk_thread_ = std::jthread(std::bind_front(&WalkMonitor::Run, &walk_monitor_));
+  ApplyVariants();
   client->SetAdoptionCallback([this](const Revision&) {
     if (options_.switch_automatically) ScheduleBackgroundWork();
   });
@@ -58,6 +68,17 @@ void MountServer::StartPreloading() {
     preload.open_mount = std::bind_front(CloneMountAsAnyUser, options_.mount_point, device_number_);
   context_.preloader.Start(std::move(preload), context_.table, context_.client.GetMemoryReader());
   context_.client.SetPreloadTarget(&context_.preloader);
+}
+
+void MountServer::ApplyVariants() {
+  if (!context_.has_outdated_symlinks) return;
+  switcher_.RunExclusively([this] {
+    const Status status = InvalidateSymlinks(context_);
+    if (!status.ok()) return LogError("variant symlinks may keep their old targets: {}", status);
+    variant_digest_ = options_.variants.ComputeDigest();
+  });
+  context_.has_outdated_symlinks = false;
+  context_.has_outdated_symlinks.notify_all();
 }
 
 void MountServer::RunMaintenance() {

@@ -14,6 +14,7 @@ namespace zenith {
 struct MountServerOptions {
   std::string mount_point;  // Canonical.
   bool switch_automatically = true;
+  VariantLinks variants;
   PreloadOptions preload;
   SchedulingOptions scheduling;
   Duration drain_time = std::chrono::milliseconds(200);  // See LinkGate.
@@ -48,12 +49,14 @@ class MountServer {
  private:
   PendingRequestLister MakePendingRequestLister();
   void StartPreloading();
+  void ApplyVariants();
   void ScheduleBackgroundWork();
   bool HasExcessInodes() const;
   void DropExcessInodes();
 
   const MountServerOptions options_;
   const dev_t device_number_;
+  const std::atomic_ref<uint32_t> variant_digest_;  // In the shared state.
   std::atomic<MonotonicTime> next_inode_drop_time_ = MonotonicTime();
   MountContext context_;
   WalkMonitor walk_monitor_;

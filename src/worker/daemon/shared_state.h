@@ -23,9 +23,12 @@ struct SharedState {
   uint64_t failed_reload_count;
   bool has_started;                    // A daemon has served the mount.
   std::array<char, 2048> start_error;  // Why the last daemon did not start; NUL-terminated.
+  uint32_t variant_digest;             // Of the VariantLinks that the kernel has cached.
   JournalStorage journal;
   NodeStorage nodes;
 };
+
+static_assert(offsetof(SharedState, journal) == 4096, "a new layout needs a new version");
 
 // A SharedState mapped from an anonymous, sparse memory file: only the pages in use cost memory.
 // Under `ulimit -v` or `-f`, the file ends early and the inode table is that much smaller.

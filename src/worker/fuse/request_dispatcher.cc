@@ -10,6 +10,7 @@
 #include "worker/daemon/control_message.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/vfs/file_reader.h"
+#include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/sparse_file.h"
 #include "worker/vfs/walk_guard.h"
 
@@ -160,7 +161,13 @@ void RequestDispatcher::ForgetBatch(const Request& request) {
 
 Status RequestDispatcher::HandleWithNode(const Request& request, const Node& node,
                                          RequestContext& call) {
-  switch (request.header().opcode) {
+  const uint32_t opcode = request.header().opcode;
+  if ((opcode == FUSE_READLINK || opcode == FUSE_GETATTR) &&
+      IsOutdatedSymlink(context_, node, call)) {
+    context_.channel.SendError(request, ESTALE);  // The kernel then looks the name up again.
+    return OkStatus();
+  }
+  switch (opcode) {
     case FUSE_LOOKUP:
       if (node.is_live() && node.path == kRevisionsDirectoryPath)
         return LookUpRevision(request, node, call);

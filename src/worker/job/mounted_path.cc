@@ -35,6 +35,8 @@ StatusOr<MountedPath> LocateInMount(const std::string& path) {
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, FetchMountStatus(result.mount_point));
   result.revision = status.value("revision", uint64_t{0});
   ZENITH_ASSIGN_OR_RETURN(result.options, GetOptionsFromStatus(status));
+  result.variants.is_enabled = status.contains("variants");
+  result.variants.variables = status.value("variants", result.variants.variables);
   return result;
 }
 

@@ -5,6 +5,7 @@
 
 #include "format/path.h"
 #include "worker/client_options.h"
+#include "worker/vfs/variant_links.h"
 
 namespace zenith {
 
@@ -13,6 +14,7 @@ struct MountedPath {
   TreePath path;
   uint64_t revision = 0;  // The one that the mount shows.
   ClientOptions options;  // Its sources and trusted key; no cache directory.
+  VariantLinks variants;
 };
 
 // Follows symlinks. Returns kNotFound if `path` does not exist or is in no Zenith mount.

@@ -90,7 +90,9 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
   if (reply.cookie().index == 0) reply.AddEntry(".", node.inode_number, S_IFDIR);
   if (reply.cookie().index == 1) reply.AddEntry("..", node.parent_inode_number, S_IFDIR);
   const uint64_t first_index = reply.cookie().index - kDotEntryCount;
-  return call.reader().ListDirectory(directory, first_index, [&](const Entry& entry) {
+  return call.reader().ListDirectory(directory, first_index, [&](const Entry& published) {
+    const EntryPtr expanded = context.variants.ExpandEntry(published);
+    const Entry& entry = expanded != nullptr ? *expanded : published;
     if (!reply.HasCapacity(entry.name)) return false;
     if (IsHidden(node, entry)) {
       reply.SkipEntry();

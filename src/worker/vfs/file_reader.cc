@@ -10,9 +10,11 @@ namespace {
 constexpr size_t kMaxFallbackRevisionCount = 64;
 
 // The key covers the content hash, so an inode never yields the bytes of another version.
-StatusOr<EntryPtr> FindFileEntry(const Node& node, const Revision& revision, RequestContext& call) {
+StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
+                                 const Revision& revision, RequestContext& call) {
   ZENITH_ASSIGN_OR_RETURN(
-      EntryPtr entry, TreeView(call.reader(), revision, /*is_live=*/false).FindEntry(node.path));
+      EntryPtr entry,
+      TreeView(call.reader(), revision, /*is_live=*/false, &context.variants).FindEntry(node.path));
   if (entry == nullptr || entry->is_directory() || ComputeFileKey(node.path, *entry) != node.key) {
     return NotFoundError("revision {} does not hold the open version of the file", revision.number);
   }
@@ -71,7 +73,7 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
 
 Status UseFileEntry(MountContext& context, const Node& node, RequestContext& call,
                     absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use) {
-  StatusOr<EntryPtr> entry = FindFileEntry(node, node.revision, call);
+  StatusOr<EntryPtr> entry = FindFileEntry(context, node, node.revision, call);
   Status status = entry.ok() ? use(*entry, node.revision) : entry.status();
   if (status.ok() || IsPending(status)) return status;
   ZENITH_ASSIGN_OR_RETURN(bool is_expired, IsRevisionExpired(context, node.revision, call));
@@ -84,7 +86,7 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
   for (const Revision& revision : revisions) {
     ZENITH_ASSIGN_OR_RETURN(is_expired, IsRevisionExpired(context, revision, call));
     if (is_expired) continue;
-    entry = FindFileEntry(node, revision, call);
+    entry = FindFileEntry(context, node, revision, call);
     if (absl::IsNotFound(entry.status())) continue;
     ZENITH_RETURN_IF_ERROR(entry.status());
     context.table.SetFileRevision(node.id, revision);

@@ -17,8 +17,8 @@ namespace zenith {
 
 // The thread-safe objects that all parts of a served mount share.
 struct MountContext {
-  static TreeView GetTreeView(const Node& node, const RequestContext& call) {
-    return {call.reader(), node.revision, node.is_live()};
+  TreeView GetTreeView(const Node& node, const RequestContext& call) const {
+    return {call.reader(), node.revision, node.is_live(), &variants};
   }
 
   // Tells the planning of prefetches of `access`, unless an earlier attempt has.
@@ -38,6 +38,7 @@ struct MountContext {
   }
 
   Client& client;
+  const VariantLinks variants;
   Channel channel;
   InodeTable table;
   LinkGate gate;
@@ -49,6 +50,7 @@ struct MountContext {
   WalkTracker walks{&table};
   NegativeCache negatives{&table, &channel, GetKernelRelease()};
   ThreadPool revision_pool{"fuse-revision", 4};
+  std::atomic<bool> has_outdated_symlinks = false;  // Until InvalidateSymlinks has run.
 };
 
 // The result refers to the path of `node`.

@@ -88,8 +88,9 @@ void AddDirectory(NodeId id, SwitchPlan part, SwitchPlan& plan) {
 StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next,
                                 int max_threads) {
   const TreeView old_tree(context.client.GetLocalReader(), context.table.GetLiveRevision(),
-                          /*is_live=*/true);
-  const TreeView new_tree(context.client.GetBlockingReader(), next, /*is_live=*/true);
+                          /*is_live=*/true, &context.variants);
+  const TreeView new_tree(context.client.GetBlockingReader(), next, /*is_live=*/true,
+                          &context.variants);
   ZENITH_ASSIGN_OR_RETURN(EntryPtr new_root, new_tree.FindEntry(""));
   SwitchPlan plan;
   std::vector<ChangedDirectory> level = {

@@ -54,7 +54,10 @@ StatusOr<EntryPtr> TreeView::FindChild(std::string_view directory_path, const En
     return std::make_shared<const Entry>(
         Entry{.name = std::string(name), .mode = 0444, .size = kReadAheadTestBytes});
   }
-  return reader_.LookUp(*directory, name);
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LookUp(*directory, name));
+  if (entry == nullptr || variants_ == nullptr) return entry;
+  if (EntryPtr expanded = variants_->ExpandEntry(*entry)) return expanded;
+  return entry;
 }
 
 EntryPtr TreeView::MakeReservedDirectory() const {

@@ -7,6 +7,7 @@
 #include "catalog/tree_reader.h"
 #include "format/path.h"
 #include "worker/vfs/node_storage.h"
+#include "worker/vfs/variant_links.h"
 
 namespace zenith {
 
@@ -27,8 +28,10 @@ inline bool IsReservedPath(std::string_view path) {
 class TreeView {
  public:
   // In a pinned tree, `.zenith/revisions` is empty and unlisted. A job mounts the live one there.
-  TreeView(const TreeReader& reader, const Revision& revision, bool is_live)
-      : reader_(reader), revision_(revision), is_live_(is_live) {}
+  // Without `variants`, symlinks are as published.
+  TreeView(const TreeReader& reader, const Revision& revision, bool is_live,
+           const VariantLinks* variants = nullptr)
+      : reader_(reader), revision_(revision), is_live_(is_live), variants_(variants) {}
 
   StatusOr<EntryPtr> FindEntry(std::string_view path) const;
   // Like FindEntry, but stops at the first entry on `path` that is no directory, and returns that.
@@ -45,6 +48,7 @@ class TreeView {
   const TreeReader& reader_;
   Revision revision_;
   bool is_live_;
+  const VariantLinks* variants_;
 };
 
 std::string JoinPath(std::string_view directory_path, std::string_view name);

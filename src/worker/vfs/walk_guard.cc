@@ -19,7 +19,7 @@ struct EntryChanges {
 };
 
 TreeView GetLocalTree(const MountContext& context, const Revision& revision) {
-  return {context.client.GetMemoryReader(), revision, /*is_live=*/true};
+  return {context.client.GetMemoryReader(), revision, /*is_live=*/true, &context.variants};
 }
 
 // Compares `entry`, which is at `path` in the revision of `node` and may be null, with the
