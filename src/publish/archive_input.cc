@@ -108,7 +108,9 @@ StatusOr<std::string_view> ArchiveInput::ReadNextBytes() {
   if (unread_size_ > 0) {
     return std::string_view(window_).substr(window_.size() - std::exchange(unread_size_, 0));
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::string_view bytes, plain_file_.content != nullptr ? ReadPlainBytes() : ReadDecompressedBytes());
+  ZENITH_ASSIGN_OR_RETURN(const std::string_view bytes, plain_file_.content != nullptr
+                                                            ? ReadPlainBytes()
+                                                            : ReadDecompressedBytes());
   if (bytes.empty()) return bytes;
 
   size_t discarded_size = std::max(released_offset_, window_offset_) - window_offset_;

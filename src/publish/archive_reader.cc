@@ -140,7 +140,8 @@ Status ArchiveReader::OpenArchive() {
   const auto skip_input = [](archive* /*handle*/, void* reader, la_int64_t size) {
     return static_cast<la_int64_t>(static_cast<ArchiveReader*>(reader)->input_->SkipBytes(size));
   };
-  const int result = archive_read_open2(archive_.get(), this, nullptr, ReadInput, skip_input, nullptr);
+  const int result =
+      archive_read_open2(archive_.get(), this, nullptr, ReadInput, skip_input, nullptr);
   return result == ARCHIVE_OK ? OkStatus() : MakeArchiveError();
 }
 

@@ -36,7 +36,8 @@ Status ArchiveTree::AddMember(const ArchiveMember& member, MemberRecord record) 
   if (member.hard_link_target) {
     ZENITH_ASSIGN_OR_RETURN(record, FindLinkTarget(*member.hard_link_target));
     if (has_layers() && record.is_forward_link) {
-      return InvalidArgumentError("hard link target {} does not exist", Quote(*member.hard_link_target));
+      return InvalidArgumentError("hard link target {} does not exist",
+                                  Quote(*member.hard_link_target));
     }
   }
   record.layer_number = layer_number_;
@@ -70,7 +71,9 @@ StatusOr<TreePath> ArchiveTree::ParseMemberPath(const std::string& text) {
   ZENITH_ASSIGN_OR_RETURN(TreePath path, ParseTreePath(text));
   if (!has_layers() || path.empty()) return path;
   const auto parent_path = std::span(path).first(path.size() - 1);
-  const auto has_name = [](const auto& directory, const auto& name) { return directory.first == name; };
+  const auto has_name = [](const auto& directory, const auto& name) {
+    return directory.first == name;
+  };
   if (std::ranges::equal(recent_directories_, parent_path, has_name)) return path;
   ZENITH_ASSIGN_OR_RETURN(TreePath resolved, ResolveSymlinks(parent_path));
   if (resolved.size() >= kMaxPathDepth) {
@@ -98,7 +101,8 @@ StatusOr<TreePath> ArchiveTree::ResolveSymlinks(std::span<const std::string> pat
       continue;
     }
     if (++symlink_count > kMaxSymlinkCount) {
-      return InvalidArgumentError("{} passes more than {} symlinks", Quote(FormatTreePath(path)), kMaxSymlinkCount);
+      return InvalidArgumentError("{} passes more than {} symlinks", Quote(FormatTreePath(path)),
+                                  kMaxSymlinkCount);
     }
     if (record->entry.symlink_target.starts_with('/')) resolved.clear();
     const std::vector<std::string_view> names = SplitText(record->entry.symlink_target, '/');
@@ -124,7 +128,8 @@ Status ArchiveTree::ApplyWhiteout(const TreePath& path) {
 Status ArchiveTree::RemoveLowerEntries(uint64_t directory_id, const std::string& name) {
   std::vector<uint64_t> pending_ids;
   const auto visit = [&](uint64_t parent_id, const MemberRecord& record) {
-    if (record.layer_number < layer_number_) return table_.RemoveRecord(parent_id, record.entry.name);
+    if (record.layer_number < layer_number_)
+      return table_.RemoveRecord(parent_id, record.entry.name);
     if (record.entry.is_directory()) pending_ids.push_back(record.location);
     return OkStatus();
   };
@@ -138,7 +143,8 @@ Status ArchiveTree::RemoveLowerEntries(uint64_t directory_id, const std::string&
     const uint64_t parent_id = pending_ids.back();
     pending_ids.pop_back();
     for (std::string last_name;;) {
-      ZENITH_ASSIGN_OR_RETURN(const auto children, table_.ListRecords(parent_id, last_name, kChildrenPerPage));
+      ZENITH_ASSIGN_OR_RETURN(const auto children,
+                              table_.ListRecords(parent_id, last_name, kChildrenPerPage));
       if (children.empty()) break;
       for (const MemberRecord& child : children) ZENITH_RETURN_IF_ERROR(visit(parent_id, child));
       last_name = children.back().entry.name;

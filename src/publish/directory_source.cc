@@ -22,6 +22,8 @@ namespace {
 
 // The longest tick of the clock that Linux takes file times from.
 constexpr std::chrono::milliseconds kFileTimeGranularity{10};
+// A publish walks its source more than once. This many entries, about 64 MiB, are read only once.
+constexpr uint64_t kMaxCachedEntryCount = 1 << 19;
 
 struct OpenDirectory {
   std::string GetChildPath(const std::string& child_name) const {
@@ -62,6 +64,21 @@ struct FileVersion {
   Timestamp ctime;
 };
 
+struct FileAttributes {
+  explicit FileAttributes(const struct stat& attributes)
+      : version(attributes),
+        mode(attributes.st_mode),
+        uid(attributes.st_uid),
+        gid(attributes.st_gid),
+        special_kind(GetSpecialKind(attributes.st_mode, attributes.st_rdev)) {}
+
+  FileVersion version;
+  uint32_t mode;
+  uint32_t uid;
+  uint32_t gid;
+  SpecialKind special_kind;
+};
+
 // Two writes within one clock tick leave the same ctime, so only a read that starts after that tick
 // can detect the second one.
 void WaitForNextFileTime(const Timestamp& ctime) {
@@ -86,14 +103,16 @@ bool HasSignificantAttributes(const FileDescriptor& file) {
 class DirectoryFileContent : public FileContent {
  public:
   DirectoryFileContent(std::shared_ptr<const OpenDirectory> directory, std::string name,
-                       const struct stat& attributes)
-      : directory_(std::move(directory)), name_(std::move(name)), version_(attributes) {}
+                       const FileVersion& version)
+      : directory_(std::move(directory)), name_(std::move(name)), version_(version) {}
+
+  // Saves each later Read from opening the file.
+  void KeepOpen() { kept_file_ = OpenFile(); }
 
   Status Read(uint64_t offset, std::span<char> buffer) const override {
     WaitForNextFileTime(version_.ctime);
-    // O_NONBLOCK: the name may have become a FIFO.
-    const FileDescriptor file(openat(directory_->descriptor.get(), name_.c_str(),
-                                     O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    const FileDescriptor opened = kept_file_.is_valid() ? FileDescriptor() : OpenFile();
+    const FileDescriptor& file = kept_file_.is_valid() ? kept_file_ : opened;
     if (!file.is_valid()) return directory_->MakeChildError("open", name_);
     if (offset == 0) has_extended_attributes_ = HasSignificantAttributes(file);
     while (!buffer.empty()) {
@@ -116,14 +135,30 @@ class DirectoryFileContent : public FileContent {
   std::string GetPath() const override { return directory_->GetChildPath(name_); }
 
  private:
+  // O_NONBLOCK: the name may have become a FIFO.
+  FileDescriptor OpenFile() const {
+    return FileDescriptor(openat(directory_->descriptor.get(), name_.c_str(),
+                                 O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  }
+
+  FileDescriptor kept_file_;
   const std::shared_ptr<const OpenDirectory> directory_;
   const std::string name_;
   const FileVersion version_;
   mutable std::atomic<bool> has_extended_attributes_ = false;
 };
 
-// Returns the names in descending order, so that the next one is at the back.
-StatusOr<std::vector<std::string>> ListNamesDescending(const OpenDirectory& directory) {
+struct Child;
+using ChildList = std::shared_ptr<std::vector<Child>>;  // Sorted by name.
+
+// Its optional members are filled in when a walk first reaches it.
+struct Child {
+  std::string name;
+  std::optional<FileAttributes> attributes;
+  ChildList children;
+};
+
+StatusOr<ChildList> ListChildren(const OpenDirectory& directory) {
   std::vector<std::string> names;
   alignas(dirent64) std::array<char, 32 * kKiB> buffer;
   while (true) {
@@ -137,26 +172,29 @@ StatusOr<std::vector<std::string>> ListNamesDescending(const OpenDirectory& dire
       offset += record->d_reclen;
     }
   }
-  std::ranges::sort(names, std::greater());
-  return names;
+  std::ranges::sort(names);
+  auto children = std::make_shared<std::vector<Child>>();
+  children->reserve(names.size());
+  for (std::string& name : names) children->push_back({std::move(name)});
+  return children;
 }
 
-SourceItem MakeItem(std::string name, EntryType type, const struct stat& attributes) {
+SourceItem MakeItem(std::string name, EntryType type, const FileAttributes& attributes) {
   SourceItem item;
   item.entry.name = std::move(name);
   item.entry.type = type;
-  item.entry.mode = attributes.st_mode & ALLPERMS;
-  item.entry.uid = attributes.st_uid;
-  item.entry.gid = attributes.st_gid;
-  item.entry.mtime = FileVersion(attributes).mtime;
+  item.entry.mode = attributes.mode & ALLPERMS;
+  item.entry.uid = attributes.uid;
+  item.entry.gid = attributes.gid;
+  item.entry.mtime = attributes.version.mtime;
   return item;
 }
 
 SourceItem MakeFileItem(const std::shared_ptr<const OpenDirectory>& parent, const std::string& name,
-                        const struct stat& attributes) {
+                        const FileAttributes& attributes) {
   SourceItem item = MakeItem(name, EntryType::kFile, attributes);
-  item.entry.size = attributes.st_size;
-  item.content = std::make_shared<DirectoryFileContent>(parent, name, attributes);
+  item.entry.size = attributes.version.size;
+  item.content = std::make_shared<DirectoryFileContent>(parent, name, attributes.version);
   return item;
 }
 
@@ -185,13 +223,11 @@ class DirectorySource : public Source {
     if (levels_.empty()) return std::nullopt;
     Level& level = levels_.back();
     ZENITH_RETURN_IF_ERROR(level.status);
-    if (level.remaining_names.empty()) {
+    if (level.next_index == level.children->size()) {
       levels_.pop_back();
       return SourceItem{.ends_directory = true};
     }
-    const std::string name = std::move(level.remaining_names.back());
-    level.remaining_names.pop_back();
-    return ReadChild(level.directory, name);
+    return ReadChild(level.directory, (*level.children)[level.next_index++]);
   }
 
   void SkipDirectory() override { levels_.pop_back(); }
@@ -199,6 +235,7 @@ class DirectorySource : public Source {
   std::unique_ptr<Source> SplitDirectory() override {
     auto subtree = std::make_unique<DirectorySource>(root_);
     subtree->has_started_ = true;
+    subtree->listed_count_ = listed_count_;
     subtree->levels_.push_back(std::move(levels_.back()));
     SkipDirectory();
     return subtree;
@@ -212,7 +249,8 @@ class DirectorySource : public Source {
  private:
   struct Level {
     std::shared_ptr<const OpenDirectory> directory;
-    std::vector<std::string> remaining_names;
+    ChildList children;
+    size_t next_index = 0;
     Status status;  // Of opening and listing it, which is no error if the directory is skipped.
   };
 
@@ -222,28 +260,38 @@ class DirectorySource : public Source {
     if (fstat(descriptor, &attributes) != 0 || lseek(descriptor, 0, SEEK_SET) != 0) {
       return root_->MakeChildError("list", "");
     }
-    return EnterDirectory(root_, attributes);
+    return EnterDirectory(root_, FileAttributes(attributes), root_children_);
   }
 
   SourceItem EnterDirectory(const std::shared_ptr<const OpenDirectory>& directory,
-                            const struct stat& attributes) {
-    StatusOr<std::vector<std::string>> names = ListNamesDescending(*directory);
-    levels_.push_back({directory, {}, names.status()});
-    if (names.ok()) levels_.back().remaining_names = *std::move(names);
+                            const FileAttributes& attributes, ChildList& cached_children) {
+    StatusOr<ChildList> children = cached_children;
+    if (cached_children == nullptr) {
+      children = ListChildren(*directory);
+      if (children.ok() && (*listed_count_ += (*children)->size()) <= kMaxCachedEntryCount) {
+        cached_children = *children;
+      }
+    }
+    levels_.push_back({directory, children.value_or(nullptr), 0, children.status()});
     SourceItem item = MakeItem(directory->name, EntryType::kDirectory, attributes);
     item.has_extended_attributes = HasSignificantAttributes(directory->descriptor);
     return item;
   }
 
   StatusOr<SourceItem> ReadChild(const std::shared_ptr<const OpenDirectory>& parent,
-                                 const std::string& name) {
+                                 Child& listed) {
+    const std::string& name = listed.name;
     const int parent_descriptor = parent->descriptor.get();
-    struct stat attributes {};
-    if (fstatat(parent_descriptor, name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW) != 0) {
-      return parent->MakeChildError("stat", name);
+    if (!listed.attributes) {
+      struct stat status {};
+      if (fstatat(parent_descriptor, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
+        return parent->MakeChildError("stat", name);
+      }
+      listed.attributes.emplace(status);
     }
-    if (S_ISREG(attributes.st_mode)) return MakeFileItem(parent, name, attributes);
-    if (S_ISDIR(attributes.st_mode)) {
+    const FileAttributes& attributes = *listed.attributes;
+    if (S_ISREG(attributes.mode)) return MakeFileItem(parent, name, attributes);
+    if (S_ISDIR(attributes.mode)) {
       FileDescriptor child(
           openat(parent_descriptor, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
       if (!child.is_valid()) {
@@ -252,11 +300,10 @@ class DirectorySource : public Source {
       }
       return EnterDirectory(
           std::make_shared<OpenDirectory>(OpenDirectory{parent, name, std::move(child)}),
-          attributes);
+          attributes, listed.children);
     }
-    if (!S_ISLNK(attributes.st_mode)) {
-      return SourceItem{.special_kind = GetSpecialKind(attributes.st_mode, attributes.st_rdev),
-                        .entry = {.name = name}};
+    if (!S_ISLNK(attributes.mode)) {
+      return SourceItem{.special_kind = attributes.special_kind, .entry = {.name = name}};
     }
     std::array<char, kMaxSymlinkTargetBytes + 1> target;
     const ssize_t size = readlinkat(parent_descriptor, name.c_str(), target.data(), target.size());
@@ -268,18 +315,14 @@ class DirectorySource : public Source {
   }
 
   const std::shared_ptr<const OpenDirectory> root_;
+  ChildList root_children_;
+  // Shared with the sources from SplitDirectory.
+  std::shared_ptr<std::atomic<uint64_t>> listed_count_ = std::make_shared<std::atomic<uint64_t>>();
   bool has_started_ = false;
   std::vector<Level> levels_;
 };
 
-}  // namespace
-
-std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::string path) {
-  return std::make_unique<DirectorySource>(
-      std::make_shared<OpenDirectory>(OpenDirectory{{}, std::move(path), std::move(directory)}));
-}
-
-StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path) {
+StatusOr<SourceItem> OpenFileItem(const std::string& path) {
   std::error_code error;
   const std::filesystem::path file = std::filesystem::canonical(path, error);
   FileDescriptor parent(open(file.parent_path().c_str(), O_PATH | O_CLOEXEC));
@@ -290,7 +333,33 @@ StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path) {
   }
   const auto directory =
       std::make_shared<OpenDirectory>(OpenDirectory{{}, file.parent_path(), std::move(parent)});
-  return std::make_unique<FileSource>(MakeFileItem(directory, file.filename(), attributes));
+  SourceItem item = MakeFileItem(directory, file.filename(), FileAttributes(attributes));
+  const auto content =
+      std::make_shared<DirectoryFileContent>(directory, file.filename(), FileVersion(attributes));
+  content->KeepOpen();
+  item.content = content;
+  return item;
+}
+
+}  // namespace
+
+std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::string path) {
+  return std::make_unique<DirectorySource>(
+      std::make_shared<OpenDirectory>(OpenDirectory{{}, std::move(path), std::move(directory)}));
+}
+
+StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path) {
+  ZENITH_ASSIGN_OR_RETURN(SourceItem item, OpenFileItem(path));
+  return std::make_unique<FileSource>(std::move(item));
+}
+
+StatusOr<SourceFile> OpenRegularFile(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) {
+    return NotFoundError("{}: {}", Quote(path), error ? error.message() : "not a regular file");
+  }
+  ZENITH_ASSIGN_OR_RETURN(const SourceItem item, OpenFileItem(path));
+  return SourceFile{item.content, item.entry.size};
 }
 
 }  // namespace zenith

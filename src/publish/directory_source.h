@@ -18,4 +18,7 @@ std::unique_ptr<Source> OpenDirectorySource(FileDescriptor directory, std::strin
 // Returns the regular file that `path` leads to, as a tree of one entry.
 StatusOr<std::unique_ptr<Source>> OpenFileSource(const std::string& path);
 
+// Like OpenFileSource, but returns the content. Any other file type is kNotFound.
+StatusOr<SourceFile> OpenRegularFile(const std::string& path);
+
 }  // namespace zenith

@@ -49,7 +49,9 @@ MemberRecord DecodeRow(sqlite3_stmt* statement) {
                       .is_implied = attributes.is_implied,
                       .is_forward_link = attributes.is_forward_link,
                       .special_kind = attributes.special_kind,
-                      .has_extended_attributes = attributes.has_extended_attributes, .storage_index = attributes.storage_index, .layer_number = attributes.layer_number};
+                      .has_extended_attributes = attributes.has_extended_attributes,
+                      .storage_index = attributes.storage_index,
+                      .layer_number = attributes.layer_number};
   Entry& entry = record.entry;
   entry.name = GetColumnBytes(statement, 0);
   entry.type = attributes.type;
@@ -81,7 +83,8 @@ StatusOr<MemberTable> MemberTable::Create() {
   }
   ZENITH_ASSIGN_OR_RETURN(table.put_,
                           table.PrepareStatement("REPLACE INTO members VALUES (?, ?, ?, ?)"));
-  ZENITH_ASSIGN_OR_RETURN(table.remove_, table.PrepareStatement("DELETE FROM members WHERE parent = ? AND name = ?"));
+  ZENITH_ASSIGN_OR_RETURN(
+      table.remove_, table.PrepareStatement("DELETE FROM members WHERE parent = ? AND name = ?"));
   ZENITH_ASSIGN_OR_RETURN(table.find_,
                           table.PrepareStatement("SELECT name, attributes, target FROM members "
                                                  "WHERE parent = ? AND name = ?"));
@@ -93,12 +96,20 @@ StatusOr<MemberTable> MemberTable::Create() {
 
 Status MemberTable::PutRecord(uint64_t parent_id, const MemberRecord& record) {
   const Entry& entry = record.entry;
-  const Attributes attributes = {entry.size,          record.location,
-                                 entry.mtime.seconds, entry.mtime.nanoseconds,
-                                 entry.mode,          entry.uid,
-                                 entry.gid,           entry.type,
-                                 record.is_implied,   record.is_forward_link,
-                                 record.special_kind, record.has_extended_attributes, record.storage_index, record.layer_number};
+  const Attributes attributes = {entry.size,
+                                 record.location,
+                                 entry.mtime.seconds,
+                                 entry.mtime.nanoseconds,
+                                 entry.mode,
+                                 entry.uid,
+                                 entry.gid,
+                                 entry.type,
+                                 record.is_implied,
+                                 record.is_forward_link,
+                                 record.special_kind,
+                                 record.has_extended_attributes,
+                                 record.storage_index,
+                                 record.layer_number};
   BindBytes(put_.get(), 3, {reinterpret_cast<const char*>(&attributes), sizeof(attributes)});
   BindBytes(put_.get(), 4, entry.symlink_target);
   return RunStatement(put_, parent_id, entry.name, 1).status();

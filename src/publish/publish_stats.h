@@ -21,7 +21,7 @@ struct PublishStats : ChangeSummary {
 
   // What the sources hold, but a repository cannot.
   PathSample skipped_special_files;
-  PathSample dropped_attributes;  // Entries that had extended attributes or ACLs.
+  PathSample dropped_attributes;       // Entries that had extended attributes or ACLs.
   PathSample omitted_private_entries;  // Of an image.
 
   // Content before compression. The rest of content_bytes is deduplicated or zero.

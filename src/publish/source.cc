@@ -37,16 +37,6 @@ bool HasArchiveHeader(const std::string& path) {
   return input.ok() && IsTarHeader((*input)->PeekBytes(0, kTarBlockBytes).value_or(""));
 }
 
-StatusOr<SourceFile> OpenRegularFile(const std::string& path) {
-  std::error_code error;
-  if (!std::filesystem::is_regular_file(path, error)) {
-    return NotFoundError("{}: {}", Quote(path), error ? error.message() : "not a regular file");
-  }
-  ZENITH_ASSIGN_OR_RETURN(const auto source, OpenFileSource(path));
-  ZENITH_ASSIGN_OR_RETURN(const auto item, source->ReadNextItem());
-  return SourceFile{item->content, item->entry.size};
-}
-
 // `file` is the regular file that `descriptor` reads, if there is one.
 StatusOr<std::unique_ptr<Source>> OpenArchive(FileDescriptor descriptor,
                                               const StatusOr<SourceFile>& file,
@@ -77,13 +67,16 @@ StatusOr<std::unique_ptr<Source>> AddSourceName(StatusOr<std::unique_ptr<Source>
   return source;
 }
 
-StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path, const ImageSelector& selector) {
+StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path,
+                                                const ImageSelector& selector) {
   if (path == "-") {
     if (isatty(STDIN_FILENO) != 0) {
       return InvalidArgumentError(
           "source \"-\" expects a tar archive, but the input is a terminal");
     }
-    return AddSourceName(OpenArchive(FileDescriptor(dup(STDIN_FILENO)), NotFoundError("no regular file"), selector), "standard input");
+    return AddSourceName(
+        OpenArchive(FileDescriptor(dup(STDIN_FILENO)), NotFoundError("no regular file"), selector),
+        "standard input");
   }
   FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat attributes {};
@@ -91,20 +84,24 @@ StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path, const I
     return ErrnoError(errno, fmt::format("cannot open source {}", Quote(path)));
   }
   if (S_ISDIR(attributes.st_mode)) {
-return AddSourceName(OpenDirectory(std::move(descriptor), path, selector), Quote(path));
-}
+    return AddSourceName(OpenDirectory(std::move(descriptor), path, selector), Quote(path));
+  }
   if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
     return OpenFileSource(path);
   }
-  return AddSourceName(OpenArchive(std::move(descriptor), OpenRegularFile(path), selector), Quote(path));
+  return AddSourceName(OpenArchive(std::move(descriptor), OpenRegularFile(path), selector),
+                       Quote(path));
 }
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path, const ImageSelector& selector) {
+StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path,
+                                             const ImageSelector& selector) {
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, OpenAnySource(path, selector));
   if (selector.IsEmpty() || source->IsImage()) return source;
-  return InvalidArgumentError("--image and --platform need an OCI layout or a `docker save` archive, and {} is neither", Quote(path));
+  return InvalidArgumentError(
+      "--image and --platform need an OCI layout or a `docker save` archive, and {} is neither",
+      Quote(path));
 }
 
 SpecialKind GetSpecialKind(uint32_t mode, uint64_t device_number) {

@@ -95,6 +95,7 @@ struct ImageSelector {
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.
 // A regular file is an archive if its name or its first header says so. A directory or archive that
 // holds a container image yields the image's root filesystem.
-StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path, const ImageSelector& selector = {});
+StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path,
+                                             const ImageSelector& selector = {});
 
 }  // namespace zenith

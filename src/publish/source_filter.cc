@@ -117,7 +117,8 @@ class FilteredSource : public Source {
         stats_.skipped_special_files.AddPath(GetPath());
       } else if (IsLayerWhiteout(item->entry)) {
         return InvalidArgumentError(
-            "{} is a whiteout of an image layer, which would delete nothing; publish the whole image",
+            "{} is a whiteout of an image layer, which would delete nothing; publish the whole "
+            "image",
             Quote(GetPath()));
       } else if (IsPrivateImageEntry(item->entry)) {
         stats_.omitted_private_entries.AddPath(GetPath());
@@ -174,7 +175,8 @@ class FilteredSource : public Source {
 
   // Nearly every image has private entries, which an unprivileged job could not read anyway.
   bool OmitsPrivateEntries() const {
-    return source_.IsImage() && !filter_.options.keeps_modes && !filter_.options.makes_world_readable;
+    return source_.IsImage() && !filter_.options.keeps_modes &&
+           !filter_.options.makes_world_readable;
   }
 
   // A private directory itself stays, because it may be a mount point.
@@ -193,7 +195,8 @@ class FilteredSource : public Source {
     if (base != nullptr) ZENITH_RETURN_IF_ERROR(MatchOverlayBase(item, *base));
     if (!item.has_published_mode) ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
     if (item.has_extended_attributes) stats_.dropped_attributes.AddPath(GetPath());
-    if (item.OpensDirectory()) levels_.push_back({relative_path_.size(), std::move(base), is_private});
+    if (item.OpensDirectory())
+      levels_.push_back({relative_path_.size(), std::move(base), is_private});
     return OkStatus();
   }
 

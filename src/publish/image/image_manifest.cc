@@ -104,7 +104,8 @@ StatusOr<std::vector<Image>> ListDockerImages(FileFinder find_file) {
     Image& image = images.emplace_back();
     entry.at("Config").get_to(image.config_path);
     entry.at("Layers").get_to(image.layer_paths);
-    if (const Json tags = entry.value("RepoTags", Json()); !tags.is_null()) tags.get_to(image.names);
+    if (const Json tags = entry.value("RepoTags", Json()); !tags.is_null())
+      tags.get_to(image.names);
   }
   return images;
 }

@@ -32,7 +32,9 @@ StatusOr<bool> IsEmptied(const TreeReader& reader, const Entry* before, const En
 // installation. No release or package is named like this.
 bool IsInstallationPart(std::string_view name) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"bin", "boot", "conda-meta", "dev", "doc", "etc", "home", "include", "info", "lib", "lib32", "lib64", "libexec", "man", "media", "mnt", "opt", "proc", "run", "sbin", "share", "src", "srv", "sys", "tmp", "usr", "var"});
+      {"bin", "boot",  "conda-meta", "dev",     "doc", "etc",   "home", "include", "info",
+       "lib", "lib32", "lib64",      "libexec", "man", "media", "mnt",  "opt",     "proc",
+       "run", "sbin",  "share",      "src",     "srv", "sys",   "tmp",  "usr",     "var"});
   return std::ranges::count(kNames, name) != 0;
 }
 
@@ -117,9 +119,10 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
                                                    : LosesMostSubdirectories(target, is_root));
   if (operation.type == Type::kRemove) {
     ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(target.reader, target.before));
-    return is_major && !before.IsOneInstallation() ? "has several subdirectories, and its trailing or doubled slash may come from "
-                      "an unset variable"
-                    : "";
+    return is_major && !before.IsOneInstallation()
+               ? "has several subdirectories, and its trailing or doubled slash may come from "
+                 "an unset variable"
+               : "";
   }
   ZENITH_ASSIGN_OR_RETURN(const bool is_emptied,
                           IsEmptied(target.reader, target.before.get(), target.after.get()));
@@ -139,7 +142,9 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
   if (is_major) return "would lose most of its subdirectories";
   if (std::ranges::count(options.piped_paths, operation.path) == 0) return "";
   ZENITH_ASSIGN_OR_RETURN(const bool has_fewer, HasFewerSubdirectories(target));
-  return has_fewer ? "would lose a subdirectory, and the program that wrote to the pipe may have failed" : "";
+  return has_fewer
+             ? "would lose a subdirectory, and the program that wrote to the pipe may have failed"
+             : "";
 }
 
 }  // namespace
