@@ -41,14 +41,14 @@ def test_mount_helper_mounts_with_fstab_options(prefix, running_cluster, tmp_pat
         subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
-@pytest.mark.parametrize("role", ["origin", "replica", "proxy"])
+@pytest.mark.parametrize("role", ["origin", "replica", "proxy", "gc"])
 def test_unit_runs_installed_program_without_privileges(prefix, role):
     unit = (prefix / f"lib/systemd/system/zenith-{role}.service").read_text()
     assert f"ExecStart={prefix}/bin/zenith {role} " in unit
     assert "\nUser=zenith\n" in unit
 
 
-@pytest.mark.parametrize("role", ["origin", "replica", "proxy", "mount"])
+@pytest.mark.parametrize("role", ["origin", "replica", "proxy", "mount", "gc"])
 def test_example_configuration_has_only_known_keys(role, tmp_path):
     path = tmp_path / "unknown.toml"
     path.write_text("unknown = 1")
@@ -56,6 +56,15 @@ def test_example_configuration_has_only_known_keys(role, tmp_path):
     known_keys = re.search("the keys are (.*)", error)[1].split(", ")
     example = tomllib.loads((PACKAGING / f"examples/{role}.toml").read_text())
     assert example and set(example) <= set(known_keys)
+
+
+def test_gc_timer_runs_gc_with_the_example_configuration(prefix, cluster, tmp_path):
+    assert "OnCalendar=daily" in (prefix / "lib/systemd/system/zenith-gc.timer").read_text()
+    text = (PACKAGING / "examples/gc.toml").read_text()
+    text = text.replace("http://localhost:8000", cluster.start_origin().url)
+    path = tmp_path / "gc.toml"
+    path.write_text(text.replace("/etc/zenith/publisher.key", str(cluster.publisher_key)))
+    assert "expired 0 revisions" in run_zenith("gc", "--config", path).stdout
 
 
 def test_alert_rules_fire_as_specified():

@@ -118,6 +118,32 @@ def test_removal_with_an_empty_path_component_needs_force(cluster):
     assert list_names(cluster, "nightly") == ["2", "3"]
 
 
+def test_tab_completed_release_is_removed_without_force(cluster):
+    for release in ("sw/app/v1", "sw/app/v2", "sw/app/v3", "sw/bin"):
+        cluster.publish(RELEASE, release)
+    cluster.run_publisher_command("rm", "sw/app/v1/")
+    assert list_names(cluster, "sw/app") == ["v2", "v3"]
+    for path in ("sw/app/", "sw/"):
+        assert "unset variable" in get_refusal(cluster, "rm", path)
+
+
+def test_pipe_that_lacks_a_subdirectory_needs_force(cluster, tmp_path):
+    def publish_pipe(names, *options, expected_exit_code=0):
+        archive = subprocess.run(["tar", "-c", *names], cwd=source, capture_output=True).stdout
+        arguments = ["publish", "-", "--path", "v1", *options]
+        return cluster.run_publisher_command(
+            *arguments, input=archive, text=False, expected_exit_code=expected_exit_code
+        )
+
+    source = write_tree(tmp_path / "source", RELEASE)
+    cluster.publish({**RELEASE, "lib/old": "old"}, "v1")
+    publish_pipe(["bin", "lib"])
+    assert b'"/v1/lib/"' in publish_pipe(["bin", "missing"], expected_exit_code=1).stderr
+    assert list_names(cluster, "v1") == ["bin", "lib"]
+    publish_pipe(["bin"], "--force")
+    assert list_names(cluster, "v1") == ["bin"]
+
+
 def test_rollback_of_the_whole_tree_does_not_erase_later_releases(cluster):
     for team in ("a", "b"):
         cluster.publish(RELEASE, f"sw/{team}/v1", "--tag", f"{team}-v1")

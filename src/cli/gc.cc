@@ -29,10 +29,13 @@ void PrintJson(const GcResult& result, bool is_dry_run) {
 void PrintTagUsage(const std::vector<TagUsage>& usages) {
   if (usages.empty()) return;
   constexpr std::string_view kRowFormat = "{:>10} {:>12} {:>12}  {}\n";
-  fmt::print("\ntags retain this beyond the current revision; no other row shares the exclusive part\n");
+  fmt::print(
+      "\ntags retain this beyond the current revision; no other row shares the exclusive part\n");
   fmt::print(kRowFormat, "REVISION", "RETAINED", "EXCLUSIVE", "TAGS");
   for (const TagUsage& usage : usages) {
-    fmt::print(kRowFormat, usage.revision, FormatByteSize(usage.retained_bytes), FormatByteSize(usage.exclusive_bytes), EscapeControlCharacters(absl::StrJoin(usage.tags, ", ")));
+    fmt::print(kRowFormat, usage.revision, FormatByteSize(usage.retained_bytes),
+               FormatByteSize(usage.exclusive_bytes),
+               EscapeControlCharacters(absl::StrJoin(usage.tags, ", ")));
   }
 }
 
@@ -90,7 +93,8 @@ void DefineGcCommand(Command& command) {
       "At an origin's URL: keep every revision current or tagged within this period"));
   RequireUnit(command.AddOption("--grace", options->gc.grace_period,
                                 "How long an object stays after it has become unreachable"));
-  command.AddFlag("-n,--dry-run", client.dry_run, "Report what would happen and what each tag retains, and change nothing");
+  command.AddFlag("-n,--dry-run", client.dry_run,
+                  "Report what would happen and what each tag retains, and change nothing");
   command.AddOption("--retry-timeout", client.retry_timeout,
                     "How long to retry an unreachable node");
   command.AddOption("--confirm-timeout", client.confirm_timeout,

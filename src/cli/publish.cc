@@ -18,7 +18,9 @@ std::optional<PathChange> GetMainChange(const PublishCommandOptions& options) {
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
   PathChange change{type, *options.path, options.source};
   if (!options.image.IsEmpty()) {
-    change.open_source = [&options](const DraftStore&) { return OpenSource(options.source, options.image); };
+    change.open_source = [&options](const DraftStore&) {
+      return OpenSource(options.source, options.image);
+    };
   }
   return change;
 }
@@ -55,14 +57,19 @@ void DefinePublishCommand(Command& command) {
   AddCommitOptions(command, options->commit);
   command.SetSynopsis("ORIGIN_URL SOURCE --path PATH --key FILE [OPTIONS]");
   command.AddOption("SOURCE", options->source,
-                    "A directory, a tar archive, a container image, a file, or - for an archive on standard input");
+                    "A directory, a tar archive, a container image, a file, or - for an archive on "
+                    "standard input");
   ReviewOptions& review = options->publish.review;
   command.AddParsedOption("--path", "PATH", options->path,
                           std::bind_front(&LossGuardOptions::ParseTargetPath, &review.guard),
                           "What SOURCE replaces; / is the whole tree");
   command.AddFlag("--overlay", options->overlay, "Keep the entries under --path that SOURCE lacks");
-  command.AddOption("--image", options->image.name, "The image to publish, if SOURCE has several").SetValueName("NAME");
-  command.AddOption("--platform", options->image.platform, "The image's platform, if it has several (default: this machine's)").SetValueName("OS/ARCH");
+  command.AddOption("--image", options->image.name, "The image to publish, if SOURCE has several")
+      .SetValueName("NAME");
+  command
+      .AddOption("--platform", options->image.platform,
+                 "The image's platform, if it has several (default: this machine's)")
+      .SetValueName("OS/ARCH");
   command.AddCustomOption(
       "--base-revision", "REVISION",
       "Fail with a conflict if a later revision changed what this publish writes",
@@ -78,11 +85,11 @@ void DefinePublishCommand(Command& command) {
   command.AddExample(
       "zenith publish http://origin:8000 --symlink sw/latest=v1 --key publisher.key");
   command.SetValidator([options] { return ValidateOptions(*options); });
-  command.SetActionWithExitCode(
-      [options] { return RunPublishCommand(*options); });
+  command.SetActionWithExitCode([options] { return RunPublishCommand(*options); });
 }
 
-const CommandRegistration kRegistration("publish", "Publish a directory, tar archive, image or file",
+const CommandRegistration kRegistration("publish",
+                                        "Publish a directory, tar archive, image or file",
                                         DefinePublishCommand);
 
 }  // namespace

@@ -87,7 +87,10 @@ void PrintStats(const PublishStats& stats, bool dry_run) {
                skipped.FormatPaths());
   }
   if (const PathSample& omitted = stats.omitted_private_entries; omitted.GetCount() > 0) {
-    fmt::print("omitted {} entries of the image that other users cannot read (--world-readable or --keep-modes publishes them): {}\n", omitted.GetCount(), omitted.FormatPaths());
+    fmt::print(
+        "omitted {} entries of the image that other users cannot read (--world-readable or "
+        "--keep-modes publishes them): {}\n",
+        omitted.GetCount(), omitted.FormatPaths());
   }
   if (const PathSample& dropped = stats.dropped_attributes; dropped.GetCount() > 0) {
     fmt::print("dropped the extended attributes or ACLs of {} entries: {}\n", dropped.GetCount(),

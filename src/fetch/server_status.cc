@@ -164,7 +164,9 @@ StatusOr<std::vector<nlohmann::json>> FetchServerStatuses(const std::vector<std:
 
 bool IsSameRepository(HttpClient& client, const ServedManifest& left, const ServedManifest& right,
                       Duration timeout) {
-  return RepositoryMatcher(client, timeout).IsSameRepository({{"url", left.url}, {"manifest", left.text}}, {{"url", right.url}, {"manifest", right.text}});
+  return RepositoryMatcher(client, timeout)
+      .IsSameRepository({{"url", left.url}, {"manifest", left.text}},
+                        {{"url", right.url}, {"manifest", right.text}});
 }
 
 }  // namespace zenith

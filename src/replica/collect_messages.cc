@@ -47,7 +47,10 @@ std::string EncodeCollectReport(const CollectReport& report) {
   nlohmann::json value;
   for (const auto& [name, field] : kReportFields) value[name] = report.*field;
   for (const TagUsage& usage : report.tagged_revisions) {
-    value["tagged_revisions"].push_back({{"revision", usage.revision}, {"tags", usage.tags}, {"retained_bytes", usage.retained_bytes}, {"exclusive_bytes", usage.exclusive_bytes}});
+    value["tagged_revisions"].push_back({{"revision", usage.revision},
+                                         {"tags", usage.tags},
+                                         {"retained_bytes", usage.retained_bytes},
+                                         {"exclusive_bytes", usage.exclusive_bytes}});
   }
   return SerializeJson(value);
 }
@@ -57,7 +60,9 @@ StatusOr<CollectReport> DecodeCollectReport(std::string_view json) {
     CollectReport report;
     for (const auto& [name, field] : kReportFields) report.*field = DecodeNumber(value.at(name));
     for (const nlohmann::json& usage : value.value("tagged_revisions", nlohmann::json())) {
-      report.tagged_revisions.push_back({DecodeNumber(usage.at("revision")), usage.at("tags").get<std::vector<std::string>>(), DecodeNumber(usage.at("retained_bytes")), DecodeNumber(usage.at("exclusive_bytes"))});
+      report.tagged_revisions.push_back(
+          {DecodeNumber(usage.at("revision")), usage.at("tags").get<std::vector<std::string>>(),
+           DecodeNumber(usage.at("retained_bytes")), DecodeNumber(usage.at("exclusive_bytes"))});
     }
     return report;
   });

@@ -43,8 +43,11 @@ class GarbageCollector {
 
  private:
   StatusOr<std::vector<TagUsage>> MeasureTags(const Manifest& manifest) {
-    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader_, manifest.revision_index));
-    const auto visit = [&](const Reference& reference) { return ReadReferences(reference, nullptr); };
+    ZENITH_ASSIGN_OR_RETURN(const auto index,
+                            RevisionIndex::Open(reader_, manifest.revision_index));
+    const auto visit = [&](const Reference& reference) {
+      return ReadReferences(reference, nullptr);
+    };
     return MeasureTagUsage(index, manifest.root, visit, thread_count_);
   }
 
@@ -77,7 +80,8 @@ class GarbageCollector {
     if (!options_.dry_run || options_.expiring_revisions.empty()) return roots;
     const absl::flat_hash_set<uint64_t> expiring(options_.expiring_revisions.begin(),
                                                  options_.expiring_revisions.end());
-    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader_, manifest.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto index,
+                            RevisionIndex::Open(reader_, manifest.revision_index));
     ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
     for (const RevisionRecord& record : records) roots.insert(record.root);
     for (const RevisionRecord& record : records) {
@@ -186,7 +190,8 @@ class GarbageCollector {
   const std::stop_token stop_token_;
   const MonotonicTime retirement_cutoff_;
   const int64_t mtime_cutoff_ns_;
-  const TreeReader reader_{[this](const ObjectRef& object) { return repository_.objects().Get(object); }};
+  const TreeReader reader_{
+      [this](const ObjectRef& object) { return repository_.objects().Get(object); }};
   const int thread_count_ = std::min(GetCoreCount(), kMaxMarkThreadCount);
   ObjectWalker walker_{thread_count_};
   std::shared_ptr<const RepositoryHead> marked_head_;

@@ -1,0 +1,271 @@
+"""Container images as sources, compared with `umoci unpack`."""
+
+import gzip
+import hashlib
+import io
+import json
+import platform
+import random
+import re
+import shutil
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+import zstandard
+
+from harness.browsing import describe_published_tree, run_reader_command
+from harness.trees import describe_tree, write_tree
+
+MEDIA_TYPE = "application/vnd.oci.image"
+COMPRESSORS = {"": bytes, "+gzip": gzip.compress, "+zstd": zstandard.compress}
+HOST_ARCHITECTURE = {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()]
+LAYERS = [
+    {
+        "bin": Path("usr/bin"),
+        "lib": Path("/usr/../../usr/lib"),
+        "usr/bin/tool": "old",
+        "usr/bin/alias": {"type": tarfile.LNKTYPE, "linkname": "usr/bin/tool"},
+        "usr/bin/removed": "removed",
+        "usr/lib/large": random.Random(1).randbytes(1 << 20),
+        "opaque/old": "old",
+        "opaque/-kept/old": "old",
+        "tree/deep/file": "file",
+        "becomes_file/child": "child",
+        "becomes_directory": "file",
+    },
+    {
+        "bin/tool": "new",
+        "bin/.wh.removed": "",
+        "lib/added": "added",
+        "link": {"type": tarfile.LNKTYPE, "linkname": "lib/large"},
+        "opaque/-kept/new": "new",
+        "opaque/.wh..wh..opq": "",
+        "opaque/new": "new",
+        ".wh.tree": "",
+        ".wh.absent": "",
+        "becomes_file": "file",
+        "becomes_directory": None,
+    },
+    {},
+    {"tree/second": "second"},
+]
+
+
+@pytest.fixture(autouse=True)
+def start_origin(cluster):
+    cluster.start_origin()
+
+
+def make_layer(members):
+    """Takes the values of write_tree, and dicts of TarInfo attributes with optional "content"."""
+    output = io.BytesIO()
+    with tarfile.open(fileobj=output, mode="w") as archive:
+        for name, value in members.items():
+            if value is None:
+                value = {"type": tarfile.DIRTYPE, "mode": 0o755}
+            elif isinstance(value, Path):
+                value = {"type": tarfile.SYMTYPE, "linkname": str(value)}
+            attributes = dict(value) if isinstance(value, dict) else {"content": value}
+            content = attributes.pop("content", b"")
+            content = content.encode() if isinstance(content, str) else content
+            header = tarfile.TarInfo(name)
+            for key, attribute in {**attributes, "size": len(content), "mtime": 1000}.items():
+                setattr(header, key, attribute)
+            archive.addfile(header, io.BytesIO(content))
+    return output.getvalue()
+
+
+def write_blob(layout, media_type, content):
+    content = content if isinstance(content, bytes) else json.dumps(content).encode()
+    digest = hashlib.sha256(content).hexdigest()
+    write_tree(layout, {f"blobs/sha256/{digest}": content})
+    media_type = f"{MEDIA_TYPE}.{media_type}"
+    return {"mediaType": media_type, "digest": f"sha256:{digest}", "size": len(content)}
+
+
+def write_manifest(layout, layers, compression="+gzip", architecture=HOST_ARCHITECTURE):
+    archives = [layer if isinstance(layer, bytes) else make_layer(layer) for layer in layers]
+    diff_ids = [f"sha256:{hashlib.sha256(archive).hexdigest()}" for archive in archives]
+    rootfs = {"type": "layers", "diff_ids": diff_ids}
+    config = {"os": "linux", "architecture": architecture, "rootfs": rootfs}
+    blobs = map(COMPRESSORS[compression], archives)
+    manifest = {
+        "schemaVersion": 2,
+        "config": write_blob(layout, "config.v1+json", config),
+        "layers": [write_blob(layout, f"layer.v1.tar{compression}", blob) for blob in blobs],
+    }
+    return write_blob(layout, "manifest.v1+json", manifest)
+
+
+def write_index(layout, descriptors_by_name):
+    manifests = [
+        {**descriptor, "annotations": {"org.opencontainers.image.ref.name": name}}
+        for name, descriptor in descriptors_by_name.items()
+    ]
+    index = json.dumps({"schemaVersion": 2, "manifests": manifests})
+    return write_tree(layout, {"index.json": index, "oci-layout": '{"imageLayoutVersion":"1.0.0"}'})
+
+
+def write_image(layout, layers, compression="+gzip"):
+    return write_index(layout, {"v1": write_manifest(layout, layers, compression)})
+
+
+def remove_directory_mtimes(tree):
+    """umoci gives the current time to directories that have no member."""
+    return {path: fields[:3] if fields[4] is None else fields for path, fields in tree.items()}
+
+
+def assert_published_like_umoci(cluster, path, layout):
+    bundle = layout.with_suffix(".bundle")
+    subprocess.run(["umoci", "unpack", "--image", f"{layout}:v1", bundle], check=True)
+    expected = remove_directory_mtimes(describe_tree(bundle / "rootfs"))
+    assert remove_directory_mtimes(describe_published_tree(cluster, path)) == expected
+
+
+def get_refusal(cluster, source, *options):
+    revision = cluster.origin.get_revision()
+    arguments = ["publish", source, "--path", "image", *options]
+    message = cluster.run_publisher_command(*arguments, expected_exit_code=1).stderr
+    assert cluster.origin.get_revision() == revision
+    return message
+
+
+def list_paths(cluster):
+    return run_reader_command(cluster, "ls", "-R", "image").stdout.split()
+
+
+@pytest.mark.parametrize("form", ["", "+gzip", "+zstd", "oci-archive", "docker-archive", "pipe"])
+def test_image_equals_the_result_of_umoci(cluster, tmp_path, form):
+    layout = write_image(tmp_path / "layout", LAYERS)
+    source = tmp_path / "source"
+    if form in COMPRESSORS:
+        write_image(source, LAYERS, form)
+    else:
+        destination = f"{'docker-archive' if form == 'pipe' else form}:{source}:app:v1"
+        subprocess.run(["skopeo", "copy", "-q", f"oci:{layout}:v1", destination], check=True)
+    if form == "pipe":
+        arguments = ["publish", "-", "--path", "image", "--image", "app:v1"]
+        archive = gzip.compress(source.read_bytes())
+        cluster.run_publisher_command(*arguments, input=archive, text=False)
+    else:
+        cluster.publish(source, "image")
+    assert_published_like_umoci(cluster, "image", layout)
+
+
+def test_random_layers_equal_the_result_of_umoci(cluster, tmp_path):
+    generator = random.Random(2)
+    names = ["x", "y", "z", ".wh.x", ".wh.y", ".wh.a", ".wh.b", ".wh..wh..opq"]
+
+    def make_path():
+        directories = generator.choices("ab", k=generator.randint(1, 4))
+        return "/".join([*directories, generator.choice(names)])
+
+    def make_members(content):
+        paths = sorted({make_path() for _ in range(15)})
+        return {path: "" if ".wh." in path else content for path in paths}
+
+    for index in range(10):
+        layout = write_image(tmp_path / f"layout{index}", list(map(make_members, "12345")))
+        cluster.publish(layout, f"image{index}")
+        assert_published_like_umoci(cluster, f"image{index}", layout)
+
+
+def test_private_entries_are_omitted_unless_an_option_publishes_them(cluster, tmp_path):
+    layer = {
+        "etc/passwd": "public",
+        "etc/shadow": {"content": "secret", "mode": 0o640},
+        "root": {"type": tarfile.DIRTYPE, "mode": 0o700},
+        "root/.config/token": "secret",
+        "null": {"type": tarfile.CHRTYPE, "devmajor": 1, "devminor": 3},
+    }
+    layout = write_image(tmp_path / "layout", [layer])
+    result = cluster.publish(layout, "image")
+    assert result["omitted_private_entry_paths"] == ["/image/etc/shadow", "/image/root/.config"]
+    assert result["skipped_special_file_paths"] == ["/image/null"]
+    assert result["content_bytes"] == len("public")
+    assert list_paths(cluster) == ["etc", "etc/passwd", "root"]
+    for option, mode in (("--keep-modes", 0o100640), ("--world-readable", 0o100644)):
+        assert cluster.publish(layout, "image", option)["omitted_private_entries"] == 0
+        assert describe_published_tree(cluster, "image")[b"./etc/shadow"][0] == mode
+        assert "root/.config/token" in list_paths(cluster)
+
+
+def test_options_select_among_images_and_platforms(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    manifests = [
+        write_manifest(layout, [{architecture: "1"}], architecture=architecture)
+        for architecture in ("s390x", HOST_ARCHITECTURE)
+    ]
+    manifests.append({"digest": "sha256:" + "0" * 64})
+    index = write_blob(layout, "index.v1+json", {"manifests": manifests})
+    write_index(layout, {"v1": write_manifest(layout, [{"first": "1"}]), "v2": index})
+    for options in ([], ["--image=v3"], ["--image=v1", "--platform=linux/s390x"]):
+        assert '"v2" for linux/s390x' in get_refusal(cluster, layout, *options)
+    for option, name in (
+        ("--image=v1", "first"),
+        ("--image=v2", HOST_ARCHITECTURE),
+        ("--platform=linux/s390x", "s390x"),
+    ):
+        cluster.publish(layout, "image", option)
+        assert list_paths(cluster) == [name]
+    assert "OCI layout" in get_refusal(cluster, layout / "blobs", "--image=v1")
+
+
+@pytest.mark.parametrize("compression", COMPRESSORS)
+def test_damaged_or_missing_blob_is_refused_by_name(cluster, tmp_path, compression):
+    layout = write_image(tmp_path / "layout", LAYERS[:1], compression)
+    for blob in list((layout / "blobs/sha256").iterdir()):
+        content = blob.read_bytes()
+        damaged = bytearray(content)
+        damaged[len(content) // 2] ^= 1
+        for replacement in (damaged, content[: len(content) // 2], b""):
+            blob.write_bytes(replacement)
+            assert blob.name in get_refusal(cluster, layout)
+        blob.unlink()
+        assert blob.name in get_refusal(cluster, layout)
+        blob.write_bytes(content)
+
+
+@pytest.mark.parametrize(
+    "layer, message",
+    [
+        ({"../file": "1"}, ".."),
+        ({"loop": Path("loop"), "loop/file": "1"}, "symlinks"),
+        ({"file": "1", ".wh.": ""}, "names no entry"),
+        ({"link": {"type": tarfile.LNKTYPE, "linkname": "absent"}}, "does not exist"),
+    ],
+)
+def test_invalid_layer_is_refused(cluster, tmp_path, layer, message):
+    assert message in get_refusal(cluster, write_image(tmp_path / "layout", [layer]))
+
+
+def test_malformed_index_is_refused(cluster, tmp_path):
+    layout = write_image(tmp_path / "layout", [{"file": "1"}])
+    for text in ("", "[]", '{"manifests":[]}', '{"manifests":[{"digest":"sha256:../x"}]}'):
+        (layout / "index.json").write_text(text)
+        assert "cannot read the image" in get_refusal(cluster, layout)
+
+
+def test_layer_needs_no_end_marker(cluster, tmp_path):
+    layer = make_layer({"file": "content"}).rstrip(b"\0")
+    cluster.publish(write_image(tmp_path / "layout", [layer]), "image")
+    assert run_reader_command(cluster, "cat", "image/file").stdout == "content"
+
+
+def test_overlay_of_one_layer_does_not_publish_its_whiteouts(cluster, tmp_path):
+    cluster.publish({"file": "1"}, "image")
+    (tmp_path / "layer.tar").write_bytes(make_layer({".wh.file": ""}))
+    assert "whiteout" in get_refusal(cluster, tmp_path / "layer.tar", "--overlay")
+
+
+def test_bubblewrap_runs_the_image_from_a_mount(cluster, tmp_path):
+    program = shutil.which("ls")
+    libraries = re.findall(r"/\S+", subprocess.check_output(["ldd", program], text=True))
+    base = {path[1:]: {"content": Path(path).read_bytes(), "mode": 0o755}
+            for path in (program, *libraries)}
+    layers = [base, {"data/old": "1"}, {"data/.wh.old": "", "data/new": "2"}]
+    cluster.publish(write_image(tmp_path / "layout", layers), "image")
+    command = ["bwrap", "--ro-bind", cluster.start_mount().path / "image", "/"]
+    assert subprocess.check_output([*command, program, "-A", "/data"]) == b"new\n"
