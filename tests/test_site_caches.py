@@ -24,6 +24,7 @@ from harness import (
 )
 from harness.counting_server import CountingServer
 from harness.third_party import load_example, run_nginx, run_nginx_cache, run_server, run_squid
+from harness.traces import list_reads, post_report
 from history.relay import Relay
 
 CONTENTS = {f"lib/{index}": random.Random(index).randbytes(300_000) for index in range(30)}
@@ -141,6 +142,13 @@ def https_replica(cluster, tmp_path):
     }
     with run_nginx(load_example("nginx-replica.conf", replacements), tmp_path / "nginx", port):
         yield types.SimpleNamespace(url=f"https://127.0.0.1:{port}", certificate=certificate)
+
+
+def test_a_static_https_replica_serves_traces(cluster, https_replica):
+    post_report(cluster.origin, list_reads("release", {"file": b"first"}))
+    proxy = cluster.start_proxy("--ca-file", https_replica.certificate, allowed=[https_replica])
+    options = [https_replica.url, "--proxy", proxy.url, "--trust", cluster.trust_key]
+    wait_until(lambda: "/release: 1 trace" in run_zenith("profile", "list", *options).stdout)
 
 
 def test_a_proxy_follows_a_static_https_replica(cluster, https_replica):

@@ -98,6 +98,18 @@ def test_each_proxy_of_a_site_fetches_only_what_it_owns(site):
         assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == push["total_bytes"]
 
 
+def test_siblings_start_at_the_first_request_for_a_bundle(site):
+    site.start_proxy()
+    post_report(site.origin, list_reads("app/v1", make_release(1), JOB_FILES))
+    release = wait_for_release(site, "/app/v1", server=site.replicas[0])
+    for proxy in site.proxies:
+        proxy.arguments += [f"--sibling={sibling.url}" for sibling in site.proxies]
+        proxy.restart()
+    (site.start_mount().path / "app/v1/lib/a.so").stat()
+    pushes = [wait_for_push(site, proxy, "/app/v1") for proxy in site.proxies]
+    assert sum(push["total_bytes"] for push in pushes) == release["object_bytes"]
+
+
 def test_the_daily_budget_holds_across_a_restart(site):
     proxy = site.start_proxy("--push-budget", "5M")
     run_job(site, "app/v1", proxies=[proxy])
