@@ -53,3 +53,17 @@ def test_mistyped_names_share_their_requests(cluster):
         for index in range(30):
             assert "no tag" in run_tagged_job(mount, f"typo{index}", expected_exit_code=1).stderr
         assert relay.paths.count("/manifest") <= 6 + (time.monotonic() - start_time)
+
+
+def test_new_revision_and_tag_resolve_behind_squid_after_mistyped_numbers(cluster, tmp_path):
+    origin, port = cluster.start_origin(), find_free_port()
+    publish_tagged(cluster, "old")
+    with run_squid([origin.port], tmp_path, port):
+        mount = cluster.start_mount(proxies=[f"http://127.0.0.1:{port}"])
+        run_tagged_job(mount)
+        for tag, template in (("second", "--tag=second"), ("third", "--revision={revision}")):
+            for number in range(900, 910):
+                assert not (mount.path / f".zenith/revisions/{number}").exists()
+            selector = template.format(**cluster.publish({"file": tag}, "app", "--tag", tag))
+            job = run_zenith("run", mount.path, selector, "--", "cat", mount.path / "app/file")
+            assert job.stdout == tag

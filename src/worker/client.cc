@@ -57,7 +57,12 @@ class ClientImpl final : public Client {
     ZENITH_RETURN_IF_ERROR(tracker_.Refresh(/*bypass_cache=*/true));
     return tracker_.GetRevision();
   }
-  StatusOr<Revision> FindRevision(uint64_t number) override { return finder_.FindRevision(number); }
+  StatusOr<Revision> FindRevision(uint64_t number) override {
+    return finder_.FindRevision(number, ThrottlePolicy::kUseLastResult);
+  }
+  StatusOr<Revision> FindRevisionForJob(uint64_t number) override {
+    return finder_.FindRevision(number, ThrottlePolicy::kWait);
+  }
   StatusOr<ResolvedTag> FindTag(std::string_view name) override { return finder_.FindTag(name); }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
   const TreeReader& GetBlockingReader() const override { return catalogs_.blocking_reader(); }

@@ -49,9 +49,11 @@ class Client {
   // answers.
   virtual StatusOr<Revision> Refresh() = 0;
 
-  // Both block, and return kNotFound if there is no such revision or tag. They ask the replicas,
-  // at a bounded rate, for a number above the adopted one and for every tag.
+  // These block, and return kNotFound if there is no such revision or tag. They ask the replicas,
+  // at a bounded rate, for a number above the adopted one and for every tag. Beyond that rate,
+  // FindRevision uses the last answer, and the others wait.
   virtual StatusOr<Revision> FindRevision(uint64_t number) = 0;
+  virtual StatusOr<Revision> FindRevisionForJob(uint64_t number) { return FindRevision(number); }
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name) = 0;
 
   // The readers share one cache. See CatalogStore.

@@ -111,7 +111,8 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
   if (const auto number = command.find("revision");
       number != command.end() && number->is_number_unsigned()) {
     if (*number != revision.number) {
-      ZENITH_ASSIGN_OR_RETURN(revision, context_.client.FindRevision(number->get<uint64_t>()));
+      ZENITH_ASSIGN_OR_RETURN(revision,
+                              context_.client.FindRevisionForJob(number->get<uint64_t>()));
     }
   } else if (!tag.empty()) {
     ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client.FindTag(tag));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/mutex.h"
@@ -9,20 +10,29 @@
 
 namespace zenith {
 
+// What a caller gets for an absent name after several refreshes have not found theirs.
+enum class ThrottlePolicy {
+  kUseLastResult,  // For path lookups, which programs repeat. It may be three seconds old.
+  kWait,           // For the start of a job: a current answer, after about a second.
+};
+
 // Runs one refresh at a time. Callers that wait for the same one share the next. Thread-safe.
 class RefreshLimiter {
  public:
-  // Asks the replicas, and returns whether that changed the adopted revision.
-  using RefreshFunction = std::function<StatusOr<bool>(bool is_name_absent)>;
+  // Asks the replicas.
+  using RefreshFunction = std::function<Status(bool is_name_absent)>;
 
   explicit RefreshLimiter(RefreshFunction refresh) : refresh_(std::move(refresh)) {}
 
-  // Returns the result of a refresh that started after this call. The exception is a name that the
-  // adopted revision lacks, which is most likely mistyped: after a few such refreshes have found
-  // nothing, it gets the last result for up to three seconds. Blocks.
-  Status Refresh(bool is_name_absent);
+  // Returns the result of a refresh that started after this call, except as `policy` allows.
+  // `is_name_absent` tells whether the adopted revision lacks the caller's name. Blocks.
+  Status Refresh(const std::function<bool()>& is_name_absent, ThrottlePolicy policy);
 
  private:
+  // Returns nullopt if `needs_budget` is true and the budget is exhausted.
+  std::optional<Status> TryRefresh(const std::function<bool()>& is_name_absent,
+                                   MonotonicTime call_time, bool needs_budget);
+
   const RefreshFunction refresh_;
   Mutex mutex_;  // Held during a refresh.
   MonotonicTime last_start_time_ ABSL_GUARDED_BY(mutex_);

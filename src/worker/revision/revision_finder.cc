@@ -40,10 +40,9 @@ RevisionFinder::RevisionFinder(const ClientOptions& options, const SourceSelecto
                                RevisionTracker& tracker, CatalogStore& catalogs)
     : options_(options), sources_(sources), tracker_(tracker), catalogs_(catalogs) {}
 
-StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number) {
-  if (number > tracker_.GetRevision().number) {
-    ZENITH_RETURN_IF_ERROR(limiter_.Refresh(/*is_name_absent=*/true));
-  }
+StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number, ThrottlePolicy policy) {
+  const auto is_absent = [&] { return number > tracker_.GetRevision().number; };
+  if (is_absent()) ZENITH_RETURN_IF_ERROR(limiter_.Refresh(is_absent, policy));
   const Revision adopted = tracker_.GetRevision();
   if (number == adopted.number) return adopted;
   if (number > adopted.number) {
@@ -62,9 +61,11 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number) {
 
 StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
   // If the index is not cached, this starts its fetch, which then overlaps the refresh.
-  const Status cached =
-      LookUpTag(catalogs_.prefetching_reader(), *tracker_.GetManifest(), name).status();
-  const Status refresh_status = limiter_.Refresh(absl::IsNotFound(cached));
+  const auto is_absent = [&] {
+    return absl::IsNotFound(
+        LookUpTag(catalogs_.prefetching_reader(), *tracker_.GetManifest(), name).status());
+  };
+  const Status refresh_status = limiter_.Refresh(is_absent, ThrottlePolicy::kWait);
   const StatusOr<Revision> revision = refresh_status.ok()
                                           ? FindAndRecordTag(catalogs_.blocking_reader(), name)
                                           : UnavailableError("{}", refresh_status);
@@ -81,15 +82,13 @@ StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
       "the origin last vouched for it at " + FormatUnixTime(freshness.vouched_unix_seconds));
 }
 
-StatusOr<bool> RevisionFinder::RefreshManifest(bool is_name_absent) {
-  const Revision previous = tracker_.GetRevision();
+Status RevisionFinder::RefreshManifest(bool is_name_absent) {
   // A Zenith proxy long-polls its upstreams, so its copies are current without a WAN round trip.
   bool bypass_cache = is_name_absent;
   for (int proxy = 0; proxy < sources_.proxy_count(); ++proxy) {
     bypass_cache |= !sources_.IsZenithProxy(proxy);
   }
-  ZENITH_RETURN_IF_ERROR(tracker_.Refresh(bypass_cache || sources_.proxy_count() == 0));
-  return tracker_.GetRevision() != previous;
+  return tracker_.Refresh(bypass_cache || sources_.proxy_count() == 0);
 }
 
 StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,

@@ -19,11 +19,11 @@ class RevisionFinder {
   RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
                  RevisionTracker& tracker, CatalogStore& catalogs);
 
-  StatusOr<Revision> FindRevision(uint64_t number);
+  StatusOr<Revision> FindRevision(uint64_t number, ThrottlePolicy policy);
   StatusOr<ResolvedTag> FindTag(std::string_view name);
 
  private:
-  StatusOr<bool> RefreshManifest(bool is_name_absent);
+  Status RefreshManifest(bool is_name_absent);
   StatusOr<Revision> FindAndRecordTag(const TreeReader& reader, std::string_view name);
   StatusOr<Revision> FindTagOffline(std::string_view name);
   TrustStore OpenTagRecord(std::string_view name) const;
