@@ -8,13 +8,15 @@
 #include <algorithm>
 
 #include "base/file_descriptor.h"
+#include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
 
 std::string ReadProcPrefix(uint32_t thread_id, std::string_view name, size_t max_bytes) {
-  const FileDescriptor file(
-      open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
+  const FileDescriptor file =
+      GetProcFileSystem().OpenDescriptor(path, O_RDONLY, 0).value_or(FileDescriptor());
   std::string text(max_bytes, '\0');
   text.resize(std::max<ssize_t>(0, read(file.get(), text.data(), text.size())));
   return text;
