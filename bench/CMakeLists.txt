@@ -5,10 +5,14 @@ file(GLOB tool_sources CONFIGURE_DEPENDS tool/*.cc)
 add_executable(zenith-bench ${tool_sources})
 target_include_directories(zenith-bench PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(zenith-bench PRIVATE XXH_INLINE_ALL)
-target_link_libraries(zenith-bench PRIVATE zenith_base CLI11::CLI11 LibArchive::LibArchive
+target_link_libraries(zenith-bench PRIVATE zenith_format CLI11::CLI11 LibArchive::LibArchive
                       PkgConfig::xxhash)
 set_target_properties(zenith-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_executable(zenith-index-bench index_benchmark.cc)
 target_link_libraries(zenith-index-bench PRIVATE zenith_origin)
 set_target_properties(zenith-index-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(zenith-layout-bench layout_benchmark.cc)
+target_link_libraries(zenith-layout-bench PRIVATE zenith_catalog)
+set_target_properties(zenith-layout-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

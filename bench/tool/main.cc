@@ -52,6 +52,10 @@ void AddCommands(CLI::App& app, Arguments& arguments) {
   command->add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 1024));
   command->add_option("--passes", arguments.pass_count);
 
+  command = app.add_subcommand("profile", "Print the reads of a plan as an access profile");
+  command->add_option("directory", arguments.directory)->required();
+  command->add_option("plan", arguments.plan_path)->required();
+
   DelayLineOptions& link = arguments.delay_line;
   command = app.add_subcommand("delay-line", "Join two network namespaces by an emulated WAN");
   command->add_option("--namespace", link.namespace_paths, "Such as /proc/PID/ns/net")
@@ -75,8 +79,9 @@ Status RunCommand(const std::string& name, const Arguments& arguments) {
     WritePlan(plan, std::cout);
     return OkStatus();
   }
-  if (name == "job") {
+  if (name == "job" || name == "profile") {
     ZENITH_ASSIGN_OR_RETURN(const Plan plan, ReadPlan(arguments.plan_path));
+    if (name == "profile") return WriteProfile(arguments.directory, plan, std::cout);
     return ExecutePlan(arguments.directory, plan, arguments.thread_count, arguments.pass_count);
   }
   return RunDelayLine(arguments.delay_line);

@@ -18,6 +18,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "bench/tool/random.h"
+#include "format/profile.h"
 
 namespace zenith::bench {
 namespace {
@@ -45,18 +46,26 @@ StatusOr<uint64_t> DigestReads(int descriptor, const std::string& path) {
   return digest;
 }
 
+// Returns the offset and length of each run of pages that kMap reads.
+std::vector<std::pair<size_t, size_t>> ListMappedRuns(size_t file_size) {
+  const size_t page_count = (file_size + kPageBytes - 1) / kPageBytes;
+  Random random(file_size);
+  std::vector<std::pair<size_t, size_t>> runs;
+  for (size_t run = 0; run <= page_count / kMappedPageFraction / kMappedRunPages; ++run) {
+    const size_t offset = random.NextBelow(page_count) * kPageBytes;
+    runs.emplace_back(offset, std::min(kMappedRunPages * kPageBytes, file_size - offset));
+  }
+  return runs;
+}
+
 StatusOr<uint64_t> DigestMappedPages(int descriptor, const std::string& path) {
   const auto size = static_cast<size_t>(lseek(descriptor, 0, SEEK_END));
   void* mapping = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, descriptor, 0);
   if (mapping == MAP_FAILED) return ErrnoError(errno, "cannot map " + path);
-  const size_t page_count = (size + kPageBytes - 1) / kPageBytes;
-  Random random(size);
   uint64_t digest = 0;
-  for (size_t run = 0; run <= page_count / kMappedPageFraction / kMappedRunPages; ++run) {
-    const size_t offset = random.NextBelow(page_count) * kPageBytes;
+  for (const auto& [offset, length] : ListMappedRuns(size)) {
     digest =
-        Random(digest).Next() ^ XXH3_64bits(static_cast<const char*>(mapping) + offset,
-                                            std::min(kMappedRunPages * kPageBytes, size - offset));
+        Random(digest).Next() ^ XXH3_64bits(static_cast<const char*>(mapping) + offset, length);
   }
   munmap(mapping, size);
   return digest;
@@ -89,6 +98,26 @@ StatusOr<uint64_t> ExecuteOperation(const std::string& root, const Operation& op
 }
 
 }  // namespace
+
+Status WriteProfile(const std::string& root, const Plan& plan, std::ostream& output) {
+  Profile profile;
+  for (const auto& [type, path, digest] : plan) {
+    if (type != Operation::Type::kRead && type != Operation::Type::kMap) continue;
+    struct stat attributes {};
+    if (stat(absl::StrCat(root, "/", path).c_str(), &attributes) != 0) {
+      return ErrnoError(errno, "cannot stat " + path);
+    }
+    const auto size = static_cast<size_t>(attributes.st_size);
+    if (size == 0) continue;
+    for (const auto& [offset, length] : type == Operation::Type::kMap
+                                            ? ListMappedRuns(size)
+                                            : std::vector{std::pair(size_t{0}, size)}) {
+      profile.push_back({path, size, offset, length});
+    }
+  }
+  output << EncodeProfile(profile);
+  return OkStatus();
+}
 
 void WritePlan(const Plan& plan, std::ostream& output) {
   for (const Operation& operation : plan) {

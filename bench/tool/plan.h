@@ -29,6 +29,9 @@ using Plan = std::vector<Operation>;
 void WritePlan(const Plan& plan, std::ostream& output);
 StatusOr<Plan> ReadPlan(const std::string& path);
 
+// Writes the reads of `plan` on the source tree `root` as an access profile.
+Status WriteProfile(const std::string& root, const Plan& plan, std::ostream& output);
+
 // Executes `plan` on the source tree `root` and records the digests.
 Status RecordDigests(const std::string& root, Plan& plan);
 

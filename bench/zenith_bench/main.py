@@ -4,7 +4,7 @@ import argparse
 import sys
 
 from . import (corpus, distributed, month, plot, proxy_load, publishing, replica_sync, report,
-               results, roofline, scale, start, successor, suite, verify, wan_miss)
+               results, roofline, scale, start, start_packs, successor, suite, verify, wan_miss)
 from .processes import BenchmarkError
 
 COMMANDS = {
@@ -26,6 +26,8 @@ COMMANDS = {
               "combine the outputs of `workers`"),
     "publishing": (publishing.add_arguments, publishing.run_command,
                    "measure the time, memory and storage of publishing"),
+    "start-packs": (start_packs.add_arguments, start_packs.run_command,
+                    "measure what start packs save and cost over successive releases"),
     "replica-sync": (replica_sync.add_arguments, replica_sync.run_command,
                      "measure a replica's first sync and confirmations over a WAN"),
     "month": (month.add_arguments, month.run_command,

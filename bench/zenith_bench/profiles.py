@@ -18,6 +18,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--profile", choices=["own", "wrong", *jobs.REAL_JOBS],
                         help="publish a profile with the job's release: that of the job itself, "
                              "of random files (synthetic only), or of another real job")
+    parser.add_argument("--repack-profile", action="store_true",
+                        help="then lay out start packs from that profile")
 
 
 def create_wrong_job(workspace: Workspace, job: Job, arguments: argparse.Namespace) -> Job:
@@ -57,3 +59,5 @@ def publish_profile(workspace: Workspace, system: Zenith, job: Job,
                              "--name", job.name, "--"]
         worker.run_command(job.tree.directory, recorded_job.commands[0], launcher=launcher)
     system.publish_directory(output_directory, f"/{job.release}/.zenith-profiles")
+    if arguments.repack_profile and system.has_command("repack"):
+        system.repack_release(None, job.release)

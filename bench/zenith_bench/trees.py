@@ -52,27 +52,32 @@ def open_corpus(workspace: Workspace, corpus_name: str = "corpus") -> Tree:
     return Tree(corpus_name, directory, releases)
 
 
+def get_file_count(arguments: argparse.Namespace) -> int:
+    return int(arguments.tree_files or arguments.files * 5 // 4)
+
+
+def generate_release(workspace: Workspace, arguments: argparse.Namespace, number: int,
+                     parent: Path) -> Path:
+    directory = parent / f"release-{number:04}"
+    run_checked([workspace.tool, "generate", directory, f"--seed={arguments.seed}",
+                 f"--files={get_file_count(arguments)}", f"--release={number}",
+                 f"--mean-file-size={arguments.mean_file_size}"])
+    return directory
+
+
 def open_generated_tree(workspace: Workspace, arguments: argparse.Namespace) -> Tree:
-    file_count = arguments.tree_files or arguments.files * 5 // 4
-
-    def generate_release(number: int, parent: Path) -> Path:
-        directory = parent / f"release-{number:04}"
-        run_checked([workspace.tool, "generate", directory, f"--seed={arguments.seed}",
-                     f"--files={file_count}", f"--release={number}",
-                     f"--mean-file-size={arguments.mean_file_size}"])
-        return directory
-
     def create_tree(parent: Path) -> None:
-        generate_release(arguments.release, parent)
+        generate_release(workspace, arguments, arguments.release, parent)
 
     def iterate_history() -> SourceIterator:
         for number in range(1, arguments.release if arguments.history else 1):
-            source = generate_release(number, workspace.make_directory("history"))
+            source = generate_release(workspace, arguments, number,
+                                      workspace.make_directory("history"))
             yield source.name, source
             shutil.rmtree(source)
 
-    name = (f"seed{arguments.seed}-files{file_count}-mean{arguments.mean_file_size}"
-            f"-release{arguments.release}")
+    name = (f"seed{arguments.seed}-files{get_file_count(arguments)}"
+            f"-mean{arguments.mean_file_size}-release{arguments.release}")
     directory = workspace.get_cached(f"trees/{name}", create_tree)
     return Tree(name + "-history" * arguments.history, directory,
                 [f"release-{arguments.release:04}"], iterate_history)

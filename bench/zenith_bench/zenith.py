@@ -177,10 +177,12 @@ class Zenith(ZenithClient):
         publish_releases(site.network.servers.wrap_command([self.binary]), ORIGIN_URL,
                          self.repository / "keys" / "publisher.key", tree)
 
-    def repack_release(self, site: Site, release: str) -> None:
-        run_checked(site.network.servers.wrap_command([
-            self.binary, "repack", ORIGIN_URL, f"/{release}",
-            "--key", self.repository / "keys" / "publisher.key"]))
+    def repack_release(self, site: Site | None, release: str) -> None:
+        """Uses the running origin of `site`, or else this run's copy of the current repository."""
+        command: Command = [self.binary, "repack", ORIGIN_URL, f"/{release}",
+                            "--key", self.repository / "keys" / "publisher.key"]
+        with contextlib.nullcontext() if site else self._serve_origin(self.repository):
+            run_checked(site.network.servers.wrap_command(command) if site else command)
 
     def has_command(self, *words: str) -> bool:
         return subprocess.run([self.binary, *words, "--help"], check=False, text=True,

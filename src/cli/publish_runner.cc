@@ -70,6 +70,8 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
       {"dropped_extended_attribute_paths", stats.dropped_attributes.GetKeptPaths()},
       {"new_bytes", stats.new_bytes.load()},
       {"rewritten_bytes", stats.rewritten_bytes.load()},
+      {"traced_bytes", stats.traced_bytes.load()},
+      {"start_block_bytes", stats.start_block_bytes.load()},
       {"uploaded_objects", stats.uploaded_object_count.load()},
       {"uploaded_bytes", GetUploadedBytes(stats)},
       {"uploaded_pack_bytes", stats.uploaded_pack_bytes.load()},
@@ -82,6 +84,10 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
 void PrintStats(const PublishStats& stats, bool dry_run) {
   fmt::print("{}\n", FormatTotals(stats, dry_run));
   PrintChangeSummary(stats, /*lists_paths=*/dry_run);
+  if (stats.traced_bytes > 0) {
+    fmt::print("start packs: {} of traced content, of which {} in new blocks\n",
+               FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
+  }
   if (const PathSample& skipped = stats.skipped_special_files; skipped.GetCount() > 0) {
     fmt::print("skipped {} device nodes, sockets or FIFOs: {}\n", skipped.GetCount(),
                skipped.FormatPaths());
@@ -130,6 +136,8 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   return PrintCommitResult(reply, origin->publish_id(), options.commit.json, std::move(details));
 }
 
+}  // namespace
+
 void AddTuningOptions(Command& command, PublishOptions& options) {
   options.thread_count = std::min(GetCoreCount(), kMaxDefaultThreadCount);
   command.AddOption("--threads", options.thread_count, "Threads that hash and compress");
@@ -138,9 +146,12 @@ void AddTuningOptions(Command& command, PublishOptions& options) {
                             "Content per block, the unit that a worker fetches");
   command.AddByteSizeOption("--pack-size", options.layout.pack_bytes,
                             "Size of a pack, the unit that a site fetches");
+  command.AddOption("--start-compression-level", options.start_packs.zstd_level,
+                    "Lowest zstd level of start packs, which hold what jobs read");
+  command.AddByteSizeOption(
+      "--start-whole-file-size", options.start_packs.whole_file_bytes,
+      "Start packs hold files up to this size whole, and pages of larger ones");
 }
-
-}  // namespace
 
 void AddPublishOptions(Command& command, PublishRunOptions& options) {
   AddChangeOption(command, options, PathChange::Type::kPut, "--add", "PATH=SOURCE",
@@ -163,6 +174,8 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
   AddReviewOptions(
       command, options.publish.review,
       "Allow a change that empties a directory, removes most of it, or changes a type");
+  command.AddFlag("--no-start-packs", options.publish.start_packs.is_disabled,
+                  "Ignore traces and profiles when laying out the content");
   command.AddFlag("-q,--quiet", options.quiet, "Print no progress");
   AddTuningOptions(command, options.publish);
 }

@@ -16,6 +16,8 @@ struct PublishRunOptions {
   std::vector<PathChange> further_changes;  // From --add, --symlink and --remove.
 };
 
+// Adds the options for threads, compression and sizes.
+void AddTuningOptions(Command& command, PublishOptions& options);
 // Adds the options of `zenith publish` other than SOURCE, --path, --overlay, --base-revision and
 // those of AddCommitOptions.
 void AddPublishOptions(Command& command, PublishRunOptions& options);

@@ -1,6 +1,7 @@
 #include "origin/file_verifier.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/metrics.h"
 #include "base/thread_pool.h"
@@ -71,7 +72,7 @@ Status FileVerifier::VerifyFile(const Entry& file) {
   if (HasSingleStoredExtent(file)) {
     if (IsIndexed({file.content_hash, file.extents.front()})) return OkStatus();
     LoadedExtent loaded{file.extents.front()};
-    ZENITH_RETURN_IF_ERROR(LoadExtent(loaded));
+    ZENITH_RETURN_IF_ERROR(LoadExtent(loaded, /*may_be_split=*/false));
     content_hash = loaded.content_hash;
     new_entries_.push_back({content_hash, loaded.extent});
   } else if (file.size > 0) {
@@ -101,7 +102,7 @@ bool FileVerifier::IsIndexed(const IndexEntry& candidate) const {
 }
 
 // Safe to call from several threads.
-Status FileVerifier::LoadExtent(LoadedExtent& loaded) {
+Status FileVerifier::LoadExtent(LoadedExtent& loaded, bool may_be_split) {
   static Counter& verified_bytes =
       GetCounter("zenith_origin_verified_bytes_total", "Content decompressed for verification.");
   if (!loaded.extent.block) return OkStatus();
@@ -109,14 +110,17 @@ Status FileVerifier::LoadExtent(LoadedExtent& loaded) {
   // The key is the whole reference: a block's hash does not vouch for its pack or its offset.
   ByteWriter key;
   WriteBlockRef(key, block);
-  loaded.block_content = blocks_.Find(key.bytes()).value_or(nullptr);
+  const bool is_split = may_be_split && loaded.extent.length < block.content_size;
+  BlockCache& cache = is_split ? split_blocks_ : blocks_;
+  loaded.block_content = cache.Find(key.bytes()).value_or(nullptr);
   if (loaded.block_content == nullptr) {
     ZENITH_ASSIGN_OR_RETURN(
         const std::string stored,
         storage_.objects.ReadRange(block.pack.hash, block.pack_offset, block.stored_size));
     ZENITH_ASSIGN_OR_RETURN(std::string content, DecodeBlock(block, stored));
     loaded.block_content = std::make_shared<const std::string>(std::move(content));
-    blocks_.Insert(key.bytes(), loaded.block_content, block.content_size);
+    if (is_split) loaded.block_content_hash = ComputeHash(*loaded.block_content);
+    cache.Insert(key.bytes(), loaded.block_content, block.content_size);
     verified_bytes.Increment(block.content_size);
   }
   loaded.content_hash = ComputeHash(loaded.GetContent());
@@ -148,19 +152,28 @@ StatusOr<Hash> FileVerifier::HashLargeFile(const Entry& file) {
         const std::vector<FileExtent> extents,
         storage_.reader.GetExtents(file, offset, std::min(kWindowBytes, file.size - offset)));
     std::vector<LoadedExtent> window;
+    std::set<BlockRef> window_blocks;
     for (uint64_t loaded_bytes = 0; const FileExtent& next : extents) {
       window.push_back({next.extent});
       offset += next.extent.length;
-      if (next.extent.block) loaded_bytes += next.extent.block->content_size;
+      if (next.extent.block && window_blocks.insert(*next.extent.block).second) {
+        loaded_bytes += next.extent.block->content_size;
+      }
       if (loaded_bytes >= kWindowBytes) break;
     }
     // Task 0 hashes the previous window while the others load this one.
     ZENITH_RETURN_IF_ERROR(RunInParallel(window.size() + 1, thread_count, [&](size_t task) {
-      return task == 0 ? HashExtents(previous_window, hasher) : LoadExtent(window[task - 1]);
+      return task == 0 ? HashExtents(previous_window, hasher)
+                       : LoadExtent(window[task - 1], /*may_be_split=*/true);
     }));
     for (const LoadedExtent& loaded : window) {
       const IndexEntry candidate{loaded.content_hash, loaded.extent};
       if (loaded.extent.block && !IsIndexed(candidate)) new_entries_.push_back(candidate);
+      if (!loaded.block_content_hash) continue;
+      // Publishers look up a chunk by its whole content, also if start blocks replace parts of it.
+      const BlockRef& block = *loaded.extent.block;
+      const IndexEntry whole_block{*loaded.block_content_hash, {block, 0, block.content_size}};
+      if (!IsIndexed(whole_block)) new_entries_.push_back(whole_block);
     }
     if (new_entries_.size() >= kMaxBufferedEntryCount) FlushToIndex();
     previous_window = std::move(window);

@@ -29,7 +29,7 @@ std::vector<Shard> ListShards(const Listing& listing);
 
 // Only content that this class has hashed itself enters the index, so no publisher can make the
 // index lie to another. A file that the index already vouches for is not read. Memory is about
-// 20 MiB at most, whatever the size of a file. Not thread-safe.
+// 20 MiB at most, and 64 MiB more for start blocks, whatever the size of a file. Not thread-safe.
 class FileVerifier {
  public:
   FileVerifier(const ContentStorage& storage, std::stop_token stop_token)
@@ -50,11 +50,12 @@ class FileVerifier {
     Extent extent;
     std::shared_ptr<const std::string> block_content;  // Null for zeros.
     Hash content_hash;
+    std::optional<Hash> block_content_hash;  // Set if the whole block is to be indexed too.
     std::string_view GetContent() const;
   };
 
   bool IsIndexed(const IndexEntry& candidate) const;
-  Status LoadExtent(LoadedExtent& loaded);
+  Status LoadExtent(LoadedExtent& loaded, bool may_be_split);
   Status HashExtents(std::span<const LoadedExtent> extents, Hasher& hasher) const;
   // Returns the hash of the whole content, and indexes the extents.
   StatusOr<Hash> HashLargeFile(const Entry& file);
@@ -62,7 +63,10 @@ class FileVerifier {
 
   const ContentStorage storage_;
   const std::stop_token stop_token_;
-  LruCache<std::string, std::shared_ptr<const std::string>> blocks_{2 * kMiB};
+  using BlockCache = LruCache<std::string, std::shared_ptr<const std::string>>;
+  BlockCache blocks_{2 * kMiB};
+  // A file alternates between its start blocks, because those are in reading order.
+  BlockCache split_blocks_{64 * kMiB};
   std::vector<IndexEntry> new_entries_;
 };
 

@@ -8,19 +8,35 @@
 #include <string_view>
 #include <vector>
 
-#include "format/entry.h"
+#include "catalog/tree_reader.h"
 #include "publish/source.h"
 
 namespace zenith {
 
 // The content of one future extent: a whole small file, a chunk of a large one, or a run of zeros.
 struct Piece {
+  // False if zeros or `start_extents` make up all of it.
+  bool NeedsBlock() const {
+    uint64_t covered_bytes = 0;
+    for (const FileExtent& next : start_extents) covered_bytes += next.extent.length;
+    return !is_zero_run && covered_bytes < bytes.size();
+  }
+
   std::string_view bytes;  // In the buffer of its batch.
   bool is_zero_run = false;
   // The published file at the same path has these bytes at the same offset, stored as copies[0].
   bool is_unchanged = false;
   Hash hash;
   std::vector<Extent> copies;  // Where the origin already stores these bytes.
+  // The parts that are read from start blocks, with ascending offsets from the start of the piece.
+  std::vector<FileExtent> start_extents;
+};
+
+// A piece without its bytes, and its range in the file.
+struct PreparedPiece {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  Piece piece;
 };
 
 // Passes the hash of a file's content from one segment to the next.

@@ -25,6 +25,17 @@ bool HasCopyInEqualBlock(const Piece& piece, const Extent& extent) {
   });
 }
 
+Status ReadPreparedSegment(BatchItem& item, char* buffer) {
+  const std::vector<PreparedPiece>& prepared = *item.source.prepared_pieces;
+  for (auto next = std::ranges::lower_bound(prepared, item.offset, {}, &PreparedPiece::offset);
+       next != prepared.end() && next->offset < item.offset + item.length; ++next) {
+    item.pieces.emplace_back(next->piece).bytes = {buffer + (next->offset - item.offset),
+                                                   next->size};
+  }
+  if (std::ranges::none_of(item.pieces, &Piece::NeedsBlock)) return OkStatus();
+  return item.source.content->Read(item.offset, {buffer, item.length});
+}
+
 }  // namespace
 
 Status BatchReader::ReadBatch(Batch& batch) const {
@@ -54,6 +65,7 @@ Status BatchReader::ReadItems(Batch& batch) const {
 }
 
 Status BatchReader::ReadSegment(BatchItem& item, char* buffer, HashChainLink* hash_chain) const {
+  if (item.source.prepared_pieces != nullptr) return ReadPreparedSegment(item, buffer);
   Entry& entry = item.source.entry;
   const size_t read_bytes =
       std::min(entry.size - item.offset, item.length + PrivateKeyDetector::kKeyTextBytes);
@@ -91,6 +103,7 @@ Status BatchReader::FindCopies(Batch& batch) const {
   std::vector<Hash> hashes;
   std::vector<Piece*> queried_pieces;
   for (BatchItem& item : batch.items) {
+    if (item.source.prepared_pieces != nullptr) continue;
     for (Piece& piece : item.pieces) {
       if (piece.is_zero_run || piece.is_unchanged) continue;
       hashes.push_back(piece.hash);
@@ -131,7 +144,8 @@ Status BatchReader::UnmarkLostPieces(Batch& batch) const {
 }
 
 Status BatchReader::MarkUnchangedPieces(BatchItem& item) const {
-  if (item.base == nullptr || !item.base->is_file() || item.offset >= item.base->size) {
+  if (item.source.prepared_pieces != nullptr || item.base == nullptr || !item.base->is_file() ||
+      item.offset >= item.base->size) {
     return OkStatus();
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,

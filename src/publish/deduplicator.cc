@@ -18,6 +18,30 @@ StoredCopy DescribeCopy(const Extent& extent) {
           {pack_id + 1 + block.pack_offset, block_fraction}};
 }
 
+// Returns the file size that the pack writer sees. A piece that is split gets a block of its own,
+// because the origin can index it only as a whole block.
+uint64_t GetLayoutSize(const BatchItem& item, const Piece& piece) {
+  return piece.start_extents.empty() ? item.source.entry.size : PackWriter::kOwnBlockFileSize;
+}
+
+// Appends the start extents of `piece`, and between them the other parts of its copy `whole`.
+void AppendExtents(const Piece& piece, const PlannedExtent& whole,
+                   std::vector<PlannedExtent>& extents) {
+  uint64_t offset = 0;
+  const auto append_until = [&](uint64_t end_offset) {
+    if (offset == end_offset) return;
+    Extent& part = extents.emplace_back(whole).extent;
+    part.block_offset += offset;
+    part.length = end_offset - offset;
+  };
+  for (const auto& [start_offset, extent] : piece.start_extents) {
+    append_until(start_offset);
+    extents.push_back({extent});
+    offset = start_offset + extent.length;
+  }
+  append_until(piece.bytes.size());
+}
+
 }  // namespace
 
 Deduplicator::Deduplicator(const ReuseOptions& reuse_options, const LayoutOptions& layout_options,
@@ -46,7 +70,8 @@ Status Deduplicator::CloseWindow() {
   for (const auto& batch : open_window_) {
     for (const BatchItem& item : batch->items) {
       for (const Piece& piece : item.pieces) {
-        if (!piece.is_zero_run) candidates.push_back(MakeCandidate(piece, item.source.entry.size));
+        if (piece.NeedsBlock())
+          candidates.push_back(MakeCandidate(piece, GetLayoutSize(item, piece)));
       }
     }
   }
@@ -89,10 +114,11 @@ Status Deduplicator::WriteWindow(const Window& window) {
       std::vector<PlannedExtent> extents;
       extents.reserve(item.pieces.size());
       for (const Piece& piece : item.pieces) {
-        extents.push_back(piece.is_zero_run
-                              ? PlannedExtent()
-                              : WritePiece(piece, *decision++, item.source.entry.size));
-        extents.back().extent.length = piece.bytes.size();
+        AppendExtents(piece,
+                      piece.NeedsBlock()
+                          ? WritePiece(piece, *decision++, GetLayoutSize(item, piece))
+                          : PlannedExtent(),
+                      extents);
       }
       ZENITH_RETURN_IF_ERROR(assembler_.AddItem(std::move(item), std::move(extents)));
     }

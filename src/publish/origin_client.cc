@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "format/trace.h"
 #include "http/client.h"
 #include "http/protocol.h"
 #include "http/url.h"
@@ -78,6 +79,14 @@ class HttpOriginClient final : public OriginClient {
       return status.ok() ? status : UnavailableError("{}: {}", request.url, status);
     }));
     return bytes;
+  }
+
+  StatusOr<std::string> GetTraceIndex() override {
+    const HttpClientRequest request{.url = options_.url + std::string(kTracesUrlPath),
+                                    .max_response_bytes = kMaxTraceMessageBytes};
+    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http_->Send(request, options_.stop_token));
+    ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+    return std::move(response.body);
   }
 
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override {

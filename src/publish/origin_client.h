@@ -58,6 +58,9 @@ class OriginClient {
   // Downloads an object, such as a catalog of the base revision, and verifies it.
   virtual StatusOr<std::string> GetObject(const ObjectRef& object) = 0;
 
+  // Makes one attempt to download the encoded TraceIndex.
+  virtual StatusOr<std::string> GetTraceIndex() = 0;
+
   // Returns for each of `content_hashes`, the SHA-256 of the content of one extent, up to
   // kMaxCopyCount stored copies, the newest first. One round trip per kMaxQueryCount hashes.
   virtual StatusOr<std::vector<std::vector<Extent>>> FindContent(

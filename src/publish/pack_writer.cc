@@ -35,7 +35,7 @@ PieceLocation PackWriter::AddPiece(std::string_view bytes, uint64_t file_size) {
     if (shared_block.content.size() >= options_.block_bytes / kMinBlockDivisor) {
       CompressBlock(stream, std::exchange(shared_block, {}));
     }
-    stream.is_after_gap = true;
+    stream.boundary = std::max(stream.boundary, Boundary::kGap);
   }
   if (!IsSharingBlock(bytes.size(), file_size)) {
     auto block = std::make_shared<PendingBlock>();
@@ -52,6 +52,10 @@ PieceLocation PackWriter::AddPiece(std::string_view bytes, uint64_t file_size) {
   const auto block_offset = static_cast<uint32_t>(shared_block.content.size());
   shared_block.content += bytes;
   return {shared_block.block, block_offset};
+}
+
+void PackWriter::EndPacks() {
+  for (Stream& stream : streams_) stream.boundary = Boundary::kEndOfPack;
 }
 
 bool PackWriter::IsResolved(const PendingBlock& block) {
@@ -85,8 +89,8 @@ void PackWriter::FlushOpenBlocks() {
 void PackWriter::CompressBlock(Stream& stream, OpenBlock open_block) {
   if (compressing_blocks_.size() >= max_compressing_count_) PackOldestBlock();
   auto stored = std::make_shared<std::promise<std::string>>();
-  compressing_blocks_.push_back(
-      {&stream, std::exchange(stream.is_after_gap, false), open_block.block, stored->get_future()});
+  compressing_blocks_.push_back({&stream, std::exchange(stream.boundary, Boundary::kNone),
+                                 open_block.block, stored->get_future()});
   pool_.Submit([this, stored, input = std::move(open_block)] {
     std::string bytes = EncodeBlock(input.content, options_.zstd_level);
     input.block->ref.content_size = input.content.size();
@@ -101,8 +105,10 @@ void PackWriter::PackOldestBlock() {
   compressing_blocks_.pop_front();
   const std::string stored = oldest.stored.get();
   Stream& stream = *oldest.stream;
-  const uint64_t max_bytes = options_.pack_bytes / (oldest.is_after_gap ? kMinPackDivisor : 1);
-  if (!stream.pack_blocks.empty() && stream.pack_bytes.size() + stored.size() > max_bytes) {
+  const uint64_t max_bytes =
+      options_.pack_bytes / (oldest.boundary == Boundary::kGap ? kMinPackDivisor : 1);
+  if (!stream.pack_blocks.empty() && (oldest.boundary == Boundary::kEndOfPack ||
+                                      stream.pack_bytes.size() + stored.size() > max_bytes)) {
     SealPack(stream);
   }
   if (stream.pack_blocks.empty()) stream.pack_bytes.reserve(options_.pack_bytes);

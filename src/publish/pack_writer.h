@@ -42,6 +42,9 @@ class PackWriter {
   // Receives each pack, on any thread. It may block to slow the writer down.
   using PackConsumer = std::function<void(const ObjectRef& ref, std::string bytes)>;
 
+  // As `file_size`, gives a piece a block of its own.
+  static constexpr uint64_t kOwnBlockFileSize = kMaxFileBytes;
+
   PackWriter(const LayoutOptions& options, int thread_count, PackConsumer consumer);
 
   // Copies `bytes`, at most kMaxBlockContentBytes of a file of `file_size` bytes, into a block.
@@ -52,6 +55,9 @@ class PackWriter {
   bool IsSharingBlock(uint64_t size, uint64_t file_size) const {
     return size < options_.block_bytes / 2 && !IsLargeFile(file_size);
   }
+
+  // Makes the next block of each kind begin a pack.
+  void EndPacks();
 
   // True if ResolveBlock would neither wait nor end a pack early.
   static bool IsResolved(const PendingBlock& block);
@@ -66,17 +72,18 @@ class PackWriter {
     std::shared_ptr<PendingBlock> block;
     std::string content;
   };
+  enum class Boundary : uint8_t { kNone, kGap, kEndOfPack };
   // A sequence of packs.
   struct Stream {
-    OpenBlock shared_block;      // Collects small pieces.
-    uint64_t skipped_bytes = 0;  // Since the last piece that was added.
-    bool is_after_gap = false;   // Applies to the next block.
+    OpenBlock shared_block;               // Collects small pieces.
+    uint64_t skipped_bytes = 0;           // Since the last piece that was added.
+    Boundary boundary = Boundary::kNone;  // Before the next block.
     std::string pack_bytes;
     std::vector<std::shared_ptr<PendingBlock>> pack_blocks;
   };
   struct CompressingBlock {
     Stream* stream;
-    bool is_after_gap;
+    Boundary boundary;
     std::shared_ptr<PendingBlock> block;
     std::future<std::string> stored;
   };

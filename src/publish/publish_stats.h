@@ -26,7 +26,9 @@ struct PublishStats : ChangeSummary {
 
   // Content before compression. The rest of content_bytes is deduplicated or zero.
   Counter new_bytes = 0;
-  Counter rewritten_bytes = 0;  // Known to the origin, and stored again for locality.
+  Counter rewritten_bytes = 0;    // Known to the origin, and stored again for locality.
+  Counter traced_bytes = 0;       // Laid out by traces, in new start blocks or existing ones.
+  Counter start_block_bytes = 0;  // Stored in new start blocks.
 
   // Objects that the origin lacked. A dry run counts them without sending them.
   Counter uploaded_object_count = 0;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/clock.h"
 #include "catalog/revision_index.h"
@@ -10,6 +11,8 @@
 #include "publish/batch_stream.h"
 #include "publish/deduplicator.h"
 #include "publish/object_uploader.h"
+#include "publish/start_packs/published_source.h"
+#include "publish/start_packs/start_pack_builder.h"
 
 namespace zenith {
 
@@ -23,8 +26,10 @@ Status ValidatePublishOptions(const PublishOptions& options) {
     return InvalidArgumentError("pack size {} is not between the block size and {}",
                                 layout.pack_bytes, FormatByteSize(kMaxObjectBytes));
   }
-  if (layout.zstd_level < 1 || layout.zstd_level > 19) {
-    return InvalidArgumentError("compression level {} is not between 1 and 19", layout.zstd_level);
+  for (const int level : {layout.zstd_level, options.start_packs.zstd_level}) {
+    if (level < 1 || level > 19) {
+      return InvalidArgumentError("compression level {} is not between 1 and 19", level);
+    }
   }
   if (options.thread_count < 1 || options.thread_count > 256) {
     return InvalidArgumentError("thread count {} is not between 1 and 256", options.thread_count);
@@ -48,30 +53,46 @@ class ChangePreparer {
         stats_(stats),
         base_reader_(draft.reader()),
         batch_reader_(draft.origin(), base_reader_, key_detector, options.layout.block_bytes,
-                      stats) {}
+                      stats),
+        start_packs_(draft, options, batch_reader_, GetPackConsumer(), stats) {}
 
   // Uploads nothing until every source has passed its check.
   StatusOr<std::vector<Operation>> PrepareChanges() {
     std::vector<std::unique_ptr<Source>> sources;
+    std::vector<Operation> operations;
     for (const PathChange& change : options_.changes) {
       ZENITH_ASSIGN_OR_RETURN(sources.emplace_back(), OpenCheckedSource(change));
     }
-    std::vector<Operation> operations;
+    for (const PathChange& change : options_.changes) {
+      ZENITH_ASSIGN_OR_RETURN(operations.emplace_back(), MakeOperation(change));
+    }
+    // Only the last walk of a source counts.
+    PublishStats unused_stats;
+    std::vector<std::unique_ptr<Source>> uncounted_sources(sources.size());
+    std::deque<SourceFilter> filters;
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const PathChange& change = options_.changes[index];
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));
+      filters.push_back(MakeFilter(change, base));
+      if (sources[index] == nullptr) continue;
+      uncounted_sources[index] = FilterSource(*sources[index], filters.back(), unused_stats);
+    }
+    ZENITH_RETURN_IF_ERROR(start_packs_.LoadTraces(operations, uncounted_sources, survey_));
     for (size_t index = 0; index < sources.size(); ++index) {
       const std::unique_ptr<Source> source = std::move(sources[index]);
-      ZENITH_ASSIGN_OR_RETURN(operations.emplace_back(),
-                              PrepareChange(options_.changes[index], source.get()));
+      if (source == nullptr) continue;
+      const PathChange& change = options_.changes[index];
+      ZENITH_ASSIGN_OR_RETURN(const TracedFiles traced_files,
+                              start_packs_.BuildStartPacks(change, *uncounted_sources[index]));
+      const auto filtered = FilterSource(*source, filters[index], stats_);
+      ZENITH_ASSIGN_OR_RETURN(
+          operations[index].root_catalog,
+          WriteSource(change, *AttachTracedFiles(*filtered, change.path, traced_files)));
     }
     return operations;
   }
 
  private:
-  StatusOr<EntryPtr> LoadBase(const PathChange& change) const {
-    ZENITH_ASSIGN_OR_RETURN(EntryPtr root,
-                            base_reader_.LoadRoot(draft_.origin().base_manifest().root));
-    return base_reader_.LookUpPath(std::move(root), change.path);
-  }
-
   SourceFilter MakeFilter(const PathChange& change, const EntryPtr& base) const {
     return {.options = options_.filter,
             .reader = base_reader_,
@@ -81,28 +102,45 @@ class ChangePreparer {
             .allows_type_changes = options_.review.guard.force};
   }
 
+  StatusOr<std::unique_ptr<Source>> OpenChangeSource(const PathChange& change) const {
+    if (change.open_source) return change.open_source(draft_);
+    if (change.type != PathChange::Type::kRepack) return OpenSource(change.source);
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr base, draft_.LookUpBase(change.path));
+    if (IsDirectory(base.get())) return OpenPublishedSource(base_reader_, std::move(base));
+    const std::string path = Quote(FormatTreePath(change.path));
+    if (base == nullptr) return FailedPreconditionError("{} does not exist", path);
+    return FailedPreconditionError("{} is a {}, not a directory", path, GetTypeName(*base));
+  }
+
   // Returns null if `change` has no source.
-  StatusOr<std::unique_ptr<Source>> OpenCheckedSource(const PathChange& change) const {
+  StatusOr<std::unique_ptr<Source>> OpenCheckedSource(const PathChange& change) {
     if (!change.HasSource()) return nullptr;
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBase(change));
-    ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, change.open_source
-                                                                ? change.open_source(draft_)
-                                                                : OpenSource(change.source));
-    ZENITH_RETURN_IF_ERROR(CheckSource(*source, MakeFilter(change, base)));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));
+    ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, OpenChangeSource(change));
+    ZENITH_RETURN_IF_ERROR(
+        CheckSource(*source, MakeFilter(change, base),
+                    std::bind_front(&SourceSurvey::AddItem, &survey_, change.path)));
     return source;
   }
 
-  StatusOr<Operation> PrepareChange(const PathChange& change, Source* source) {
+  // The result lacks its root catalog if `change` has a source.
+  StatusOr<Operation> MakeOperation(const PathChange& change) {
     if (change.type == PathChange::Type::kRemove) return Operation::MakeRemove(change.path);
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBase(change));
-    ZENITH_ASSIGN_OR_RETURN(const ObjectRef root_catalog, source == nullptr
-                                                              ? WriteSymlink(change, base)
-                                                              : WriteSource(change, base, *source));
-    if (change.type == PathChange::Type::kMerge)
+    ObjectRef root_catalog;
+    if (!change.HasSource()) {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));
+      ZENITH_ASSIGN_OR_RETURN(root_catalog, WriteSymlink(change, base));
+    }
+    if (change.type == PathChange::Type::kMerge || change.type == PathChange::Type::kRepack) {
       return Operation::MakeMerge(change.path, root_catalog);
+    }
     return change.type == PathChange::Type::kOverlay
                ? Operation::MakeOverlay(change.path, root_catalog)
                : Operation::MakePut(change.path, root_catalog);
+  }
+
+  PackWriter::PackConsumer GetPackConsumer() {
+    return std::bind_front(&ObjectUploader::AddObject, &uploader_, UploadObject::Kind::kPack);
   }
 
   ObjectWriter GetCatalogWriter() {
@@ -129,20 +167,14 @@ class ChangePreparer {
                             MakeSymlinkEntry("", change.source, {.seconds = GetUnixSeconds()}));
   }
 
-  StatusOr<ObjectRef> WriteSource(const PathChange& change, const EntryPtr& base,
-                                  Source& unfiltered_source) {
-    const SourceFilter filter = MakeFilter(change, base);
-    const std::unique_ptr<Source> source = FilterSource(unfiltered_source, filter, stats_);
+  StatusOr<ObjectRef> WriteSource(const PathChange& change, Source& source) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));
     BaseTreeWalker base_walker(base_reader_, base, change.path,
                                change.type != PathChange::Type::kPut);
-    PackWriter pack_writer(options_.layout, options_.thread_count,
-                           [this](const ObjectRef& ref, std::string bytes) {
-                             uploader_.AddObject(UploadObject::Kind::kPack, ref, std::move(bytes));
-                           });
+    PackWriter pack_writer(options_.layout, options_.thread_count, GetPackConsumer());
     TreeAssembler assembler(pack_writer, GetCatalogWriter(), stats_);
     Deduplicator deduplicator(options_.reuse, options_.layout, pack_writer, assembler, stats_);
-    // Readers also wait for the disk and the origin, so a small machine needs more than its cores.
-    BatchStream batches(*source, base_walker, batch_reader_, std::max(options_.thread_count, 8));
+    BatchStream batches(source, base_walker, batch_reader_, options_.GetReaderThreadCount());
     while (true) {
       ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<Batch> batch, batches.ReadNextBatch());
       if (batch == nullptr) break;
@@ -161,6 +193,8 @@ class ChangePreparer {
   PublishStats& stats_;
   const TreeReader& base_reader_;
   const BatchReader batch_reader_;
+  SourceSurvey survey_;
+  StartPackBuilder start_packs_;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 // Every stage holds a bounded amount, so memory does not grow with the size of the tree.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -20,6 +21,7 @@
 #include "publish/reuse_policy.h"
 #include "publish/review/reviewed_commit.h"
 #include "publish/source_filter.h"
+#include "publish/start_packs/options.h"
 
 namespace zenith {
 
@@ -29,7 +31,8 @@ struct PathChange {
     kOverlay,  // Merges `source` into `path`.
     kSymlink,  // Makes `path` a symlink whose target is `source`.
     kRemove,
-    kMerge,  // Applies the differences between the base revision and the tree of `open_source`.
+    kMerge,   // Applies the differences between the base revision and the tree of `open_source`.
+    kRepack,  // Builds start packs for the published tree at `path`, and changes nothing else.
   };
 
   bool HasSource() const { return type != Type::kSymlink && type != Type::kRemove; }
@@ -42,6 +45,9 @@ struct PathChange {
 };
 
 struct PublishOptions {
+  // Readers also wait for the disk and the origin, so a small machine needs more than its cores.
+  int GetReaderThreadCount() const { return std::max(thread_count, 8); }
+
   std::vector<PathChange> changes;  // Applied in order.
   std::vector<std::string> tags;    // Name the new revision.
   bool move_tags = false;           // Whether a tag may exist already.
@@ -51,6 +57,7 @@ struct PublishOptions {
   ReviewOptions review;
   LayoutOptions layout;
   ReuseOptions reuse;
+  StartPackOptions start_packs;
 };
 
 // Makes the checks of PublishChanges that need neither the origin nor the sources.

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "format/entry.h"
@@ -46,6 +47,8 @@ SpecialKind GetSpecialKind(uint32_t mode, uint64_t device_number);
 // count, because the machine's policy gives one to every file.
 bool IsSignificantAttribute(std::string_view name);
 
+struct PreparedPiece;
+
 struct SourceItem {
   // True if the entry's children follow, and then an item that ends it.
   bool OpensDirectory() const { return entry.is_directory() && !is_published; }
@@ -63,6 +66,8 @@ struct SourceItem {
   bool is_excludable = true;                   // Whether --exclude applies to it.
   Entry entry;                                 // Without content hash, extents or children.
   std::shared_ptr<const FileContent> content;  // Regular files only.
+  // Set if `content` was read and hashed already. `entry` then has its content hash.
+  const std::vector<PreparedPiece>* prepared_pieces = nullptr;
 };
 
 // Yields one top-level entry and everything below it, depth-first, with the names of each directory

@@ -91,6 +91,11 @@ class FilteredSource : public Source {
     source_.SkipDirectory();
   }
 
+  std::unique_ptr<Source> SplitDirectory() override {
+    std::unique_ptr<Source> subtree = source_.SplitDirectory();
+    return subtree ? std::make_unique<FilteredSource>(*this, std::move(subtree)) : nullptr;
+  }
+
   void Rewind() override {
     levels_.clear();
     source_.Rewind();
@@ -133,16 +138,18 @@ class FilteredSource : public Source {
   Status GetRefusal() const { return refusals_->ToStatus(); }
 
   // Reads the remaining items. Passes subdirectories to `pool` while `task_count` is low.
-  Status ReadAllItems(ThreadPool& pool, std::atomic<int>& task_count, FirstError& error) {
+  Status ReadAllItems(const ItemVisitor& visit, ThreadPool& pool, std::atomic<int>& task_count,
+                      FirstError& error) {
     while (true) {
       ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, ReadUncheckedItem());
       if (!item) return OkStatus();
+      visit(relative_path_, *item);
       if (!item->OpensDirectory() || task_count >= 2 * kCheckThreadCount) continue;
       std::unique_ptr<Source> subtree = source_.SplitDirectory();
       if (subtree == nullptr) continue;
       ++task_count;
       pool.Submit([&, filtered = std::make_shared<FilteredSource>(*this, std::move(subtree))] {
-        error.Update(filtered->ReadAllItems(pool, task_count, error));
+        error.Update(filtered->ReadAllItems(visit, pool, task_count, error));
         --task_count;
       });
     }
@@ -250,13 +257,13 @@ class FilteredSource : public Source {
 
 }  // namespace
 
-Status CheckSource(Source& source, const SourceFilter& filter) {
+Status CheckSource(Source& source, const SourceFilter& filter, const ItemVisitor& visit) {
   PublishStats unused_stats;
   FilteredSource filtered(source, filter, unused_stats);
   FirstError error;
   std::atomic<int> task_count = 0;
   ThreadPool pool("check", kCheckThreadCount);
-  error.Update(filtered.ReadAllItems(pool, task_count, error));
+  error.Update(filtered.ReadAllItems(visit, pool, task_count, error));
   pool.WaitUntilIdle();
   ZENITH_RETURN_IF_ERROR(error.GetStatus());
   filtered.Rewind();

@@ -1,6 +1,7 @@
 // Decides which entries of a source are published, and with which modes.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,9 +33,12 @@ struct SourceFilter {
   bool allows_type_changes = false;  // In an overlay.
 };
 
+// Receives an item that is published, and its path from the top of the source, such as "/a/b".
+using ItemVisitor = std::function<void(std::string_view relative_path, const SourceItem& item)>;
+
 // Walks `source` without reading the content that it will publish, and rewinds it. Returns an error
-// that names the entries which `filter` refuses.
-Status CheckSource(Source& source, const SourceFilter& filter);
+// that names the entries which `filter` refuses. Calls `visit` on several threads.
+Status CheckSource(Source& source, const SourceFilter& filter, const ItemVisitor& visit);
 
 // Returns the items of `source` that are published. It fails at the first one that `filter`
 // refuses, and records in `stats` what a repository cannot hold.

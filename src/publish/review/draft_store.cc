@@ -14,6 +14,11 @@ DraftStore::DraftStore(OriginClient& origin)
       reader_(std::bind_front(&DraftStore::LoadObject, this)),
       writer_(std::bind_front(&DraftStore::KeepObject, this)) {}
 
+StatusOr<EntryPtr> DraftStore::LookUpBase(const TreePath& path) const {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr root, reader_.LoadRoot(origin_.base_manifest().root));
+  return reader_.LookUpPath(std::move(root), path);
+}
+
 Status DraftStore::KeepObject(const ObjectRef& object, std::string bytes) {
   const std::lock_guard lock(mutex_);
   if (memory_bytes_ + bytes.size() <= kMaxMemoryBytes) {

@@ -25,6 +25,9 @@ class DraftStore {
   // Keeps an object for reader(), and does not upload it.
   const ObjectWriter& writer() const { return writer_; }
 
+  // Returns the entry at `path` in the origin's base revision, or null.
+  StatusOr<EntryPtr> LookUpBase(const TreePath& path) const;
+
  private:
   Status KeepObject(const ObjectRef& object, std::string bytes);
   StatusOr<std::string> LoadObject(const ObjectRef& object);

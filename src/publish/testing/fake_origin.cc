@@ -85,11 +85,17 @@ StatusOr<std::string> FakeOrigin::ReadContent(const Entry& file) {
     ZENITH_ASSIGN_OR_RETURN(const std::string block_content,
                             DecodeBlock(block, pack.substr(block.pack_offset, block.stored_size)));
     content.append(block_content, extent.block_offset, extent.length);
-    std::vector<Extent>& copies = copies_[ComputeHash(content.substr(file_offset))];
-    if (std::ranges::count(copies, extent) == 0) copies.insert(copies.begin(), extent);
-    copies.resize(std::min(copies.size(), kMaxCopyCount));
+    IndexExtent(extent, block_content);
+    if (extents.size() > 1) IndexExtent({block, 0, block.content_size}, block_content);
   }
   return content;
+}
+
+void FakeOrigin::IndexExtent(const Extent& extent, std::string_view block_content) {
+  std::vector<Extent>& copies =
+      copies_[ComputeHash(block_content.substr(extent.block_offset, extent.length))];
+  if (std::ranges::count(copies, extent) == 0) copies.insert(copies.begin(), extent);
+  copies.resize(std::min(copies.size(), kMaxCopyCount));
 }
 
 Status FakeOrigin::VerifyTree(const Entry& root) {

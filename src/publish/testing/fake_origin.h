@@ -20,6 +20,7 @@ class FakeOrigin : public OriginClient {
   PublicKey GetSigner() const override { return root_key_.public_key(); }
   const Manifest& base_manifest() const override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
+  StatusOr<std::string> GetTraceIndex() override { return trace_index_; }
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override;
   StatusOr<std::vector<ObjectRef>> FindMissingObjects(std::span<const ObjectRef> objects) override;
   Status Upload(std::span<const UploadObject> objects) override;
@@ -37,10 +38,12 @@ class FakeOrigin : public OriginClient {
 
   const PrivateKey& root_key() const { return root_key_; }
   MemoryObjectStore& objects() { return objects_; }
+  void SetTraceIndex(std::string encoded) { trace_index_ = std::move(encoded); }
   // Makes every later upload fail.
   void SetUploadError(Status error) { upload_error_ = std::move(error); }
 
  private:
+  void IndexExtent(const Extent& extent, std::string_view block_content);
   Status VerifyTree(const Entry& root);
 
   const std::string publish_id_ = "test";
@@ -50,6 +53,7 @@ class FakeOrigin : public OriginClient {
   Manifest manifest_;
   std::map<Hash, std::vector<Extent>> copies_;
   Status upload_error_;
+  std::string trace_index_;
 };
 
 }  // namespace zenith

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "publish/start_packs/fragment.h"
+
+namespace zenith {
+
+// Bytes of content that the origin has, and that may be stored again.
+struct RewriteBudget {
+  double general_bytes = 0;
+  double sparse_bytes = 0;  // Only to leave containers of which the traces read less than half.
+};
+
+// Sets the `extent` of each of `fragments` that keeps one of its copies. Their hashes must differ.
+//
+// Workers and proxies may have the blocks of those copies cached, so all of them are kept unless
+// the traces would fetch markedly less from a new layout. Then the blocks and packs of which they
+// read least are left, as far as `budget` allows.
+void SelectKeptCopies(std::span<Fragment* const> fragments, RewriteBudget budget);
+
+}  // namespace zenith

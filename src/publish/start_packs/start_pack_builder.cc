@@ -1,0 +1,185 @@
+#include "publish/start_packs/start_pack_builder.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "catalog/tree_diff.h"
+#include "publish/start_packs/fragment_copies.h"
+#include "publish/start_packs/fragment_cutter.h"
+#include "publish/start_packs/fragment_reuse.h"
+#include "publish/start_packs/fragment_writer.h"
+#include "publish/start_packs/published_source.h"
+#include "publish/start_packs/source_outline.h"
+
+namespace zenith {
+namespace {
+
+// Sources of up to this many blocks have too little to gain for the time that loading traces takes.
+constexpr uint64_t kMinSourceBlockCount = 4;
+// Jobs read start blocks completely, so those can be larger than ordinary ones.
+constexpr uint64_t kStartBlockFactor = 2;
+// Bytes that may be stored again per byte of new traced content. A worker that has the predecessor
+// cached pays for them.
+constexpr double kRewriteRatio = 0.25;
+// The fraction of a release that one publish may move out of sparse blocks and packs.
+constexpr double kMaxMovedFraction = 0.25;
+
+// Without start blocks, only a piece that precedes zeros or the end of a file shares its block.
+bool HasSplitPiece(std::span<const FileExtent> extents) {
+  return std::ranges::adjacent_find(extents, [](const FileExtent& left, const FileExtent& right) {
+           return left.extent.block && right.extent.block &&
+                  left.extent.length < left.extent.block->content_size;
+         }) != extents.end();
+}
+
+}  // namespace
+
+Status StartPackBuilder::LoadTraces(std::vector<Operation> operations,
+                                    std::span<const std::unique_ptr<Source>> sources,
+                                    SourceSurvey& survey) {
+  if (options_.start_packs.is_disabled ||
+      survey.content_bytes() <= kMinSourceBlockCount * options_.layout.block_bytes) {
+    return OkStatus();
+  }
+  auto profiles = survey.TakeProfiles();
+  const TraceIndex index =
+      DecodeTraceIndex(draft_.origin().GetTraceIndex().value_or("")).value_or(TraceIndex());
+  if (index.empty() && profiles.empty()) return OkStatus();
+  for (auto operation = operations.begin(); const std::unique_ptr<Source>& source : sources) {
+    ObjectRef& root_catalog = operation++->root_catalog;
+    if (source == nullptr) continue;
+    ZENITH_ASSIGN_OR_RETURN(root_catalog, WriteOutline(*source, draft_.writer()));
+    source->Rewind();
+  }
+  ZENITH_ASSIGN_OR_RETURN(releases_,
+                          LoadReleaseTraces(draft_, index, operations, std::move(profiles)));
+  return OkStatus();
+}
+
+StatusOr<TracedFiles> StartPackBuilder::BuildStartPacks(const PathChange& change, Source& source) {
+  TracedFiles files;
+  const std::string prefix = FormatTreePath(change.path).substr(1);
+  for (const MappedTraces& traces : releases_) {
+    for (const TraceUnit& unit : traces.model.units()) {
+      const std::string& path = traces.model.paths()[unit.path_index].path;
+      if (path.starts_with(prefix)) files.try_emplace(files.end(), path);
+    }
+  }
+  if (files.empty()) return files;
+  const bool is_repack = change.type == PathChange::Type::kRepack;
+  if (is_repack) ZENITH_RETURN_IF_ERROR(DownloadTracedFiles(change.path, files));
+  ZENITH_RETURN_IF_ERROR(ReadTracedFiles(draft_, batch_reader_, options_.GetReaderThreadCount(),
+                                         source, change.path, files));
+
+  absl::flat_hash_set<const TracedFile*> assigned_files;
+  for (const MappedTraces& traces : releases_) {
+    std::vector<TracedFile*> release_files;
+    for (const TraceSet::Path& path : traces.model.paths()) {
+      const auto found = files.find(path.path);
+      const bool is_owner = found != files.end() && !found->second.pieces.empty() &&
+                            assigned_files.insert(&found->second).second;
+      release_files.push_back(is_owner ? &found->second : nullptr);
+    }
+    if (!is_repack && !traces.has_new_profile) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_kept, KeepPublishedLayout(release_files));
+      if (is_kept) continue;
+    }
+    ZENITH_RETURN_IF_ERROR(LayOutRelease(traces, release_files, is_repack));
+  }
+  return files;
+}
+
+// Also adds the files that earlier traces have split. Their pages thus return to ordinary blocks,
+// so that gc can remove the old start packs.
+Status StartPackBuilder::DownloadTracedFiles(const TreePath& path, TracedFiles& files) const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr top, draft_.LookUpBase(path));
+  std::vector<SourceItem*> items;
+  const auto visit = [&](const TreePath& suffix, const Entry* /*old_entry*/,
+                         const Entry* entry) -> StatusOr<bool> {
+    if (!entry->is_file()) return true;
+    const std::string file_path = FormatTreePath(JoinTreePaths(path, suffix)).substr(1);
+    ZENITH_ASSIGN_OR_RETURN(const auto extents, draft_.reader().GetExtents(*entry, 0, entry->size));
+    if (files.contains(file_path) || HasSplitPiece(extents)) {
+      *items.emplace_back(&files[file_path].item) = {.is_published = true, .entry = *entry};
+    }
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(draft_.reader(), nullptr, top.get(), visit));
+  return DownloadFiles(draft_, items);
+}
+
+// Publishing the same files again changes nothing, whatever was learned since. Returns false if one
+// of `files` differs from its base, or the origin has lost some of their content.
+StatusOr<bool> StartPackBuilder::KeepPublishedLayout(std::span<TracedFile* const> files) const {
+  std::vector<std::pair<Piece*, FileExtent>> kept_extents;
+  absl::flat_hash_set<ObjectRef> packs;
+  for (TracedFile* file : files) {
+    if (file == nullptr) continue;
+    if (!file->base || file->base->content_hash != file->item.entry.content_hash) return false;
+    for (auto& [offset, size, piece] : file->pieces) {
+      if (piece.is_zero_run) continue;
+      ZENITH_ASSIGN_OR_RETURN(auto extents, draft_.reader().GetExtents(*file->base, offset, size));
+      for (const auto& [file_offset, extent] : extents) {
+        if (!extent.block || file_offset < offset || file_offset + extent.length > offset + size) {
+          return false;  // The base has another block size.
+        }
+        packs.insert(extent.block->pack);
+        kept_extents.emplace_back(&piece, FileExtent{file_offset - offset, extent});
+      }
+    }
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto lost_packs, draft_.origin().FindMissingObjects(
+                                                     std::vector(packs.begin(), packs.end())));
+  if (!lost_packs.empty()) return false;
+  for (const auto& [piece, kept] : kept_extents) piece->start_extents.push_back(kept);
+  return true;
+}
+
+Status StartPackBuilder::LayOutRelease(const MappedTraces& traces,
+                                       std::span<TracedFile* const> files, bool is_repack) {
+  std::vector<Fragment> fragments = CutFragments(traces, files, options_);
+  ZENITH_RETURN_IF_ERROR(FindFragmentCopies(draft_, options_.GetReaderThreadCount(), fragments));
+
+  absl::flat_hash_map<Hash, Fragment*> fragments_by_hash;
+  std::vector<Fragment*> distinct_fragments;
+  for (Fragment& fragment : fragments) {
+    const auto [found, is_new] = fragments_by_hash.try_emplace(fragment.hash, &fragment);
+    if (is_new) distinct_fragments.push_back(&fragment);
+    found->second->traces |= fragment.traces;
+    found->second->order = std::min(found->second->order, fragment.order);
+  }
+  ZENITH_RETURN_IF_ERROR(
+      StoreFragments(std::move(distinct_fragments), traces.release_bytes, is_repack));
+  for (const Fragment& fragment : fragments) {
+    fragment.piece->piece.start_extents.push_back(
+        {fragment.offset - fragment.piece->offset, *fragments_by_hash.at(fragment.hash)->extent});
+    stats_.traced_bytes += fragment.size;
+  }
+  return OkStatus();
+}
+
+Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments, uint64_t release_bytes,
+                                        bool is_repack) {
+  RewriteBudget budget{.general_bytes = is_repack ? static_cast<double>(release_bytes) : 0,
+                       .sparse_bytes = kMaxMovedFraction * release_bytes};
+  for (const Fragment* fragment : fragments) {
+    if (fragment->copies.empty()) {
+      budget.general_bytes += kRewriteRatio * fragment->size;
+    }
+  }
+  SelectKeptCopies(fragments, budget);
+  std::erase_if(fragments, [](const Fragment* fragment) { return fragment->extent.has_value(); });
+  for (const Fragment* fragment : fragments) {
+    stats_.start_block_bytes += fragment->size;
+    if (!fragment->IsWholePiece()) continue;
+    (fragment->copies.empty() ? stats_.new_bytes : stats_.rewritten_bytes) += fragment->size;
+  }
+  LayoutOptions layout = options_.layout;
+  layout.zstd_level = std::max(layout.zstd_level, options_.start_packs.zstd_level);
+  PackWriter pack_writer(layout, options_.thread_count, pack_consumer_);
+  return WriteFragments(fragments, kStartBlockFactor * layout.block_bytes, pack_writer);
+}
+
+}  // namespace zenith

@@ -1,0 +1,268 @@
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/testing/status_matchers.h"
+#include "base/testing/temporary_directory.h"
+#include "format/trace.h"
+#include "publish/publisher.h"
+#include "publish/testing/fake_origin.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kPageBytes = 4 * kKiB;
+constexpr uint64_t kLibraryBytes = 2 * kMiB;
+
+uint64_t GetReadBytes(const Profile& profile) {
+  uint64_t byte_count = 0;
+  for (const ProfileStep& step : profile) byte_count += step.length;
+  return byte_count;
+}
+
+// Content is random, so stored sizes equal content sizes.
+class StartPacksTest : public testing::Test {
+ protected:
+  struct Fetched {
+    std::set<BlockRef> blocks;
+    std::set<ObjectRef> packs;
+    uint64_t block_bytes = 0;
+    uint64_t pack_bytes = 0;
+  };
+
+  StartPacksTest() {
+    options_.thread_count = 4;
+    options_.layout = {.block_bytes = 32 * kKiB, .pack_bytes = 256 * kKiB, .zstd_level = 1};
+    options_.start_packs.zstd_level = 1;
+    WriteFile("lib/a.so.1", MakeRandomBytes(kLibraryBytes));
+    WriteFile("lib/b.so", MakeRandomBytes(kLibraryBytes));
+  }
+
+  std::string MakeRandomBytes(size_t size) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(generator_());
+    return bytes;
+  }
+
+  void WriteFile(const std::string& path, const std::string& content) {
+    const std::filesystem::path full_path = source_.GetPath(path);
+    std::filesystem::create_directories(full_path.parent_path());
+    std::ofstream(full_path) << content;
+    files_[path] = content;
+  }
+
+  // Reads one page in every `stride`, from the last to the first.
+  Profile MakeProfile(const std::string& path, uint64_t stride, uint64_t first_page = 0) {
+    Profile profile;
+    const uint64_t size = files_.at(path).size();
+    for (uint64_t offset = first_page * kPageBytes; offset < size; offset += stride * kPageBytes) {
+      profile.push_back({path, size, offset, std::min(kPageBytes, size - offset)});
+    }
+    std::ranges::reverse(profile);
+    return profile;
+  }
+
+  void SetTraces(const std::string& release, const std::vector<Trace>& traces) {
+    const std::string bundle = EncodeTraceBundle({.set = BuildTraceSet(traces)});
+    origin_.SetTraceIndex(
+        EncodeTraceIndex({{release, WriteObject(origin_.objects().GetWriter(), bundle).value()}}));
+  }
+
+  // Returns whether the tree has changed.
+  bool Publish(const std::string& release, PathChange::Type type = PathChange::Type::kPut) {
+    stats_ = std::make_unique<PublishStats>();
+    options_.changes = {{type, {release}, source_.path()}};
+    const StatusOr<CommitReply> reply = PublishChanges(origin_, options_, *stats_);
+    EXPECT_TRUE(reply.ok()) << reply.status();
+    if (!reply.ok()) return false;
+    for (const auto& [path, content] : files_) {
+      EXPECT_TRUE(origin_.ReadContent(*FindFile(release, path)).value() == content) << path;
+    }
+    return reply->tree_changed;
+  }
+
+  bool Repack(const std::string& release) { return Publish(release, PathChange::Type::kRepack); }
+
+  EntryPtr FindFile(const std::string& release, const std::string& path) {
+    return origin_.FindEntry(release + "/" + path);
+  }
+
+  Fetched GetFetched(const std::string& release, const Profile& profile) {
+    Fetched fetched;
+    for (const ProfileStep& step : profile) {
+      const auto extents =
+          reader_.GetExtents(*FindFile(release, step.path), step.offset, step.length).value();
+      for (const auto& [file_offset, extent] : extents) {
+        if (!extent.block) continue;
+        const BlockRef& block = *extent.block;
+        if (fetched.blocks.insert(block).second) fetched.block_bytes += block.stored_size;
+        if (fetched.packs.insert(block.pack).second) fetched.pack_bytes += block.pack.size;
+      }
+    }
+    return fetched;
+  }
+
+  std::mt19937 generator_{1};
+  TemporaryDirectory source_;
+  std::map<std::string, std::string> files_;
+  FakeOrigin origin_;
+  const TreeReader reader_{origin_.objects().GetLoader()};
+  PublishOptions options_;
+  std::unique_ptr<PublishStats> stats_;
+};
+
+TEST_F(StartPacksTest, GivesEachProfileDensePacks) {
+  const Profile first = MakeProfile("lib/a.so.1", 8);
+  const Profile second = MakeProfile("lib/b.so", 4);
+  WriteFile(".zenith-profiles/first", EncodeProfile(first));
+  WriteFile(".zenith-profiles/invalid", "no profile");
+  WriteFile(".zenith-profiles/second", EncodeProfile(second));
+  Publish("v1");
+  EXPECT_EQ(GetFetched("v1", first).pack_bytes, GetReadBytes(first));
+  EXPECT_EQ(GetFetched("v1", second).pack_bytes, GetReadBytes(second));
+}
+
+TEST_F(StartPacksTest, StoresBlocksInReadingOrder) {
+  const Profile profile = MakeProfile("lib/b.so", 16);
+  WriteFile(".zenith-profiles/job", EncodeProfile(profile));
+  Publish("v1");
+  std::vector<uint32_t> pack_offsets;
+  for (const ProfileStep& step : profile) {
+    pack_offsets.push_back(GetFetched("v1", {step}).blocks.begin()->pack_offset);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(pack_offsets));
+  EXPECT_LT(pack_offsets.front(), pack_offsets.back());
+}
+
+TEST_F(StartPacksTest, StoresWholeFilesOnce) {
+  Profile profile;
+  for (int index = 0; index < 100; ++index) {
+    const std::string path = fmt::format("small/{}", index);
+    WriteFile(path, MakeRandomBytes(5000));
+    if (index % 4 == 0) profile.push_back({path, 5000, 0, 1});
+  }
+  WriteFile(".zenith-profiles/job", EncodeProfile(profile));
+  Publish("v1");
+  EXPECT_EQ(GetFetched("v1", profile).pack_bytes, 25 * 5000);
+  EXPECT_LE(stats_->uploaded_pack_bytes, stats_->content_bytes);
+}
+
+TEST_F(StartPacksTest, SuccessorInheritsTracesAndKeepsStartBlocksOfUnchangedFiles) {
+  Publish("v1");
+  const Profile unchanged = MakeProfile("lib/b.so", 8);
+  SetTraces("v1", {{MakeProfile("lib/a.so.1", 8)}, {unchanged}});
+  Repack("v1");
+  std::filesystem::remove(source_.GetPath("lib/a.so.1"));
+  files_.erase("lib/a.so.1");
+  WriteFile("lib/a.so.2", MakeRandomBytes(kLibraryBytes));
+  Publish("v2");
+  const Profile renamed = MakeProfile("lib/a.so.2", 8);
+  EXPECT_EQ(GetFetched("v2", renamed).pack_bytes, GetReadBytes(renamed));
+  EXPECT_EQ(GetFetched("v2", unchanged).blocks, GetFetched("v1", unchanged).blocks);
+  EXPECT_EQ(stats_->start_block_bytes, GetReadBytes(renamed));
+}
+
+TEST_F(StartPacksTest, DoesNotCopyPagesOfFileWhoseSizeHasChanged) {
+  WriteFile(".zenith-profiles/job", EncodeProfile(MakeProfile("lib/b.so", 32)));
+  WriteFile("lib/b.so", MakeRandomBytes(kLibraryBytes + 100'000));
+  Publish("v1");
+  EXPECT_GT(stats_->start_block_bytes, 0);
+  EXPECT_LE(stats_->uploaded_pack_bytes, stats_->content_bytes);
+}
+
+TEST_F(StartPacksTest, RepeatedPublishAndRepackChangeNothing) {
+  Publish("v1");
+  SetTraces("v1", {{MakeProfile("lib/b.so", 8)}, {MakeProfile("lib/b.so", 6)}});
+  EXPECT_FALSE(Publish("v1"));
+  EXPECT_TRUE(Repack("v1"));
+  EXPECT_FALSE(Repack("v1"));
+  EXPECT_FALSE(Publish("v1"));
+  origin_.SetTraceIndex("");
+  EXPECT_FALSE(Repack("v1"));
+}
+
+TEST_F(StartPacksTest, RepackStoresOnlyPagesThatTraceGained) {
+  Publish("v1");
+  Profile profile = MakeProfile("lib/b.so", 8);
+  SetTraces("v1", {{profile}});
+  Repack("v1");
+  profile.back().offset += 3 * kPageBytes;
+  SetTraces("v1", {{profile}});
+  Repack("v1");
+  EXPECT_EQ(stats_->uploaded_pack_bytes, kPageBytes);
+}
+
+TEST_F(StartPacksTest, RepackReleasesStartPacksOfExpiredTraces) {
+  Publish("v1");
+  const Entry original = *FindFile("v1", "lib/b.so");
+  SetTraces("v1", {{MakeProfile("lib/b.so", 8)}});
+  Repack("v1");
+  EXPECT_NE(*FindFile("v1", "lib/b.so"), original);
+  SetTraces("v1", {{MakeProfile("lib/a.so.1", 8)}});
+  Repack("v1");
+  EXPECT_EQ(*FindFile("v1", "lib/b.so"), original);
+}
+
+TEST_F(StartPacksTest, IgnoresTraceThatReadsMostOfRelease) {
+  Publish("v1");
+  const Profile sparse = MakeProfile("lib/b.so", 8);
+  const Profile complete = {{"lib/a.so.1", kLibraryBytes, 0, kLibraryBytes},
+                            {"lib/b.so", kLibraryBytes, 0, kLibraryBytes}};
+  SetTraces("v1", {{complete}});
+  EXPECT_FALSE(Repack("v1"));
+  SetTraces("v1", {{complete}, {sparse}});
+  Repack("v1");
+  EXPECT_EQ(stats_->uploaded_pack_bytes, GetReadBytes(sparse));
+}
+
+TEST_F(StartPacksTest, BoundsCopiesThatFalseTracesCause) {
+  for (int index = 0; index < 8; ++index) {
+    WriteFile(fmt::format(".zenith-profiles/{}", index),
+              EncodeProfile(MakeProfile(index < 4 ? "lib/a.so.1" : "lib/b.so", 5, index % 4)));
+  }
+  Publish("v1");
+  EXPECT_GT(stats_->start_block_bytes, 0);
+  EXPECT_LE(stats_->uploaded_pack_bytes, stats_->content_bytes * 5 / 4);
+}
+
+TEST_F(StartPacksTest, PublishesWithoutTracesThatCannotBeLoaded) {
+  Publish("v1");
+  origin_.SetTraceIndex(EncodeTraceIndex({{"v1", MakeObjectRef("absent")}}));
+  WriteFile("lib/b.so", MakeRandomBytes(kLibraryBytes));
+  EXPECT_TRUE(Publish("v1"));
+  origin_.SetTraceIndex("no index");
+  EXPECT_TRUE(Publish("v2"));
+  EXPECT_EQ(stats_->traced_bytes, 0);
+}
+
+TEST_F(StartPacksTest, RandomTracesNeverChangeContent) {
+  WriteFile("copy", files_.at("lib/b.so"));
+  WriteFile("lib.txt", MakeRandomBytes(70'001));
+  WriteFile("segments", MakeRandomBytes(300'000) + std::string(8 * kMiB - 400'000, '\0') +
+                            MakeRandomBytes(300'001));
+  Publish("v1");
+  for (int round = 0; round < 6; ++round) {
+    std::vector<Trace> traces(1 + generator_() % kMaxTracesPerSet);
+    for (Trace& trace : traces) {
+      for (const auto& [path, content] : files_) {
+        const uint64_t size = content.size() + (round == 4 ? 12'345 : 0);
+        const uint64_t offset = size - 1 - generator_() % std::min(size, kLibraryBytes);
+        const uint64_t length = std::min<uint64_t>(1 + generator_() % 50'000, size - offset);
+        trace.steps.push_back({path, size, offset, length});
+      }
+      trace.steps.push_back({"lib", 1, 0, 1});
+      trace.steps.push_back({"lib/b.so/absent", 1, 0, 1});
+    }
+    SetTraces("v1", traces);
+    if (round % 2 == 0) WriteFile("lib/a.so.1", MakeRandomBytes(kLibraryBytes));
+    EXPECT_TRUE(round % 2 == 0 ? Publish("v1") : Repack("v1"));
+    EXPECT_GT(stats_->start_block_bytes, 0);
+    if (round % 2 == 0) continue;
+    EXPECT_FALSE(Repack("v1"));
+  }
+}
+
+}  // namespace
+}  // namespace zenith
