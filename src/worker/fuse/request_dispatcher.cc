@@ -26,11 +26,11 @@ constexpr uint16_t kMaxBackgroundRequestCount = 4096;
 constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;
 constexpr uint32_t kBlockBytes = 4096;
 
-fuse_init_out MakeInitReply(const fuse_init_in& offer) {
+fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer) {
   fuse_init_out reply = {};
   reply.major = FUSE_KERNEL_VERSION;
   reply.minor = kProtocolMinorVersion;
-  reply.max_readahead = UINT32_MAX;
+  reply.max_readahead = observer == nullptr || observer->AllowsKernelReadAhead() ? UINT32_MAX : 0;
   reply.flags = offer.flags & (FUSE_ASYNC_READ | FUSE_DO_READDIRPLUS | FUSE_READDIRPLUS_AUTO |
                                FUSE_PARALLEL_DIROPS | FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS |
                                FUSE_EXPLICIT_INVAL_DATA);
@@ -136,7 +136,8 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
       return true;
     case FUSE_INIT:
       context_.channel.SendReply(
-          request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>())));
+          request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>(),
+                                                   context_.client.GetAccessObserver())));
       return true;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:

@@ -11,11 +11,6 @@ void ProfileRecorder::ObserveAccess(const Access& access) {
   if (recorder_.step_count() < kMaxRecordedSteps) recorder_.RecordStep(MakeStep(access));
 }
 
-bool ProfileRecorder::NeedsExactPages(const Access& read) {
-  const MutexLock lock(mutex_);
-  return recorder_.step_count() < kMaxRecordedSteps && recorder_.IsMostlyReadAhead(MakeStep(read));
-}
-
 TreePath ProfileRecorder::GetCommonDirectory() const {
   std::optional<TreePath> common;
   for (const ProfileStep& step : BuildProfile({})) {

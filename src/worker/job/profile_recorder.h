@@ -11,7 +11,7 @@ namespace zenith {
 class ProfileRecorder final : public AccessObserver {
  public:
   void ObserveAccess(const Access& access) override;
-  bool NeedsExactPages(const Access& read) override;
+  bool AllowsKernelReadAhead() const override { return false; }
 
   // Returns the deepest directory that holds every file read.
   TreePath GetCommonDirectory() const;

@@ -41,6 +41,8 @@ class AccessObserver {
   // costs one request per page. The first few such reads of a mount, and all where ReadAheadFilter
   // cannot prove this safe, are answered and observed as usual.
   virtual bool NeedsExactPages(const Access& /*read*/) { return false; }
+  // Asked once, when the mount starts. If false, the kernel never reads ahead on it.
+  virtual bool AllowsKernelReadAhead() const { return true; }
 };
 
 }  // namespace zenith

@@ -24,6 +24,7 @@ class PrefetchPlanner final : public AccessObserver {
 
   void ObserveAccess(const Access& access) override;
   bool NeedsExactPages(const Access& read) override;
+  bool AllowsKernelReadAhead() const override { return recorder_ == nullptr; }
 
   // Sends the traces that are not reported yet, and waits up to a second for the responses.
   void FlushReports();
