@@ -3,6 +3,8 @@
 **Problem.** A worker has several proxies and several replicas, any of which may be dead, paused, lagging, cut off or
 corrupt. It must get verified bytes or fail in bounded time, and 5,000 workers reacting alike must not make things worse.
 
+[failure-model.md](failure-model.md) later replaced the probes and delays of the next two sections.
+
 ## Hedging
 
 The textbook hedge repeats a request after a latency percentile. That is wrong here: a proxy sends nothing while it

@@ -225,7 +225,7 @@ void LinkScheduler::ControlCongestion(MonotonicTime now) {
   for (const LinkTransfer* transfer : active_transfers_) {
     HttpCall* call = transfer->GetLeadingCall();
     if (call == nullptr || !transfer->is_using_link_) continue;
-    period_.has_loss |= call->CheckPacketLoss();
+    if (transfer->received_bytes_ > 0) period_.has_loss |= call->CheckPacketLoss();
     call->LimitReceiveRate(transfer->is_large_ ? share : 0);
   }
 }

@@ -28,6 +28,7 @@ constexpr std::chrono::milliseconds kLatencyMargin{15};
 void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime now,
                                            Duration first_backoff, FailureKind kind) {
   status.last_error = GetMessage(error);
+  manifest_failure_proxy.reset();
   // Concurrent requests that fail together are one failure.
   if (!status.is_healthy && now < backoff_end) return;
   status.is_healthy = false;
@@ -180,10 +181,20 @@ void SourceSelector::ReportReplicaFailure(int replica, const Status& error, Mono
   replicas_[replica].RecordFailure(error, now, kFirstReplicaBackoff, kind);
 }
 
-void SourceSelector::ReportManifestFailure(int replica, const Status& error) {
+void SourceSelector::ReportManifestFailure(int replica, int proxy, const Status& error) {
   const std::lock_guard lock(mutex_);
+  if (replicas_[replica].status.is_healthy) replicas_[replica].manifest_failure_proxy = proxy;
   replicas_[replica].status.is_healthy = false;
   replicas_[replica].status.last_error = GetMessage(error);
+}
+
+void SourceSelector::RetractManifestFailures(int proxy) {
+  const std::lock_guard lock(mutex_);
+  for (Source& replica : replicas_) {
+    if (replica.manifest_failure_proxy != proxy) continue;
+    replica.status.is_healthy = true;
+    replica.status.last_error.clear();
+  }
 }
 
 void SourceSelector::ReportReplicaAlive(int replica, MonotonicTime now) {

@@ -75,8 +75,9 @@ class SourceSelector {
   void ReportProxyAlive(int proxy, MonotonicTime now);
   void ReportReplicaFailure(int replica, const Status& error, MonotonicTime now,
                             FailureKind kind = FailureKind::kError);
-  // Demotes the replica only until its next manifest.
-  void ReportManifestFailure(int replica, const Status& error);
+  // Demotes the replica only until its next manifest, or until `proxy` turns out to be at fault.
+  void ReportManifestFailure(int replica, int proxy, const Status& error);
+  void RetractManifestFailures(int proxy);
   void ReportReplicaAlive(int replica, MonotonicTime now);
   void ReportReplicaLatency(int replica, Duration latency);
   // `revision` comes from a verified manifest.
@@ -94,6 +95,7 @@ class SourceSelector {
     bool has_answered = false;   // Replicas only: with a manifest, verified or not.
     int failure_count = 0;       // Since the last verified object.
     bool is_slow = false;
+    std::optional<int> manifest_failure_proxy;  // If that failure alone has demoted it.
     MonotonicTime backoff_end;
 
     void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff,

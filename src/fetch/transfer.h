@@ -107,7 +107,7 @@ class Transfer final : public LinkTransfer, public std::enable_shared_from_this<
   void BlameSuspectReplicas();
   void RecordRouteFailure(Route route, const Status& error);
   void RecordProxyFailure(int proxy, const Status& error);
-  void RecordReplicaFailure(int replica, const Status& error);
+  void RecordReplicaFailure(Route route, const Status& error);
   std::string DescribeRoute(Route route) const;
   Status MakeStallError(Route route) const;
 

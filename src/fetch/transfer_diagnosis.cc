@@ -190,6 +190,7 @@ void Transfer::BlameDifferingHop(Route failed_route, Route working_route, const 
   } else if (has_same_replica && !has_same_proxy && failed_route.proxy != kDirect) {
     context_.proxy_monitor.RecordFailedRequest(failed_route.proxy, request_);
     context_.selector.ReportProxyFailure(failed_route.proxy, error, now, kind);
+    context_.selector.RetractManifestFailures(failed_route.proxy);
   }
 }
 
@@ -215,13 +216,13 @@ Status Transfer::ReportTimeout() {
 
 // No proxy has done better, so the replicas are the common cause.
 void Transfer::BlameSuspectReplicas() {
-  for (const auto& [route, error] : suspect_routes_) RecordReplicaFailure(route.replica, error);
+  for (const auto& [route, error] : suspect_routes_) RecordReplicaFailure(route, error);
   suspect_routes_.clear();
 }
 
 void Transfer::RecordRouteFailure(Route route, const Status& error) {
   planner_.PenalizeReplica(route.replica);
-  if (route.proxy == kDirect) return RecordReplicaFailure(route.replica, error);
+  if (route.proxy == kDirect) return RecordReplicaFailure(route, error);
   suspect_routes_[route] = error;
 }
 
@@ -230,9 +231,14 @@ void Transfer::RecordProxyFailure(int proxy, const Status& error) {
   context_.selector.ReportProxyFailure(proxy, error, GetMonotonicTime());
 }
 
-void Transfer::RecordReplicaFailure(int replica, const Status& error) {
-  if (request_.IsManifest()) return context_.selector.ReportManifestFailure(replica, error);
-  context_.selector.ReportReplicaFailure(replica, error, GetMonotonicTime());
+void Transfer::RecordReplicaFailure(Route route, const Status& error) {
+  SourceSelector& selector = context_.selector;
+  // A proxy that is known to be worse than another is the likelier cause.
+  if (!selector.IsProxyHealthy(route.proxy) && selector.IsProxyHealthy(RankProxies().front()))
+    return;
+  if (request_.IsManifest())
+    return selector.ReportManifestFailure(route.replica, route.proxy, error);
+  selector.ReportReplicaFailure(route.replica, error, GetMonotonicTime());
 }
 
 std::string Transfer::DescribeRoute(Route route) const {

@@ -17,7 +17,7 @@
 namespace zenith {
 namespace {
 
-constexpr std::chrono::milliseconds kProgressCheckInterval{50};
+constexpr std::chrono::milliseconds kProgressCheckInterval{100};
 
 Status MakeStoppedError() { return CancelledError("the HTTP client has stopped"); }
 

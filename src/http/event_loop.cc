@@ -13,6 +13,9 @@
 namespace zenith {
 namespace {
 
+// Without an idle core, or with a distant server, waking the thread in advance is wasted.
+constexpr std::chrono::milliseconds kPollBackoff{20};
+
 thread_local const EventLoop* current_loop = nullptr;
 
 Status AddToEpoll(int epoll, int descriptor, uint32_t events) {
@@ -56,6 +59,7 @@ bool EventLoop::Dispatch(Task task) {
   std::exchange(task, nullptr)();
   current_loop = nullptr;
   lock.unlock();
+  if (GetMonotonicTime() < next_poll_time_.load()) return true;
   // The thread's wake-up overlaps with the round trip of a request that `task` has sent.
   expects_response_ = true;
   Wake();
@@ -110,6 +114,7 @@ void EventLoop::Run(Duration max_poll_time) {
     };
     if (expects_response_.exchange(false) && !has_tasks_) {
       poll_policy.PollUntil([&] { return wait_for_events(0); });
+      if (event_count <= 0) next_poll_time_ = GetMonotonicTime() + kPollBackoff;
     }
     if (event_count <= 0) wait_for_events(has_tasks_ ? 0 : -1);
     const std::lock_guard lock(run_mutex_);

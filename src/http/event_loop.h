@@ -59,6 +59,7 @@ class EventLoop {
   FileDescriptor timer_;
   std::thread thread_;
   std::atomic<bool> expects_response_ = false;
+  std::atomic<MonotonicTime> next_poll_time_;
 
   std::mutex run_mutex_;  // Held by the thread that is on the loop. Guards handlers_.
   absl::flat_hash_map<int, Task> handlers_;

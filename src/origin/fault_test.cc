@@ -121,7 +121,7 @@ TEST_F(FaultTest, ALostDamagedOrReplayedResponseIsRetriedAndAppliedOnce) {
   EXPECT_EQ(ReadManifest().revision, 1);
 }
 
-// libcurl sends a request again if a reused connection closes without a response.
+// The client sends a request again if a reused connection closes without a response.
 TEST_F(FaultTest, TheRefusalOfADuplicatedCommitIsNotReportedAsAFailure) {
   const auto relay = StartRelay([&](const HttpRequest& request) {
     ForwardRequest(request);

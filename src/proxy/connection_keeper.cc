@@ -8,30 +8,9 @@ namespace {
 constexpr std::chrono::minutes kInterval{2};
 constexpr std::chrono::milliseconds kMinWanRoundTrip{5};
 
-void SendCopies(HttpClient& client, const HttpClientRequest& request, int count) {
-  for (int index = 0; index < count; ++index) {
-    client.Start(request, [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
-  }
-}
-
-// Where the link's rate limits a transfer more than slow start does, padding would only delay the
-// first jobs. So one connection goes first, and every request ends when slow start should have.
-void FetchPadding(HttpClient& client, const ConnectionPoolTarget& target, HttpClientRequest request,
-                  Duration round_trip_time) {
-  constexpr uint64_t kInitialWindowBytes = 14'000;
-  constexpr std::chrono::milliseconds kHostDelay{50};
-  const auto round_trip_count =
-      static_cast<int>(std::bit_width(target.padding_bytes / kInitialWindowBytes)) + 3;
-  request.method = "GET";
-  request.range = {0, target.padding_bytes};
-  request.total_timeout =
-      std::chrono::ceil<std::chrono::milliseconds>(round_trip_count * round_trip_time) + kHostDelay;
-  client.Start(request, [&client, request, count = target.connection_count](
-                            const StatusOr<HttpClientResponse>& response) mutable {
-    request.total_timeout *= 2;  // These also connect, and share the link.
-    if (response.ok()) SendCopies(client, request, count);
-  });
-}
+// On a link too slow to carry the padding in this time, it would only delay the first jobs.
+constexpr int kMaxPaddingRoundTrips = 15;
+constexpr std::chrono::milliseconds kMinPaddingTimeout{500};
 
 }  // namespace
 
@@ -44,11 +23,17 @@ void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target)
                                 .connection_group = target.connection_group};
   client.Start(probe, [probe, target, &client](const StatusOr<HttpClientResponse>& response) {
     if (response.ok() && response->time_to_first_byte >= kMinWanRoundTrip) {
+      HttpClientRequest request = probe;
       // If the probe had to connect, the pool is empty: the proxy or the upstream has just started.
       if (target.padding_bytes > 0 && response->connect_time >= kMinWanRoundTrip) {
-        FetchPadding(client, target, probe, response->time_to_first_byte);
-      } else {
-        SendCopies(client, probe, target.connection_count);
+        request.method = "GET";
+        request.range = {0, target.padding_bytes};
+        request.total_timeout =
+            kMinPaddingTimeout + std::chrono::ceil<std::chrono::milliseconds>(
+                                     kMaxPaddingRoundTrips * response->time_to_first_byte);
+      }
+      for (int index = 0; index < target.connection_count; ++index) {
+        client.Start(request, [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
       }
     }
     client.Schedule(kInterval, [target, &client] { KeepConnectionsOpen(client, target); });

@@ -18,7 +18,7 @@ struct ConnectionPoolTarget {
 // A pack takes about nine round trips on a new connection, and under two on one that has carried as
 // much before. So this opens the connections now, and sends a request without a body on as many
 // every two minutes, until `client` stops. An upstream that is near or unreachable gets only one
-// request, and so does one whose link is too slow to gain from padding.
+// request.
 void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target);
 
 }  // namespace zenith

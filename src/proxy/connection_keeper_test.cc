@@ -15,9 +15,7 @@ class RecordingClient final : public HttpClient {
  public:
   std::shared_ptr<HttpCall> Start(HttpClientRequest request, Callback callback) override {
     methods.push_back(request.method);
-    const bool is_timeout = is_link_slow && request.method == "GET";
-    callback(is_timeout ? DeadlineExceededError("timed out")
-                        : StatusOr<HttpClientResponse>(response));
+    callback(response);
     return nullptr;
   }
   void Schedule(milliseconds /*delay*/, std::function<void()> /*task*/) override {}
@@ -26,14 +24,11 @@ class RecordingClient final : public HttpClient {
   void Stop() override {}
 
   HttpClientResponse response;
-  bool is_link_slow = false;
   std::vector<std::string> methods;
 };
 
-std::vector<std::string> RecordMethods(int round_trip_ms, int connect_ms, bool warms_up,
-                                       bool is_link_slow = false) {
+std::vector<std::string> RecordMethods(int round_trip_ms, int connect_ms, bool warms_up) {
   RecordingClient client;
-  client.is_link_slow = is_link_slow;
   client.response.time_to_first_byte = milliseconds(round_trip_ms);
   client.response.connect_time = milliseconds(connect_ms);
   KeepConnectionsOpen(client, {"http://replica", 2, warms_up ? 1000U : 0U});
@@ -41,10 +36,9 @@ std::vector<std::string> RecordMethods(int round_trip_ms, int connect_ms, bool w
 }
 
 TEST(ConnectionKeeperTest, FetchesPaddingOnlyOnNewDistantConnections) {
-  EXPECT_THAT(RecordMethods(100, 100, true), ElementsAre("HEAD", "GET", "GET", "GET"));
+  EXPECT_THAT(RecordMethods(100, 100, true), ElementsAre("HEAD", "GET", "GET"));
   EXPECT_THAT(RecordMethods(100, 0, true), ElementsAre("HEAD", "HEAD", "HEAD"));
   EXPECT_THAT(RecordMethods(100, 100, false), ElementsAre("HEAD", "HEAD", "HEAD"));
-  EXPECT_THAT(RecordMethods(100, 100, true, true), ElementsAre("HEAD", "GET"));
   EXPECT_THAT(RecordMethods(1, 1, true), ElementsAre("HEAD"));
 }
 

@@ -243,10 +243,7 @@ void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const
   PendingObject& object = found->second;
   const auto attempt = std::ranges::find(object.attempts, route, &Attempt::route);
   if (attempt == object.attempts.end()) return;
-  if (GetMonotonicTime() - last_warning_time_ > std::chrono::seconds(1)) {
-    last_warning_time_ = GetMonotonicTime();
-    LogWarning("{}", error);
-  }
+  if (log_throttle_.ShouldLog()) LogWarning("{}", error);
   ProxyMetrics::Get().fetch_failures.Increment();
   Attempt failed = std::move(*attempt);
   object.attempts.erase(attempt);

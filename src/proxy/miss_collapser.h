@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/log_throttle.h"
 #include "base/thread_pool.h"
 #include "proxy/proxy_cache.h"
 #include "proxy/upstream_fetch.h"
@@ -101,7 +102,7 @@ class MissCollapser {
   LoopTimer check_timer_;
   size_t load_count_ = 0;  // In progress.
   MonotonicTime load_progress_time_;
-  MonotonicTime last_warning_time_;
+  LogThrottle log_throttle_{std::chrono::seconds(1), 1};
 
   // Destroyed first. Separate, so that a hung disk does not stop the fetches.
   ThreadPool load_pool_;

@@ -1,6 +1,5 @@
 #include "proxy/proxy_cache.h"
 
-#include <bit>
 #include <future>
 
 #include "base/logging.h"
@@ -31,7 +30,7 @@ HttpBody ProxyCache::Store(const Hash& hash, std::string bytes) {
   HttpBody body = HttpBody::FromString(std::move(bytes));
   const Status status = WriteToDisk(hash, body);
   if (status.ok()) return Find(hash).value_or(body);
-  if (const uint64_t count = ++memory_only_count_; std::has_single_bit(count)) {
+  if (const uint64_t count = ++memory_only_count_; log_throttle_.ShouldLog()) {
     LogWarning("{} ({} objects so far were kept in memory only)", status, count);
   }
   memory_.Insert(hash, body, body.size() + kEntryOverheadBytes);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/log_throttle.h"
 #include "base/lru_cache.h"
 #include "base/text.h"
 #include "base/thread_pool.h"
@@ -46,6 +47,7 @@ class ProxyCache {
 
   const std::unique_ptr<DiskCache> disk_;
   std::atomic<uint64_t> memory_only_count_ = 0;
+  LogThrottle log_throttle_;
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};
 
   std::mutex mutex_;  // Guards the next two members.

@@ -14,7 +14,7 @@
 namespace zenith {
 namespace {
 
-constexpr ptrdiff_t kMaxPacksInFlight = 64;
+constexpr ptrdiff_t kMaxPacksInFlight = 256;
 constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 
 // Returns the number of bytes read. A file that the caller may not read counts as empty. O_DIRECT
