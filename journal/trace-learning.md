@@ -61,8 +61,25 @@ pushed, the MiB that none of the twelve programs reads, and the packs that they 
 | Plus gaps of up to two packs | 186, 8, 15 | 517, 43, 16 | 264, 29, 10 | 185, 16, 0 |
 | Plus the rest of files that are half listed | 180, 5, 20 | 500, 24, 16 | 274, 37, 0 | 176, 9, 1 |
 | Plus files under 1 MiB in traced directories | 182, 4, 13 | 499, 27, 38 | 239, 4, 10 | 172, 3, 0 |
-| **The last two, up to a fifth more** | 190, 10, 11 | 527, 49, 5 | 276, 40, 0 | 179, 11, 0 |
+| The last two, up to a fifth more | 190, 10, 11 | 527, 49, 5 | 276, 40, 0 | 179, 11, 0 |
 | The whole release | 261, 70, 0 | 859, 381, 0 | 492, 256, 0 | 340, 171, 0 |
+
+Start packs broke the rule of a fifth more. They hold exactly the mapped pages, so the surroundings that ordinary packs had brought along
+for free were no longer pushed. With start packs, and eight of the twelve programs traced on the predecessor:
+
+| Packs | scipy | ROOT | torch | gcc |
+|---|---|---|---|---|
+| Those of the mapped ranges | 45, 0, 239 | 234, 0, 622 | 61, 0, 522 | 48, 0, 117 |
+| Up to a fifth more, as above | 53, 0, 216 | 280, 6, 401 | 73, 6, 491 | 56, 0, 91 |
+| Instead, those with the bytes next to each range | 127, 16, 96 | 432, 62, 86 | 185, 25, 136 | 122, 32, 53 |
+| Plus those of which one untraced file is expected to be read | 174, 28, 16 | 458, 76, 56 | 242, 55, 10 | 158, 44, 4 |
+| **Plus a tenth: the rest of half-listed files, then the next likeliest** | 191, 42, 13 | 506, 113, 0 | 266, 77, 0 | 174, 59, 3 |
+| The same rule without start packs | 191, 11, 9 | 523, 43, 0 | 266, 29, 0 | 176, 15, 4 |
+
+A file's probability is the traced fraction of the files with its extension, in the nearest directory that has any. With start packs, 22 to 34%
+of the push is read by none of the programs, against a target of 25%; a miss costs a job more than that costs an idle link. A margin of 1 MiB
+instead of one byte gained almost nothing. Neither did the `DT_NEEDED` closure of the traced libraries once the probabilities were there, so
+the origin parses no ELF files.
 
 A wrong guess was that better name matching would gain much. Masking digits alone loses about 2% of the traced bytes or less, nearly all in files
 that are really gone. Hashes are masked too because Spack's directories and the libraries in Python wheels need it.
@@ -74,7 +91,7 @@ two runs). The worker's own hints already fetched about as much, 653 MB against 
 
 | | |
 |---|---|
-| From a commit to the new index, before the fifth above was added | scipy 0.09 s, gcc 0.11 s, torch 0.17 s, ROOT 0.36 s |
+| From a commit to the new index, with eight traces | gcc 0.11 s, scipy 0.14 s, torch 0.20 s, ROOT 0.39 s |
 | The same among 5,000 traced Spack packages: 1 new package, 200 | 0.07 s, 0.36 s |
 | Learning those 5,000 from ten reports at once | 11 s; the index then has 318 KB |
 | 5,000 scipy reports in 60 s through one proxy | 5.8 CPU s at the proxy, which decoded 1,001 and forwarded 48, four of each program; 1.1 CPU s at the origin |

@@ -8,7 +8,7 @@
 namespace zenith {
 
 // Returns `traces`, which fit the directory `release`, with the objects below it that they need.
-// If one is inexact, the packs end with up to a fifth more that it has probably missed.
+// If one is inexact, both lists end with objects that it has probably missed.
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
                                   std::span<const Trace> traces);
 

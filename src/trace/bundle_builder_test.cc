@@ -38,7 +38,7 @@ class BundleBuilderTest : public testing::Test {
   EntryPtr root_;
 };
 
-TEST_F(BundleBuilderTest, AddsAFifthOfNearbyPacksForAnInexactTrace) {
+TEST_F(BundleBuilderTest, AddsNearbyPacksForAnInexactTrace) {
   const auto read_library = [](uint64_t block_count, bool is_exact) {
     return Trace{{{"library", uint64_t{12} * kBlockBytes, 0, block_count * kBlockBytes}},
                  {.is_exact = is_exact}};
