@@ -110,6 +110,16 @@ def test_siblings_start_at_the_first_request_for_a_bundle(site):
     assert sum(push["total_bytes"] for push in pushes) == release["object_bytes"]
 
 
+def test_a_repack_keeps_the_traces_exact_and_is_pushed(site):
+    proxy = site.proxies[0]
+    post_report(site.replicas[0], list_reads("app/v1", make_release(1), JOB_FILES[::4]), proxy)
+    old_push = wait_for_push(site, proxy, "/app/v1")
+    site.run_publisher_command("repack", "/app/v1")
+    release = wait_for_release(site, "/app/v1", lambda item: item["bundle"] != old_push["bundle"])
+    assert release["traces"][0]["exact"]
+    assert wait_for_push(site, proxy, "/app/v1")["total_bytes"] < old_push["total_bytes"] / 2
+
+
 def test_the_daily_budget_holds_across_a_restart(site):
     proxy = site.start_proxy("--push-budget", "5M")
     run_job(site, "app/v1", proxies=[proxy])
