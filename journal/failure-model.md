@@ -79,6 +79,7 @@ free. Each one left a burst in the queue, and the reader's packets were lost beh
 ## Not done
 
 - 10 Gbit/s was not measured, because the delay line carries about 7.
-- Each replica has its own window at a proxy, although they usually share the site's link.
+- Each proxy has one queue per replica, although all usually share the site's link. Demand in one does not suspend speculation
+  in another.
 - Between 60 and a few hundred Mbit/s, demand shares the link equally with the speculation that is already in flight. Forty
   random reads at 100 Mbit/s took 21.1 s against 16.0 s without prefetching; at 50 and 200 Mbit/s the times were equal.

@@ -1,5 +1,7 @@
 #include "fetch/latency_prober.h"
 
+#include <algorithm>
+
 #include "format/manifest.h"
 #include "http/protocol.h"
 
@@ -47,8 +49,8 @@ void LatencyProber::SendProbe(Route route, int remaining_count, Duration lowest_
 void LatencyProber::RunWaitingTasks(int nearest_replica) {
   has_result_ = true;
   auto tasks = std::exchange(waiting_tasks_, {});
-  std::ranges::stable_partition(tasks,
-                                [&](const auto& task) { return task.first == nearest_replica; });
+  std::stable_partition(tasks.begin(), tasks.end(),
+                        [&](const auto& task) { return task.first == nearest_replica; });
   for (const auto& [replica, task] : tasks) task();
 }
 

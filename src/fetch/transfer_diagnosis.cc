@@ -36,7 +36,8 @@ double Transfer::Attempt::GetBytesPerSecond(MonotonicTime now) const {
 }
 
 MonotonicTime Transfer::GetProgressTime() const {
-  // A queued transfer advances with those ahead of it.
+  // A queued transfer advances with those ahead of it. If there are none, it waits for no source.
+  if (!is_running_ && context_.scheduler.active_count() == 0) return GetMonotonicTime();
   MonotonicTime time = is_running_ ? past_progress_time_
                                    : std::max(context_.scheduler.estimator().last_receive_time(),
                                               context_.upstream_progress_time);

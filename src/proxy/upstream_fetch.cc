@@ -39,7 +39,9 @@ void UpstreamFetch::Promote(FetchPriority priority, uint64_t flow_id) {
 double UpstreamFetch::GetRecentBytesPerSecond(Duration period, MonotonicTime now) const {
   if (is_received_) return kSlowSourceBytesPerSecond;
   const LinkEstimator& estimator = link_->scheduler.estimator();
-  if (now - estimator.last_receive_time() > period) return 0;
+  // An idle link is no sign of a failed upstream: the scheduler is holding speculation back.
+  const bool is_link_idle = link_->scheduler.active_count() == 0;
+  if (!is_link_idle && now - estimator.last_receive_time() > period) return 0;
   // On a congested link, single connections pause while others receive.
   if (is_running_ && now - std::max(start_time_, call_->GetProgress().body_time) > kStallTime) {
     return 0;
