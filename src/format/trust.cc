@@ -79,6 +79,30 @@ bool MayReplaceKeyList(const VerifiedManifest& candidate, const VerifiedManifest
          (candidate.key_list.root_key == list.root_key && candidate.key_list.number >= list.number);
 }
 
+// Fails unless the key list of `candidate` precedes a list of `rotation_chain`, or descends
+// from a list with the newest root key of that chain. In the first case, `candidate` keeps the
+// chain.
+Status EnforceRootRotation(const std::vector<std::string>& rotation_chain,
+                           const ObjectLoader& loader, VerifiedManifest& candidate) {
+  if (rotation_chain.empty()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const KeyList newest, DecodeKeyList(rotation_chain.front()));
+  const Status status = VerifyManifest(candidate.bytes, newest.root_key, nullptr,
+                                       MakeLoader(candidate.key_list_chain, loader))
+                            .status();
+  if (!absl::IsUnauthenticated(status)) return status;
+  for (const std::string& bytes : rotation_chain) {
+    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+    if (list.previous == candidate.manifest.key_list) {
+      candidate.lost_rotation_chain = rotation_chain;
+      return OkStatus();
+    }
+  }
+  return UnauthenticatedError(
+      "key list {} is signed by a retired root key; if the origin has lost the rotation to root "
+      "key {}, repeat it",
+      candidate.key_list.number, newest.root_key.ToHex());
+}
+
 }  // namespace
 
 StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKey& trusted_root,
@@ -115,7 +139,11 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
   StatusOr<VerifiedManifest> descendant = VerifyManifest(bytes, trusted_root, previous, loader);
   const bool is_refused = absl::IsFailedPrecondition(descendant.status()) ||
                           absl::IsUnauthenticated(descendant.status());
-  if (!is_refused || previous == nullptr) return descendant;
+  if (previous == nullptr) return descendant;
+  if (descendant.ok()) {
+    ZENITH_RETURN_IF_ERROR(EnforceRootRotation(previous->lost_rotation_chain, loader, *descendant));
+  }
+  if (!is_refused) return descendant;
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(bytes));
   if (manifest.revision <= previous->manifest.revision ||
       IsVoidedBy(manifest, previous->key_list)) {
@@ -124,8 +152,11 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
   ZENITH_ASSIGN_OR_RETURN(
       VerifiedManifest fork,
       VerifyManifest(bytes, trusted_root, nullptr, MakeLoader(previous->key_list_chain, loader)));
-  if (MayReplaceKeyList(fork, *previous)) return fork;
-  return descendant;
+  if (!MayReplaceKeyList(fork, *previous)) return descendant;
+  const bool is_rotation_lost = !previous->lost_rotation_chain.empty();
+  ZENITH_RETURN_IF_ERROR(EnforceRootRotation(
+      is_rotation_lost ? previous->lost_rotation_chain : previous->key_list_chain, loader, fork));
+  return fork;
 }
 
 ManifestOrder CompareManifests(const VerifiedManifest& candidate, const VerifiedManifest& current) {
@@ -145,8 +176,9 @@ std::string EncodeTrustRecord(const VerifiedManifest& verified) {
   writer.WriteBytes(kTrustRecordMagic);
   writer.WriteVarint(kTrustRecordVersion);
   writer.WriteString(verified.bytes);
-  writer.WriteVarint(verified.key_list_chain.size());
+  writer.WriteVarint(verified.key_list_chain.size() + verified.lost_rotation_chain.size());
   for (const std::string& key_list : verified.key_list_chain) writer.WriteString(key_list);
+  for (const std::string& key_list : verified.lost_rotation_chain) writer.WriteString(key_list);
   return writer.TakeBytes();
 }
 
@@ -158,14 +190,20 @@ StatusOr<VerifiedManifest> DecodeTrustRecord(std::string_view bytes,
     return DataLossError("not a trust record of version {}", kTrustRecordVersion);
   }
   const std::string_view manifest = reader.ReadString();
-  std::vector<std::string> key_lists(reader.ReadVarint(kMaxChainLength));
+  std::vector<std::string> key_lists(reader.ReadVarint(2 * kMaxChainLength));
   for (std::string& key_list : key_lists) key_list = reader.ReadString();
   if (!reader.IsFullyConsumed()) return DataLossError("the trust record is malformed");
-  return VerifyManifest(manifest, trusted_root, nullptr,
-                        MakeLoader(key_lists, [](const ObjectRef& ref) -> StatusOr<std::string> {
-                          return UnauthenticatedError("the trust record lacks key list {}",
-                                                      ref.hash);
-                        }));
+  const auto report_absence = [](const ObjectRef& ref) -> StatusOr<std::string> {
+    return UnauthenticatedError("the trust record lacks key list {}", ref.hash);
+  };
+  ZENITH_ASSIGN_OR_RETURN(
+      VerifiedManifest verified,
+      VerifyManifest(manifest, trusted_root, nullptr, MakeLoader(key_lists, report_absence)));
+  if (key_lists.size() > verified.key_list_chain.size()) {
+    verified.lost_rotation_chain.assign(key_lists.begin() + std::ssize(verified.key_list_chain),
+                                        key_lists.end());
+  }
+  return verified;
 }
 
 }  // namespace zenith

@@ -16,6 +16,9 @@ struct VerifiedManifest {
   std::string bytes;  // The manifest as stored.
   // Stored key lists, from the manifest's own back to the newest that has the trusted root key.
   std::vector<std::string> key_list_chain;
+  // The key_list_chain of an earlier manifest, if that rotated the root key and this chain omits
+  // the rotation. It keeps the old root key retired.
+  std::vector<std::string> lost_rotation_chain;
 };
 
 // Verifies the manifest `bytes` through its chain of key lists back to `trusted_root`. `previous`,
@@ -31,7 +34,8 @@ StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKe
 // Like VerifyManifest, but allows for `previous` having an unconfirmed key list that the origin has
 // lost. It also accepts a higher revision whose chain omits that list, if that list permits its
 // signing key, or does not revoke it and the same root key has since issued a list of that number.
-// So no revocation is ever undone.
+// So no revocation is ever undone. After a rotation of the root key, only a list that preceded the
+// rotation or descends from the new root key is accepted, so a retired root key can issue none.
 StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const PublicKey& trusted_root,
                                               const VerifiedManifest* previous,
                                               const ObjectLoader& loader);

@@ -45,10 +45,14 @@ class TrustTest : public ::testing::Test {
                           [this](const ObjectRef& ref) { return objects_.at(ref); });
   }
 
+  StatusOr<VerifiedManifest> VerifyNext(const std::string& bytes, const VerifiedManifest& current) {
+    return VerifyNextManifest(bytes, root_.public_key(), &current,
+                              [this](const ObjectRef& ref) { return objects_.at(ref); });
+  }
+
   // Returns whether a node that has recorded `current` moves to `bytes`.
   bool IsAdopted(const std::string& bytes, const VerifiedManifest& current) {
-    const auto next = VerifyNextManifest(bytes, root_.public_key(), &current,
-                                         [this](const ObjectRef& ref) { return objects_.at(ref); });
+    const auto next = VerifyNext(bytes, current);
     return next.ok() && CompareManifests(*next, current) == ManifestOrder::kNewer;
   }
 
@@ -124,18 +128,45 @@ TEST_F(TrustTest, RefusesOlderListAndForkByRetiredRootKey) {
 
 TEST_F(TrustTest, HigherRevisionReplacesALostKeyList) {
   const auto confirmed = std::pair(list_, list_ref_);
-  RotateRootKey();
+  BeginNextKeyList();
+  StoreKeyList(root_);
   ASSERT_OK_AND_ASSIGN(const VerifiedManifest lost, Verify(SignManifest(5, signer_)));
   std::tie(list_, list_ref_) = confirmed;
   for (int list_count = 0; list_count < 3; ++list_count) {
     EXPECT_FALSE(IsAdopted(SignManifest(4, signer_), lost));
     EXPECT_TRUE(IsAdopted(SignManifest(1001, signer_), lost));
-    // The retired root key alone cannot introduce a signing key.
-    EXPECT_FALSE(IsAdopted(SignManifest(1001, other_), lost));
+    EXPECT_EQ(IsAdopted(SignManifest(1001, other_), lost), list_count > 0);
     BeginNextKeyList();
     list_.signing_keys = {signer_.public_key(), other_.public_key()};
     StoreKeyList(root_);
   }
+}
+
+TEST_F(TrustTest, RetiredRootKeyIssuesNoListEvenAfterALostRotation) {
+  const auto confirmed = std::pair(list_, list_ref_);
+  RotateRootKey();
+  ASSERT_OK_AND_ASSIGN(const VerifiedManifest rotated, Verify(SignManifest(5, signer_)));
+  std::tie(list_, list_ref_) = confirmed;
+  EXPECT_FALSE(IsAdopted(SignManifest(4, signer_), rotated));
+  VerifiedManifest recovered = rotated;
+  for (const uint64_t revision : {1001, 1002}) {
+    EXPECT_TRUE(IsAdopted(SignManifest(revision, signer_), recovered));
+    ASSERT_OK_AND_ASSIGN(const auto next, VerifyNext(SignManifest(revision, signer_), recovered));
+    ASSERT_OK_AND_ASSIGN(recovered, DecodeTrustRecord(EncodeTrustRecord(next), root_.public_key()));
+  }
+  for (int list_count = 0; list_count < 3; ++list_count) {
+    BeginNextKeyList();
+    list_.signing_keys = {signer_.public_key(), other_.public_key()};
+    StoreKeyList(root_);
+    for (const VerifiedManifest& current : {rotated, recovered}) {
+      EXPECT_FALSE(IsAdopted(SignManifest(1003, signer_), current));
+      EXPECT_FALSE(IsAdopted(SignManifest(1003, other_), current));
+    }
+  }
+  RotateRootKey();
+  EXPECT_TRUE(IsAdopted(SignManifest(1004, signer_), rotated));
+  ASSERT_OK_AND_ASSIGN(const auto repeated, VerifyNext(SignManifest(1004, signer_), recovered));
+  EXPECT_TRUE(repeated.lost_rotation_chain.empty());
 }
 
 TEST_F(TrustTest, LostRevocationHoldsUntilTheRootKeyNamesAnotherSigningKey) {

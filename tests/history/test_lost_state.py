@@ -59,7 +59,15 @@ def add_key_unconfirmed(cluster, name):
                "--confirm-timeout", "500ms", expected_exit_code=EXIT_UNCONFIRMED)
 
 
-@pytest.mark.parametrize("commit_unconfirmed", [publish_unconfirmed, add_key_unconfirmed])
+def rotate_root_key_unconfirmed(cluster, name):
+    run_zenith("key", "generate", cluster.directory / f"{name}.key")
+    run_zenith("key", "rotate", cluster.origin.url, cluster.trust_key,
+               cluster.directory / f"{name}.key", "--key", cluster.keys / "root.key",
+               "--confirm-timeout", "500ms", expected_exit_code=EXIT_UNCONFIRMED)
+
+
+@pytest.mark.parametrize(
+    "commit_unconfirmed", [publish_unconfirmed, add_key_unconfirmed, rotate_root_key_unconfirmed])
 def test_worker_recovers_from_a_change_that_the_origin_lost(cluster, commit_unconfirmed):
     (replica,) = start_group(cluster, replica_count=1)
     confirmed_revision = publish(cluster, "confirmed")
