@@ -265,8 +265,25 @@ def test_replica_directory_becomes_origin_without_replicas(cluster):
     assert "zenith init" in run_zenith(*cluster.origin.arguments, expected_exit_code=1).stderr
     shutil.copytree(mirror.directory, cluster.origin.directory, dirs_exist_ok=True)
     cluster.origin.start()
-    assert publish(cluster, "second") == 2
+    assert publish(cluster, "second") == 100_001
     assert_converges(cluster, ["first", "second"])
+
+
+def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
+    origin = cluster.start_origin()
+    mirror = cluster.start_replica()
+    publish(cluster, "first")
+    restore_disk = save_disk(origin)
+    mount = cluster.start_mount()
+    mount.wait_for_revision(publish(cluster, "lost"))
+    restore_disk()
+    origin.start().restart()
+    assert [publish(cluster, name) for name in ("second", "third")] == [100_001, 100_002]
+    mount.wait_for_revision(100_002)
+    origin.arguments += ["--replica", mirror.url]
+    origin.restart()
+    assert publish(cluster, "replicated") > 100_002
+    assert_converges(cluster, ["first", "second", "third", "replicated"])
 
 
 def rotate_signing_key(cluster):

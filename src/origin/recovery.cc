@@ -10,9 +10,6 @@
 namespace zenith {
 namespace {
 
-// A forced recovery may miss the latest epochs, so it skips the numbers of this many.
-constexpr uint64_t kSkippedEpochCount = 100;
-
 // Fits the integers of every JSON reader.
 uint64_t GenerateEpochId() { return ComputeHash(GenerateRandomBytes(16)).GetPrefix() >> 11; }
 
@@ -206,7 +203,7 @@ Status Recovery::PlanProposal() {
   }
   if (!has_overlap_) {
     Epoch unseen = PlanEpoch(0, seen_epochs_, head_revision, 0);
-    unseen.first_revision = unseen.limit += kSkippedEpochCount * kReservedRevisionCount;
+    unseen.first_revision = unseen.limit += kUnknownRevisionCount;
     seen_epochs_.push_back(unseen);
     LogWarning("recovering without a quorum: publishes after revision {} may be lost",
                head_revision);

@@ -110,5 +110,7 @@ class ReplicaMonitor {
 // How many revision numbers an epoch reserves ahead. A crash of the origin skips up to this many,
 // and at least half as many publishes can be committed while no quorum is reachable.
 inline constexpr uint64_t kReservedRevisionCount = 1000;
+// An origin that cannot learn which revision numbers were issued skips this many.
+inline constexpr uint64_t kUnknownRevisionCount = 100 * kReservedRevisionCount;
 
 }  // namespace zenith

@@ -40,6 +40,23 @@ Status CheckReplicaList(Repository& repository, const ReplicationOptions& option
   return CheckNoReplicaIsRemoved(epochs.GetReplicaUrls(), options.replica_urls);
 }
 
+// Without replicas, no node can tell a restored origin which numbers it issued after the backup.
+Status SkipRevisionsAfterRestore(Repository& repository) {
+  EpochStore epochs(&repository);
+  const uint64_t head_revision = repository.GetHead()->manifest.revision;
+  // Revision 0 is often moved or given to a service's user, which also looks like a restore.
+  if (!repository.IsRestoredCopy() || head_revision == 0 || !epochs.GetReplicaUrls().empty()) {
+    return OkStatus();
+  }
+  Epoch epoch = epochs.GetEpoch().value_or(Epoch());
+  epoch.first_revision = std::max(head_revision, epoch.limit) + kUnknownRevisionCount;
+  epoch.replaceable_limit = epoch.limit = epoch.first_revision;
+  epoch.last_revision.reset();
+  LogWarning("the directory is a copy, and lacks any publish after revision {}; the next is {}",
+             head_revision, epoch.first_revision);
+  return epochs.Store({epoch, {}});
+}
+
 class ReplicationImpl final : public Replication {
  public:
   ReplicationImpl(Repository* repository, ReplicationOptions options,
@@ -315,6 +332,7 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
         Quote(repository->directory()));
   }
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
+  if (sorted_urls.empty()) ZENITH_RETURN_IF_ERROR(SkipRevisionsAfterRestore(*repository));
   if (options.accepted_revision) {
     ZENITH_RETURN_IF_ERROR(AcceptRevisions(*repository, *options.accepted_revision));
   }
