@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import run_zenith
 from harness.browsing import describe_published_tree, run_reader_command
 from harness.repositories import list_objects
 from harness.trees import write_tree
@@ -116,6 +117,24 @@ def test_removal_with_an_empty_path_component_needs_force(cluster):
         assert "whole tree" in get_refusal(cluster, *command, "/")
     cluster.run_publisher_command("rm", "nightly/1", "nightly/2/lib/")
     assert list_names(cluster, "nightly") == ["2", "3"]
+
+
+def test_removal_of_single_file_releases_with_an_empty_path_component_needs_force(cluster):
+    cluster.publish({"v1.sif": "1", "v2.sif": "2"}, "images")
+    assert "unset variable" in get_refusal(cluster, "rm", "images/")
+    cluster.run_publisher_command("rm", "images")
+
+
+@pytest.mark.parametrize("script", ["rm -r ./*/*", "rm -r ./*; mkdir bin lib; touch bin/tool"])
+def test_transaction_that_erases_releases_needs_force(cluster, tmp_path, monkeypatch, script):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    releases = {f"v{index}/{name}": "" for index in range(3) for name in RELEASE}
+    cluster.publish({**releases, "README": "text"}, "app")
+    directory = cluster.start_mount().path / "app"
+    result = run_zenith(
+        "transaction", cluster.origin.url, directory, "--key", cluster.publisher_key,
+        "--", "sh", "-ec", f'cd "$0"; {script}', directory, expected_exit_code=1)
+    assert '"/app/v1/' in result.stderr and "--force" in result.stderr
 
 
 def test_tab_completed_release_is_removed_without_force(cluster):

@@ -43,6 +43,7 @@ struct Subdirectories {
 
   uint64_t count = 0;
   uint64_t installation_part_count = 0;
+  uint64_t other_entry_count = 0;
   EntryPtr first;
 };
 
@@ -50,7 +51,10 @@ StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const Ent
   Subdirectories result;
   if (!IsDirectory(directory.get())) return result;
   ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& child) {
-    if (!child.is_directory()) return true;
+    if (!child.is_directory()) {
+      ++result.other_entry_count;
+      return true;
+    }
     if (IsInstallationPart(child.name)) ++result.installation_part_count;
     if (++result.count == 1) result.first = std::make_shared<Entry>(child);
     return true;
@@ -90,11 +94,18 @@ StatusOr<bool> LosesMostSubdirectories(TreeChange change, bool is_root) {
   }
 }
 
-// In a transaction, a subdirectory whose name is gone may have been renamed.
-StatusOr<bool> HasFarFewerSubdirectories(const TreeChange& change, bool is_root) {
+// In a transaction, a subdirectory whose name is gone may have been renamed, which keeps the
+// numbers of subdirectories and entries.
+StatusOr<bool> LosesMostSubdirectoriesDespiteRenames(const TreeChange& change, bool is_root) {
   ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
   ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
-  return IsMajorLoss(before.count - std::min(before.count, after.count), before.count, is_root);
+  if (IsMajorLoss(before.count - std::min(before.count, after.count), before.count, is_root)) {
+    return true;
+  }
+  if (before.IsOneInstallation()) return false;
+  const uint64_t entry_count = change.after ? GetSubtreeCounts(*change.after).entry_count : 0;
+  if (2 * entry_count >= GetSubtreeCounts(*change.before).entry_count) return false;
+  return LosesMostSubdirectories(change, is_root);
 }
 
 // Looks below an only subdirectory, as LosesMostSubdirectories does.
@@ -114,15 +125,18 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
   const bool is_root = operation.path.empty();
   if (operation.type == Type::kRemove && is_root) return "is the whole tree";
   if (target.before == nullptr) return "";
-  ZENITH_ASSIGN_OR_RETURN(const bool is_major, operation.type == Type::kMerge
-                                                   ? HasFarFewerSubdirectories(target, is_root)
-                                                   : LosesMostSubdirectories(target, is_root));
+  ZENITH_ASSIGN_OR_RETURN(const bool is_major,
+                          operation.type == Type::kMerge
+                              ? LosesMostSubdirectoriesDespiteRenames(target, is_root)
+                              : LosesMostSubdirectories(target, is_root));
   if (operation.type == Type::kRemove) {
     ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(target.reader, target.before));
-    return is_major && !before.IsOneInstallation()
-               ? "has several subdirectories, and its trailing or doubled slash may come from "
-                 "an unset variable"
-               : "";
+    // Each release may be one file, such as a container image.
+    const bool has_only_files = before.count == 0 && before.other_entry_count > 1;
+    if (!has_only_files && (!is_major || before.IsOneInstallation())) return "";
+    return fmt::format(
+        "has several {}, and its trailing or doubled slash may come from an unset variable",
+        has_only_files ? "files" : "subdirectories");
   }
   ZENITH_ASSIGN_OR_RETURN(const bool is_emptied,
                           IsEmptied(target.reader, target.before.get(), target.after.get()));
