@@ -68,6 +68,21 @@ TEST_F(HttpClientTest, BoundsResponsesButStillReportsErrorMessages) {
               HasError(StatusCode::kAlreadyExists, "409: tag exists"));
 }
 
+TEST_F(HttpClientTest, OversizedResponseDoesNotAffectTheNext) {
+  const std::string body = GenerateRandomBytes(1'000'000);
+  HttpClientRequest request{.method = "PUT", .url = url_, .body = body, .max_response_bytes = 10};
+  EXPECT_THAT(client_->Send(request), HasError(StatusCode::kOutOfRange, "exceeds 10 bytes"));
+  request.range = {5, 10};
+  EXPECT_EQ(client_->Send(request).value().body, body.substr(5, 10));
+}
+
+TEST_F(HttpClientTest, UrlCannotAddAHeader) {
+  for (const std::string& proxy_url : {std::string(), url_}) {
+    EXPECT_THAT(client_->Send({.url = url_ + "/ HTTP/1.1\r\nInjected: 1", .proxy_url = proxy_url}),
+                HasError(StatusCode::kInvalidArgument, "URL"));
+  }
+}
+
 TEST_F(HttpClientTest, AsksTheProxyForHttpsUrlsInsteadOfTunneling) {
   EXPECT_EQ(client_->Send({.url = "https://replica.invalid:8/origin", .proxy_url = url_})->body,
             "https://replica.invalid:8 replica.invalid:8\n");

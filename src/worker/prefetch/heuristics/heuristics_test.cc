@@ -102,6 +102,13 @@ TEST_F(SpeculationTest, ReadsAheadInAFileAndHintsTheRestOfIt) {
   EXPECT_FALSE(WasHinted(GetBlocks("other").back().pack));
 }
 
+TEST_F(SpeculationTest, ScatteredReadsInsideAFileWasteABoundedNumberOfBytes) {
+  files_ = {{"data", GenerateRandomBytes(32 * kMiB)}};
+  Start();
+  for (uint64_t index = 1; index < 32; ++index) ASSERT_OK(ReadFile("data", index * kMiB, 1));
+  EXPECT_LT(GetSettledFetchedBytes(), 2 * kMiB);
+}
+
 TEST_F(SpeculationTest, DisabledSpeculationFetchesOnlyWhatIsRead) {
   AddFiles("app", 100, 30'000);
   options_.enable_speculation = false;
