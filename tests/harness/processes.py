@@ -82,6 +82,7 @@ class Process:
 
     def __init__(self, arguments, log_path, ready_text):
         self.arguments = [str(argument) for argument in arguments]
+        self.binary = ZENITH_BINARY
         self.log_path = log_path
         self.environment = {}
         self.process = None
@@ -91,7 +92,7 @@ class Process:
         with open(self.log_path, "ab") as log:
             ready_count = self.read_log().count(self._ready_text)
             self.process = subprocess.Popen(
-                [ZENITH_BINARY, *self.arguments],
+                [self.binary, *self.arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -25,9 +25,10 @@ def run_command(
             command, TIMEOUT_EXIT_CODE, "", f"no exit within {timeout_s} s")
 
 
-def try_zenith(*arguments: object) -> "subprocess.CompletedProcess[str]":
+def try_zenith(*arguments: object,
+               binary: str = ZENITH_BINARY) -> "subprocess.CompletedProcess[str]":
     """Runs a command that may fail or time out. Paths in `arguments` must be absolute."""
-    return run_command([ZENITH_BINARY, *map(str, arguments)], cwd=TESTS_DIRECTORY)
+    return run_command([binary, *map(str, arguments)], cwd=TESTS_DIRECTORY)
 
 
 def require_success(result: "subprocess.CompletedProcess[str]") -> str:

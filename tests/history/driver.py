@@ -11,9 +11,9 @@ import time
 import traceback
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Optional
 
-from harness import ZENITH_BINARY, wait_until
+from harness import wait_until
 
 from . import commands
 from .administrator import Administrator
@@ -25,6 +25,7 @@ from .nodes import Node
 from .publisher import AreaPublisher
 from .reader import ReaderOptions, record_job
 from .schedule import generate_rounds
+from .upgrade import Programs, upgrade_all_programs
 
 PUBLISH_INTERVAL_S = 0.1
 # Readers use every spare cycle, and must not starve the nodes on a small machine.
@@ -41,6 +42,7 @@ class RunOptions:
     fault_count: int
     switch_count: int = 0
     long_fault_probability: float = 0.0
+    old_binary: Optional[Path] = None  # A rolling upgrade from it precedes the faults.
 
 
 class Driver:
@@ -53,6 +55,7 @@ class Driver:
         self._deployment = Deployment(self._directory, self._log)
         self._injector = FaultInjector(self._deployment)
         self._publishers: list[AreaPublisher] = []
+        self._programs: Optional[Programs] = None
 
     def run(self) -> None:
         # The relays are threads of this process, and must not wait long for the interpreter lock.
@@ -62,6 +65,9 @@ class Driver:
                 self._start_cluster()
                 with self._run_readers():
                     with self._run_publishers():
+                        if self._programs:
+                            upgrade_all_programs(self._programs, deployment, self._injector,
+                                                 random.Random(self._options.seed))
                         self._inject_faults()
                     self._run_availability_phases()
             except Exception:
@@ -74,11 +80,13 @@ class Driver:
     def _start_cluster(self) -> None:
         deployment = self._deployment
         deployment.create_nodes()
-        deployment.start_servers()
         self._publishers = [
             AreaPublisher(deployment.origin_url, deployment.keys / "publisher.key", area,
                           self._directory / "sources" / str(area), self._log)
             for area in range(AREA_COUNT)]
+        if self._options.old_binary:
+            self._install_old_version(self._options.old_binary)
+        deployment.start_servers()
         self._publish_every_area()
         for mount in deployment.list_nodes("mount"):
             mount.start()
@@ -87,6 +95,14 @@ class Driver:
                 node.save_snapshot()
         for route in deployment.routes:
             self._log.append(route)
+
+    def _install_old_version(self, old_binary: Path) -> None:
+        self._programs = programs = Programs(self._directory / "programs", old_binary)
+        self._deployment.callback(programs.close)
+        for node in self._deployment.nodes.values():
+            node.binary = programs.install_old_version(node.name)
+        for area, publisher in enumerate(self._publishers):
+            publisher.binary = programs.install_old_version(f"publisher-{area}")
 
     def _publish_every_area(self) -> int:
         """Returns the last confirmed revision, once every replica serves it."""
@@ -102,7 +118,7 @@ class Driver:
             "history", "read", mount.mountpoint, "--name", mount.name, "--areas", AREA_COUNT,
             "--seed", self._options.seed, "--events", self._directory / f"{mount.name}.jsonl",
             *(["--manual-switch"] if "manual" in mount.arguments else [])),
-            cwd=commands.TESTS_DIRECTORY, env={**os.environ, "ZENITH_BINARY": ZENITH_BINARY})
+            cwd=commands.TESTS_DIRECTORY, env={**os.environ, "ZENITH_BINARY": mount.binary})
             for mount in self._deployment.list_nodes("mount")}
         try:
             for reader in readers.values():

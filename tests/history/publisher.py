@@ -6,7 +6,7 @@ import threading
 from pathlib import Path
 from typing import Any, Optional
 
-from harness.processes import SANITIZER_REPORT, wait_until
+from harness.processes import SANITIZER_REPORT, ZENITH_BINARY, wait_until
 
 from . import commands, model
 from .events import EventLog, ProcessFailure, Update, get_time
@@ -51,10 +51,11 @@ def _parse_revision(output: str) -> Optional[int]:
     return revision
 
 
-def record_update(log: EventLog, operation: str, arguments: list[object], **fields: Any) -> Update:
+def record_update(log: EventLog, operation: str, arguments: list[object],
+                  binary: str = ZENITH_BINARY, **fields: Any) -> Update:
     """Runs `zenith ARGUMENTS --json` and records it. Only exit code 0 is a confirmation."""
     start = get_time()
-    result = commands.try_zenith(*arguments, "--json")
+    result = commands.try_zenith(*arguments, "--json", binary=binary)
     confirmed = result.returncode == 0
     update = Update(start, get_time(), operation, confirmed, _parse_revision(result.stdout),
                     **fields)
@@ -77,6 +78,7 @@ class AreaPublisher:
         self._source_directory, self._log = source_directory, log
         self._version = first_version - 1
         self._tree: model.Tree = {}
+        self.binary = ZENITH_BINARY
         self.confirmed_revisions: list[int] = []
         source_directory.mkdir(parents=True)
 
@@ -89,7 +91,7 @@ class AreaPublisher:
                                    "--path", model.get_area_path(self._area), "--key", self._key]
         arguments += SHORT_TIMEOUT_OPTIONS if self._version % 2 == 0 else []
         update = record_update(
-            self._log, "publish", arguments, area=self._area, version=self._version)
+            self._log, "publish", arguments, self.binary, area=self._area, version=self._version)
         if update.confirmed and update.revision is not None:
             self.confirmed_revisions.append(update.revision)
         return update

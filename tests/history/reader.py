@@ -258,8 +258,9 @@ class MountReader:
         while not self._stop.wait(STATUS_INTERVAL_S):
             start = get_time()
             result = commands.try_zenith("status", self._options.mountpoint, "--json")
-            if result.returncode == 0:
-                status = json.loads(result.stdout)
+            status = json.loads(result.stdout) if result.returncode == 0 else {}
+            # Release 0.1.0 reports neither age nor health.
+            if "origin_age_seconds" in status:
                 self._log.append(StatusReport(
                     self._options.name, start, get_time(), status["adopted_revision"],
                     status["origin_age_seconds"], status["problem"]))

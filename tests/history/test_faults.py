@@ -23,7 +23,8 @@ def test_promises_hold_under_every_fault_on_every_role(tmp_path):
     assert not report.violations, str(report)
     injected = {(fault.node.split("-")[0], fault.kind) for fault in history.get_events(Fault)}
     assert injected >= set(CASES)
-    for name in ("jobs", "live_probes", "manifest_audits", "manual_switches", "phases"):
+    for name in ("jobs", "live_probes", "manifest_audits", "manual_switches", "phases",
+                 "reported_age_checks"):
         assert report.counts[name] > 0, str(report)
 
 

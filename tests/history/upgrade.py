@@ -1,0 +1,64 @@
+"""A rolling upgrade: every node starts with an earlier release, and they change one at a time."""
+
+import os
+import random
+import shutil
+import time
+from pathlib import Path
+
+from harness import ZENITH_BINARY
+
+from .deployment import Deployment
+from .injector import FaultInjector
+from .schedule import PlannedFault
+
+# How long each mix of versions runs without a fault. It exceeds the freshness bound.
+MIXED_PERIOD_S = 7.0
+FAULT_DURATION_S = 0.5
+# The earlier release need not withstand the kinds of faults that were added since.
+MIXED_PERIOD_FAULTS = ("kill", "pause", "partition")
+
+
+class Programs:
+    """The installed program of each node and publisher. Close it to delete the copies."""
+
+    def __init__(self, directory: Path, old_binary: Path) -> None:
+        self._directory = directory
+        directory.mkdir()
+        self._old_path = shutil.copy(old_binary, directory / "old")
+        self._new_path = shutil.copy(ZENITH_BINARY, directory / "new")
+        self.names: list[str] = []
+
+    def install_old_version(self, name: str) -> str:
+        """Returns the path of the program of `name`, which an upgrade keeps."""
+        path = self._directory / name / "zenith"
+        path.parent.mkdir()
+        os.link(self._old_path, path)
+        self.names.append(name)
+        return str(path)
+
+    def install_new_version(self, name: str) -> None:
+        staged_path = self._directory / name / "staged"
+        os.link(self._new_path, staged_path)
+        staged_path.rename(staged_path.with_name("zenith"))
+
+    def close(self) -> None:
+        shutil.rmtree(self._directory)
+
+
+def upgrade_all_programs(programs: Programs, deployment: Deployment, injector: FaultInjector,
+                         generator: random.Random) -> None:
+    """Upgrades in random order. Servers restart, and mounts reload under their readers."""
+    def inject_fault(name: str, kind: str) -> None:
+        seed = generator.getrandbits(32)
+        injector.run_round([PlannedFault(name, kind, 0, FAULT_DURATION_S, seed)])
+
+    for name in generator.sample(programs.names, len(programs.names)):
+        programs.install_new_version(name)
+        if node := deployment.nodes.get(name):
+            inject_fault(name, "reload" if node.role == "mount" else "terminate")
+            assert os.path.samefile(f"/proc/{node.process.pid}/exe", node.binary), (
+                f"{name} still runs the earlier release")
+        time.sleep(MIXED_PERIOD_S)
+        inject_fault(generator.choice(list(deployment.nodes)),
+                     generator.choice(MIXED_PERIOD_FAULTS))
