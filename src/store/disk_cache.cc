@@ -16,7 +16,8 @@ namespace {
 using std::chrono::steady_clock;
 
 constexpr uint64_t kMaxSegmentBytes = uint64_t{1} << 30;  // And of an entry: offsets have 32 bits.
-constexpr uint64_t kSpaceCheckIntervalBytes = 1 << 20;
+constexpr uint64_t kMinSpaceCheckIntervalBytes = 1 << 20;
+constexpr uint64_t kMaxSpaceCheckIntervalBytes = 64 << 20;
 // An entry that was unused for this long may have left the page cache, where sendfile would stall
 // an event loop, and may have decayed on disk. It has to be read and verified again.
 constexpr uint32_t kVerifiedIdleSeconds = 600;
@@ -225,7 +226,7 @@ class SegmentedCache final : public DiskCache {
   Status Append(std::vector<CacheRecord> records, std::string_view bytes) {
     const uint64_t required_bytes =
         bytes.size() + records.size() * sizeof(CacheRecord) + CacheSegment::kOverheadBytes;
-    if (unchecked_bytes_ + required_bytes > kSpaceCheckIntervalBytes) UpdateCapacity();
+    if (unchecked_bytes_ + required_bytes > space_check_interval_bytes_) UpdateCapacity();
     if (Status status = EnsureFreeSpace(required_bytes); !status.ok()) {
       UpdateCapacity();
       return status;
@@ -290,6 +291,8 @@ class SegmentedCache final : public DiskCache {
     const uint64_t reserve =
         std::min({options_.min_free_bytes, space->total_bytes / 50, available / 2});
     statistics_.capacity_bytes = std::min(options_.max_bytes, available - reserve);
+    space_check_interval_bytes_ =
+        std::clamp(reserve / 16, kMinSpaceCheckIntervalBytes, kMaxSpaceCheckIntervalBytes);
   }
 
   Status EnsureFreeSpace(uint64_t required_bytes) {
@@ -327,6 +330,7 @@ class SegmentedCache final : public DiskCache {
   std::mutex write_mutex_;
   uint32_t last_segment_number_ = 0;
   uint64_t unchecked_bytes_ = 0;  // Appended since UpdateCapacity.
+  uint64_t space_check_interval_bytes_ = kMinSpaceCheckIntervalBytes;
 
   // Guards the members below and is never held during I/O. Changing `segments_` requires both
   // mutexes, so either allows reading it.
