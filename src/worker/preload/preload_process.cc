@@ -20,15 +20,16 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kBlockCacheBytes = 24 * kMiB;
-constexpr int kMaxStoreThreads = 8;
-constexpr int kMaxLookupThreads = 4;
+constexpr int kMaxThreadsPerKind = 8;
 // So many tasks wait in a socket, so that a thread need not wait for the daemon between two.
 constexpr size_t kSpareSlotCount = 2;
 
 int GetThreadCount(PreloadTaskKind kind) {
   static const int kCoreCount = GetCoreCount();
-  return std::min(kCoreCount,
-                  kind == PreloadTaskKind::kStore ? kMaxStoreThreads : kMaxLookupThreads);
+  // A lookup thread mostly waits. With several requests queued, the daemon does not sleep between
+  // them.
+  return std::min(kind == PreloadTaskKind::kStore ? kCoreCount : 2 * kCoreCount,
+                  kMaxThreadsPerKind);
 }
 
 void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
@@ -44,9 +45,10 @@ void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
 }  // namespace
 
 struct PreloadProcess::SharedMemory {
-  std::array<std::atomic<uint32_t>, kMaxLookupThreads> lookup_thread_ids;
+  std::array<std::atomic<uint32_t>, kMaxThreadsPerKind> lookup_thread_ids;
   std::atomic<size_t> lookup_thread_count;
-  std::array<std::array<PreloadSlot, kMaxStoreThreads + kSpareSlotCount>, kPreloadTaskKinds.size()>
+  std::array<std::array<PreloadSlot, kMaxThreadsPerKind + kSpareSlotCount>,
+             kPreloadTaskKinds.size()>
       slots;
 };
 
