@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,17 @@ FILE_COUNT = 1500
 FILE_SIZE = 8000
 FILES = {f"lib/{index % 7}/{index}": random.Random(index).randbytes(FILE_SIZE)
          for index in range(FILE_COUNT)}
+DEVICE_HOLDER = """
+import ctypes, os, pathlib, sys, threading, time
+SYS_PIDFD_GETFD = 438
+libc, pid = ctypes.CDLL(None), int(sys.argv[1])
+for link in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+    if os.readlink(link) == "/dev/fuse":
+        assert libc.syscall(SYS_PIDFD_GETFD, os.pidfd_open(pid), int(link.name), 0) >= 0
+pathlib.Path("/proc/self/comm").write_text("zenith-preload")
+threading.Thread(target=time.sleep, args=(600,)).start()
+libc.pthread_exit(None)
+"""
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) == 1,
                                 reason="preloading needs root and two cores")
@@ -97,3 +109,19 @@ def test_tree_walk_sees_every_entry_once(running_cluster, tmp_path):
     tree = running_cluster.start_mount().path / "app"
     output = subprocess.check_output(["find", tree, "-type", "f", "-printf", "%P\n"], text=True)
     assert sorted(output.splitlines()) == sorted(files)
+
+
+def test_mount_replaces_one_that_a_blocked_store_keeps_connected(running_cluster):
+    """A process named like the preload process stands in for one that is blocked in a store."""
+    running_cluster.publish({"file": "content"}, "/app")
+    mount = running_cluster.start_mount("--no-prefetch")
+    holder = subprocess.Popen([sys.executable, "-c", DEVICE_HOLDER, str(mount.process.pid)])
+    try:
+        wait_until(lambda: has_exited(holder.pid), "the exit of the holder's main thread")
+        mount.send_signal(signal.SIGKILL)
+        mount.process.wait()
+        assert holder.poll() is None
+        assert (mount.start().path / "app/file").read_text() == "content"
+    finally:
+        holder.kill()
+        holder.wait()

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import run_zenith, wait_until
+from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
 
@@ -43,7 +43,7 @@ def mount(cluster):
 def wait_for_pending_requests(mount, request_count):
     def get_pending_count():
         metrics = run_zenith("status", mount.path, "--metrics").stdout
-        return sum_metric(metrics, "zenith_mount_pending_requests")
+        return sum_metric(metrics, "zenith_mount_pending_requests") - 1  # Without this request.
 
     wait_until(lambda: get_pending_count() >= request_count, f"{request_count} pending requests")
 
@@ -89,3 +89,17 @@ def test_waiting_requests_occupy_no_threads(cluster, mount):
         finally:
             cluster.origin.send_signal(signal.SIGCONT)
         assert list(contents) == [FILES[name] for name in names]
+
+
+def test_jobs_that_wait_for_a_tag_delay_no_other_job_start(cluster, mount):
+    jobs = [subprocess.Popen([ZENITH_BINARY, "run", mount.path, "--tag", f"v{index}", "--", "true"])
+            for index in range(64)]
+    try:
+        wait_for_pending_requests(mount, len(jobs) - 16)
+        run_zenith("run", mount.path, "--", "true")
+        assert sum(job.poll() is None for job in jobs) > 16
+    finally:
+        for job in jobs:
+            job.kill()
+    for job in jobs:
+        job.wait(TIMEOUT_SECONDS)

@@ -18,9 +18,10 @@ constexpr size_t kMaxQueuedDiskReads = 16384;
 StatusOr<SharedBytes> ExtractBlock(const BlockRef& block, const SharedBytes& pack) {
   const SharedBytes bytes =
       pack.GetSlice(std::min<size_t>(block.pack_offset, pack.view.size()), block.stored_size);
-  const bool is_whole_pack = block.hash == block.pack.hash && bytes.view.size() == pack.view.size();
-  if (!is_whole_pack) ZENITH_RETURN_IF_ERROR(VerifyBlock(block, bytes.view));
-  return bytes;
+  if (block.hash == block.pack.hash && bytes.view.size() == pack.view.size()) return bytes;
+  ZENITH_RETURN_IF_ERROR(VerifyBlock(block, bytes.view));
+  // A copy, because whoever holds the block does not account for the memory of its pack.
+  return SharedBytes::FromString(std::string(bytes.view));
 }
 
 // `outcome` has the hash of `block`, but a malformed catalog may give that another size.
@@ -102,7 +103,8 @@ void BlockStore::Load(std::span<const BlockRef> blocks, FetchPriority priority, 
       resident_packs.emplace_back(index, *pack);
     } else {
       Transfer& transfer = FindOrAddTransfer(block, priority, new_transfers);
-      transfer.waiters.push_back({block, index, priority, now, shared_callback});
+      if (*shared_callback)
+        transfer.waiters.push_back({block, index, priority, now, shared_callback});
       if (priority != FetchPriority::kDemand || transfer.priority == priority) continue;
       transfer.priority = priority;
       if (transfer.call != nullptr) promoted_calls.push_back(transfer.call);
@@ -111,6 +113,7 @@ void BlockStore::Load(std::span<const BlockRef> blocks, FetchPriority priority, 
   lock.unlock();
   for (const auto& call : promoted_calls) call->Promote(priority);
   for (const TransferPtr& transfer : new_transfers) StartTransfer(transfer);
+  if (!*shared_callback) return;
   for (const auto& [index, bytes] : resident_blocks) {
     (*shared_callback)(index, CheckSize(blocks[index], bytes));
   }

@@ -45,7 +45,7 @@ class BlockStore {
   std::optional<SharedBytes> FindInMemory(const BlockRef& block) const;
 
   // Joins or starts the loads of `blocks`. Those that follow each other here and in their pack
-  // share a request. `callback` runs once for each.
+  // share a request. `callback`, which may be empty, runs once for each.
   void Load(std::span<const BlockRef> blocks, FetchPriority priority, Callback callback);
   // Makes `loads` wait for `blocks`.
   void Load(std::vector<BlockRef> blocks, LoadContext& loads);

@@ -32,8 +32,11 @@ CatalogStore::CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cac
           },
           cache_),
       prefetching_reader_(
-          [this](const ObjectRef& object) {
-            return CopyBytes(LoadObject(object, *LoadContext::Create(FetchPriority::kSpeculative)));
+          [this](const ObjectRef& object) -> StatusOr<std::string> {
+            if (const auto bytes = blocks_.FindInMemory(MakeWholeObjectBlock(object)))
+              return CopyBytes(*bytes);
+            StartLoad(object, FetchPriority::kSpeculative);
+            return MakePendingError();
           },
           cache_) {}
 
@@ -55,7 +58,7 @@ StatusOr<std::string> CatalogStore::WaitForObject(const ObjectRef& object, Fetch
 }
 
 void CatalogStore::StartLoad(const ObjectRef& object, FetchPriority priority) {
-  LoadObject(object, *LoadContext::Create(priority)).IgnoreError();
+  blocks_.Load({{MakeWholeObjectBlock(object)}}, priority, nullptr);
 }
 
 TreeReader CatalogStore::MakeReader(LoadContext& loads) {

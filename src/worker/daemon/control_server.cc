@@ -26,6 +26,12 @@ void RemoveErrorsOfOtherUsers(uint32_t user_id, nlohmann::json& status) {
   status["recent_errors"] = std::move(own_errors);
 }
 
+nlohmann::json ParseCommand(const ControlMessage& message) {
+  const std::string_view text(message.data.data(),
+                              std::min<size_t>(message.total_size, message.data.size()));
+  return nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+}
+
 }  // namespace
 
 // Reply IDs start at the monotonic time, so that those of an earlier daemon are not found.
@@ -36,15 +42,20 @@ ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher, 
       next_reply_id_(GetMonotonicTime().time_since_epoch().count()),
       long_replies_(kMaxLongReplyBytes) {}
 
+bool ControlServer::MayWaitForNetwork(const Request& request) {
+  const auto message = request.GetArgument<ControlMessage>(sizeof(fuse_ioctl_in));
+  if (message.reply_id != 0) return false;
+  const nlohmann::json command = ParseCommand(message);
+  return command.contains("tag") || command.contains("revision") ||
+         GetStringField(command, "command") == "switch";
+}
+
 void ControlServer::HandleRequest(const Request& request, const Node& node) {
   auto message = request.GetArgument<ControlMessage>(sizeof(fuse_ioctl_in));
   const uint32_t user_id = request.header().uid;
   std::shared_ptr<const std::string> reply;
   if (message.reply_id == 0) {
-    const std::string_view text(message.data.data(),
-                                std::min<size_t>(message.total_size, message.data.size()));
-    const StatusOr<nlohmann::json> result =
-        RunCommand(nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false), node, user_id);
+    const StatusOr<nlohmann::json> result = RunCommand(ParseCommand(message), node, user_id);
     reply = std::make_shared<const std::string>(SerializeJson(
         result.ok() ? *result : nlohmann::json{{"error", GetMessage(result.status())}}));
     message.reply_id = next_reply_id_++;

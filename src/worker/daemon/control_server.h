@@ -27,6 +27,8 @@ class ControlServer {
 
   // Answers an IOCTL request for kControlIoctl. Blocks.
   void HandleRequest(const Request& request, const Node& node);
+  // False for the commands that must stay fast during an outage, such as a job's usual "pin".
+  static bool MayWaitForNetwork(const Request& request);
 
  private:
   StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node,

@@ -22,6 +22,7 @@
 #include "base/logging.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "worker/fuse/abandoned_mount.h"
 #include "worker/fuse/mount_table.h"
 
 namespace zenith {
@@ -71,17 +72,17 @@ Status CheckMounted(const std::string& mount_point, dev_t device_number) {
 
 StatusOr<std::string> PrepareMountPoint(const std::string& path) {
   ZENITH_ASSIGN_OR_RETURN(std::string mount_point, GetCanonicalPath(path));
-  struct statfs statistics = {};
-  const bool is_connected = statfs(mount_point.c_str(), &statistics) == 0;
-  if (is_connected && statistics.f_type != FUSE_SUPER_MAGIC) return mount_point;
-  const int error_number = errno;
   const StatusOr<MountInfo> mount = FindMount(mount_point);
-  if (is_connected) {
-    if (mount.ok()) return AlreadyExistsError("{} is already mounted", Quote(mount_point));
-    return mount_point;
-  }
-  if (!mount.ok() || (error_number != ENOTCONN && error_number != ECONNABORTED)) {
-    return ErrnoError(error_number, fmt::format("mount point {}", Quote(mount_point)));
+  if (!mount.ok() || !IsMountAbandoned(mount_point)) {
+    struct statfs statistics = {};
+    if (statfs(mount_point.c_str(), &statistics) == 0) {
+      if (statistics.f_type != FUSE_SUPER_MAGIC || !mount.ok()) return mount_point;
+      return AlreadyExistsError("{} is already mounted", Quote(mount_point));
+    }
+    if (const int error_number = errno;
+        !mount.ok() || (error_number != ENOTCONN && error_number != ECONNABORTED)) {
+      return ErrnoError(error_number, fmt::format("mount point {}", Quote(mount_point)));
+    }
   }
   LogWarning("unmounting {}, whose processes are gone", Quote(mount_point));
   ZENITH_RETURN_IF_ERROR(UnmountFileSystem(mount_point, mount->device_number));

@@ -11,15 +11,13 @@
 namespace zenith {
 namespace {
 
-constexpr int kMaxContinuationThreads = 8;
+constexpr int kMaxContinuationThreads = 6;
 constexpr std::chrono::milliseconds kMonitorInterval{200};
 constexpr std::chrono::seconds kRetryInterval{1};
 
-// Requires a lock.
-void CountPendingRequest(const Request& request, int change) {
-  static Gauge& pending_count =
-      GetGauge("zenith_mount_pending_requests", "Lookups, listings and reads that are waiting.");
-  if (request.header().opcode != FUSE_IOCTL) pending_count.Set(pending_count.Value() + change);
+void SetPendingCountMetric(size_t request_count) {
+  static Gauge& gauge = GetGauge("zenith_mount_pending_requests", "Requests that are waiting.");
+  gauge.Set(static_cast<double>(request_count));
 }
 
 }  // namespace
@@ -71,7 +69,7 @@ PendingRequests::PendingPtr PendingRequests::AddRequest(size_t slot_index, Reque
       Pending{slot_index, journal_.GetRequest(slot_index), std::move(call), std::move(on_done)});
   const MutexLock lock(mutex_);
   requests_.insert(pending);
-  CountPendingRequest(pending->request, 1);
+  SetPendingCountMetric(requests_.size());
   if (std::exchange(is_monitor_idle_, false)) monitor_needed_.notify_one();
   return pending;
 }
@@ -137,7 +135,7 @@ void PendingRequests::ReleaseRequest(const PendingPtr& pending) {
   if (pending->on_done) pending->on_done();
   const MutexLock lock(mutex_);
   requests_.erase(pending);
-  CountPendingRequest(pending->request, -1);
+  SetPendingCountMetric(requests_.size());
   if (is_stopping_) monitor_needed_.notify_one();
 }
 
@@ -155,6 +153,7 @@ void PendingRequests::RunMonitor() {
     lock.unlock();
     absl::flat_hash_map<uint32_t, bool> is_killed_by_thread;
     for (const PendingPtr& pending : requests) {
+      if (GetMonotonicTime() - pending->start_time < kMonitorInterval) continue;
       const auto [found, is_new] = is_killed_by_thread.try_emplace(pending->request.header().pid);
       if (is_new) found->second = HasFatalSignal(found->first);
       found->second ? CancelRequest(pending) : RetryIfDue(pending);

@@ -196,7 +196,8 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
         return OkStatus();
       }
       return call.AwaitAction(
-          "a control command", control_pool_,
+          "a control command",
+          ControlServer::MayWaitForNetwork(request) ? network_control_pool_ : local_control_pool_,
           [this, node, bytes = std::string(request.bytes().begin(), request.bytes().end())] {
             control_.HandleRequest(Request(bytes), node);
           });

@@ -46,7 +46,8 @@ class RequestDispatcher final : public RequestHandler {
   const dev_t device_number_;
   DirectoryLister lister_;
   ThreadPool delay_thread_{"fuse-delay", 1};
-  ThreadPool control_pool_{"fuse-control", 8};
+  ThreadPool local_control_pool_{"fuse-control", 2};
+  ThreadPool network_control_pool_{"fuse-control", 6};
 };
 
 }  // namespace zenith

@@ -14,7 +14,7 @@
 namespace zenith {
 namespace {
 
-constexpr int kMaxActiveReaderCount = 12;
+constexpr int kMaxActiveReaderCount = 8;
 constexpr uint32_t kLargeReadBytes = 128 * 1024;
 // A reader that finds another thread's request queued this many times in a row cannot keep up
 // alone.

@@ -7,7 +7,7 @@ namespace zenith {
 namespace {
 
 // A site's proxy may still hold the index while no replica answers.
-constexpr std::chrono::seconds kOfflineIndexTimeout{1};
+constexpr std::chrono::milliseconds kOfflineIndexTimeout{1000};
 
 StatusOr<Revision> LookUpRevision(const RevisionIndex& index, uint64_t number) {
   ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(number));
