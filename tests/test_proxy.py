@@ -8,6 +8,7 @@ import pytest
 
 from harness import describe_tree, run_zenith, write_tree
 from harness.counting_server import CountingServer
+from harness.peers import start_introduced_mount
 
 CONTENTS = {f"lib/{index:02}": random.Random(index).randbytes(500_000) for index in range(60)}
 TOTAL_BYTES = sum(map(len, CONTENTS.values()))
@@ -106,11 +107,13 @@ def test_hot_packs_spread_to_siblings_without_crossing_the_wan_again(cluster, ex
 
 @pytest.mark.sanitizers
 def test_peers_carry_the_bytes_and_their_failure_is_harmless(cluster, expected):
-    proxy = cluster.start_proxy()
-    peer_options = ["--peer-listen", "127.0.0.1:0"]
-    mounts = [cluster.start_mount(*peer_options) for _ in range(6)]
+    proxy = cluster.start_proxy("--peer-threshold", "0")
+    holders = [cluster.start_mount("--peer-listen", "127.0.0.1:0") for _ in range(2)]
+    assert read_concurrently(holders) == [expected] * len(holders)
+    last_mount, *mounts = [start_introduced_mount(cluster, "release/lib/00") for _ in range(5)]
+    proxy.send_signal(signal.SIGSTOP)
     assert read_concurrently(mounts) == [expected] * len(mounts)
-    assert proxy.get_metric("zenith_http_response_bytes_total") < 3 * TOTAL_BYTES
-    for index, mount in enumerate(mounts):
+    proxy.send_signal(signal.SIGCONT)
+    for index, mount in enumerate([*holders, *mounts]):
         mount.send_signal(signal.SIGSTOP if index % 2 else signal.SIGKILL)
-    assert read_concurrently([cluster.start_mount(*peer_options)]) == [expected]
+    assert read_concurrently([last_mount]) == [expected]

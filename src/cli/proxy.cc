@@ -39,6 +39,8 @@ void DefineProxy(Command& command) {
   command.AddParsedOption("--push-budget", "SIZE", options->daily_push_bytes, ParseByteSize,
                           "Bytes per day to fetch ahead of jobs, as access traces predict them "
                           "(default: a quarter of --cache-size)");
+  command.AddOption("--peer-threshold", options->peer_threshold,
+                    "Number of workers fetching at once from which they use peers; 0: always");
   command.AddOption("--threads", options->thread_count, "Event loops; 0 means one per core");
   command.AddOption("--max-connections", options->max_connections,
                     "Limit of open worker connections, lowered to fit the descriptor limit");

@@ -78,7 +78,6 @@ class FetcherImpl final : public Fetcher {
   SourceSelector& sources() override { return selector_; }
   MonotonicTime GetLastMissTime() const override { return last_miss_time_; }
   bool IsLinkSlow() const override { return context_.scheduler.estimator().IsSlow(); }
-  void RecordMiss() override { last_miss_time_ = GetMonotonicTime(); }
   FetchStatistics GetStatistics() const override;
 
  private:
@@ -118,7 +117,7 @@ std::shared_ptr<FetchCall> FetcherImpl::FetchBlocks(const ObjectRef& pack,
 void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& response) {
   counters_.fetched_bytes.Add(response.body.size());
   if (response.headers.Get(kCacheHeader) == kCacheMiss) counters_.proxy_misses.Add();
-  if (HasWaitedForWan(response, selector_)) RecordMiss();
+  if (HasWaitedForWan(response, selector_)) last_miss_time_ = GetMonotonicTime();
   if (response.headers.Contains(kHotHeader)) selector_.ReportHotObject(object);
 }
 

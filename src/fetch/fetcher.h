@@ -119,7 +119,6 @@ class Fetcher {
   virtual MonotonicTime GetLastMissTime() const = 0;
   // True if this node's own link is so slow that a reader notices every block beside its own.
   virtual bool IsLinkSlow() const = 0;
-  virtual void RecordMiss() = 0;
   virtual FetchStatistics GetStatistics() const = 0;
 
   // Blocking forms. Not for use in a callback.

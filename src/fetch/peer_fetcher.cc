@@ -1,11 +1,11 @@
 #include "fetch/peer_fetcher.h"
 
-#include "fetch/peer_transfer.h"
+#include "fetch/peer_announcer.h"
+#include "fetch/peer_scheduler.h"
+#include "fetch/peer_server.h"
 
 namespace zenith {
 namespace {
-
-constexpr int kMaxPeerTransfers = 256;  // Further fetches queue in the fallback.
 
 class PeerFetcher final : public Fetcher {
  public:
@@ -17,16 +17,15 @@ class PeerFetcher final : public Fetcher {
 
   std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
                                          BytesCallback callback) override {
-    if (!CanUsePeers(object)) return fallback_->FetchObject(object, policy, std::move(callback));
-    return StartTransfer(object, {{0, object.size, object.hash}}, policy, std::move(callback));
+    return StartFetch(object, {{0, object.size, object.hash}}, policy, std::move(callback));
   }
 
   std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                                          FetchPolicy policy, BytesCallback callback) override {
-    if (!CanUsePeers(pack) || blocks.size() > kMaxHintsPerRequest) {
+    if (blocks.size() > kMaxHintsPerRequest) {
       return fallback_->FetchBlocks(pack, std::move(blocks), policy, std::move(callback));
     }
-    return StartTransfer(pack, std::move(blocks), policy, std::move(callback));
+    return StartFetch(pack, std::move(blocks), policy, std::move(callback));
   }
 
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override {
@@ -48,52 +47,47 @@ class PeerFetcher final : public Fetcher {
   void Stop() override {
     server_->Stop();
     http_->Stop();
+    scheduler_.CancelAll();
     fallback_->Stop();
   }
 
   SourceSelector& sources() override { return fallback_->sources(); }
   MonotonicTime GetLastMissTime() const override { return fallback_->GetLastMissTime(); }
   bool IsLinkSlow() const override { return fallback_->IsLinkSlow(); }
-  void RecordMiss() override { fallback_->RecordMiss(); }
   FetchStatistics GetStatistics() const override { return fallback_->GetStatistics(); }
 
  private:
-  bool CanUsePeers(const ObjectRef& object) const {
-    return object.size > 0 && transfer_count_ < kMaxPeerTransfers &&
-           !health_.IsPaused(GetMonotonicTime());
+  std::shared_ptr<FetchCall> StartFetch(const ObjectRef& object, std::vector<BlockRange> blocks,
+                                        FetchPolicy policy, BytesCallback callback) {
+    announcer_.BeginFetch(object.hash);
+    auto finish = [this, object, blocks,
+                   callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
+      announcer_.EndFetch();
+      if (result.ok()) server_->RecordDownload(object.hash, blocks);
+      callback(result);
+    };
+    return scheduler_.StartFetch(object, std::move(blocks), policy, std::move(finish));
   }
 
-  std::shared_ptr<FetchCall> StartTransfer(const ObjectRef& object, std::vector<BlockRange> blocks,
-                                           FetchPolicy policy, BytesCallback callback) {
-    ++transfer_count_;
-    const auto transfer = std::make_shared<PeerTransfer>(
-        PeerContext{*fallback_, *http_, *server_, health_, affinity_}, object, std::move(blocks),
-        policy, [this, callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
-          --transfer_count_;
-          callback(result);
-        });
-    transfer->Start();
-    return transfer;
-  }
-
-  PeerHealth health_;
-  PeerAffinity affinity_;
-  std::atomic<int> transfer_count_{0};
   const std::unique_ptr<PeerServer> server_;
-  const std::unique_ptr<HttpClient> http_;
+  const std::shared_ptr<HttpClient> http_;
   const std::unique_ptr<Fetcher> fallback_;
+  PeerScheduler scheduler_{http_, *fallback_};
+  PeerAnnouncer announcer_{*http_, fallback_->sources(), server_->port(),
+                           std::bind_front(&PeerSet::AddPeer, &scheduler_.peer_set())};
 };
 
 }  // namespace
 
 StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fallback,
                                                    const PeerOptions& options, DiskCache* cache) {
-  if (!options.listen_address) return fallback;
-  if (fallback->sources().proxy_count() == 0) {
-    return InvalidArgumentError("peer exchange needs a --proxy, which introduces the peers");
-  }
+  if (!options.listen_address || fallback->sources().proxy_count() == 0) return fallback;
   ZENITH_ASSIGN_OR_RETURN(auto server, PeerServer::Start(options, cache));
-  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 32}));
+  const auto refuse_redirect = [](const Url&) {
+    return PermissionDeniedError("a peer must not redirect");
+  };
+  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 256,
+                                                         .check_redirect = refuse_redirect}));
   return std::make_unique<PeerFetcher>(std::move(fallback), std::move(http), std::move(server));
 }
 

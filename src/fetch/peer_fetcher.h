@@ -9,9 +9,9 @@
 
 namespace zenith {
 
-// Returns a fetcher that serves `cache` to peers, tries peers first, and uses `fallback` for the
-// rest; or `fallback` itself if `options` has no listen address. Peers are never trusted. `cache`
-// is used until Stop().
+// Returns a fetcher that serves `cache` to peers, and fetches from them instead of `fallback` while
+// the site is loaded; or `fallback` itself if it has no proxy or `options` no listen address. Peers
+// are never trusted. `cache` is used until Stop(), and the caller writes fetched blocks to it.
 StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fallback,
                                                    const PeerOptions& options, DiskCache* cache);
 

@@ -9,10 +9,9 @@
 namespace zenith {
 
 struct PeerOptions {
-  // Setting this turns peer exchange on. It takes nearly all of a storm's bytes off the proxies,
-  // for one more LAN round trip per fetch and the CPU time of uploading. It is off by default
-  // because it opens a port on every worker. Turn it on where the proxies' network is the
-  // bottleneck; see journal/peer-exchange.md.
+  // Setting this turns peer exchange on, which takes most of a storm's bytes off the proxies. It is
+  // off by default because it opens a port. The packaged worker configuration turns it on, as every
+  // site with proxies should; see journal/peer-sets.md.
   std::optional<HostPort> listen_address;
   uint64_t upload_bytes_per_second = 256 * kMiB;
 };

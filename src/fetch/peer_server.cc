@@ -1,47 +1,43 @@
 #include "fetch/peer_server.h"
 
+#include <absl/strings/numbers.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "http/peer_protocol.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kMaxBufferedBytes = 32 * kMiB;
 constexpr double kBurstSeconds = 0.25;
-constexpr size_t kMaxWaitersPerDownload = 256;
+constexpr std::chrono::milliseconds kMinIdleTime{500};
 
-HttpResponse MakeBusyResponse() { return MakeTextResponse(503, "the upload limit is reached"); }
+HttpResponse MakeLimitResponse() {
+  return MakeTextResponse(kUploadLimitStatus, "the upload limit is reached");
+}
+
+// Jobs come first. If they leave no CPU time, responses are slow and other peers are preferred.
+void LowerThreadPriority() {
+  constexpr int kNiceIncrement = 10;
+  [[maybe_unused]] thread_local const int niceness = nice(kNiceIncrement);
+}
 
 }  // namespace
-
-struct PeerServer::Upload {
-  std::vector<ObjectRef> blocks;
-  uint64_t total_size = 0;
-  uint64_t sequence_number = 0;
-  HttpResponder responder;
-  std::atomic<bool> is_expired{false};
-};
-
-struct PeerServer::Download {
-  std::vector<BlockRange> blocks;
-  uint64_t sequence_number = 0;  // Until it is known, every upload waits.
-  std::vector<std::shared_ptr<Upload>> waiters;
-};
 
 StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& options,
                                                         DiskCache* cache) {
   auto server = std::make_unique<PeerServer>(options, cache);
   ZENITH_ASSIGN_OR_RETURN(
       server->server_,
-      HttpServer::Start({.listen_address = options.listen_address.value(),
+      HttpServer::Start({.listen_address = options.listen_address.value_or(HostPort()),
                          .thread_count = 1,
                          .max_connections = 1024,
                          .max_total_body_bytes = 8 * kMiB,
-                         .idle_timeout = std::chrono::seconds(20),
-                         .stall_timeout = std::chrono::seconds(3),
-                         .stop_timeout = std::chrono::milliseconds(0),
+                         .idle_timeout = std::chrono::seconds(30),
+                         .stall_timeout = std::chrono::seconds(5),
+                         .stop_timeout = std::chrono::seconds(0),
                          .congestion_control = kLanCongestionControl},
                         std::bind_front(&PeerServer::HandleRequest, server.get())));
   return server;
@@ -51,51 +47,29 @@ PeerServer::PeerServer(const PeerOptions& options, DiskCache* cache)
     : cache_(*cache),
       upload_bytes_per_second_(static_cast<double>(options.upload_bytes_per_second)) {}
 
-PeerServer::~PeerServer() = default;
+PeerServer::~PeerServer() { Stop(); }
 
 void PeerServer::Stop() {
-  server_->Stop();
-  std::unique_lock lock(mutex_);
-  is_stopped_ = true;
-  lock.unlock();
+  if (server_ != nullptr) server_->Stop();
   reader_.WaitUntilIdle();
 }
 
-std::shared_ptr<PeerServer::Download> PeerServer::BeginDownload(
-    const std::vector<BlockRange>& blocks) {
-  auto download = std::make_shared<Download>(Download{blocks});
-  const std::lock_guard lock(mutex_);
-  for (const BlockRange& block : blocks) downloads_.try_emplace(block.hash, download);
-  return download;
-}
-
-void PeerServer::SetSequenceNumber(Download& download, uint64_t sequence_number) {
-  const std::lock_guard lock(mutex_);
-  download.sequence_number = sequence_number;
-  ResumeUploads(download);
-}
-
-void PeerServer::FinishDownload(Download& download, const StatusOr<FetchedBytes>& result) {
-  if (result.ok()) {
-    const HttpBody body = HttpBody::FromSharedString(result->bytes);
-    // The blocks share `body`, so each is charged for the bytes around it too.
-    const uint64_t cost = body.size() / download.blocks.size() + 256;
-    for (const BlockRange& block : download.blocks) {
-      recent_blocks_.Insert(block.hash, body.Slice({block.offset - result->offset, block.size}),
-                            cost);
-    }
-  }
-  const std::lock_guard lock(mutex_);
-  for (const BlockRange& block : download.blocks) {
-    const auto found = downloads_.find(block.hash);
-    if (found != downloads_.end() && found->second.get() == &download) downloads_.erase(found);
-  }
-  ResumeUploads(download);
+void PeerServer::RecordDownload(const Hash& object, std::span<const BlockRange> blocks) {
+  inventory_.RecordDownload(object, blocks);
+  const MutexLock lock(mutex_);
+  credit_bytes_ += kMaxUploadRatio * GetCoveredRange(blocks).size;
+  is_credit_exhausted_ = false;
+  download_time_ = GetMonotonicTime();
 }
 
 void PeerServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
+  LowerThreadPriority();
+  if (request.method == "GET" && request.path == kInventoryUrlPath) {
+    return responder.Send(ServeInventory(request));
+  }
   if (request.method != "POST" || request.path != kPeerBlocksUrlPath) {
-    return responder.Send(MakeTextResponse(404, "a worker serves only POST /blocks"));
+    return responder.Send(
+        MakeTextResponse(404, "a worker serves only GET /inventory and POST /blocks"));
   }
   StatusOr<std::vector<ObjectRef>> blocks = DecodePrefetchHints(request.body);
   if (!blocks.ok()) return responder.Send(MakeErrorResponse(blocks.status()));
@@ -105,77 +79,100 @@ void PeerServer::HandleRequest(const HttpRequest& request, const HttpResponder& 
     return responder.Send(
         MakeTextResponse(413, fmt::format("the blocks exceed {} bytes", kMaxObjectBytes)));
   }
-  const std::shared_ptr<Upload> upload(
-      new Upload{*std::move(blocks), total_size,
-                 request.headers.GetNumber(kSequenceHeader).value_or(0), responder});
-  responder.CallAfter(kMaxPeerHoldTime, [upload] {
-    upload->is_expired = true;
-    upload->responder.Send(MakeTextResponse(kStillWaitingStatus, "still downloading"));
-  });
-  const std::lock_guard lock(mutex_);
-  ServeOrWait(upload);
-}
-
-void PeerServer::ServeOrWait(const std::shared_ptr<Upload>& upload) {
-  if (upload->is_expired || is_stopped_) return;
-  for (const ObjectRef& block : upload->blocks) {
-    const auto found = downloads_.find(block.hash);
-    if (found == downloads_.end() || found->second->sequence_number >= upload->sequence_number)
-      continue;
-    std::vector<std::shared_ptr<Upload>>& waiters = found->second->waiters;
-    std::erase_if(waiters, [](const auto& waiter) { return waiter->is_expired.load(); });
-    if (waiters.size() < kMaxWaitersPerDownload) return waiters.push_back(upload);
+  if (!reader_.TrySubmit([this, blocks = *std::move(blocks), total_size, responder] {
+        responder.Send(ServeBlocks(blocks, total_size));
+      })) {
+    responder.Send(MakeLimitResponse());
   }
-  if (!HasUploadAllowance() || !reader_.TrySubmit([this, upload] { SendBlocks(*upload); })) {
-    return upload->responder.Send(MakeBusyResponse());
+}
+
+HttpResponse PeerServer::ServeInventory(const HttpRequest& request) {
+  uint64_t from_index = 0;
+  if (!absl::SimpleAtoi(std::string(request.GetQueryParameter("from").value_or("0")),
+                        &from_index)) {
+    return MakeTextResponse(400, "the parameter \"from\" must be a number");
   }
-  allowance_bytes_ -= static_cast<double>(upload->total_size);
+  if (!ReserveUpload(0)) return MakeLimitResponse();
+  return MakeResponse(
+      HttpBody::FromString(EncodeInventoryUpdate(inventory_.GetUpdate(from_index))));
 }
 
-void PeerServer::ResumeUploads(Download& download) {
-  for (const auto& upload : std::exchange(download.waiters, {})) ServeOrWait(upload);
-}
-
-bool PeerServer::HasUploadAllowance() {
+bool PeerServer::ReserveUpload(uint64_t size) {
+  const MutexLock lock(mutex_);
   const MonotonicTime now = GetMonotonicTime();
   const double elapsed_seconds = ToSeconds(now - std::exchange(allowance_time_, now));
   allowance_bytes_ = std::min(allowance_bytes_ + elapsed_seconds * upload_bytes_per_second_,
                               kBurstSeconds * upload_bytes_per_second_);
-  return allowance_bytes_ > 0;
+  if (size > 0) is_credit_exhausted_ = size > credit_bytes_;
+  if (allowance_bytes_ <= 0 || is_credit_exhausted_) return false;
+  allowance_bytes_ -= static_cast<double>(size);
+  credit_bytes_ -= size;
+  return true;
 }
 
-void PeerServer::SendBlocks(const Upload& upload) {
+HttpResponse PeerServer::ServeBlocks(std::span<const ObjectRef> blocks, uint64_t total_size) {
   static Counter& uploaded_bytes =
       GetCounter("zenith_peer_uploaded_bytes_total", "Bytes of blocks sent to other workers.");
-  if (upload.is_expired) return;
-  if (buffered_bytes_ > kMaxBufferedBytes) return upload.responder.Send(MakeBusyResponse());
-  buffered_bytes_ += upload.total_size;
-  const std::shared_ptr<std::string> bytes(new std::string,
-                                           [this, size = upload.total_size](std::string* buffer) {
-                                             buffered_bytes_ -= size;
-                                             delete buffer;
-                                           });
-  bytes->reserve(upload.total_size);
-  std::string included;
-  for (const ObjectRef& block : upload.blocks) included += AppendBlock(block, *bytes) ? '1' : '0';
-  uploaded_bytes.Increment(static_cast<double>(bytes->size()));
-  HttpResponse response{200, {}, HttpBody::FromSharedString(bytes)};
+  LowerThreadPriority();
+  if (buffered_bytes_ > kMaxBufferedBytes || !ReserveUpload(total_size)) return MakeLimitResponse();
+  std::string included(blocks.size(), '1');
+  std::optional<HttpBody> body = FindContiguousBlocks(blocks);
+  if (!body) {
+    buffered_bytes_ += total_size;
+    const std::shared_ptr<std::string> bytes(new std::string,
+                                             [this, total_size](std::string* buffer) {
+                                               buffered_bytes_ -= total_size;
+                                               delete buffer;
+                                             });
+    bytes->reserve(total_size);
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      if (!AppendBlock(blocks[index], *bytes)) included[index] = '0';
+    }
+    body = HttpBody::FromSharedString(bytes);
+    const MutexLock lock(mutex_);
+    credit_bytes_ += total_size - body->size();
+  }
+  uploaded_bytes.Increment(static_cast<double>(body->size()));
+  HttpResponse response = MakeResponse(*std::move(body));
   response.headers.Add(kIncludedBlocksHeader, included);
-  upload.responder.Send(std::move(response));
+  return response;
+}
+
+// Blocks that were downloaded together are adjacent in a cache file, and are sent without a copy.
+std::optional<HttpBody> PeerServer::FindContiguousBlocks(std::span<const ObjectRef> blocks) {
+  std::optional<CacheExtent> run;
+  for (const ObjectRef& block : blocks) {
+    std::optional<CacheExtent> extent = cache_.FindVerified(block.hash);
+    if (!extent || extent->size != block.size) return std::nullopt;
+    if (!run) {
+      run = std::move(extent);
+    } else if (extent->descriptor == run->descriptor && extent->offset == run->offset + run->size) {
+      run->size += extent->size;
+    } else {
+      return std::nullopt;
+    }
+  }
+  if (!run) return std::nullopt;
+  return HttpBody::FromDescriptor(run->descriptor, {run->offset, run->size}, run->owner);
 }
 
 bool PeerServer::AppendBlock(const ObjectRef& block, std::string& output) {
-  std::optional<HttpBody> body = recent_blocks_.Find(block.hash);
-  if (!body) {
-    const std::optional<CacheExtent> extent = cache_.FindVerified(block.hash);
-    std::optional<std::string> bytes = extent && extent->size == block.size
-                                           ? cache_.ReadRange(block.hash, 0, block.size)
-                                           : cache_.Get(block.hash);
-    if (bytes) body = HttpBody::FromString(*std::move(bytes));
-  }
-  if (!body || body->size() != block.size) return false;
-  output += body->bytes();
+  const std::optional<CacheExtent> extent = cache_.FindVerified(block.hash);
+  const std::optional<std::string> bytes = extent && extent->size == block.size
+                                               ? cache_.ReadRange(block.hash, 0, block.size)
+                                               : cache_.Get(block.hash);
+  if (!bytes || bytes->size() != block.size) return false;
+  output += *bytes;
   return true;
+}
+
+HttpResponse PeerServer::MakeResponse(HttpBody body) {
+  HttpResponse response{200, {}, std::move(body)};
+  const MutexLock lock(mutex_);
+  if (GetMonotonicTime() - download_time_ < kMinIdleTime) {
+    response.headers.Add(kDownloadingHeader, "1");
+  }
+  return response;
 }
 
 }  // namespace zenith

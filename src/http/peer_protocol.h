@@ -2,32 +2,65 @@
 #pragma once
 
 #include <chrono>
+#include <span>
+#include <string>
 #include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "http/headers.h"
 
 namespace zenith {
 
-// A worker announces that it is about to fetch a range of an object: a POST to the object's URL
-// through the proxy that owns it, with a Range header and this one, which holds its listening port.
-// Once the proxy has the object, it answers with one "HOST:PORT" line for each of a few workers
-// that announced those bytes earlier.
-inline constexpr std::string_view kPeerPortHeader = "Zenith-Peer-Port";
-inline constexpr size_t kMaxPeersPerResponse = 4;
+// Hash::GetPrefix() of an object. It does not suffice to fetch the object.
+using ObjectKey = uint64_t;
 
-// In that answer, the serial number of the announcement. The worker passes it on to the peers,
-// which wait only for their own downloads with a lower number. So no peers wait for each other in a
-// cycle.
-inline constexpr std::string_view kSequenceHeader = "Zenith-Sequence";
+// POST to a proxy itself, with a body from EncodeAnnouncement. While the site is loaded, the
+// response has one "HOST:PORT" line for each of a few workers that announced the same objects.
+inline constexpr std::string_view kPeersUrlPath = "/peers";
+inline constexpr std::chrono::milliseconds kAnnouncementInterval{500};
+inline constexpr size_t kMaxAnnouncedObjects = 128;
+inline constexpr size_t kMaxPeersPerResponse = 8;
+
+// What a worker has done since its previous announcement.
+struct Announcement {
+  uint16_t port = 0;
+  std::chrono::milliseconds wait_time{0};  // With at least one fetch in progress.
+  std::vector<ObjectKey> objects;          // Those that it has requested, the latest first.
+};
+
+// Limits `wait_time` to twice kAnnouncementInterval.
+std::string EncodeAnnouncement(const Announcement& announcement);
+StatusOr<Announcement> DecodeAnnouncement(std::string_view bytes);
+
+// GET from a peer, with the query "from=INDEX". The response is from EncodeInventoryUpdate.
+inline constexpr std::string_view kInventoryUrlPath = "/inventory";
+inline constexpr size_t kMaxInventoryEntries = 32768;
+inline constexpr uint64_t kMaxInventoryBytes = 1 << 20;
+
+struct InventoryEntry {
+  ObjectKey object = 0;
+  ByteRange range;
+};
+
+// A part of the log of the ranges that a worker has cached.
+struct InventoryUpdate {
+  uint64_t end_index = 0;  // The "from" of the next request.
+  std::vector<InventoryEntry> entries;
+};
+
+std::string EncodeInventoryUpdate(const InventoryUpdate& update);
+StatusOr<InventoryUpdate> DecodeInventoryUpdate(std::string_view bytes);
 
 // POST to a peer, with a body from EncodePrefetchHints that lists blocks. The response holds the
-// blocks that the peer has, concatenated. Status 503 means that its upload limit is reached.
+// blocks that the peer has, concatenated.
 inline constexpr std::string_view kPeerBlocksUrlPath = "/blocks";
-
 // In that response, "1" or "0" for each listed block.
 inline constexpr std::string_view kIncludedBlocksHeader = "Zenith-Included-Blocks";
 
-// A proxy or peer that is still waiting for the bytes after this time answers with this status, and
-// is asked again. Silence therefore means failure.
-inline constexpr std::chrono::milliseconds kMaxPeerHoldTime{400};
-inline constexpr int kStillWaitingStatus = 202;
+// "1" on a peer's responses while it is downloading, so that idle peers are preferred.
+inline constexpr std::string_view kDownloadingHeader = "Zenith-Downloading";
+// A peer's response to either request while an upload limit is reached.
+inline constexpr int kUploadLimitStatus = 503;
 
 }  // namespace zenith

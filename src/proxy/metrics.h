@@ -37,7 +37,9 @@ struct ProxyMetrics {
   Counter& dropped_hints =
       GetCounter("zenith_proxy_dropped_hints_total", "Prefetch hints dropped at the queue limit.");
   Counter& peer_announcements = GetCounter("zenith_proxy_peer_announcements_total",
-                                           "Fetches that workers announced for peer exchange.");
+                                           "Announcements of workers with peer exchange.");
+  Counter& peer_introductions = GetCounter("zenith_proxy_peer_introductions_total",
+                                           "Addresses of peers that were sent to workers.");
   Gauge& pending_objects =
       GetGauge("zenith_proxy_pending_objects", "Objects that are queued or being fetched.");
 

@@ -4,7 +4,8 @@
 #include "base/signing.h"
 #include "base/thread_pool.h"
 #include "fetch/peer_fetcher.h"
-#include "http/peer_protocol.h"
+#include "fetch/peer_server.h"
+#include "fetch/peer_transfer.h"
 #include "proxy/metrics.h"
 #include "proxy/testing/proxy_fixture.h"
 
@@ -14,6 +15,16 @@ namespace {
 constexpr uint64_t kBlockSize = 30'000;
 constexpr uint64_t kBlockCount = 16;
 
+using PeerBehavior = std::function<void(const HttpResponder&)>;
+
+void StaySilent(const HttpResponder& responder) {
+  responder.CallAfter(std::chrono::hours(1), [responder] {});
+}
+
+double GetPeerCounter(std::string_view name) {
+  return GetCounter(fmt::format("zenith_peer_{}_total", name), "").Value();
+}
+
 class PeerExchangeTest : public ProxyFixture {
  protected:
   struct Worker {
@@ -22,162 +33,231 @@ class PeerExchangeTest : public ProxyFixture {
   };
 
   PeerExchangeTest() {
+    options_.peer_threshold = 0;
     first_.AddObject(content_);
     first_.SetResponse("/manifest", MakeTextResponse(200, "manifest"));
   }
 
-  Worker& AddWorker(uint64_t upload_bytes_per_second = kGiB) {
+  Worker& AddWorker() {
     Worker& worker = workers_.emplace_back();
-    worker.cache = DiskCache::Open({directory_.GetPath(std::to_string(workers_.size()))}).value();
+    worker.cache = DiskCache::Open({directory_.GetPath(std::to_string(++worker_count_))}).value();
     auto fallback =
         Fetcher::Create({.replica_urls = {first_.url()}, .proxy_urls = {proxy_->url()}});
     worker.fetcher =
-        AddPeerExchange(std::move(fallback).value(),
-                        {HostPort{"127.0.0.1", 0}, upload_bytes_per_second}, worker.cache.get())
+        AddPeerExchange(std::move(fallback).value(), {HostPort{"127.0.0.1", 0}}, worker.cache.get())
             .value();
     EXPECT_OK(worker.fetcher->GetManifest({}));  // Identifies the proxy.
     return worker;
   }
 
-  Status FetchBlocks(Worker& worker, uint64_t first, uint64_t count) {
+  std::vector<BlockRange> ListBlocks(uint64_t first, uint64_t count) const {
     std::vector<BlockRange> blocks;
     for (uint64_t offset = first * kBlockSize; blocks.size() < count; offset += kBlockSize) {
       blocks.push_back({offset, kBlockSize, ComputeHash(content_.substr(offset, kBlockSize))});
     }
-    ZENITH_ASSIGN_OR_RETURN(const FetchedBytes fetched, worker.fetcher->GetBlocks(pack_, blocks));
+    return blocks;
+  }
+
+  void CacheBlocks(DiskCache& cache, std::span<const BlockRange> blocks) const {
+    for (const BlockRange& block : blocks)
+      EXPECT_OK(cache.Put(block.hash, content_.substr(block.offset, block.size)));
+  }
+
+  void FetchBlocks(Worker& worker, uint64_t first, uint64_t count) const {
+    ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
+                         worker.fetcher->GetBlocks(pack_, ListBlocks(first, count)));
     EXPECT_EQ(fetched.offset, first * kBlockSize);
     EXPECT_TRUE(*fetched.bytes == content_.substr(first * kBlockSize, count * kBlockSize));
-    return OkStatus();
+    CacheBlocks(*worker.cache, ListBlocks(first, count));
+  }
+
+  // No fetch waits for an introduction, so this repeats it until `condition` is true.
+  bool FetchUntil(Worker& worker, uint64_t first, uint64_t count,
+                  const std::function<bool()>& condition) const {
+    return WaitUntil([&] {
+      FetchBlocks(worker, first, count);
+      return condition();
+    });
   }
 
   // Starts a server that claims to hold the whole pack.
-  std::unique_ptr<HttpServer> AddFakePeer(HttpHandler handler) {
-    auto server = StartTestServer(std::move(handler), {.stop_timeout = std::chrono::seconds(0)});
-    const HttpClientRequest request{
-        .method = "POST",
-        .url = first_.url() + MakeObjectUrlPath(pack_.hash),
-        .headers = MakeHeaders(kPeerPortHeader, std::to_string(server->port())),
-        .range = {{0, pack_.size}}};
-    EXPECT_TRUE(WaitUntil([&] { return StartRequest(request).get().status == 200; }));
+  std::unique_ptr<HttpServer> AddFakePeer(const PeerBehavior& on_blocks,
+                                          const PeerBehavior& on_inventory = nullptr) {
+    const std::string inventory =
+        EncodeInventoryUpdate({1, {{pack_.hash.GetPrefix(), {0, pack_.size}}}});
+    auto server = StartTestServer(
+        [=](const HttpRequest& request, const HttpResponder& responder) {
+          if (request.path == kPeerBlocksUrlPath) return on_blocks(responder);
+          if (on_inventory) return on_inventory(responder);
+          responder.Send({200, {}, HttpBody::FromString(inventory)});
+        },
+        {.stop_timeout = std::chrono::seconds(0)});
+    EXPECT_OK(client_->FetchBody(
+        {.method = "POST",
+         .url = proxy_->url() + std::string(kPeersUrlPath),
+         .body = EncodeAnnouncement({server->port(), {}, {pack_.hash.GetPrefix()}})}));
     return server;
-  }
-
-  static double CountProxyResponses() {
-    return ProxyMetrics::Get().hits.Value() + ProxyMetrics::Get().misses.Value();
   }
 
   const std::string content_ = GenerateRandomBytes(kBlockCount * kBlockSize);
   const ObjectRef pack_ = MakeObjectRef(content_);
-  const double initial_response_count_ = CountProxyResponses();
+  int worker_count_ = 0;
   std::list<Worker> workers_;
 };
 
-TEST_F(PeerExchangeTest, CombinesSeveralPeersAndTakesTheRestFromTheProxy) {
-  ASSERT_OK(FetchBlocks(AddWorker(), 0, 4));
-  ASSERT_OK(FetchBlocks(AddWorker(), 8, 4));
-  ASSERT_OK(FetchBlocks(AddWorker(), 2, 12));
-  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 3);
-  ASSERT_OK(FetchBlocks(AddWorker(), 0, 14));
-  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 3);
-}
-
-TEST_F(PeerExchangeTest, AnnouncesOnlyIfThePreviousPeerLacksABlock) {
-  const Counter& announcements = ProxyMetrics::Get().peer_announcements;
-  ASSERT_OK(FetchBlocks(AddWorker(), 0, 8));
-  ASSERT_OK(FetchBlocks(AddWorker(), 8, 4));
+TEST_F(PeerExchangeTest, CombinesSeveralPeersEvenAfterTheProxyHasFailed) {
+  Worker& first_holder = AddWorker();
+  Worker& second_holder = AddWorker();
   Worker& worker = AddWorker();
-  // A slow response is not remembered, so this may take several fetches on a loaded machine.
-  EXPECT_TRUE(WaitUntil([&] {
-    const double announcement_count = announcements.Value();
-    EXPECT_OK(FetchBlocks(worker, 0, 1));
-    return announcements.Value() == announcement_count;
-  }));
-  ASSERT_OK(FetchBlocks(worker, 6, 4));
-  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 2);
-  ASSERT_OK(FetchBlocks(worker, 10, 4));
-  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 3);
+  for (const uint64_t first : {0, 8}) {
+    const double initial_bytes = GetPeerCounter("downloaded_bytes");
+    // The holder earns upload credit. The worker caches nothing, and so serves nothing.
+    ASSERT_TRUE(WaitUntil([&] {
+      FetchBlocks(first == 0 ? first_holder : second_holder, first, 8);
+      EXPECT_OK(worker.fetcher->GetBlocks(pack_, ListBlocks(first, 1)));
+      return GetPeerCounter("downloaded_bytes") > initial_bytes;
+    }));
+  }
+  proxy_.reset();
+  FetchBlocks(worker, 0, 14);
 }
 
-TEST_F(PeerExchangeTest, SurvivesAPeerThatFailsAfterItsFirstResponse) {
-  for (const bool is_silent : {false, true}) {
-    RestartProxy();
-    std::atomic<int> request_count{0};
-    const auto peer = AddFakePeer([&](const HttpRequest&, const HttpResponder& responder) {
-      if (++request_count > 1 && is_silent) {
-        return responder.CallAfter(std::chrono::hours(1), [responder] {});
-      }
-      responder.Send({200, MakeHeaders(kIncludedBlocksHeader, "1"),
-                      HttpBody::FromString(content_.substr(0, kBlockSize))});
-    });
-    Worker& worker = AddWorker();
-    for (uint64_t block = 0; block < 4; ++block) ASSERT_OK(FetchBlocks(worker, block, 1));
-    EXPECT_LE(request_count, 2);
-  }
+TEST_F(PeerExchangeTest, AssemblesBlocksThatArriveInOverlappingParts) {
+  BlockAssembly assembly(pack_, ListBlocks(2, 6));
+  const auto add_blocks = [&](const std::vector<BlockRange>& blocks) {
+    std::string bytes;
+    for (const BlockRange& block : blocks) bytes += content_.substr(block.offset, block.size);
+    assembly.AddBlocks(blocks, std::make_shared<const std::string>(bytes));
+  };
+  add_blocks({ListBlocks(2, 1)[0], ListBlocks(4, 1)[0], ListBlocks(7, 1)[0]});
+  EXPECT_EQ(assembly.missing_blocks().size(), 3);
+  EXPECT_EQ(assembly.GetMissingRun().size(), 4);
+  add_blocks(assembly.GetMissingRun());
+  ASSERT_TRUE(assembly.missing_blocks().empty());
+  EXPECT_TRUE(*assembly.GetResult().bytes == content_.substr(2 * kBlockSize, 6 * kBlockSize));
 }
 
 TEST_F(PeerExchangeTest, ExchangesWholeObjects) {
-  for (int index = 0; index < 3; ++index) {
-    EXPECT_TRUE(AddWorker().fetcher->GetObject(pack_).value() == content_);
-  }
-  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 1);
+  Worker& holder = AddWorker();
+  Worker& worker = AddWorker();
+  ASSERT_OK(holder.cache->Put(pack_.hash, content_));
+  const double initial_bytes = GetPeerCounter("downloaded_bytes");
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_OK(holder.fetcher->GetObject(pack_));
+    EXPECT_TRUE(worker.fetcher->GetObject(pack_).value() == content_);
+    return GetPeerCounter("downloaded_bytes") > initial_bytes;
+  }));
+  EXPECT_THAT(worker.fetcher->GetObject(MakeObjectRef("absent")),
+              HasError(StatusCode::kNotFound, "404"));
 }
 
-TEST_F(PeerExchangeTest, SimultaneousWorkersWithOverlappingRunsWaitForEachOtherWithoutACycle) {
+TEST_F(PeerExchangeTest, SimultaneousWorkersWithOverlappingRunsGetTheRightBytes) {
   std::vector<Worker*> workers;
-  while (workers.size() < 16) workers.push_back(&AddWorker());
-  EXPECT_OK(RunInParallel(128, 32, [&](size_t index) {
-    return FetchBlocks(*workers[index % workers.size()], MixBits(index) % 12, 4);
+  while (workers.size() < 8) workers.push_back(&AddWorker());
+  const double initial_bytes = GetPeerCounter("downloaded_bytes");
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_OK(RunInParallel(128, 32, [&](size_t index) {
+      FetchBlocks(*workers[index % workers.size()], MixBits(index) % 8, 1 + index % 9);
+      return OkStatus();
+    }));
+    return GetPeerCounter("downloaded_bytes") > initial_bytes + 64 * kBlockSize;
   }));
-  EXPECT_LT(CountProxyResponses() - initial_response_count_, 64);
   EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(pack_.hash)), 1);
 }
 
-TEST_F(PeerExchangeTest, RespectsTheUploadLimit) {
-  ASSERT_OK(FetchBlocks(AddWorker(1), 0, 8));
-  Worker& worker = AddWorker();
-  ASSERT_OK(FetchBlocks(worker, 0, 4));  // Overdraws the allowance.
-  ASSERT_OK(FetchBlocks(worker, 4, 4));
-  EXPECT_EQ(CountProxyResponses() - initial_response_count_, 2);
-}
-
-TEST_F(PeerExchangeTest, ABadPeerIsAskedForOneFetchOnly) {
-  const std::vector<std::function<void(const HttpResponder&)>> behaviors = {
-      [](const HttpResponder& responder) {
-        responder.Send({200, MakeHeaders(kIncludedBlocksHeader, "1"),
-                        HttpBody::FromString(std::string(kBlockSize, 'x'))});
-      },
-      [](const HttpResponder& responder) {
-        responder.Send({200, MakeHeaders(kIncludedBlocksHeader, "1")});
-      },
-      [](const HttpResponder& responder) {
-        responder.CallAfter(std::chrono::hours(1), [responder] {});
-      },
-      [](const HttpResponder& responder) {
-        responder.CallAfter(kMaxPeerHoldTime,
-                            [responder] { responder.Send({kStillWaitingStatus}); });
-      }};
-  for (const auto& behavior : behaviors) {
-    RestartProxy();
-    std::atomic<int> request_count{0};
-    const auto peer = AddFakePeer([&](const HttpRequest&, const HttpResponder& responder) {
-      ++request_count;
-      behavior(responder);
-    });
-    Worker& worker = AddWorker();
-    ASSERT_OK(FetchBlocks(worker, 0, 1));
-    ASSERT_TRUE(WaitUntil([&] { return request_count > 0; }));
-    const int first_request_count = request_count;
-    ASSERT_OK(FetchBlocks(worker, 1, 1));
-    EXPECT_EQ(request_count, first_request_count);
+TEST_F(PeerExchangeTest, LimitsUploadsByRateAndToThreeTimesTheDownloads) {
+  DiskCache& cache = *AddWorker().cache;
+  CacheBlocks(cache, ListBlocks(0, 2));
+  for (const auto& [rate, expected_count] : {std::pair<uint64_t, int>{kGiB, 6}, {1, 1}}) {
+    ASSERT_OK_AND_ASSIGN(const auto server,
+                         PeerServer::Start({HostPort{"127.0.0.1", 0}, rate}, &cache));
+    server->RecordDownload(pack_.hash, ListBlocks(0, 2));
+    const HttpClientRequest request =
+        MakeBlocksRequest(fmt::format("127.0.0.1:{}", server->port()), ListBlocks(1, 1));
+    for (int count = 0; count < expected_count; ++count) {
+      EXPECT_TRUE(client_->FetchBody(request).value() == content_.substr(kBlockSize, kBlockSize));
+    }
+    EXPECT_EQ(client_->Send(request).value().status, kUploadLimitStatus);
   }
 }
 
-TEST_F(PeerExchangeTest, SurvivesADeadPeerAndReportsAMissingObject) {
-  AddFakePeer([](const HttpRequest&, const HttpResponder&) {});
+TEST_F(PeerExchangeTest, APeerThatSendsWrongResponsesIsDropped) {
+  const HttpHeaders included = MakeHeaders(kIncludedBlocksHeader, "1");
+  for (const HttpResponse& response : std::vector<HttpResponse>{
+           {200, included, HttpBody::FromString(std::string(kBlockSize, 'x'))},
+           {200, included, HttpBody::FromString(content_.substr(0, kBlockSize + 1))},
+           {200, included},
+           {200},
+           {202}}) {
+    workers_.clear();
+    RestartProxy();
+    const auto peer =
+        AddFakePeer([&](const HttpResponder& responder) { responder.Send(response); });
+    Worker& worker = AddWorker();
+    const double failure_count = GetPeerCounter("failures");
+    ASSERT_TRUE(
+        FetchUntil(worker, 0, 1, [&] { return GetPeerCounter("failures") > failure_count; }));
+    const double request_count = GetPeerCounter("requests");
+    for (uint64_t block = 0; block < kBlockCount; ++block) FetchBlocks(worker, block, 1);
+    EXPECT_EQ(GetPeerCounter("requests"), request_count);
+  }
+}
+
+TEST_F(PeerExchangeTest, APeerThatPausesCostsAHedgeAndNoTimeout) {
+  const auto peer = AddFakePeer(StaySilent);
   Worker& worker = AddWorker();
-  EXPECT_OK(FetchBlocks(worker, 0, kBlockCount));
-  EXPECT_THAT(worker.fetcher->GetObject(MakeObjectRef("absent")),
-              HasError(StatusCode::kNotFound, "404"));
+  const double request_count = GetPeerCounter("requests");
+  const double hedge_count = GetPeerCounter("hedges");
+  const double failure_count = GetPeerCounter("failures");
+  ASSERT_TRUE(FetchUntil(worker, 0, 4, [&] { return GetPeerCounter("requests") > request_count; }));
+  EXPECT_EQ(GetPeerCounter("hedges"), hedge_count + 1);
+  EXPECT_EQ(GetPeerCounter("failures"), failure_count);
+}
+
+TEST_F(PeerExchangeTest, APeerThatNeverAnswersIsNotAskedForBlocks) {
+  std::atomic<bool> was_contacted = false;
+  const auto peer = AddFakePeer(StaySilent, [&](const HttpResponder& responder) {
+    was_contacted = true;
+    StaySilent(responder);
+  });
+  Worker& worker = AddWorker();
+  const double request_count = GetPeerCounter("requests");
+  ASSERT_TRUE(FetchUntil(worker, 0, 1, [&] { return was_contacted.load(); }));
+  FetchBlocks(worker, 0, kBlockCount);
+  EXPECT_EQ(GetPeerCounter("requests"), request_count);
+}
+
+TEST_F(PeerExchangeTest, AnnouncementsFollowTimeAndNotTheNumberOfFetches) {
+  const double initial_count = ProxyMetrics::Get().peer_announcements.Value();
+  const MonotonicTime start_time = GetMonotonicTime();
+  Worker& worker = AddWorker();
+  for (uint64_t index = 0; index < 200; ++index) FetchBlocks(worker, index % kBlockCount, 1);
+  const double count = ProxyMetrics::Get().peer_announcements.Value() - initial_count;
+  EXPECT_LE(count, 1 + (GetMonotonicTime() - start_time) / kAnnouncementInterval);
+}
+
+TEST_F(PeerExchangeTest, CancelAndStopEndFetchesThatNoSourceAnswers) {
+  const auto peer = AddFakePeer(StaySilent);
+  Worker& worker = AddWorker();
+  const double request_count = GetPeerCounter("requests");
+  ASSERT_TRUE(FetchUntil(worker, 0, 1, [&] { return GetPeerCounter("requests") > request_count; }));
+  const ObjectRef held = MakeObjectRef("held");
+  first_.HoldRequests(MakeObjectUrlPath(held.hash));
+  std::atomic<int> cancelled_count = 0;
+  const auto start_fetch = [&] {
+    return worker.fetcher->FetchObject(held, FetchPriority::kSpeculative,
+                                       [&](const StatusOr<FetchedBytes>& result) {
+                                         if (absl::IsCancelled(result.status())) ++cancelled_count;
+                                       });
+  };
+  start_fetch()->Cancel();
+  EXPECT_TRUE(WaitUntil([&] { return cancelled_count == 1; }));
+  const std::shared_ptr<FetchCall> call = start_fetch();
+  worker.fetcher->Stop();
+  start_fetch();
+  EXPECT_EQ(cancelled_count, 3);
+  workers_.clear();
+  call->Promote(FetchPriority::kDemand);
 }
 
 }  // namespace

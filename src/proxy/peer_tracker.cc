@@ -1,108 +1,109 @@
 #include "proxy/peer_tracker.h"
 
-#include <algorithm>
-#include <bitset>
+#include <absl/strings/str_join.h>
 
-#include "http/peer_protocol.h"
+#include <algorithm>
+#include <cmath>
+
+#include "http/url.h"
+#include "proxy/metrics.h"
 
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxHolders = 512;
-// A holder that announced this long ago has probably finished its download. Preferring such holders
-// keeps one slow download from delaying every worker that arrives after it.
-constexpr std::chrono::seconds kSettleTime{2};
-constexpr std::chrono::minutes kHolderLifetime{10};
-// Each worker prefers the same few peers for all objects, which lets it reuse its connections.
-constexpr uint64_t kPreferredPeerCount = 8;
-
-// One bit for each equal part of an object; a part of a usual pack is smaller than a block.
-constexpr uint64_t kPartCount = 256;
-using PartSet = std::bitset<kPartCount>;
-
-struct Holder {
-  std::string address;
-  uint64_t address_hash = 0;
-  PartSet parts;
-  MonotonicTime announce_time;
-};
-
-PartSet GetParts(uint64_t object_size, ByteRange range) {
-  const uint64_t first = range.offset * kPartCount / object_size;
-  const uint64_t last = (range.offset + range.size - 1) * kPartCount / object_size;
-  return (~PartSet() >> (kPartCount - (last - first + 1))) << first;
-}
-
-// Picks the holders that cover `parts` best, and then others to fall back on. Ties are decided by
-// rendezvous hashing, which spreads the requesters evenly. Every other choice prefers a settled
-// holder; the rest do not, since the few that are settled early in a storm may be busy.
-std::vector<std::string> ChoosePeers(std::vector<const Holder*> holders, const PartSet& parts,
-                                     uint64_t seed, MonotonicTime now) {
-  std::vector<std::string> addresses;
-  PartSet uncovered = parts;
-  while (addresses.size() < kMaxPeersPerResponse && !holders.empty()) {
-    auto best = holders.begin();
-    const bool prefers_settled = addresses.size() % 2 == 0;
-    std::tuple<size_t, bool, uint64_t> best_score;
-    for (auto holder = holders.begin(); holder != holders.end(); ++holder) {
-      const PartSet covered = (*holder)->parts & uncovered;
-      const std::tuple score(covered == uncovered ? kPartCount : covered.count(),
-                             prefers_settled && now - (*holder)->announce_time > kSettleTime,
-                             MixBits((*holder)->address_hash ^ seed));
-      if (score > best_score) std::tie(best, best_score) = std::pair(holder, score);
-    }
-    addresses.push_back((*best)->address);
-    uncovered &= ~(*best)->parts;
-    if (uncovered.none()) uncovered = parts;
-    holders.erase(best);
-  }
-  return addresses;
-}
+// Enough that most holders have finished with an object, even at 100 arrivals per second.
+constexpr size_t kMaxHoldersPerObject = 512;
+constexpr size_t kMaxDraws = 8 * kMaxPeersPerResponse;
+constexpr std::chrono::minutes kAnnouncementLifetime{10};
+constexpr double kLoadAverageSeconds = 1;
+// Peer exchange lowers the load, which must not turn it off again at once.
+constexpr std::chrono::seconds kMinIntroductionTime{10};
 
 }  // namespace
 
-struct PeerTracker::Swarm {
-  std::mutex mutex;
-  std::vector<Holder> holders;  // Guarded by `mutex`.
-};
+HttpResponse PeerTracker::HandleRequest(const HttpRequest& request) {
+  const StatusOr<Announcement> announcement = DecodeAnnouncement(request.body);
+  if (!announcement.ok()) return MakeErrorResponse(announcement.status());
+  const std::vector<std::string> peers =
+      Announce(HostPort{request.client_address, announcement->port}.ToString(), *announcement,
+               GetMonotonicTime());
+  ProxyMetrics::Get().peer_announcements.Increment();
+  ProxyMetrics::Get().peer_introductions.Increment(static_cast<double>(peers.size()));
+  return MakeTextResponse(200, absl::StrJoin(peers, "\n"));
+}
 
-PeerTracker::Introduction PeerTracker::Announce(const ObjectRef& object, ByteRange range,
-                                                const std::string& address, MonotonicTime now) {
-  std::shared_ptr<Swarm> swarm = swarms_.Find(object.hash).value_or(nullptr);
-  if (!swarm) {
-    const std::lock_guard lock(creation_mutex_);
-    swarm = swarms_.Find(object.hash).value_or(std::make_shared<Swarm>());
-    swarms_.Insert(object.hash, swarm, kMaxHolders * sizeof(Holder));
+std::vector<std::string> PeerTracker::Announce(const std::string& address,
+                                               const Announcement& announcement,
+                                               MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  const WorkerId id = RegisterWorker(address, now);
+  std::vector<std::shared_ptr<Holders>> shared_objects;
+  for (const ObjectKey object : announcement.objects) {
+    std::shared_ptr<Holders> holders = AddHolder(object, id, now);
+    if (holders->size() > 1) shared_objects.push_back(std::move(holders));
   }
-  const PartSet parts = GetParts(object.size, range);
-  const uint64_t address_hash = std::hash<std::string>()(address);
+  if (!UpdateLoad(announcement.wait_time, now) || shared_objects.empty()) return {};
 
-  const std::lock_guard lock(swarm->mutex);
-  std::vector<Holder>& holders = swarm->holders;
-  std::erase_if(holders, [now](const Holder& holder) {
-    return now - holder.announce_time > kHolderLifetime;
-  });
-  std::vector<const Holder*> candidates;
-  candidates.reserve(holders.size());
-  for (const Holder& holder : holders) {
-    if (holder.address_hash != address_hash && (holder.parts & parts).any()) {
-      candidates.push_back(&holder);
+  std::vector<std::string> peers;
+  for (size_t draw = 0; draw < kMaxDraws && peers.size() < kMaxPeersPerResponse; ++draw) {
+    const Holders& holders = *shared_objects[draw % shared_objects.size()];
+    const Worker* peer = FindWorker(holders[random_() % holders.size()], now);
+    if (peer != nullptr && peer->id != id && std::ranges::count(peers, peer->address) == 0) {
+      peers.push_back(peer->address);
     }
   }
-  const uint64_t seed = MixBits(address_hash + object.hash.GetPrefix() % kPreferredPeerCount);
-  Introduction introduction{++sequence_number_,
-                            ChoosePeers(std::move(candidates), parts, seed, now)};
+  return peers;
+}
 
-  auto own = std::ranges::find(holders, address_hash, &Holder::address_hash);
-  if (own == holders.end()) {
-    own = holders.size() < kMaxHolders
-              ? holders.emplace(holders.end())
-              : std::ranges::min_element(holders, {}, &Holder::announce_time);
-    *own = {address, address_hash};
+bool PeerTracker::UpdateLoad(Duration wait_time, MonotonicTime now) {
+  now = std::max(now, load_time_);
+  load_ *= std::exp(-ToSeconds(now - std::exchange(load_time_, now)) / kLoadAverageSeconds);
+  load_ += ToSeconds(wait_time) / kLoadAverageSeconds;
+  if (load_ >= load_threshold_) introduction_end_time_ = now + kMinIntroductionTime;
+  return now < introduction_end_time_;
+}
+
+PeerTracker::WorkerId PeerTracker::RegisterWorker(const std::string& address, MonotonicTime now) {
+  const auto [found, is_new] = ids_by_address_.try_emplace(address, next_id_);
+  const WorkerId id = found->second;
+  if (is_new && workers_.size() < kMaxWorkers) workers_.emplace_back();
+  Worker& worker = workers_[id % kMaxWorkers];
+  if (is_new) {
+    ids_by_address_.erase(worker.address);
+    worker = {next_id_++, address};
   }
-  own->parts |= parts;
-  own->announce_time = now;
-  return introduction;
+  worker.announcement_time = now;
+  return id;
+}
+
+const PeerTracker::Worker* PeerTracker::FindWorker(WorkerId id, MonotonicTime now) const {
+  const Worker& worker = workers_[id % kMaxWorkers];
+  const bool is_current = worker.id == id && now - worker.announcement_time < kAnnouncementLifetime;
+  return is_current ? &worker : nullptr;
+}
+
+std::shared_ptr<PeerTracker::Holders> PeerTracker::AddHolder(ObjectKey object, WorkerId id,
+                                                             MonotonicTime now) {
+  std::shared_ptr<Holders> holders = holders_.Find(object).value_or(nullptr);
+  if (holders == nullptr) {
+    holders = std::make_shared<Holders>();
+    holders_.Insert(object, holders, 1);
+  }
+  const auto is_expired = [&](WorkerId holder) {
+    mutex_.AssumeHeld();
+    return FindWorker(holder, now) == nullptr;
+  };
+  // Sampling makes the cost of a scan proportional to the number of holders that it removes.
+  if (!holders->empty() && is_expired((*holders)[random_() % holders->size()])) {
+    std::erase_if(*holders, is_expired);
+  }
+  if (std::ranges::find(*holders, id) != holders->end()) return holders;
+  if (holders->size() < kMaxHoldersPerObject) {
+    holders->push_back(id);
+  } else {
+    (*holders)[random_() % holders->size()] = id;
+  }
+  return holders;
 }
 
 }  // namespace zenith

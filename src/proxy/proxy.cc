@@ -7,12 +7,12 @@
 #include "http/peer_protocol.h"
 #include "http/protocol.h"
 #include "proxy/allow_list.h"
-#include "proxy/announcement_handler.h"
 #include "proxy/connection_keeper.h"
 #include "proxy/hot_object_detector.h"
 #include "proxy/manifest_cache.h"
 #include "proxy/metrics.h"
 #include "proxy/miss_collapser.h"
+#include "proxy/peer_tracker.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
 
@@ -59,6 +59,7 @@ class SiteProxy final : public Proxy {
             std::unique_ptr<HttpClient> trace_client)
       : allow_list_(options.allowed_upstreams),
         hot_objects_(options.hot_bytes_per_second),
+        peer_tracker_(static_cast<double>(options.peer_threshold)),
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
         object_client_(std::move(object_client)),
@@ -104,6 +105,9 @@ class SiteProxy final : public Proxy {
 
  private:
   void RouteRequest(HttpRequest request, const HttpResponder& responder) {
+    if (request.origin.empty() && request.method == "POST" && request.path == kPeersUrlPath) {
+      return responder.Send(peer_tracker_.HandleRequest(request));
+    }
     if (request.origin.empty()) return responder.Send(HandleDirectRequest(request));
     const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
     const std::string_view path = request.path;
@@ -122,9 +126,6 @@ class SiteProxy final : public Proxy {
     if (object) traces_.RecordObjectRequest(*upstream_url, object->hash, request);
     if (request.method == "POST" && resource == kPrefetchUrlPath) {
       return responder.Send(AcceptHints(*upstream_url, request));
-    }
-    if (request.method == "POST" && object && request.headers.Contains(kPeerPortHeader)) {
-      return announcements_.HandleRequest(*upstream_url, object->hash, request, responder);
     }
     if (request.method != "GET") {
       HttpResponse response = MakeTextResponse(405, "this proxy forwards only GET and HEAD");
@@ -269,6 +270,7 @@ class SiteProxy final : public Proxy {
   const AllowList allow_list_;
   std::vector<std::string> sibling_urls_;
   HotObjectDetector hot_objects_;
+  PeerTracker peer_tracker_;
   std::atomic<int> status_request_count_{0};
   ProxyCache cache_;
   const std::unique_ptr<HttpClient> client_;
@@ -276,7 +278,6 @@ class SiteProxy final : public Proxy {
   const std::unique_ptr<HttpClient> object_client_;
   ManifestCache manifests_{client_.get()};
   MissCollapser misses_{&cache_, object_client_.get()};
-  AnnouncementHandler announcements_{&cache_, &misses_};
   SiteTraces traces_;
   std::unique_ptr<HttpServer> server_;
 };

@@ -21,7 +21,9 @@ struct ProxyOptions {
   std::vector<Url> siblings;
   uint64_t hot_bytes_per_second = 16 * kMiB;
   std::optional<uint64_t> daily_push_bytes;  // Unset: a quarter of `cache_bytes`.
-  int thread_count = 0;                      // 0: one per core.
+  // The mean number of workers waiting for a fetch, from which they are introduced to each other.
+  uint64_t peer_threshold = 3;
+  int thread_count = 0;  // 0: one per core.
   uint64_t max_connections = 65536;
   bool warms_up_connections = true;
   std::string ca_file;  // For HTTPS upstreams. Empty: the system's certificates.

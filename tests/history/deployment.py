@@ -38,7 +38,8 @@ class Site:
 # A cache of this size holds the current revision, but must evict older ones.
 SMALL_CACHE_OPTIONS = ("--cache-size", "8M")
 SITES = (
-    Site("a", 2, ("auto", "manual"), mount_options=("--peer-listen", f"{LOOPBACK_HOST}:0")),
+    Site("a", 2, ("auto", "manual"), mount_options=("--peer-listen", f"{LOOPBACK_HOST}:0"),
+         proxy_options=("--peer-threshold", "0")),
     Site("b", 1, ("auto",), mount_options=SMALL_CACHE_OPTIONS, proxy_options=SMALL_CACHE_OPTIONS),
     Site("c", 0, ("auto",)),
 )

@@ -8,6 +8,7 @@ import shutil
 import pytest
 
 from harness import wait_until
+from harness.peers import start_introduced_mount
 
 from .relay import LOOPBACK_HOST
 from .scenario import (
@@ -86,34 +87,49 @@ def test_new_mount_bypasses_a_proxy_that_corrupts_manifests(cluster, start_relay
         assert (cluster.start_mount(proxies=relays).path / "release/file").read_text() == "content"
 
 
-def announce_peer(proxy, origin, object_path, peer_port):
-    """Tells `proxy` that the peer on `peer_port` holds the whole object."""
-    headers = {"Range": f"bytes=0-{object_path.stat().st_size - 1}",
-               "Zenith-Peer-Port": str(peer_port)}
-    url = f"{origin.url}/{object_path.relative_to(origin.directory)}"
+def encode_varints(*numbers):
+    encoded = bytearray()
+    for number in numbers:
+        while number >= 0x80:
+            encoded.append(number & 0x7f | 0x80)
+            number >>= 7
+        encoded.append(number)
+    return bytes(encoded)
+
+
+def announce_peer(proxy, object_paths, peer_port):
+    """Tells `proxy` that the peer on `peer_port` holds the objects. Returns its inventory."""
+    sizes = {int.from_bytes(bytes.fromhex(path.parent.name + path.name)[:8], "little"):
+             path.stat().st_size for path in object_paths}
     with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, proxy.port)) as connection:
-        connection.request("POST", url, headers=headers)
-        return connection.getresponse().status == 200
+        connection.request("POST", "/peers", encode_varints(peer_port, 0, len(sizes), *sizes))
+        assert connection.getresponse().status == 200
+    return encode_varints(len(sizes), len(sizes)) + b"".join(
+        encode_varints(key, 0, size) for key, size in sizes.items())
 
 
 def test_peer_that_sends_wrong_blocks_is_bypassed(cluster, start_relay):
     origin = cluster.start_origin()
     cluster.publish(FILES, "release")
-    proxy = cluster.start_proxy()
+    cluster.publish({"file": "content"}, "first")
+    cluster.publish({"file": "content"}, "first")
+    proxy = cluster.start_proxy("--peer-threshold", "0")
     peer, requests = start_relay(origin), []
+    inventory = announce_peer(proxy, list_object_paths(origin.directory), peer.server_port)
 
     def send_wrong_blocks(exchange):
+        if not exchange.request_body:
+            exchange.status, exchange.reply_headers, exchange.reply_body = 200, {}, inventory
+            return
         sizes = [int(line.split()[1]) for line in exchange.request_body.splitlines()]
         exchange.status, exchange.reply_body = 200, bytes(sum(sizes))
         exchange.reply_headers = {"Zenith-Included-Blocks": "1" * len(sizes)}
         requests.append(exchange)
 
     peer.request_filters.append(send_wrong_blocks)
-    for path in list_object_paths(origin.directory):
-        wait_until(lambda: announce_peer(proxy, origin, path, peer.server_port), "an announcement")
-    mount = cluster.start_mount("--peer-listen", f"{LOOPBACK_HOST}:0")
+    mount = start_introduced_mount(cluster, "first/file")
     assert_files_match(mount.path / "release", FILES)
-    assert requests
+    wait_until(lambda: requests, "a request to the peer")
 
 
 def deny_access(exchange):

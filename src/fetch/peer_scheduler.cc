@@ -1,0 +1,330 @@
+#include "fetch/peer_scheduler.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "fetch/pending_fetches.h"
+
+namespace zenith {
+namespace {
+
+using std::chrono::milliseconds;
+
+struct Window {
+  bool HasRoom(const SourceLoad& load) const {
+    return load.request_count < max_requests && load.requested_bytes < max_bytes;
+  }
+
+  size_t max_requests = 0;
+  uint64_t max_bytes = 0;
+};
+
+// Each covers a LAN's bandwidth-delay product. More would only lengthen queues, and so the hedges.
+constexpr Window kSinglePeerWindow{8, 2 * kMiB};
+constexpr Window kAllPeersWindow{48, 8 * kMiB};
+constexpr Window kProxyWindow{24, 4 * kMiB};
+
+constexpr size_t kMaxFetches = 2048;  // Further ones queue for the proxies.
+constexpr Duration kMaxQueueTime = milliseconds(1000);
+constexpr Duration kDeliveryLifetime = milliseconds(1000);
+constexpr Duration kMinHedgeDelay = milliseconds(50);
+constexpr Duration kMaxHedgeDelay = milliseconds(500);
+constexpr int kResponseTimesPerHedge = 4;
+// Response times are noisy, so one source counts as faster than another only by this factor.
+constexpr double kSignificantSpeedRatio = 2;
+// A peer whose own job is starting needs its link and its cores.
+constexpr double kDownloadingPeerPenalty = 4;
+constexpr size_t kMaxInlineVerificationBytes = 192 * kKiB;
+
+struct PeerMetrics {
+  static PeerMetrics& Get() {
+    static PeerMetrics metrics;
+    return metrics;
+  }
+
+  Counter& requests =
+      GetCounter("zenith_peer_requests_total", "Requests for blocks sent to other workers.");
+  Counter& hedges = GetCounter("zenith_peer_hedges_total",
+                               "Late requests that were repeated at a peer or at the proxies.");
+  Counter& downloaded_bytes = GetCounter("zenith_peer_downloaded_bytes_total",
+                                         "Verified bytes of blocks received from other workers.");
+};
+
+}  // namespace
+
+struct PeerScheduler::Request {
+  PeerPointer peer;  // Null for the proxies.
+  std::vector<BlockRange> blocks;
+  uint64_t size = 0;
+  MonotonicTime start_time = GetMonotonicTime();
+  bool is_verifying = false;
+  std::weak_ptr<HttpCall> peer_call;
+  std::weak_ptr<FetchCall> proxy_call;
+};
+
+// May outlive its scheduler, which it uses only in tasks of the HTTP client.
+struct PeerScheduler::Fetch final : FetchCall, std::enable_shared_from_this<Fetch> {
+  Fetch(PeerScheduler& scheduler, BlockAssembly assembly, FetchPolicy policy,
+        Fetcher::BytesCallback callback)
+      : scheduler(scheduler),
+        http(scheduler.http_),
+        assembly(std::move(assembly)),
+        policy(policy),
+        callback(std::move(callback)) {}
+
+  void Promote(FetchPolicy new_policy) override {
+    PostIfPending([this, new_policy] {
+      policy.Merge(new_policy);
+      for (const RequestPointer& request : requests) {
+        if (const auto call = request->proxy_call.lock()) call->Promote(policy);
+      }
+      if (requests.empty()) scheduler.AssignFetches();
+    });
+  }
+
+  void Cancel() override {
+    PostIfPending([this] { Finish(CancelledError("the fetch was cancelled")); });
+  }
+
+  void PostIfPending(std::function<void()> task) {
+    const std::shared_ptr<HttpClient> client = http.lock();
+    if (client == nullptr) return;
+    client->Post([self = shared_from_this(), task = std::move(task)] {
+      if (self->callback) task();
+    });
+  }
+
+  void Finish(const StatusOr<FetchedBytes>& result) {
+    if (!callback) return;
+    --scheduler.fetch_count_;
+    for (const RequestPointer& request : std::exchange(requests, {})) {
+      if (const auto call = request->peer_call.lock()) call->Cancel();
+      if (const auto call = request->proxy_call.lock()) call->Cancel();
+    }
+    std::exchange(callback, nullptr)(result);
+  }
+
+  bool IsRequestedFrom(const PeerPointer& peer) const {
+    return std::ranges::count(requests, peer, &Request::peer) > 0;
+  }
+
+  PeerScheduler& scheduler;
+  const std::weak_ptr<HttpClient> http;
+  const MonotonicTime start_time = GetMonotonicTime();
+  BlockAssembly assembly;
+  const ObjectKey key = assembly.object().hash.GetPrefix();
+  FetchPolicy policy;
+  Fetcher::BytesCallback callback;       // Empty once it has run.
+  std::vector<RequestPointer> requests;  // In progress, the oldest first.
+};
+
+PeerScheduler::PeerScheduler(std::shared_ptr<HttpClient> http, Fetcher& proxies)
+    : http_(std::move(http)), proxies_(proxies) {
+  PeerMetrics::Get();
+}
+
+std::shared_ptr<FetchCall> PeerScheduler::StartFetch(const ObjectRef& object,
+                                                     std::vector<BlockRange> blocks,
+                                                     FetchPolicy policy,
+                                                     Fetcher::BytesCallback callback) {
+  if (!peer_set_.IsUsable() || fetch_count_ >= kMaxFetches) {
+    return FetchObjectOrBlocks(proxies_, object, std::move(blocks), policy, std::move(callback));
+  }
+  ++fetch_count_;
+  auto fetch = std::make_shared<Fetch>(*this, BlockAssembly(object, std::move(blocks)), policy,
+                                       std::move(callback));
+  const bool is_demand = policy.priority == FetchPriority::kDemand;
+  const auto add_fetch = [this, fetch, is_demand] {
+    fetches_.push_back(fetch);
+    is_demand ? AssignFetches() : assignment_timer_.RunAfter({});
+  };
+  if (!(is_demand ? http_->Dispatch(add_fetch) : http_->Post(add_fetch))) {
+    fetch->Finish(MakeFetcherStoppedError());
+  }
+  return fetch;
+}
+
+void PeerScheduler::CancelAll() {
+  verification_pool_.WaitUntilIdle();
+  for (const FetchPointer& fetch : std::exchange(fetches_, {})) {
+    fetch->Finish(MakeFetcherStoppedError());
+  }
+}
+
+// May run inside StartFetch, so it finishes no fetch.
+void PeerScheduler::AssignFetches() {
+  std::erase_if(fetches_, [](const FetchPointer& fetch) { return !fetch->callback; });
+  if (fetches_.empty()) return;
+  const MonotonicTime now = GetMonotonicTime();
+  std::vector<FetchPointer> unassigned_fetches;
+  bool lacks_holder = false;
+  for (const FetchPointer& fetch : fetches_) {
+    if (!fetch->requests.empty()) {
+      HedgeIfLate(fetch, now);
+      continue;
+    }
+    const bool is_urgent =
+        fetch->policy.priority == FetchPriority::kDemand || now - fetch->start_time > kMaxQueueTime;
+    if (!is_urgent && !kAllPeersWindow.HasRoom(peer_load_)) continue;
+    const PeerPointer peer = ChoosePeer(*fetch, is_urgent);
+    lacks_holder |= peer == nullptr;
+    if (peer != nullptr && !AreProxiesFaster(*peer)) {
+      RequestFromPeer(fetch, peer);
+    } else if (is_urgent) {
+      RequestFromProxies(fetch);
+    } else {
+      unassigned_fetches.push_back(fetch);
+    }
+  }
+  AssignToProxies(std::move(unassigned_fetches), now);
+  peer_set_.RefreshInventories(lacks_holder);
+  hedge_timer_.RunAfter(kMinHedgeDelay / 4);
+}
+
+void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
+  const Request& latest = *fetch->requests.back();
+  const Duration delay =
+      std::clamp(kResponseTimesPerHedge * mean_response_time_, kMinHedgeDelay, kMaxHedgeDelay);
+  if (latest.is_verifying || now - latest.start_time < delay) return;
+  if (latest.peer != nullptr) latest.peer->is_responsive = false;
+  // Peers may fail together, so the proxies are the third source at the latest.
+  if (const PeerPointer peer = fetch->requests.size() == 1 ? ChoosePeer(*fetch, true) : nullptr) {
+    RequestFromPeer(fetch, peer);
+  } else if (!fetch->IsRequestedFrom(nullptr)) {
+    RequestFromProxies(fetch);
+  } else {
+    return;
+  }
+  PeerMetrics::Get().hedges.Increment();
+}
+
+void PeerScheduler::AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now) {
+  // Queueing here pays only if a peer may get the blocks meanwhile.
+  const bool are_peers_useful = now - peer_delivery_time_ < kDeliveryLifetime;
+  // Workers that advance in lockstep then take different blocks from the proxies, and swap them.
+  if (are_peers_useful && kProxyWindow.HasRoom(proxy_load_) &&
+      proxy_load_.seconds_per_byte > kSignificantSpeedRatio * peer_load_.seconds_per_byte) {
+    std::ranges::shuffle(fetches, random_);
+  }
+  for (const FetchPointer& fetch : fetches) {
+    if (are_peers_useful && !kProxyWindow.HasRoom(proxy_load_)) return;
+    RequestFromProxies(fetch);
+  }
+}
+
+PeerSet::PeerPointer PeerScheduler::ChoosePeer(const Fetch& fetch, bool is_urgent) const {
+  PeerPointer best_peer;
+  std::pair<uint64_t, double> best_score;
+  for (const PeerPointer& peer : peer_set_.peers()) {
+    if (!peer->is_responsive || fetch.IsRequestedFrom(peer) ||
+        (!is_urgent && !kSinglePeerWindow.HasRoom(peer->load))) {
+      continue;
+    }
+    const double cost = peer->load.seconds_per_byte *
+                        static_cast<double>(peer->load.request_count + 1) *
+                        (peer->is_downloading ? kDownloadingPeerPenalty : 1);
+    const std::pair score(
+        peer->inventory.CountHeldBytes(fetch.key, fetch.assembly.missing_blocks()), -cost);
+    if (score.first == 0 || score <= best_score) continue;
+    best_peer = peer;
+    best_score = score;
+  }
+  return best_peer;
+}
+
+bool PeerScheduler::AreProxiesFaster(const Peer& peer) const {
+  // The first request measures them.
+  if (proxy_load_.seconds_per_byte == 0) {
+    return proxy_load_.request_count == 0 && peer_load_.seconds_per_byte > 0;
+  }
+  return kSignificantSpeedRatio * proxy_load_.seconds_per_byte < peer.load.seconds_per_byte;
+}
+
+void PeerScheduler::RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer) {
+  const auto request = std::make_shared<Request>(Request{peer});
+  for (const BlockRange& block : fetch->assembly.missing_blocks()) {
+    if (peer->inventory.CountHeldBytes(fetch->key, {&block, 1}) == 0) continue;
+    request->blocks.push_back(block);
+    request->size += block.size;
+  }
+  fetch->requests.push_back(request);
+  peer->load.BeginRequest(request->size);
+  peer_load_.BeginRequest(request->size);
+  PeerMetrics::Get().requests.Increment();
+  request->peer_call =
+      http_->Start(MakeBlocksRequest(peer->address, request->blocks),
+                   std::bind_front(&PeerScheduler::HandlePeerResponse, this, fetch, request));
+}
+
+void PeerScheduler::HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
+                                       StatusOr<HttpClientResponse> response) {
+  const Duration elapsed = GetMonotonicTime() - request->start_time;
+  request->peer->load.EndRequest(request->size, elapsed);
+  peer_load_.EndRequest(request->size, elapsed);
+  if (!peer_set_.RecordResponse(*request->peer, response) || !fetch->callback) {
+    return EndRequest(fetch, request);
+  }
+  mean_response_time_ += (elapsed - mean_response_time_) / 16;
+  request->is_verifying = true;
+  const auto owner = std::make_shared<const HttpClientResponse>(*std::move(response));
+  const std::shared_ptr<const std::string> bytes(owner, &owner->body);
+  if (bytes->size() <= kMaxInlineVerificationBytes) {
+    return AcceptPeerBlocks(fetch, request, VerifyBlocksResponse(request->blocks, *owner), bytes);
+  }
+  assignment_timer_.RunAfter({});
+  verification_pool_.Submit([=, this] {
+    http_->Post([=, this, blocks = VerifyBlocksResponse(request->blocks, *owner)] {
+      AcceptPeerBlocks(fetch, request, blocks, bytes);
+    });
+  });
+}
+
+void PeerScheduler::AcceptPeerBlocks(const FetchPointer& fetch, const RequestPointer& request,
+                                     const StatusOr<std::vector<BlockRange>>& blocks,
+                                     const std::shared_ptr<const std::string>& bytes) {
+  Peer& peer = *request->peer;
+  if (!blocks.ok()) {
+    peer_set_.RecordFailure(peer, blocks.status());
+    return EndRequest(fetch, request);
+  }
+  if (blocks->size() < request->blocks.size()) {
+    // It has evicted blocks, so the rest of its inventory is doubtful too.
+    peer.inventory.RemoveObject(fetch->key);
+    peer.is_responsive = false;
+  }
+  if (!blocks->empty()) {
+    peer.use_time = peer_delivery_time_ = GetMonotonicTime();
+    PeerMetrics::Get().downloaded_bytes.Increment(static_cast<double>(bytes->size()));
+    if (fetch->callback) fetch->assembly.AddBlocks(*blocks, bytes);
+  }
+  EndRequest(fetch, request);
+}
+
+void PeerScheduler::RequestFromProxies(const FetchPointer& fetch) {
+  const auto request = std::make_shared<Request>(Request{nullptr, fetch->assembly.GetMissingRun()});
+  request->size = GetCoveredRange(request->blocks).size;
+  fetch->requests.push_back(request);
+  proxy_load_.BeginRequest(request->size);
+  request->proxy_call = FetchObjectOrBlocks(
+      proxies_, fetch->assembly.object(), request->blocks, fetch->policy,
+      [=, this](const StatusOr<FetchedBytes>& result) {
+        http_->Dispatch([=, this] { HandleProxyResult(fetch, request, result); });
+      });
+}
+
+void PeerScheduler::HandleProxyResult(const FetchPointer& fetch, const RequestPointer& request,
+                                      const StatusOr<FetchedBytes>& result) {
+  proxy_load_.EndRequest(request->size, GetMonotonicTime() - request->start_time);
+  request->proxy_call.reset();
+  if (!result.ok() || result->is_whole_object) fetch->Finish(result);
+  if (fetch->callback) fetch->assembly.AddBlocks(request->blocks, result->bytes);
+  EndRequest(fetch, request);
+}
+
+void PeerScheduler::EndRequest(const FetchPointer& fetch, const RequestPointer& request) {
+  std::erase(fetch->requests, request);
+  if (fetch->assembly.missing_blocks().empty()) fetch->Finish(fetch->assembly.GetResult());
+  assignment_timer_.RunAfter({});
+}
+
+}  // namespace zenith

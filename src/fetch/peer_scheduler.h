@@ -1,0 +1,71 @@
+// Assigns fetches to peers and to the proxies. journal/peer-sets.md has the measurements.
+#pragma once
+
+#include <list>
+#include <random>
+
+#include "base/thread_pool.h"
+#include "fetch/peer_set.h"
+#include "fetch/peer_transfer.h"
+
+namespace zenith {
+
+// A fetch goes to the fastest peer that has its blocks, and to the proxies if there is none or they
+// are much faster. A late request is hedged at another source. Speculative fetches queue behind a
+// window per source, and are assigned only when they leave the queue.
+//
+// Runs on the thread of `http`, except where noted.
+class PeerScheduler {
+ public:
+  PeerScheduler(std::shared_ptr<HttpClient> http, Fetcher& proxies);
+
+  PeerSet& peer_set() { return peer_set_; }
+
+  // As Fetcher::FetchBlocks. Without usable peers it only calls `proxies`. Thread-safe.
+  std::shared_ptr<FetchCall> StartFetch(const ObjectRef& object, std::vector<BlockRange> blocks,
+                                        FetchPolicy policy, Fetcher::BytesCallback callback);
+
+  // Fails every fetch with kCancelled. Call it after `http` has stopped, from any thread.
+  void CancelAll();
+
+ private:
+  struct Fetch;
+  struct Request;
+  using FetchPointer = std::shared_ptr<Fetch>;
+  using RequestPointer = std::shared_ptr<Request>;
+  using PeerPointer = PeerSet::PeerPointer;
+
+  void AssignFetches();
+  void HedgeIfLate(const FetchPointer& fetch, MonotonicTime now);
+  void AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now);
+  // Returns null if no responsive peer has a missing block and, unless `is_urgent`, a free window.
+  PeerPointer ChoosePeer(const Fetch& fetch, bool is_urgent) const;
+  bool AreProxiesFaster(const Peer& peer) const;
+
+  void RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer);
+  void HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
+                          StatusOr<HttpClientResponse> response);
+  void AcceptPeerBlocks(const FetchPointer& fetch, const RequestPointer& request,
+                        const StatusOr<std::vector<BlockRange>>& blocks,
+                        const std::shared_ptr<const std::string>& bytes);
+  void RequestFromProxies(const FetchPointer& fetch);
+  void HandleProxyResult(const FetchPointer& fetch, const RequestPointer& request,
+                         const StatusOr<FetchedBytes>& result);
+  void EndRequest(const FetchPointer& fetch, const RequestPointer& request);
+
+  const std::shared_ptr<HttpClient> http_;
+  Fetcher& proxies_;
+  LoopTimer assignment_timer_{*http_, [this] { AssignFetches(); }};
+  LoopTimer hedge_timer_{*http_, [this] { AssignFetches(); }};
+  PeerSet peer_set_{*http_, [this] { assignment_timer_.RunAfter({}); }};
+  std::atomic<size_t> fetch_count_ = 0;
+  std::list<FetchPointer> fetches_;  // The oldest first.
+  SourceLoad proxy_load_;
+  SourceLoad peer_load_;            // Of all peers together.
+  Duration mean_response_time_{0};  // Of peers.
+  MonotonicTime peer_delivery_time_;
+  std::minstd_rand random_{std::random_device()()};
+  ThreadPool verification_pool_{"peer-verify", std::min(GetCoreCount(), 4)};
+};
+
+}  // namespace zenith
