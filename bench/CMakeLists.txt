@@ -16,3 +16,7 @@ set_target_properties(zenith-index-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 add_executable(zenith-layout-bench layout_benchmark.cc)
 target_link_libraries(zenith-layout-bench PRIVATE zenith_catalog)
 set_target_properties(zenith-layout-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(zenith-peer-bench peer_benchmark.cc)
+target_link_libraries(zenith-peer-bench PRIVATE zenith_fetch CLI11::CLI11)
+set_target_properties(zenith-peer-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -56,6 +56,10 @@ void AddCommands(CLI::App& app, Arguments& arguments) {
   command->add_option("directory", arguments.directory)->required();
   command->add_option("plan", arguments.plan_path)->required();
 
+  command = app.add_subcommand("compressed-size", "Print the compressed size of a plan's files");
+  command->add_option("directory", arguments.directory)->required();
+  command->add_option("plan", arguments.plan_path)->required();
+
   DelayLineOptions& link = arguments.delay_line;
   command = app.add_subcommand("delay-line", "Join two network namespaces by an emulated WAN");
   command->add_option("--namespace", link.namespace_paths, "Such as /proc/PID/ns/net")
@@ -83,6 +87,12 @@ Status RunCommand(const std::string& name, const Arguments& arguments) {
     ZENITH_ASSIGN_OR_RETURN(const Plan plan, ReadPlan(arguments.plan_path));
     if (name == "profile") return WriteProfile(arguments.directory, plan, std::cout);
     return ExecutePlan(arguments.directory, plan, arguments.thread_count, arguments.pass_count);
+  }
+  if (name == "compressed-size") {
+    ZENITH_ASSIGN_OR_RETURN(const Plan plan, ReadPlan(arguments.plan_path));
+    ZENITH_ASSIGN_OR_RETURN(const uint64_t size, MeasureCompressedSize(arguments.directory, plan));
+    std::cout << size << '\n';
+    return OkStatus();
   }
   return RunDelayLine(arguments.delay_line);
 }

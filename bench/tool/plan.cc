@@ -8,13 +8,17 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <fstream>
+#include <set>
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "base/compression.h"
 #include "base/file_descriptor.h"
+#include "base/file_system.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "bench/tool/random.h"
@@ -165,6 +169,24 @@ Status ExecutePlan(const std::string& root, const Plan& plan, int thread_count,
     }
     return OkStatus();
   });
+}
+
+StatusOr<uint64_t> MeasureCompressedSize(const std::string& root, const Plan& plan) {
+  Plan reads;
+  std::set<uint64_t> digests;
+  std::ranges::copy_if(plan, std::back_inserter(reads), [&](const Operation& operation) {
+    return operation.type == Operation::Type::kRead &&
+           digests.insert(operation.expected_digest).second;
+  });
+  std::atomic<uint64_t> total_size = 0;
+  ZENITH_RETURN_IF_ERROR(RunInParallel(reads.size(), GetCoreCount(), [&](size_t index) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(
+        const std::string content,
+        ReadFile(GetRealFileSystem(), root + "/" + reads[index].path, UINT32_MAX));
+    total_size += std::min(content.size(), Compress(content, 3).size());
+    return OkStatus();
+  }));
+  return total_size.load();
 }
 
 }  // namespace zenith::bench

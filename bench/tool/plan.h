@@ -39,4 +39,7 @@ Status RecordDigests(const std::string& root, Plan& plan);
 Status ExecutePlan(const std::string& root, const Plan& plan, int thread_count,
                    uint64_t pass_count);
 
+// Returns the size of the distinct files that `plan` reads, each compressed with zstd at level 3.
+StatusOr<uint64_t> MeasureCompressedSize(const std::string& root, const Plan& plan);
+
 }  // namespace zenith::bench

@@ -83,13 +83,17 @@ def build_job_environment(home_directory: Path) -> dict[str, str]:
             "TMPDIR": str(home_directory), "PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
 
 
+def build_real_command(prefix: Path, program: Command) -> Command:
+    return ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}", *program]
+
+
 def create_real_job(workspace: Workspace, name: str, tree: Tree, release: str,
                     program: Command) -> Job:
     prefix = tree.directory / release
     if not prefix.is_dir():
         raise BenchmarkError(f"{prefix} is missing; run: bench/run corpus {tree.directory} "
                              f"--environment {release}")
-    command = ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}", *program]
+    command = build_real_command(prefix, program)
 
     def record_reference(directory: Path) -> None:
         home_directory = workspace.make_directory("home")

@@ -6,6 +6,7 @@ import sys
 from . import (corpus, distributed, month, plot, proxy_load, publishing, replica_sync, report,
                results, roofline, scale, start, start_packs, successor, suite, verify, wan_miss)
 from .processes import BenchmarkError
+from .storm import origin_role, proxy_role, summary, worker_role
 
 COMMANDS = {
     "start": (start.add_arguments, start.run_command, "measure job start on this machine"),
@@ -18,6 +19,14 @@ COMMANDS = {
                  "measure the CPU cost of each stage of a read"),
     "verify": (verify.add_arguments, verify.run_command,
                "check a mount against its source, and what it fetches"),
+    "storm-origin": (origin_role.add_arguments, origin_role.run_command,
+                     "run the origin and the replica of a release storm, and collect its results"),
+    "storm-proxy": (proxy_role.add_arguments, proxy_role.run_command,
+                    "run a proxy of a release storm"),
+    "storm-worker": (worker_role.add_arguments, worker_role.run_command,
+                     "run a worker of a release storm"),
+    "storm-report": (summary.add_arguments, summary.run_command,
+                     "summarize release storms, and plot start time against arrival time"),
     "publish": (distributed.add_publish_arguments, distributed.run_publish,
                 "publish a job's tree to a running origin"),
     "workers": (distributed.add_workers_arguments, distributed.run_workers,

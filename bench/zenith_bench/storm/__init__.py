@@ -1,0 +1,1 @@
+"""A release storm on separate machines, with one command per role. See bench/README.md."""

@@ -1,0 +1,96 @@
+"""Runs one mount and one job of a storm."""
+
+import argparse
+import contextlib
+import dataclasses
+import random
+import threading
+import time
+
+from .. import results, workers, workspace
+from ..jobs import Job
+from ..processes import BenchmarkError, ProcessGroup
+from ..results import Record
+from ..workers import Worker
+from ..zenith import ZenithClient
+from . import coordination, lower_bound, workload
+from .coordination import CoordinatorClient
+
+WORKERS_PER_VICTIM = 5
+FIRST_METRICS_PORT = 20000
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("origin_host", help="the machine with storm-origin")
+    parser.add_argument("--machine-index", type=int, required=True,
+                        help="seeds the arrival time and the variant; from 0, unique per machine")
+    parser.add_argument("--busy-cores", type=int, default=0,
+                        help="after its start, the job computes on this many cores")
+    workload.add_arguments(parser)
+    coordination.add_arguments(parser)
+    workers.add_arguments(parser)
+
+
+def run_scheduled_job(worker: Worker, job: Job, schedule: Record) -> Record:
+    arrival_s = random.Random(f"arrival {worker.index}").uniform(0, schedule["window_s"])
+    coordination.sleep_until(schedule["start_time"] + arrival_s)
+    cpu_at_arrival = coordination.read_machine_cpu_seconds()
+    epoch = time.monotonic() + schedule["start_time"] - time.time()
+    return {**dataclasses.asdict(worker.run_job(job, epoch, arrival_s)),
+            **coordination.measure_machine_cpu_since(cpu_at_arrival)}
+
+
+def compute_until_jobs_end(paths: workspace.Workspace, client: CoordinatorClient,
+                           core_count: int) -> Record:
+    """Returns the CPU time that `core_count` busy processes asked for, and that they got."""
+    with ProcessGroup(paths.log_directory) as group:
+        for _ in range(core_count):
+            group.start_process("compute", ["sha256sum", "/dev/zero"])
+        start_time = time.monotonic()
+        client.wait_for_document("jobs-ended")
+        return {"compute_demand_s": core_count * (time.monotonic() - start_time),
+                "compute_cpu_s": sum(group.get_cpu_seconds().values())}
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    paths = workspace.isolate_run(arguments, private_network=False)
+    index = arguments.machine_index
+    client = CoordinatorClient(arguments, str(index))
+    site = client.wait_for_document("site")
+    ranks = range(site["variant_count"])
+    variant = random.Random(index).choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
+    job = workload.restore_variant(paths, arguments.pair,
+                                   client.wait_for_document(f"variant-{variant}"))
+    metrics_address = f"127.0.0.1:{FIRST_METRICS_PORT + index}"
+    arguments.zenith.mount_options.append(f"--metrics-listen={metrics_address}")
+    system = ZenithClient(paths, arguments.zenith, arguments.pinned)
+    system.url, system.root_key = client.replica_url, paths.run_directory / "root.pub"
+    system.root_key.write_text(site["root_key"])
+
+    with ProcessGroup(paths.log_directory) as group, contextlib.ExitStack() as cleanup:
+        worker = Worker(index, system, group, site["proxy_urls"], paths.run_directory, arguments)
+        cleanup.callback(worker.unmount)
+        client.wait_for_document("workers-ready")
+        schedule = client.wait_for_document("schedule")
+        is_victim = index % WORKERS_PER_VICTIM == 0 and coordination.schedule_fault(
+            schedule, "workers", group, worker.role)
+        if is_victim:
+            threading.Thread(target=run_scheduled_job, args=(worker, job, schedule),
+                             daemon=True).start()
+        report: Record = {} if is_victim else run_scheduled_job(worker, job, schedule)
+        report |= compute_until_jobs_end(paths, client, arguments.busy_cores)
+        report |= {"variant": variant, "is_victim": is_victim,
+                   "cpu_s": sum(group.get_cpu_seconds().values()),
+                   "memory_bytes": sum(group.get_peak_memory_bytes().values()),
+                   "metrics": coordination.fetch_metrics(f"http://{metrics_address}")}
+        if job.verify_command and not is_victim and not report["error"]:
+            # The other machines read their metrics first.
+            time.sleep(coordination.SHUTDOWN_DELAY_S)
+            try:
+                worker.run_command(job.tree.directory, job.verify_command)
+            except BenchmarkError as error:
+                report["error"] = str(error)
+        client.wait_for_document("worker-results", results.replace_infinity(report))
+        if schedule["measure_bounds"]:
+            lower_bound.measure_bounds(paths, client, worker, job, variant, arguments)
+        client.wait_for_document("end")
