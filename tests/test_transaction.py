@@ -309,3 +309,20 @@ def test_bad_input_is_refused_before_the_command_runs(cluster, release, tmp_path
         for message, arguments in cases.items():
             assert message in run_command(arguments, expected_exit_code=1).stderr
     assert not (tmp_path / "marker").exists() and not list(work_parent.iterdir())
+
+
+def test_new_ancestor_of_the_directory_is_not_writable(cluster, release):
+    result = run_transaction(cluster, release / "new/v2", "touch ../lost", expected_exit_code=1)
+    assert "Read-only file system" in result.stderr
+
+
+def test_options_accept_paths_in_the_mount(cluster, release):
+    run_transaction(cluster, release, "true", "--symlink", f"{release.parent}/latest=v1")
+    assert run_reader_command(cluster, "ls").stdout.split() == ["sw"]
+    assert run_reader_command(cluster, "ls", "sw").stdout.split() == ["latest", "v1"]
+
+
+def test_existing_tag_is_refused_before_the_command_runs(cluster, release):
+    cluster.run_publisher_command("tag", "v1")
+    result = run_transaction(cluster, release, "echo started", "--tag=v1", expected_exit_code=1)
+    assert "--move-tag" in result.stderr and result.stdout == ""

@@ -17,7 +17,7 @@ struct TransactionOptions : PublishRunOptions {
   bool rebase = false;
 };
 
-// Also checks the key and its prefixes, so that a long installation is not refused afterwards.
+// Also checks the key and the tags, so that a long installation is not refused afterwards.
 StatusOr<WorkDirectory> PrepareWork(const TransactionOptions& options, const MountedPath& target) {
   std::vector<TreePath> paths = {target.path};
   for (const PathChange& change : options.further_changes) paths.push_back(change.path);
@@ -25,6 +25,9 @@ StatusOr<WorkDirectory> PrepareWork(const TransactionOptions& options, const Mou
   ZENITH_RETURN_IF_ERROR(CheckSameRepository(*origin, target));
   DraftStore store(*origin);
   if (!options.resumed_path) {
+    if (!options.publish.move_tags && options.commit.client.publish_id.empty()) {
+ ZENITH_RETURN_IF_ERROR(CheckTagsAreNew(store, options.publish.tags));
+}
     ZENITH_ASSIGN_OR_RETURN(TransactionBase base, SelectBase(store, target));
     return WorkDirectory::Create(std::move(base));
   }
@@ -79,6 +82,8 @@ std::string DescribeKeptWork(const WorkDirectory& work, bool is_conflict) {
 StatusOr<int> RunTransaction(TransactionOptions& options) {
   ZENITH_RETURN_IF_ERROR(ValidatePublishOptions(options.publish));
   ZENITH_ASSIGN_OR_RETURN(const MountedPath target, LocateTarget(options.directory));
+  for (PathChange& change : options.further_changes) change.path = RemoveMountPoint(target, change.path);
+  for (TreePath& path : options.publish.review.guard.incomplete_paths) path = RemoveMountPoint(target, path);
   ZENITH_ASSIGN_OR_RETURN(const WorkDirectory work, PrepareWork(options, target));
   const Status status = RunCommand(options, target, work);
   StatusOr<int> exit_code = status.ok() ? PublishWork(options, work) : status;

@@ -1,5 +1,6 @@
 #include "transaction/transaction_target.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <filesystem>
 #include <thread>
@@ -42,10 +43,34 @@ StatusOr<MountedPath> LocateTarget(const std::string& directory) {
     missing.insert(0, '/' + existing.filename().native());
   }
   StatusOr<MountedPath> target = LocateInMount(existing);
+  if (absl::IsNotFound(target.status())) {
+    return NotFoundError("{} is not in a Zenith mount; mount the repository on this machine, and give the directory's path in that mount", Quote(directory));
+  }
   if (!target.ok()) return AddContext(target.status(), "cannot change " + Quote(directory));
   ZENITH_ASSIGN_OR_RETURN(const TreePath missing_path, ParseTreePath(missing));
   target->path = JoinTreePaths(target->path, missing_path);
   return target;
+}
+
+TreePath RemoveMountPoint(const MountedPath& target, const TreePath& path) {
+  const TreePath prefix = ParseTreePath(target.mount_point).value_or(TreePath());
+  const auto [prefix_rest, path_rest] = std::ranges::mismatch(prefix, path);
+  if (prefix.empty() || prefix_rest != prefix.end() || path_rest == path.end()) return path;
+  std::error_code error;
+  const bool is_repository_path = (!target.path.empty() && target.path.front() == path.front()) ||
+      std::filesystem::exists(target.mount_point + target.mount_point, error) || error;
+  return is_repository_path ? path : TreePath(path_rest, path.end());
+}
+
+Status CheckTagsAreNew(const DraftStore& store, const std::vector<std::string>& tags) {
+  for (const std::string& tag : tags) {
+    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
+    ZENITH_ASSIGN_OR_RETURN(const auto revision, index.FindTag(tag));
+    if (revision) {
+      return FailedPreconditionError("tag {} already names revision {}; --move-tag moves it", Quote(tag), *revision);
+    }
+  }
+  return OkStatus();
 }
 
 Status CheckSameRepository(OriginClient& origin, const MountedPath& target) {

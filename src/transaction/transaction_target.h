@@ -23,4 +23,9 @@ StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath&
 // Returns the root directory of `base`. Fails if the origin no longer has that revision.
 StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& base);
 
+// Converts /sw/app to /app for a mount at /sw, unless the repository itself has a /sw.
+TreePath RemoveMountPoint(const MountedPath& target, const TreePath& path);
+
+Status CheckTagsAreNew(const DraftStore& store, const std::vector<std::string>& tags);
+
 }  // namespace zenith

@@ -9,11 +9,14 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "base/poll_policy.h"
+
 namespace zenith {
 namespace {
 
 // Every change passes through the kernel, so its caches never become stale.
 constexpr double kCacheSeconds = 86400;
+constexpr Duration kMaxPollTime = std::chrono::microseconds(100);
 
 ViewServer::Context& GetContext(fuse_req_t request) {
   return *static_cast<ViewServer::Context*>(fuse_req_userdata(request));
@@ -45,13 +48,18 @@ void ReplyStatus(fuse_req_t request, const Status& status) {
 }
 
 // A null `node` is an absent name.
+fuse_entry_param MakeEntry(const WorkNode* node) {
+  fuse_entry_param entry{.attr_timeout = kCacheSeconds, .entry_timeout = kCacheSeconds};
+  if (node != nullptr) {
+    entry.ino = node->id;
+    entry.attr = GetAttributes(*node);
+  }
+  return entry;
+}
+
 void ReplyEntry(fuse_req_t request, const StatusOr<WorkNode*>& node) {
   if (!node.ok()) return ReplyStatus(request, node.status());
-  fuse_entry_param entry{.attr_timeout = kCacheSeconds, .entry_timeout = kCacheSeconds};
-  if (*node != nullptr) {
-    entry.ino = (*node)->id;
-    entry.attr = GetAttributes(**node);
-  }
+  const fuse_entry_param entry = MakeEntry(*node);
   fuse_reply_entry(request, &entry);
 }
 
@@ -91,11 +99,23 @@ void HandleReadLink(fuse_req_t request, fuse_ino_t inode) {
   fuse_reply_readlink(request, GetNode(request, inode).symlink_target.c_str());
 }
 
-void CreateNode(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNode initial) {
+StatusOr<WorkNode*> AddChild(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNode initial) {
   initial.uid = fuse_req_ctx(request)->uid;
   initial.gid = fuse_req_ctx(request)->gid;
-  ReplyEntry(request,
-             GetTree(request).CreateNode({GetNode(request, parent), name}, std::move(initial)));
+  return GetTree(request).CreateNode({GetNode(request, parent), name}, std::move(initial));
+}
+
+void CreateNode(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNode initial) {
+  ReplyEntry(request, AddChild(request, parent, name, std::move(initial)));
+}
+
+void HandleCreate(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* file) {
+  const StatusOr<WorkNode*> node = AddChild(request, parent, name, {.mode = mode});
+  const Status status = node.ok() ? WorkTree::OpenFile(**node, /*is_for_writing=*/true) : node.status();
+  if (!status.ok()) return ReplyStatus(request, status);
+  const fuse_entry_param entry = MakeEntry(*node);
+  file->keep_cache = 1;
+  fuse_reply_create(request, &entry, file);
 }
 
 void HandleMakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -223,7 +243,8 @@ constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
                                            .opendir = HandleOpenDirectory,
                                            .readdir = HandleReadDirectory,
                                            .releasedir = HandleReleaseDirectory,
-                                           .statfs = HandleStatFileSystem};
+                                           .statfs = HandleStatFileSystem,
+.create = HandleCreate};
 
 }  // namespace
 
@@ -257,7 +278,14 @@ Status ViewServer::ServeRequests(int stop_descriptor) {
   fuse_buf buffer{};
   const absl::Cleanup free_buffer = [&buffer] { std::free(buffer.mem); };
   std::array<pollfd, 2> events = {{{device, POLLIN}, {stop_descriptor, POLLIN}}};
-  while (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0) {
+  PollPolicy poll_policy(kMaxPollTime, [] { return HasIdleCore(0); });
+  while (true) {
+    int ready_count = 0;
+    poll_policy.PollUntil([&] {
+      ready_count = poll(events.data(), events.size(), 0);
+      return ready_count > 0;
+    });
+    if (ready_count <= 0 && TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) <= 0) break;
     if (events[1].revents != 0) return OkStatus();
     const int size = fuse_session_receive_buf(session_.get(), &buffer);
     if (size == -EAGAIN || size == -EINTR) continue;

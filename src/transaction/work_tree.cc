@@ -73,6 +73,7 @@ Status WorkTree::PrepareTarget(const TreePath& target_path) {
     if (node == nullptr) {
       WorkNode directory{.mode = S_IFDIR | 0755, .uid = geteuid(), .gid = getegid()};
       ZENITH_ASSIGN_OR_RETURN(node, CreateNode({*target_parent_, name}, std::move(directory)));
+      node->is_writable = false;  // Only the target is published, and not its new ancestors.
     }
     if (!S_ISDIR(node->mode)) {
       return FailedPreconditionError("{} in {} is not a directory", Quote(name),
