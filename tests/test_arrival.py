@@ -1,11 +1,13 @@
 """`zenith status --wait`."""
 
 import json
+import random
 import subprocess
 
 from harness import ZENITH_BINARY, Cluster
 from harness.processes import find_free_port, run_zenith
 from harness.third_party import run_squid
+from harness.traces import wait_for_push
 
 
 def wait_for_arrival(*arguments):
@@ -62,3 +64,20 @@ def test_server_of_another_repository_is_refused(cluster, tmp_path):
         assert "different repositories" in result.stderr
     finally:
         other.close()
+
+
+def test_output_shows_what_a_proxy_has_prefetched(running_cluster):
+    cluster, proxy = running_cluster, running_cluster.proxies[0]
+    generator = random.Random(1)
+    contents = {f"lib/{index}.so": generator.randbytes(300_000) for index in range(12)}
+    cluster.publish(contents, "app/v1")
+    mount = cluster.start_mount()
+    subprocess.check_output(["cat", *contents], cwd=mount.path / "app/v1", start_new_session=True)
+    mount.stop()
+    push = wait_for_push(cluster, proxy, "/app/v1")
+    urls = [cluster.replicas[0].url, proxy.url]
+    assert wait_for_arrival(*urls, "--path=app")["servers"][1]["prefetch"] == [push]
+    assert wait_for_arrival(*urls, "--path=app/v2")["servers"][1]["prefetch"] == []
+    size = f"{push['total_bytes'] / (1 << 20):.1f} MiB"
+    output = run_zenith("status", "--wait", *urls).stdout
+    assert f"prefetched {size} of {size} for /app/v1 (complete)" in output
