@@ -26,9 +26,12 @@ The starting rule was "emptied, or loses more than half of its subdirectories an
 - A rollback to a tag, since other teams' later releases lie deep in the tree. A rollback of the whole tree now looks at the
   revisions that it undoes. Comparing their publishers' names was rejected, because teams share keys.
 - `rm nightly/$UNSET`. By its tree, this cannot be told from removing one release with `bin` and `lib`. The only evidence is the
-  trailing slash, so that is refused as ambiguous, at the price of also refusing a tab-completed `rm app/v1/`.
+  trailing slash. Refusing every such slash also refused a tab-completed `rm app/v1/`, so a directory is now exempt if most of its
+  subdirectories have standard names such as `bin`. One such name would not do, since `sw` may have a `bin` beside its packages.
+  The history would not either: gc expires it, and a collection may have been imported in one publish.
 
-`tar c bin missing |` still replaces a release of `bin` and `lib`: one of two subdirectories is also an ordinary change.
+`tar c bin missing |` at first still replaced a release of `bin` and `lib`, because losing one of two subdirectories is also an
+ordinary change. Only a pipe hides the producer's failure from `set -e`, so only a pipe must not reduce the number of subdirectories.
 
 A publish id is compared by applying the change again to the revision that the id names. A digest in the change set would have
 needed a new origin, and would not cover earlier revisions. The root catalog's hash is no digest, because a repeated publish may
