@@ -326,3 +326,15 @@ def test_existing_tag_is_refused_before_the_command_runs(cluster, release):
     cluster.run_publisher_command("tag", "v1")
     result = run_transaction(cluster, release, "echo started", "--tag=v1", expected_exit_code=1)
     assert "--move-tag" in result.stderr and result.stdout == ""
+
+
+def test_rebase_does_not_lose_a_renamed_entry_that_was_removed(cluster, release):
+    result = run_transaction(cluster, release, "mv etc moved; exit 1", expected_exit_code=1)
+    option = get_resume_option(result.stderr)
+    cluster.run_publisher_command("rm", "sw/v1/etc")
+    result = run_transaction(cluster, release, "true", *option, "--rebase", expected_exit_code=1)
+    assert 'would lose "/sw/v1/etc"' in result.stderr
+    script = "cp -a moved copy; rm -r moved; mv copy moved; exit 1"
+    run_transaction(cluster, release, script, *option, expected_exit_code=1)
+    run_transaction(cluster, release, "true", *option, "--rebase")
+    assert run_reader_command(cluster, "cat", "sw/v1/moved/config").stdout == "config\n"

@@ -3,6 +3,7 @@
 
 #include "catalog/tree_conflicts.h"
 #include "cli/publish_runner.h"
+#include "transaction/rebase_check.h"
 #include "transaction/transaction_target.h"
 #include "transaction/view_process.h"
 #include "transaction/work_source.h"
@@ -26,8 +27,8 @@ StatusOr<WorkDirectory> PrepareWork(const TransactionOptions& options, const Mou
   DraftStore store(*origin);
   if (!options.resumed_path) {
     if (!options.publish.move_tags && options.commit.client.publish_id.empty()) {
- ZENITH_RETURN_IF_ERROR(CheckTagsAreNew(store, options.publish.tags));
-}
+      ZENITH_RETURN_IF_ERROR(CheckTagsAreNew(store, options.publish.tags));
+    }
     ZENITH_ASSIGN_OR_RETURN(TransactionBase base, SelectBase(store, target));
     return WorkDirectory::Create(std::move(base));
   }
@@ -39,6 +40,8 @@ StatusOr<WorkDirectory> PrepareWork(const TransactionOptions& options, const Mou
   }
   if (options.rebase) {
     ZENITH_ASSIGN_OR_RETURN(TransactionBase base, SelectBase(store, target));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_root, LoadBaseRoot(store, base));
+    ZENITH_RETURN_IF_ERROR(CheckRebase(work, store.reader(), new_root));
     ZENITH_RETURN_IF_ERROR(work.SetBase(std::move(base)));
   }
   ZENITH_RETURN_IF_ERROR(LoadBaseRoot(store, work.base()).status());
@@ -82,8 +85,10 @@ std::string DescribeKeptWork(const WorkDirectory& work, bool is_conflict) {
 StatusOr<int> RunTransaction(TransactionOptions& options) {
   ZENITH_RETURN_IF_ERROR(ValidatePublishOptions(options.publish));
   ZENITH_ASSIGN_OR_RETURN(const MountedPath target, LocateTarget(options.directory));
-  for (PathChange& change : options.further_changes) change.path = RemoveMountPoint(target, change.path);
-  for (TreePath& path : options.publish.review.guard.incomplete_paths) path = RemoveMountPoint(target, path);
+  for (PathChange& change : options.further_changes)
+    change.path = RemoveMountPoint(target, change.path);
+  for (TreePath& path : options.publish.review.guard.incomplete_paths)
+    path = RemoveMountPoint(target, path);
   ZENITH_ASSIGN_OR_RETURN(const WorkDirectory work, PrepareWork(options, target));
   const Status status = RunCommand(options, target, work);
   StatusOr<int> exit_code = status.ok() ? PublishWork(options, work) : status;

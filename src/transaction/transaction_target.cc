@@ -44,7 +44,10 @@ StatusOr<MountedPath> LocateTarget(const std::string& directory) {
   }
   StatusOr<MountedPath> target = LocateInMount(existing);
   if (absl::IsNotFound(target.status())) {
-    return NotFoundError("{} is not in a Zenith mount; mount the repository on this machine, and give the directory's path in that mount", Quote(directory));
+    return NotFoundError(
+        "{} is not in a Zenith mount; mount the repository on this machine, and give the "
+        "directory's path in that mount",
+        Quote(directory));
   }
   if (!target.ok()) return AddContext(target.status(), "cannot change " + Quote(directory));
   ZENITH_ASSIGN_OR_RETURN(const TreePath missing_path, ParseTreePath(missing));
@@ -57,7 +60,8 @@ TreePath RemoveMountPoint(const MountedPath& target, const TreePath& path) {
   const auto [prefix_rest, path_rest] = std::ranges::mismatch(prefix, path);
   if (prefix.empty() || prefix_rest != prefix.end() || path_rest == path.end()) return path;
   std::error_code error;
-  const bool is_repository_path = (!target.path.empty() && target.path.front() == path.front()) ||
+  const bool is_repository_path =
+      (!target.path.empty() && target.path.front() == path.front()) ||
       std::filesystem::exists(target.mount_point + target.mount_point, error) || error;
   return is_repository_path ? path : TreePath(path_rest, path.end());
 }
@@ -67,7 +71,8 @@ Status CheckTagsAreNew(const DraftStore& store, const std::vector<std::string>& 
     ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
     ZENITH_ASSIGN_OR_RETURN(const auto revision, index.FindTag(tag));
     if (revision) {
-      return FailedPreconditionError("tag {} already names revision {}; --move-tag moves it", Quote(tag), *revision);
+      return FailedPreconditionError("tag {} already names revision {}; --move-tag moves it",
+                                     Quote(tag), *revision);
     }
   }
   return OkStatus();

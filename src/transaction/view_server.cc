@@ -9,14 +9,11 @@
 #include <cerrno>
 #include <cstdio>
 
-#include "base/poll_policy.h"
-
 namespace zenith {
 namespace {
 
 // Every change passes through the kernel, so its caches never become stale.
 constexpr double kCacheSeconds = 86400;
-constexpr Duration kMaxPollTime = std::chrono::microseconds(100);
 
 ViewServer::Context& GetContext(fuse_req_t request) {
   return *static_cast<ViewServer::Context*>(fuse_req_userdata(request));
@@ -99,7 +96,8 @@ void HandleReadLink(fuse_req_t request, fuse_ino_t inode) {
   fuse_reply_readlink(request, GetNode(request, inode).symlink_target.c_str());
 }
 
-StatusOr<WorkNode*> AddChild(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNode initial) {
+StatusOr<WorkNode*> AddChild(fuse_req_t request, fuse_ino_t parent, const char* name,
+                             WorkNode initial) {
   initial.uid = fuse_req_ctx(request)->uid;
   initial.gid = fuse_req_ctx(request)->gid;
   return GetTree(request).CreateNode({GetNode(request, parent), name}, std::move(initial));
@@ -109,9 +107,11 @@ void CreateNode(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNod
   ReplyEntry(request, AddChild(request, parent, name, std::move(initial)));
 }
 
-void HandleCreate(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* file) {
+void HandleCreate(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                  fuse_file_info* file) {
   const StatusOr<WorkNode*> node = AddChild(request, parent, name, {.mode = mode});
-  const Status status = node.ok() ? WorkTree::OpenFile(**node, /*is_for_writing=*/true) : node.status();
+  const Status status =
+      node.ok() ? WorkTree::OpenFile(**node, /*is_for_writing=*/true) : node.status();
   if (!status.ok()) return ReplyStatus(request, status);
   const fuse_entry_param entry = MakeEntry(*node);
   file->keep_cache = 1;
@@ -244,7 +244,7 @@ constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
                                            .readdir = HandleReadDirectory,
                                            .releasedir = HandleReleaseDirectory,
                                            .statfs = HandleStatFileSystem,
-.create = HandleCreate};
+                                           .create = HandleCreate};
 
 }  // namespace
 
@@ -278,14 +278,7 @@ Status ViewServer::ServeRequests(int stop_descriptor) {
   fuse_buf buffer{};
   const absl::Cleanup free_buffer = [&buffer] { std::free(buffer.mem); };
   std::array<pollfd, 2> events = {{{device, POLLIN}, {stop_descriptor, POLLIN}}};
-  PollPolicy poll_policy(kMaxPollTime, [] { return HasIdleCore(0); });
-  while (true) {
-    int ready_count = 0;
-    poll_policy.PollUntil([&] {
-      ready_count = poll(events.data(), events.size(), 0);
-      return ready_count > 0;
-    });
-    if (ready_count <= 0 && TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) <= 0) break;
+  while (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0) {
     if (events[1].revents != 0) return OkStatus();
     const int size = fuse_session_receive_buf(session_.get(), &buffer);
     if (size == -EAGAIN || size == -EINTR) continue;
