@@ -81,6 +81,34 @@ def test_working_directory_and_stacked_mounts_survive_switches(running_cluster, 
 
 
 @pytest.mark.sanitizers
+@needs_root
+def test_job_does_not_start_in_a_removed_directory_of_the_live_tree(running_cluster):
+    """Once its path is published again, that directory would show the job every new revision."""
+    mount = running_cluster.start_mount()
+    publish_and_wait(running_cluster, mount, {"nightly/file": "one", "other": ""})
+    with Shell(cwd=mount.path / "tree/nightly") as shell:
+        publish_and_wait(running_cluster, mount, {"other": ""})
+        publish_and_wait(running_cluster, mount, {"nightly/file": "three", "other": ""})
+        output = shell.run(f"{ZENITH_BINARY} run {mount.path} --revision 1 -- cat file")
+        assert "working directory" in output
+
+
+@needs_root
+def test_job_starts_beside_bind_mounts_of_replaced_entries(running_cluster, tmp_path):
+    mount = running_cluster.start_mount()
+    publish_and_wait(running_cluster, mount, {"nightly/file": "a", "setup": "b"})
+    with Shell("unshare", "--mount", cwd=tmp_path) as shell:
+        assert shell.run("mount --make-rshared /; mkdir nightly; touch setup") == ""
+        assert shell.run("for name in nightly setup; "
+                         f"do mount --bind {mount.path}/tree/$name $name; done") == ""
+        publish_and_wait(running_cluster, mount, {"setup": ""})
+        publish_and_wait(running_cluster, mount, {"nightly/file": "c", "setup": "d"})
+        assert shell.run(f"{ZENITH_BINARY} run {mount.path} -- cat nightly/file setup") == "cb"
+        assert shell.run(f"{ZENITH_BINARY} run {mount.path} --revision 1 -- cat nightly/*") == "a"
+        assert shell.run(f"{ZENITH_BINARY} run {mount.path} --revision 2 -- ls nightly") == ""
+        assert shell.run(f"grep -c {tmp_path}/nightly /proc/self/mountinfo") == "1"
+
+
 def test_pinned_job_sees_one_revision_and_no_other(running_cluster):
     running_cluster.publish({"file": "one", "removed/file": "kept"}, "/tree")
     mount = running_cluster.start_mount()

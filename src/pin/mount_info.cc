@@ -42,6 +42,9 @@ MountInfo ParseMountLine(std::string_view line) {
   const int major_number = TakeNumber(line, ":");
   mount.device_number = makedev(major_number, TakeNumber(line, " "));
   mount.root = UnescapeMountField(TakeField(line, " "));
+  constexpr std::string_view kRemovedSuffix = "//deleted";
+  mount.is_root_removed = mount.root.ends_with(kRemovedSuffix);
+  if (mount.is_root_removed) mount.root.resize(mount.root.size() - kRemovedSuffix.size());
   mount.mount_point = UnescapeMountField(TakeField(line, " "));
   std::string_view mount_fields = TakeField(line, " - ");
   mount.mount_options = TakeField(mount_fields, " ");

@@ -25,6 +25,7 @@ struct MountInfo {
   std::string type;
   std::string source;
   std::string file_system_options;
+  bool is_root_removed = false;  // `root` was removed or replaced after it was mounted.
 
   bool is_zenith() const { return type == "fuse.zenith"; }
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -24,6 +25,7 @@ constexpr unsigned kOpenTreeCloneRecursive = 0x1 | 0x8000;
 constexpr unsigned kMoveMountEmptyPaths = 0x4 | 0x40;
 constexpr uint64_t kResolveNoSymlinks = 0x4;
 constexpr unsigned long kNoSymfollowFlag = 0x100;
+constexpr long kFuseSuperMagic = 0x65735546;
 
 constexpr unsigned long kFixedFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
 constexpr const char* kRevisionsPath = ".zenith/revisions";
@@ -45,9 +47,12 @@ FileDescriptor OpenMount(const MountTable& table, const MountInfo& mount) {
   return root;
 }
 
+std::string GetDescriptorPath(const FileDescriptor& file) {
+  return "/proc/self/fd/" + std::to_string(file.get());
+}
+
 bool CallMount(const FileDescriptor& target, unsigned long flags, const char* type = nullptr) {
-  const std::string path = "/proc/self/fd/" + std::to_string(target.get());
-  return mount(type, path.c_str(), type, flags, nullptr) == 0;
+  return mount(type, GetDescriptorPath(target).c_str(), type, flags, nullptr) == 0;
 }
 
 unsigned long GetMountFlags(const MountInfo& mount) {
@@ -88,6 +93,23 @@ bool IsolateParentMount(const MountTable& table, const MountInfo& mount) {
   return !root.is_valid() || CallMount(root, MS_PRIVATE);
 }
 
+// The kernel mounts nothing on a removed entry. So this detaches `mount` in this namespace only,
+// and returns the mount point below it, which the caller must cover. Returns no descriptor on
+// failure.
+FileDescriptor DetachMount(const MountTable& table, const MountInfo& mount) {
+  const MountInfo* parent = FindMountById(table, mount.parent_id);
+  if (parent == nullptr || !CallMount(OpenMount(table, *parent), MS_SLAVE)) return {};
+  const size_t name_index = mount.mount_point.rfind('/') + 1;
+  const std::string name = mount.mount_point.substr(name_index);
+  const FileDescriptor directory = OpenPath(AT_FDCWD, mount.mount_point.substr(0, name_index));
+  const FileDescriptor root = OpenPath(directory.get(), name);
+  if (FindMountOfDescriptor(table, root.get()) != &mount ||
+      umount2(GetDescriptorPath(root).c_str(), MNT_DETACH) != 0) {
+    return {};
+  }
+  return OpenPath(directory.get(), name);
+}
+
 // Returns the path that `mount` shows, relative to the root of its revision.
 std::string GetPathInRevision(const MountInfo& mount) {
   const std::optional<std::string> path =
@@ -99,10 +121,15 @@ std::string GetPathInRevision(const MountInfo& mount) {
 // Covers `mount` with its counterpart in the revision whose root is `tree`, or with an empty
 // directory if there is none or `tree` is invalid. Sets errno on failure.
 bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescriptor& tree) {
-  const FileDescriptor old_root = OpenMount(table, mount);
+  FileDescriptor old_root = OpenMount(table, mount);
   if (!old_root.is_valid()) return true;
   if (!CallMount(old_root, MS_SLAVE | MS_REC) || !IsolateParentMount(table, mount)) return false;
   // A mounted file needs no cover: like an open one, it keeps its bytes.
+  if (mount.is_root_removed) {
+    if (!IsDirectory(old_root)) return true;
+    old_root = DetachMount(table, mount);
+    if (!old_root.is_valid()) return false;
+  }
   if (!tree.is_valid()) return CallMount(old_root, kFixedFlags, "tmpfs") || errno == ENOTDIR;
   const bool is_directory = IsDirectory(old_root);
   FileDescriptor source = OpenPath(tree.get(), GetPathInRevision(FindBottomMount(table, mount)));
@@ -163,7 +190,10 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   for (const MountInfo& mount : *table) {
     if (mount.device_number != named->device_number) continue;
     if (&mount != named && !IsLiveTreeMount(*table, mount)) continue;
-    if (!CoverMount(*table, mount, tree)) return DescribeErrno(operation + mount.mount_point);
+    if (!CoverMount(*table, mount, tree)) {
+      return DescribeErrno(operation + mount.mount_point) +
+             (mount.is_root_removed ? "; a switch has removed its directory, so unmount it" : "");
+    }
     if (GetRelativePath(working_directory, mount.mount_point) &&
         chdir(working_directory.c_str()) != 0) {
       return DescribeErrno("working directory " + working_directory + " in revision " + number);
@@ -182,6 +212,12 @@ bool PassToJob(int descriptor) {
 std::optional<std::string> MountRevisions(const Pins& pins) {
   std::array<char, PATH_MAX> buffer;
   const std::string working_directory = getcwd(buffer.data(), buffer.size()) ? buffer.data() : "";
+  // Without a path it would stay in the live tree, where later revisions can still change it.
+  struct statfs file_system = {};
+  if (working_directory.empty() && statfs("/proc/self/cwd", &file_system) == 0 &&
+      file_system.f_type == kFuseSuperMagic) {
+    return "the working directory was removed or unmounted, or its path is too long";
+  }
   for (const auto& [mount_point, revision] : pins) {
     if (auto error = MountRevision(mount_point, revision, working_directory)) return error;
   }
