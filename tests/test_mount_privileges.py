@@ -65,6 +65,19 @@ def test_readers_notice_no_kill_of_any_process_and_each_daemon_is_unprivileged(
         mount.kill()
 
 
+def test_probe_fails_while_a_new_revision_cannot_be_recorded(cluster):
+    cluster.start_origin()
+    stalled_mount = cluster.start_mount("--timeout", "2s")
+    broker_pid = find_broker(stalled_mount.process.pid)
+    os.kill(broker_pid, signal.SIGSTOP)  # To the mount daemon, this is a hung cache disk.
+    revision = cluster.publish({"file": "content"}, "tree")["revision"]
+    wait_until(lambda: f"cannot adopt revision {revision}" in stalled_mount.get_status()["problem"])
+    run_zenith("probe", stalled_mount.path, expected_exit_code=1)
+    os.kill(broker_pid, signal.SIGCONT)
+    stalled_mount.wait_for_revision(revision)
+    run_zenith("probe", stalled_mount.path)
+
+
 def test_cache_stays_root_s_and_is_created_again_after_its_removal(cluster, mount):  # noqa: F811
     cluster.directory.chmod(0o700)
     wait_until(lambda: shutil.rmtree(mount.cache_directory, ignore_errors=True)

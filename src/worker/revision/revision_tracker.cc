@@ -111,6 +111,10 @@ Status RevisionTracker::CheckAdoption() const {
            now - failure.time <= lifetime + 2 * options_.fetch.timeout;
   };
   if (is_current(adoption_failure_)) return adoption_failure_.error;
+  if (!pending_write_failure_.error.ok() &&
+      now - pending_write_failure_.time > options_.fetch.timeout) {
+    return pending_write_failure_.error;
+  }
   // Anybody can forge an untrusted manifest, so it counts only if no replica has the adopted one.
   const bool is_matched = verification_failure_.time - last_match_time_ <= lifetime;
   return is_current(verification_failure_) && !is_matched ? verification_failure_.error
@@ -145,12 +149,25 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
       return OkStatus();
     }
   }
-  ZENITH_RETURN_IF_ERROR(AddContext(trust_store_.Save(candidate), context));
+  ZENITH_RETURN_IF_ERROR(AddContext(SaveManifest(candidate), context));
   LogInfo("adopted revision {} of {}", candidate.manifest.revision,
           candidate.manifest.repository_name);
   Install(std::move(candidate));
   if (adoption_callback_) adoption_callback_(GetRevision());
   return OkStatus();
+}
+
+Status RevisionTracker::SaveManifest(const VerifiedManifest& manifest) {
+  {
+    const MutexLock lock(mutex_);
+    pending_write_failure_ = {
+        DeadlineExceededError("cannot adopt revision {}: a write to the cache {} has not completed",
+                              manifest.manifest.revision, Quote(options_.cache_directory))};
+  }
+  Status status = trust_store_.Save(manifest);
+  const MutexLock lock(mutex_);
+  pending_write_failure_ = {};
+  return status;
 }
 
 void RevisionTracker::Install(VerifiedManifest verified) {

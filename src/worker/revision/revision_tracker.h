@@ -57,6 +57,8 @@ class RevisionTracker {
 
   Status Adopt(VerifiedManifest candidate);
   Status CacheAndInstall(VerifiedManifest candidate);
+  Status SaveManifest(const VerifiedManifest& manifest)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
   void RecordAnswer(int replica, std::string_view text, const Status& verification_status);
   void Install(VerifiedManifest verified);
 
@@ -77,6 +79,8 @@ class RevisionTracker {
   MonotonicTime last_match_time_
       ABSL_GUARDED_BY(mutex_);  // When `manifest_` was installed, or a replica last sent it.
   Failure adoption_failure_ ABSL_GUARDED_BY(mutex_);  // Of a trusted manifest.
+  // Applies if the running write of a manifest outlasts the timeout.
+  Failure pending_write_failure_ ABSL_GUARDED_BY(mutex_);
   Failure verification_failure_ ABSL_GUARDED_BY(mutex_);
   std::deque<Adoption> adoptions_ ABSL_GUARDED_BY(mutex_);  // The latest, oldest first.
 };
