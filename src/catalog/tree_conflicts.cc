@@ -42,6 +42,12 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
     }
     ZENITH_ASSIGN_OR_RETURN(const auto change, FindContentDifference(reader, base, head.get()));
     if (change) conflict = JoinTreePaths(path, *change);
+    // Merely relocating content, as a repack does, must not restore an earlier mtime or owner.
+    if (base != nullptr && edited != nullptr && head != nullptr &&
+        HaveSameAttributesAndContent(*base, *edited) &&
+        !HaveSameAttributesAndContent(*base, *head)) {
+      conflict = path;
+    }
     return false;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, base_top.get(), edited_top.get(), visit));
