@@ -26,6 +26,9 @@ would find a working route but not the culprit. A wrong trial is nearly free, be
 
 **Slow sources.** A trial must reach twice the slow route's *total* rate. Compared with one connection of it, any new connection
 through a shared bottleneck would look faster. Reads from a replica at 500 B/s, 50 KB/s and 400 KB/s all took 1.5 to 1.6 s.
+Three replicas behind one link of 5 Mbit/s then showed false verdicts: one early reading of 9 KB/s demoted the first, the transfers
+spread, and each share looked slow in turn. 32 MiB took 76 to 92 s against an ideal 57. Judging by the highest reading during the
+trial, rarer trials and more tolerance for one paused connection brought that to 64 to 72 s, with no replica demoted in three runs.
 
 ## The link's rate
 

@@ -66,6 +66,10 @@ void LinkScheduler::Remove(LinkTransfer& transfer) {
   }
 }
 
+Duration LinkScheduler::GetMaxConnectionPause() const {
+  return (estimator_.IsSlow() ? 4 : 2) * kStallTime;
+}
+
 FairQueue<LinkTransfer*>& LinkScheduler::GetQueue(const LinkTransfer& transfer) {
   return size_classes_[transfer.is_large_].queues[static_cast<size_t>(transfer.priority_)];
 }

@@ -61,6 +61,9 @@ class LinkScheduler {
   // Idempotent.
   void Remove(LinkTransfer& transfer);
 
+  // For how long congestion may explain that one connection receives nothing while others do.
+  Duration GetMaxConnectionPause() const;
+
   const LinkEstimator& estimator() const { return estimator_; }
   size_t queued_count() const { return queued_count_; }
   size_t active_count() const { return active_transfers_.size(); }

@@ -98,6 +98,7 @@ class Transfer final : public LinkTransfer, public std::enable_shared_from_this<
   bool IsStalled(const Attempt& attempt, MonotonicTime now) const;
   void HedgeIfNeeded(Attempt& attempt, MonotonicTime now);
   void StartHedge(std::span<const int> proxies, std::span<const int> replicas);
+  Comparison MakeComparison(const Attempt& attempt, MonotonicTime now) const;
   void CompareIfSlow(const Attempt& attempt, MonotonicTime now);
   bool JudgeComparison(Route route, double bytes_per_second);
   void EndComparison(Route slow_route, MonotonicTime now);

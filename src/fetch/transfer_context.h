@@ -25,9 +25,10 @@ class ComparisonBudget {
   // Records time that a reader has waited for a slow route. Returns true if a comparison is due.
   bool RecordWait(Duration duration, MonotonicTime now) {
     if (now < next_time_ || (wait_time_ += duration) < kMinWaitTime) return false;
+    if (now - next_time_ > kMaxInterval) *this = {};
     wait_time_ = {};
     next_time_ = now + interval_;
-    interval_ = std::min(3 * interval_, kMaxInterval);
+    interval_ = std::min(5 * interval_, kMaxInterval);
     return true;
   }
 
@@ -38,7 +39,7 @@ class ComparisonBudget {
   static constexpr Duration kMaxInterval = std::chrono::minutes(5);
 
   Duration wait_time_{0};
-  Duration interval_ = std::chrono::seconds(3);
+  Duration interval_ = std::chrono::seconds(5);
   MonotonicTime next_time_;
 };
 

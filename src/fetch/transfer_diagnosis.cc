@@ -51,7 +51,17 @@ void Transfer::CheckProgress(MonotonicTime now) {
     return Finish(ReportTimeout());
   }
   for (Attempt& attempt : attempts_) {
-    attempt.is_stalled = IsStalled(attempt, now);
+    const bool was_stalled = std::exchange(attempt.is_stalled, IsStalled(attempt, now));
+    // After a mere pause, its hedges would download the object a second time over the same link.
+    if (was_stalled && !attempt.is_stalled && attempts_.size() > 1 && !comparison_ &&
+        now - attempt.GetProgressTime() < kStallTime) {
+      comparison_ = MakeComparison(attempt, now);
+    }
+    // One reading is too low if it falls on slow start or a burst of loss.
+    if (comparison_ && comparison_->route == attempt.route) {
+      comparison_->bytes_per_second =
+          std::max(comparison_->bytes_per_second, MakeComparison(attempt, now).bytes_per_second);
+    }
     HedgeIfNeeded(attempt, now);
   }
   if (comparison_ && now >= comparison_->end_time) EndComparison(comparison_->route, now);
@@ -64,7 +74,7 @@ bool Transfer::IsStalled(const Attempt& attempt, MonotonicTime now) const {
   const bool may_be_congested =
       now - attempt.report_time >= kStallTime &&
       now - context_.scheduler.estimator().last_receive_time() < kStallTime;
-  return idle_time >= (may_be_congested ? 2 : 1) * kStallTime +
+  return idle_time >= (may_be_congested ? context_.scheduler.GetMaxConnectionPause() : kStallTime) +
                           3 * context_.selector.GetReplicaLatency(attempt.route.replica);
 }
 
@@ -99,6 +109,14 @@ void Transfer::StartHedge(std::span<const int> proxies, std::span<const int> rep
   }
 }
 
+Transfer::Comparison Transfer::MakeComparison(const Attempt& attempt, MonotonicTime now) const {
+  const bool is_waiting_for_upstream = attempt.call->GetProgress().body_bytes == 0;
+  const double rate = is_waiting_for_upstream
+                          ? attempt.GetBytesPerSecond(now)
+                          : context_.scheduler.estimator().GetRecentBytesPerSecond();
+  return {attempt.route, std::max(rate, 1.0), is_waiting_for_upstream, now + kComparisonTime};
+}
+
 void Transfer::CompareIfSlow(const Attempt& attempt, MonotonicTime now) {
   const Route route = attempt.route;
   if (request_.IsManifest() || priority() != FetchPriority::kDemand || attempts_.size() > 1 ||
@@ -107,15 +125,12 @@ void Transfer::CompareIfSlow(const Attempt& attempt, MonotonicTime now) {
           kMinHedgeDelay + 6 * context_.selector.GetReplicaLatency(route.replica)) {
     return;
   }
-  const bool is_waiting_for_upstream = attempt.call->GetProgress().body_bytes == 0;
-  const double rate = is_waiting_for_upstream
-                          ? attempt.GetBytesPerSecond(now)
-                          : context_.scheduler.estimator().GetRecentBytesPerSecond();
-  if (rate >= kSlowSourceBytesPerSecond ||
+  const Comparison comparison = MakeComparison(attempt, now);
+  if (comparison.bytes_per_second >= kSlowSourceBytesPerSecond ||
       !context_.comparison_budget.RecordWait(kProgressCheckInterval, now)) {
     return;
   }
-  comparison_ = {route, rate, is_waiting_for_upstream, now + kComparisonTime};
+  comparison_ = comparison;
   std::vector<int> proxies = RankProxies();
   std::erase(proxies, kDirect);
   StartHedge({&route.proxy, 1}, RankReplicas());
@@ -145,7 +160,8 @@ void Transfer::EndComparison(Route slow_route, MonotonicTime now) {
     break;
   }
   comparison_.reset();
-  for (const Attempt& attempt : attempts_) {
+  for (Attempt& attempt : attempts_) {
+    attempt.is_hedged = attempt.route != best_route;
     if (attempt.route != best_route) attempt.call->Cancel();
   }
 }

@@ -42,8 +42,9 @@ double UpstreamFetch::GetRecentBytesPerSecond(Duration period, MonotonicTime now
   // An idle link is no sign of a failed upstream: the scheduler is holding speculation back.
   const bool is_link_idle = link_->scheduler.active_count() == 0;
   if (!is_link_idle && now - estimator.last_receive_time() > period) return 0;
-  // On a congested link, single connections pause while others receive.
-  if (is_running_ && now - std::max(start_time_, call_->GetProgress().body_time) > kStallTime) {
+  // The worker waits kStallTime after the last report of progress.
+  if (is_running_ && now - std::max(start_time_, call_->GetProgress().body_time) >
+                         link_->scheduler.GetMaxConnectionPause() - kStallTime) {
     return 0;
   }
   return std::max(estimator.GetRecentBytesPerSecond(), 1.0);
