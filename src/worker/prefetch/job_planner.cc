@@ -5,7 +5,9 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxDeferredAccesses = 64;
+constexpr size_t kMaxDeferredAccesses = 256;
+// A job that reads this many files in a row that no trace holds has left its traces.
+constexpr int kMaxUntracedFiles = 16;
 // Lookups precede a job's first read by several round trips, in which its traces can load.
 constexpr size_t kMaxReleasesBeforeJob = 2;
 constexpr size_t kMaxReleases = 512;
@@ -74,9 +76,8 @@ void JobPlanner::SearchTraces(const Access& access, Tasks& tasks) {
     if (const auto found = bundles_->find(directory);
         found != bundles_->end() && loaded_releases_.insert(directory).second) {
       tasks.emplace_back(
-          [&source = source_, directory, bundle = found->second, callback = BeginLoad()] {
-            source.LoadBundle(directory, bundle, callback);
-          });
+          [&source = source_, root = options_.tree.revision.root, directory, bundle = found->second,
+           callback = BeginLoad()] { source.LoadBundle(root, directory, bundle, callback); });
     }
   }
 }
@@ -117,21 +118,24 @@ void JobPlanner::PlanAccess(const Access& access) {
   }
   const bool is_predicted =
       is_running_job_ && replay_.ObserveStep(options_.tree, MakeStep(access), inferred_steps);
-  (is_predicted ? predicted_bytes_ : unpredicted_bytes_) += access.length;
+  if (is_predicted && access.kind == Access::Kind::kRead)
+    remaining_untraced_files_ = kMaxUntracedFiles;
+  if (!is_predicted && access.kind == Access::Kind::kRead && access.offset == 0 &&
+      remaining_untraced_files_ > 0)
+    --remaining_untraced_files_;
   for (const ProfileStep& step : inferred_steps) {
-    predicted_bytes_ += step.length;
     if (options_.is_sampled || !IsRecording()) continue;
     recorder_->RecordStep(step);
     is_exact_ = false;
   }
-  if (!is_predicted) heuristics_->ObserveAccess(access, predicted_bytes_ > unpredicted_bytes_);
+  if (!is_predicted) heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
 }
 
 bool JobPlanner::NeedsExactPages(const Access& read) const {
   const MutexLock lock(mutex_);
-  if (!is_running_job_ || !IsRecording() || getenv("NOEXACT")) return false;
-  const ProfileStep step = MakeStep(read);
-  return recorder_->IsMostlyReadAhead(step) && (options_.is_sampled || !replay_.CoversRead(step));
+  return (options_.is_sampled ||
+          (getenv("EXACT") && is_exact_ && remaining_untraced_files_ == 0)) &&
+         is_running_job_ && IsRecording() && recorder_->IsMostlyReadAhead(MakeStep(read));
 }
 
 uint64_t JobPlanner::GetRecorderBytes() const {

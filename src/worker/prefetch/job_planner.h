@@ -75,8 +75,7 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
 
   JobReplay replay_ ABSL_GUARDED_BY(mutex_);
   std::optional<Heuristics> heuristics_ ABSL_GUARDED_BY(mutex_);
-  uint64_t predicted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t unpredicted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  int remaining_untraced_files_ ABSL_GUARDED_BY(mutex_) = 0;
 
   std::optional<TraceRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
   bool is_exact_ ABSL_GUARDED_BY(mutex_) = true;

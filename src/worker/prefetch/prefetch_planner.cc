@@ -18,8 +18,9 @@ constexpr size_t kMaxJobCount = 192;
 constexpr uint64_t kMaxRecorderBytes = 64 * kMiB;
 constexpr size_t kMaxUnansweredReports = 16;
 // Replay hides what a job does not read, so only sampled jobs remove stale steps from a trace.
-// They are counted rather than drawn, so that the first jobs of a cold mount are never slowed.
 constexpr uint64_t kJobsPerSample = 200;
+// The first jobs of a new mount are the slowest already.
+constexpr uint64_t kUnsampledJobCount = 64;
 
 }  // namespace
 
@@ -77,7 +78,8 @@ std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
                           .random_id = random_(),
                           .should_record = should_report_,
                           .is_sampled = recorder_ != nullptr ||
-                                        (should_report_ && ++job_count_ % kJobsPerSample == 0)});
+                                        (should_report_ && ++job_count_ > kUnsampledJobCount &&
+                                         random_() % kJobsPerSample == 0)});
   jobs_.emplace(job, planner);
   const bool is_scheduled = std::exchange(is_maintenance_scheduled_, true);
   lock.unlock();

@@ -14,8 +14,8 @@ constexpr SpeculationBudget::Limits kBudget{
 
 }  // namespace
 
-CatalogPrefetch::CatalogPrefetch(const HeuristicContext& context, SmallFilePrefetch& small_files)
-    : context_(context), small_files_(small_files), budget_(kBudget), hint_budget_(kBudget) {}
+CatalogPrefetch::CatalogPrefetch(const HeuristicContext& context)
+    : context_(context), budget_(kBudget), hint_budget_(kBudget) {}
 
 void CatalogPrefetch::HandleRead(const ReadEvent& event) {
   {
@@ -105,7 +105,6 @@ void CatalogPrefetch::PrefetchListing(const Listing& listing) {
       });
     });
   }
-  small_files_.AddCandidates(listing);
   for (const Entry& entry : listing.entries()) {
     if (entry.is_directory()) PrefetchListing(*entry.listing);
     if (entry.extent_pages.empty()) continue;

@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "worker/prefetch/heuristics/heuristic_context.h"
-#include "worker/prefetch/heuristics/small_file_prefetch.h"
 #include "worker/prefetch/heuristics/speculation_budget.h"
 
 namespace zenith {
@@ -13,8 +12,7 @@ namespace zenith {
 // level, all of them take three or four. Thread-safe; never blocks.
 class CatalogPrefetch {
  public:
-  // `small_files` is shown every listing of a prefetched subtree.
-  CatalogPrefetch(const HeuristicContext& context, SmallFilePrefetch& small_files);
+  explicit CatalogPrefetch(const HeuristicContext& context);
 
   void HandleRead(const ReadEvent& event);
   // A program such as `find` lists `path`, and has listed other directories that share its first
@@ -31,7 +29,6 @@ class CatalogPrefetch {
   void PrefetchObject(const ObjectRef& object, std::function<void()> on_cached);
 
   const HeuristicContext& context_;
-  SmallFilePrefetch& small_files_;
   std::mutex mutex_;  // Guards every member below.
   SpeculationBudget budget_;
   SpeculationBudget hint_budget_;

@@ -12,7 +12,7 @@ namespace zenith {
 // scattered reads. Not thread-safe; never blocks.
 class DirectoryReadAhead {
  public:
-  DirectoryReadAhead(const HeuristicContext& context);
+  explicit DirectoryReadAhead(const HeuristicContext& context);
 
   void HandleRead(const ReadEvent& event);
 

@@ -21,7 +21,7 @@ struct ReadEvent {
   bool is_unpredicted = false;  // One of `new_packs` was not prefetched.
   bool is_first_read = false;   // Of this file.
   bool is_executed = false;     // The file was opened by execve.
-  bool has_traces = false;      // Traces have predicted most of what the job has read.
+  bool has_traces = false;      // The job is following a trace, although that lacks this read.
   // A job is running: another file was read shortly before. Until then, nothing but the file itself
   // may be fetched.
   bool is_in_job = false;
@@ -32,6 +32,7 @@ struct ReadEvent {
 
 inline bool On(char c, const ReadEvent& e) {
   const char* v = getenv(e.has_traces ? "OFFT" : "OFF");
+  if (!v && e.has_traces) v = "clfnp";
   return !v || !strchr(v, c);
 }
 struct HeuristicContext : PrefetchContext {

@@ -92,7 +92,6 @@ void Heuristics::Dispatch(const ReadEvent& event) {
   if (On('l', event)) library_prefetch_.HandleRead(event);
   neighbour_prefetch_.HandleRead(event);
   if (On('p', event)) package_prefetch_.HandleRead(event);
-  if (On('s', event)) small_file_prefetch_.HandleRead(event);
 }
 
 }  // namespace zenith

@@ -51,8 +51,7 @@ class Heuristics {
   RecentPaths recent_directories_;
   std::optional<ReadEvent> lone_read_;  // The first read, until a job shows.
   ReadAhead read_ahead_{context_};
-  SmallFilePrefetch small_file_prefetch_{context_};
-  CatalogPrefetch catalog_prefetch_{context_, small_file_prefetch_};
+  CatalogPrefetch catalog_prefetch_{context_};
   ReadAround read_around_{context_};
   DirectoryReadAhead directory_read_ahead_{context_};
   NeighbourPrefetch neighbour_prefetch_{context_};

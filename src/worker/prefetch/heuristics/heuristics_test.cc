@@ -221,21 +221,6 @@ TEST_F(SpeculationTest, PrefetchesTheModulesOfAnEnteredPackageAndTheirLibraries)
   EXPECT_FALSE(WasHinted(GetBlocks("app/package/sysroot/libc.so")[10].pack));
 }
 
-TEST_F(SpeculationTest, HintsDistantSmallFilesOnceTheJobHasEarnedTheBudget) {
-  files_ = {{"app/data", GenerateRandomBytes(12 * kMiB)}, {"app/config", "settings"}};
-  AddFiles("app/share", 200, 16'000, ".conf");
-  AddFiles("other", 40, 100, ".conf");
-  Start();
-  ExpectContent("app/config");
-  ASSERT_OK(ReadFile("app/data", 0, 100));
-  GetSettledFetchedBytes();
-  const ObjectRef pack = GetBlocks("app/share/0190.conf")[0].pack;
-  EXPECT_FALSE(WasHinted(pack));
-  ExpectContent("app/data");
-  EXPECT_TRUE(WaitUntil([&] { return WasHinted(pack); }));
-  EXPECT_FALSE(WasHinted(GetBlocks("other/0020.conf")[0].pack));
-}
-
 TEST_F(SpeculationTest, ReadsAheadWhileAJobReadsWholeDirectoriesInAnyOrder) {
   for (int index = 0; index < 20; ++index) AddFiles(fmt::format("app/{:02}", index), 30, 16'000);
   Start();

@@ -11,7 +11,7 @@ namespace zenith {
 // thread-safe; never blocks.
 class ReadAround {
  public:
-  ReadAround(const HeuristicContext& context);
+  explicit ReadAround(const HeuristicContext& context);
 
   // Opens no window unless `may_prefetch` is set.
   void HandleRead(const ReadEvent& event, bool may_prefetch);

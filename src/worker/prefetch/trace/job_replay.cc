@@ -38,7 +38,8 @@ void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   if (model_bytes_ > kMaxModelBytesPerJob) return;
   model_bytes_ += traces->model.EstimateMemoryBytes();
   const MutexLock lock(traces->mutex);
-  releases_.push_back({traces, {traces->model, traces->resident, seed_}});
+  releases_.insert(traces->is_published ? releases_.begin() : releases_.end(),
+                   {traces, {traces->model, traces->resident, seed_}});
 }
 
 JobReplay::Release* JobReplay::FindRelease(std::string_view path) {
@@ -46,20 +47,6 @@ JobReplay::Release* JobReplay::FindRelease(std::string_view path) {
     return release.traces->FindPath(path).has_value();
   });
   return found == releases_.end() ? nullptr : &*found;
-}
-
-bool JobReplay::CoversRead(const ProfileStep& read) const {
-  return std::ranges::any_of(releases_, [&](const Release& release) {
-    uint64_t offset = read.offset;
-    TraceMask traces = ~TraceMask{0};
-    for (auto [index, end] = release.traces->FindUnits(read); index < end; ++index) {
-      const TraceUnit& unit = release.traces->model.units()[index];
-      if (unit.offset > offset) break;
-      offset = unit.offset + unit.length;
-      traces &= unit.traces;
-    }
-    return offset >= read.offset + read.length && traces != 0;
-  });
 }
 
 bool JobReplay::ObserveStep(const MountedTree& tree, const ProfileStep& step,

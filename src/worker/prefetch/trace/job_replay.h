@@ -16,15 +16,12 @@ class JobReplay {
   JobReplay(const PrefetchContext& context, JobId job, PrefetchDepth depth, uint64_t seed)
       : context_(context), job_(job), depth_(depth), seed_(seed) {}
 
-  // A path belongs to the first of the added traces that know it.
+  // A path belongs to published profiles that know it, or else to the first traces that do.
   void AddTraces(const ReleaseTracesPtr& traces);
 
   // Returns true if a trace holds `step`. Appends to `inferred_steps` those that were hidden by
   // prefetching and that the job has probably taken.
   bool ObserveStep(const MountedTree& tree, const ProfileStep& step, Profile& inferred_steps);
-
-  // True if one trace holds every page of `read`.
-  bool CoversRead(const ProfileStep& read) const;
 
  private:
   struct Release {

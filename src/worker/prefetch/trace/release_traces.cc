@@ -18,12 +18,13 @@ absl::flat_hash_map<size_t, std::optional<uint32_t>> IndexMaskedPaths(
 
 }  // namespace
 
-ReleaseTraces::ReleaseTraces(std::string release_path, TraceBundle bundle, bool may_be_renamed)
+ReleaseTraces::ReleaseTraces(std::string release_path, TraceBundle bundle, bool are_profiles)
     : release(std::move(release_path)),
+      is_published(are_profiles),
       model(std::move(bundle.set)),
       catalogs(std::move(bundle.catalogs)),
       masked_paths(
-          IndexMaskedPaths(may_be_renamed ? model.paths() : std::span<const TraceSet::Path>())) {}
+          IndexMaskedPaths(are_profiles ? model.paths() : std::span<const TraceSet::Path>())) {}
 
 std::optional<uint32_t> ReleaseTraces::FindPath(std::string_view path) const {
   if (path == release) return model.FindPath("");

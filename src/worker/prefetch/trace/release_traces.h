@@ -13,8 +13,7 @@
 namespace zenith {
 
 struct ReleaseTraces {
-  // With `may_be_renamed`, the paths of `bundle` may come from an earlier release.
-  ReleaseTraces(std::string release_path, TraceBundle bundle, bool may_be_renamed);
+  ReleaseTraces(std::string release_path, TraceBundle bundle, bool are_profiles);
 
   // `path` starts at the root.
   std::optional<uint32_t> FindPath(std::string_view path) const;
@@ -23,6 +22,8 @@ struct ReleaseTraces {
   std::pair<uint32_t, uint32_t> FindUnits(const ProfileStep& step) const;
 
   const std::string release;  // What the model's paths are relative to.
+  // They are profiles, whose paths may come from an earlier release.
+  const bool is_published;
   const TraceModel model;
   const std::vector<ObjectRef> catalogs;
   // Path indexes by the hash of the masked path, where that is unique.
