@@ -6,6 +6,7 @@ namespace zenith {
 namespace {
 
 constexpr size_t kMaxDeferredAccesses = 256;
+constexpr std::chrono::milliseconds kMaxDeferralTime{1500};
 // A job that reads this many files in a row that no trace holds has left its traces.
 constexpr int kMaxUntracedFiles = 16;
 // Lookups precede a job's first read by several round trips, in which its traces can load.
@@ -48,13 +49,15 @@ void JobPlanner::Start() {
 }
 
 TraceSource::LoadCallback JobPlanner::BeginLoad() {
-  ++load_count_;
+  if (load_count_++ == 0) deferral_start_time_ = GetMonotonicTime();
   return [weak = weak_from_this()](const ReleaseTracesPtr& traces) {
     const auto self = weak.lock();
     if (self == nullptr) return;
     const MutexLock lock(self->mutex_);
     if (traces != nullptr) self->replay_.AddTraces(traces);
-    if (--self->load_count_ == 0) self->PlanDeferredAccesses();
+    if (--self->load_count_ == 0 || (traces != nullptr && traces->is_published)) {
+      self->PlanDeferredAccesses();
+    }
   };
 }
 
@@ -99,7 +102,10 @@ void JobPlanner::ObserveAccess(const Access& access) {
   SearchTraces(access, tasks);
   if (load_count_ == 0) return PlanAccess(access);
   deferred_accesses_.push_back({access, std::string(access.path)});
-  if (deferred_accesses_.size() == kMaxDeferredAccesses) PlanDeferredAccesses();
+  if (deferred_accesses_.size() == kMaxDeferredAccesses ||
+      last_access_time() - deferral_start_time_ > kMaxDeferralTime) {
+    PlanDeferredAccesses();
+  }
   lock.unlock();
   for (const auto& task : tasks) task();
 }

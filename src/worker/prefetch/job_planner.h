@@ -71,6 +71,7 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
   RecentSet<size_t> searched_directories_ ABSL_GUARDED_BY(mutex_){4096};  // For profiles.
   // While traces are loading, accesses wait here, so that no heuristic guesses what they know.
   size_t load_count_ ABSL_GUARDED_BY(mutex_) = 1;
+  MonotonicTime deferral_start_time_ ABSL_GUARDED_BY(mutex_) = GetMonotonicTime();
   std::vector<DeferredAccess> deferred_accesses_ ABSL_GUARDED_BY(mutex_);
 
   JobReplay replay_ ABSL_GUARDED_BY(mutex_);

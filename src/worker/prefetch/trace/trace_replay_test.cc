@@ -74,7 +74,7 @@ const std::vector<Trace> kPrograms = {MakeTrace({"base", "a", "b"}), MakeTrace({
 TEST(TraceReplayTest, AKnownProgramGetsItsOwnTraceAndNoOther) {
   for (const Trace& job : kPrograms) {
     const auto outcome = SimulatedMount(kPrograms).RunJob(job);
-    EXPECT_LE(outcome.miss_count, 3);
+    EXPECT_LT(outcome.miss_count, job.steps.size() / 200);
     EXPECT_LT(outcome.request_count, job.steps.size() / 10);
     EXPECT_EQ(outcome.wasted_count, 0);
     EXPECT_EQ(outcome.recorded_count, job.steps.size());
