@@ -75,6 +75,22 @@ def test_publish_lays_out_inherited_traces(cluster, path, directory):
     assert cluster.publish(source, path, "--force")["start_block_bytes"] == 5 * 12 * 4000
 
 
+def test_transaction_lays_out_changed_file(cluster):
+    cluster.start_origin()
+    contents = {"lib/traced": LIBRARY[:1 << 20], "bin/program": "text", "lib/other": LIBRARY}
+    cluster.publish(contents, "v1")
+    assert post_report(cluster.origin, list_reads("v1", contents, list(contents)[:2]))[0] == 202
+    wait_for_release(cluster, "/v1")
+    mount = cluster.start_mount()
+    file = mount.path / "v1/lib/traced"
+    result = json.loads(run_zenith(
+        "transaction", cluster.origin.url, mount.path / "v1", "--key", cluster.publisher_key,
+        "--json", "--", "sh", "-c", 'printf more >> "$0"', file).stdout)
+    assert result["traced_bytes"] == (1 << 20) + 4
+    mount.wait_for_revision(result["revision"])
+    assert file.read_bytes() == contents["lib/traced"] + b"more"
+
+
 def test_origin_deduplicates_split_chunks_and_start_blocks(cluster, tmp_path):
     cluster.start_origin()
     source = write_release(tmp_path / "release")
@@ -110,6 +126,7 @@ def test_repack_keeps_content_inodes_and_page_cache(cluster, tmp_path):
 def test_gc_removes_start_packs_that_repack_has_replaced(cluster):
     cluster.start_origin()
     cluster.publish({"lib/library.so": LIBRARY}, "v1")
+    assert "no trace or profile" in cluster.run_publisher_command("repack", "v1").stdout
     for shift in range(0, 4 * PAGE_BYTES, PAGE_BYTES):
         cluster.publish({"job": format_profile(offset + shift for offset in TRACED_OFFSETS)},
                         "v1/.zenith-profiles")

@@ -195,6 +195,12 @@ StatusOr<Entry> TreeEditor::OverlayEntry(const Entry* old_entry, const Entry& en
 
 StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base,
                                        const Entry& entry, size_t depth) {
+  // A file that has only moved to other blocks must not undo a new mtime or owner.
+  if (entry.is_file() && base != nullptr && old_entry != nullptr &&
+      HaveSameAttributesAndContent(*base, entry) &&
+      !HaveSameAttributesAndContent(*base, *old_entry)) {
+    return *old_entry;
+  }
   if (!IsDirectory(old_entry) || !entry.is_directory() || AreEntriesEqual(old_entry, base)) {
     return entry;
   }

@@ -81,13 +81,24 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
   return details;
 }
 
+std::string FormatStartPacks(const PublishStats& stats) {
+  return fmt::format("start packs: {} of traced content, of which {} in new blocks",
+                     FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
+}
+
+void PrintRepackStats(const PublishStats& stats, bool dry_run) {
+  if (stats.traced_bytes == 0) {
+    fmt::print("found no trace or profile that start packs would help\n");
+    return;
+  }
+  fmt::print("{}; {} {}\n", FormatStartPacks(stats), dry_run ? "would upload" : "uploaded",
+             FormatByteSize(GetUploadedBytes(stats)));
+}
+
 void PrintStats(const PublishStats& stats, bool dry_run) {
   fmt::print("{}\n", FormatTotals(stats, dry_run));
   PrintChangeSummary(stats, /*lists_paths=*/dry_run);
-  if (stats.traced_bytes > 0) {
-    fmt::print("start packs: {} of traced content, of which {} in new blocks\n",
-               FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
-  }
+  if (stats.traced_bytes > 0) fmt::print("{}\n", FormatStartPacks(stats));
   if (const PathSample& skipped = stats.skipped_special_files; skipped.GetCount() > 0) {
     fmt::print("skipped {} device nodes, sockets or FIFOs: {}\n", skipped.GetCount(),
                skipped.FormatPaths());
@@ -129,7 +140,8 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   if (!options.quiet) PrintProgress(result, stats, publish.dry_run);
   ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, result.get());
 
-  if (!options.commit.json) PrintStats(stats, publish.dry_run);
+  const bool is_repack = main_change && main_change->type == PathChange::Type::kRepack;
+  if (!options.commit.json) (is_repack ? PrintRepackStats : PrintStats)(stats, publish.dry_run);
   nlohmann::json details = DescribeStats(stats, GetMonotonicTime() - start);
   details["path"] = main_change ? nlohmann::json(FormatTreePath(main_change->path)) : nullptr;
   details["tags"] = publish.tags;

@@ -11,13 +11,15 @@ namespace {
 constexpr size_t kFragmentsPerTask = 512;
 
 // Unlike the origin's index, this also finds a fragment whose boundaries have changed.
-Status AddPublishedCopy(const TreeReader& reader, const Entry* published, Fragment& fragment) {
+void AddPublishedCopy(const TreeReader& reader, const Entry* published, Fragment& fragment) {
   if (published == nullptr || !published->is_file() ||
       published->content_hash != fragment.file->item.entry.content_hash) {
-    return OkStatus();
+    return;
   }
-  ZENITH_ASSIGN_OR_RETURN(const auto extents,
-                          reader.GetExtents(*published, fragment.offset, fragment.size));
+  // A damaged predecessor only costs its copies.
+  const auto extents = reader.GetExtents(*published, fragment.offset, fragment.size)
+                           .value_or(std::vector<FileExtent>());
+  if (extents.empty()) return;
   const auto& [first_offset, first] = extents.front();
   const bool is_contiguous = std::ranges::all_of(extents, [&](const FileExtent& next) {
     const FileExtent& front = extents.front();
@@ -25,14 +27,13 @@ Status AddPublishedCopy(const TreeReader& reader, const Entry* published, Fragme
            next.extent.block_offset - next.file_offset ==
                front.extent.block_offset - front.file_offset;
   });
-  if (!first.block || !is_contiguous) return OkStatus();
+  if (!first.block || !is_contiguous) return;
   const Extent copy{first.block,
                     static_cast<uint32_t>(first.block_offset + fragment.offset - first_offset),
                     fragment.size};
   std::erase(fragment.copies, copy);
   fragment.copies.insert(fragment.copies.begin(), copy);
   fragment.has_published_copy = true;
-  return OkStatus();
 }
 
 Status FindCopies(const DraftStore& draft, std::span<Fragment> fragments) {
@@ -49,7 +50,7 @@ Status FindCopies(const DraftStore& draft, std::span<Fragment> fragments) {
   for (auto next_copies = copies.begin(); Fragment & fragment : fragments) {
     fragment.copies = fragment.IsWholePiece() ? fragment.piece->piece.copies : *next_copies++;
     for (const Entry* published : {fragment.predecessor, fragment.file->base.get()}) {
-      ZENITH_RETURN_IF_ERROR(AddPublishedCopy(draft.reader(), published, fragment));
+      AddPublishedCopy(draft.reader(), published, fragment);
     }
   }
   return OkStatus();

@@ -12,10 +12,9 @@ namespace {
 
 constexpr double kSparseUtilization = 0.5;
 constexpr double kSufficientUtilization = 0.85;
-// The bytes that traces may fetch from the existing containers, relative to a new layout.
-constexpr double kToleratedRatio = 1.1;
-// Above this ratio, as for a release without start packs, RewriteBudget::sparse_bytes applies.
-constexpr double kSparseLayoutRatio = 1.5;
+// Thresholds for the bytes that traces fetch from the kept containers, relative to a new layout.
+constexpr double kToleratedRatio = 1.1;  // Up to this, nothing moves.
+constexpr double kSparseRatio = 1.75;    // Above this, sparse containers may use the reserve.
 
 enum class ContainerKind : uint8_t { kBlock, kPack };
 
@@ -29,13 +28,13 @@ struct Container {
     content_bytes += fragment.size;
     fragments.push_back(&fragment);
   }
-  double GetFetchedBytes() const { return static_cast<double>(size) * std::popcount(traces); }
-  double GetUtilization() const { return read_bytes / GetFetchedBytes(); }
+  uint64_t GetFetchedBytes() const { return size * std::popcount(traces); }
+  double GetUtilization() const { return read_bytes / static_cast<double>(GetFetchedBytes()); }
 
   uint64_t size = 0;
   TraceMask traces = 0;
   double read_bytes = 0;  // By all traces together.
-  uint64_t content_bytes = 0;
+  double content_bytes = 0;
   std::vector<Fragment*> fragments;
 };
 
@@ -84,49 +83,73 @@ double GetFetchRatio(std::span<const TraceGroup> groups) {
   return fetched_bytes / read_bytes;
 }
 
-void LeaveContainers(ContainerKind kind, double sufficient_utilization,
-                     std::span<Fragment* const> fragments, RewriteBudget& budget) {
-  Containers containers;
-  for (Fragment* fragment : fragments) {
-    if (!fragment->extent) continue;
-    const BlockRef& block = *fragment->extent->block;
-    containers[GetContainerId(kind, block)].AddFragment(kind, block, *fragment);
+// The containers of one kind that hold the fragments' current extents.
+class KeptContainers {
+ public:
+  KeptContainers(ContainerKind kind, std::span<Fragment* const> fragments)
+      : kind_(kind),
+        fragments_(fragments),
+        new_layout_ratio_(GetFetchRatio(kind == ContainerKind::kBlock ? GroupForBlocks(fragments)
+                                                                      : GroupForPacks(fragments))) {
   }
-  double fetched_bytes = 0;
-  double read_bytes = 0;
-  std::vector<std::pair<double, uint64_t>> ranking;
-  for (const auto& [id, container] : containers) {
-    fetched_bytes += container.GetFetchedBytes();
-    read_bytes += container.read_bytes;
-    ranking.emplace_back(container.GetUtilization(), id);
+
+  // Collects the containers again. Returns the fetched bytes relative to a new layout.
+  double UpdateContainers() {
+    containers_.clear();
+    for (Fragment* fragment : fragments_) {
+      if (!fragment->extent) continue;
+      const BlockRef& block = *fragment->extent->block;
+      containers_[GetContainerId(kind_, block)].AddFragment(kind_, block, *fragment);
+    }
+    uint64_t fetched_bytes = 0;
+    uint64_t read_bytes = 1;
+    for (const auto& [id, container] : containers_) {
+      fetched_bytes += container.GetFetchedBytes();
+      read_bytes += static_cast<uint64_t>(container.read_bytes);
+    }
+    return static_cast<double>(fetched_bytes) / static_cast<double>(read_bytes) / new_layout_ratio_;
   }
-  const double new_ratio = GetFetchRatio(kind == ContainerKind::kBlock ? GroupForBlocks(fragments)
-                                                                       : GroupForPacks(fragments));
-  if (fetched_bytes <= kToleratedRatio * new_ratio * read_bytes) return;
-  const bool is_layout_sparse = fetched_bytes > kSparseLayoutRatio * new_ratio * read_bytes;
-  std::ranges::sort(ranking);
-  for (const auto& [utilization, id] : ranking) {
-    if (utilization >= sufficient_utilization) break;
-    const Container& container = containers.at(id);
-    const bool uses_sparse_budget = is_layout_sparse && utilization < kSparseUtilization &&
-                                    container.content_bytes > budget.general_bytes;
-    double& budget_bytes = uses_sparse_budget ? budget.sparse_bytes : budget.general_bytes;
-    if (container.content_bytes > budget_bytes) continue;
-    budget_bytes -= container.content_bytes;
-    for (Fragment* fragment : container.fragments) fragment->extent.reset();
+
+  // Resets the extents in containers below `min_utilization`, the least used first.
+  void LeaveContainers(double min_utilization, RewriteBudget& budget) {
+    const double ratio = UpdateContainers();
+    if (ratio <= kToleratedRatio) return;
+    std::vector<std::pair<double, uint64_t>> ranking;
+    for (const auto& [id, container] : containers_) {
+      const double utilization = container.GetUtilization();
+      if (utilization < min_utilization) ranking.emplace_back(utilization, id);
+    }
+    std::ranges::sort(ranking);
+    for (const auto& [utilization, id] : ranking) {
+      const Container& container = containers_.at(id);
+      const bool uses_reserve = ratio > kSparseRatio && utilization < kSparseUtilization &&
+                                container.content_bytes > budget.general_bytes;
+      double& budget_bytes = uses_reserve ? budget.reserve_bytes : budget.general_bytes;
+      if (container.content_bytes > budget_bytes) continue;
+      budget_bytes -= container.content_bytes;
+      for (Fragment* fragment : container.fragments) fragment->extent.reset();
+    }
   }
-}
+
+ private:
+  const ContainerKind kind_;
+  const std::span<Fragment* const> fragments_;
+  const double new_layout_ratio_;
+  Containers containers_;
+};
 
 }  // namespace
 
 void SelectKeptCopies(std::span<Fragment* const> fragments, RewriteBudget budget) {
   if (fragments.empty()) return;
   ChooseCopies(fragments);
+  KeptContainers blocks(ContainerKind::kBlock, fragments);
+  KeptContainers packs(ContainerKind::kPack, fragments);
   // The least used containers are the cheapest to leave.
   for (const double utilization :
        {kSparseUtilization / 2, kSparseUtilization, kSufficientUtilization}) {
-    LeaveContainers(ContainerKind::kBlock, utilization, fragments, budget);
-    LeaveContainers(ContainerKind::kPack, utilization, fragments, budget);
+    blocks.LeaveContainers(utilization, budget);
+    packs.LeaveContainers(utilization, budget);
   }
 }
 

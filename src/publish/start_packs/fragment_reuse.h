@@ -9,7 +9,7 @@ namespace zenith {
 // Bytes of content that the origin has, and that may be stored again.
 struct RewriteBudget {
   double general_bytes = 0;
-  double sparse_bytes = 0;  // Only to leave containers of which the traces read less than half.
+  double reserve_bytes = 0;  // Only for a layout that is far from the best one.
 };
 
 // Sets the `extent` of each of `fragments` that keeps one of its copies. Their hashes must differ.

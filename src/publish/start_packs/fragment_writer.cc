@@ -9,39 +9,65 @@
 namespace zenith {
 namespace {
 
+// Content compresses better in file order, so the reading order holds only between windows of this
+// many blocks. A worker requests at least that much at once.
+constexpr uint64_t kWindowBlockCount = 16;
+// The content of one file is replaced together, so its blocks can be larger.
+constexpr uint64_t kSingleFileBlockFactor = 2;
+
 struct StartBlock {
   std::vector<Fragment*> fragments;
   uint64_t size = 0;
+  uint64_t order = UINT64_MAX;
   std::shared_ptr<PendingBlock> pending;
 };
 
+// Keeps the order in which the files first occur.
+void SortByFile(std::span<Fragment*> fragments) {
+  absl::flat_hash_map<const TracedFile*, size_t> file_ranks;
+  for (const Fragment* fragment : fragments)
+    file_ranks.try_emplace(fragment->file, file_ranks.size());
+  std::ranges::sort(fragments, {}, [&](const Fragment* fragment) {
+    return std::pair(file_ranks.at(fragment->file), fragment->offset);
+  });
+}
+
+void SortWindowsByFile(std::span<Fragment*> fragments, uint64_t window_bytes) {
+  while (!fragments.empty()) {
+    size_t count = 0;
+    for (uint64_t size = 0; count < fragments.size() && size < window_bytes; ++count) {
+      size += fragments[count]->size;
+    }
+    SortByFile(fragments.first(count));
+    fragments = fragments.subspan(count);
+  }
+}
+
 // Returns the blocks of the packs of `pack_group`, in reading order.
 std::vector<StartBlock> CutBlocks(const TraceGroup& pack_group, uint64_t block_bytes) {
+  const uint64_t single_file_bytes =
+      std::min<uint64_t>(kSingleFileBlockFactor * block_bytes, kMaxBlockContentBytes);
   std::vector<StartBlock> blocks;
-  for (const TraceGroup& group : GroupForBlocks(pack_group.fragments)) {
+  for (TraceGroup& group : GroupForBlocks(pack_group.fragments)) {
+    SortWindowsByFile(group.fragments, kWindowBlockCount * block_bytes);
     for (Fragment* fragment : group.fragments) {
       if (fragment == group.fragments.front() ||
-          blocks.back().size + fragment->size > block_bytes) {
+          blocks.back().size + fragment->size >
+              (blocks.back().fragments.front()->file == fragment->file ? single_file_bytes
+                                                                       : block_bytes)) {
         blocks.emplace_back();
       }
-      blocks.back().fragments.push_back(fragment);
-      blocks.back().size += fragment->size;
+      StartBlock& block = blocks.back();
+      block.fragments.push_back(fragment);
+      block.size += fragment->size;
+      block.order = std::min(block.order, fragment->order);
     }
   }
-  std::ranges::stable_sort(blocks, {},
-                           [](const StartBlock& block) { return block.fragments.front()->order; });
+  std::ranges::stable_sort(blocks, {}, &StartBlock::order);
   return blocks;
 }
 
 Status WriteBlock(StartBlock& block, PackWriter& pack_writer) {
-  // A block is decoded as a whole, and compresses better with each file's fragments in file order.
-  absl::flat_hash_map<const TracedFile*, size_t> file_ranks;
-  for (const Fragment* fragment : block.fragments) {
-    file_ranks.try_emplace(fragment->file, file_ranks.size());
-  }
-  std::ranges::sort(block.fragments, {}, [&](const Fragment* fragment) {
-    return std::pair(file_ranks.at(fragment->file), fragment->offset);
-  });
   std::string content(block.size, '\0');
   uint32_t block_offset = 0;
   for (Fragment* fragment : block.fragments) {

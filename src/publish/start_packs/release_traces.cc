@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "base/thread_pool.h"
 #include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
@@ -97,8 +98,13 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
       StatusOr<TraceBundle> bundle = LoadBundle(draft.origin(), predecessor->bundle);
       if (bundle.ok()) sets.push_back(std::move(bundle->set));
     }
-    ZENITH_ASSIGN_OR_RETURN(MappedTraces mapped,
-                            MapReads(draft.reader(), sets, old_release, {new_root, release}));
+    StatusOr<MappedTraces> result =
+        MapReads(draft.reader(), sets, old_release, {new_root, release});
+    if (!result.ok()) {
+      LogWarning("ignoring the traces of {}: {}", Quote("/" + release), result.status());
+      continue;
+    }
+    MappedTraces& mapped = *result;
     if (mapped.model.units().empty()) continue;
     ZENITH_ASSIGN_OR_RETURN(mapped.has_new_profile,
                             HasNewProfile(draft, release, profiles[release]));

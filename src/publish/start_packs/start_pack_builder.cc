@@ -18,11 +18,9 @@ namespace {
 
 // Sources of up to this many blocks have too little to gain for the time that loading traces takes.
 constexpr uint64_t kMinSourceBlockCount = 4;
-// Jobs read start blocks completely, so those can be larger than ordinary ones.
-constexpr uint64_t kStartBlockFactor = 2;
 // Bytes that may be stored again per byte of new traced content. A worker that has the predecessor
 // cached pays for them.
-constexpr double kRewriteRatio = 0.25;
+constexpr double kRewriteRatio = 0.2;
 // The fraction of a release that one publish may move out of sparse blocks and packs.
 constexpr double kMaxMovedFraction = 0.25;
 
@@ -163,7 +161,7 @@ Status StartPackBuilder::LayOutRelease(const MappedTraces& traces,
 Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments, uint64_t release_bytes,
                                         bool is_repack) {
   RewriteBudget budget{.general_bytes = is_repack ? static_cast<double>(release_bytes) : 0,
-                       .sparse_bytes = kMaxMovedFraction * release_bytes};
+                       .reserve_bytes = kMaxMovedFraction * release_bytes};
   for (const Fragment* fragment : fragments) {
     if (fragment->copies.empty()) {
       budget.general_bytes += kRewriteRatio * fragment->size;
@@ -179,7 +177,7 @@ Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments, uint64
   LayoutOptions layout = options_.layout;
   layout.zstd_level = std::max(layout.zstd_level, options_.start_packs.zstd_level);
   PackWriter pack_writer(layout, options_.thread_count, pack_consumer_);
-  return WriteFragments(fragments, kStartBlockFactor * layout.block_bytes, pack_writer);
+  return WriteFragments(fragments, layout.block_bytes, pack_writer);
 }
 
 }  // namespace zenith

@@ -6,6 +6,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
+#include "catalog/tree_editor.h"
 #include "format/trace.h"
 #include "publish/publisher.h"
 #include "publish/testing/fake_origin.h"
@@ -124,8 +125,12 @@ TEST_F(StartPacksTest, GivesEachProfileDensePacks) {
   EXPECT_EQ(GetFetched("v1", second).pack_bytes, GetReadBytes(second));
 }
 
-TEST_F(StartPacksTest, StoresBlocksInReadingOrder) {
-  const Profile profile = MakeProfile("lib/b.so", 16);
+TEST_F(StartPacksTest, StoresFilesInReadingOrder) {
+  Profile profile;
+  for (int index = 9; index >= 0; --index) {
+    profile.push_back({fmt::format("small/{}", index), 20'000, 0, 20'000});
+    WriteFile(profile.back().path, MakeRandomBytes(20'000));
+  }
   WriteFile(".zenith-profiles/job", EncodeProfile(profile));
   Publish("v1");
   std::vector<uint32_t> pack_offsets;
@@ -203,6 +208,20 @@ TEST_F(StartPacksTest, RepackReleasesStartPacksOfExpiredTraces) {
   SetTraces("v1", {{MakeProfile("lib/a.so.1", 8)}});
   Repack("v1");
   EXPECT_EQ(*FindFile("v1", "lib/b.so"), original);
+}
+
+TEST_F(StartPacksTest, RepackKeepsConcurrentChangeOfMtime) {
+  Publish("v1");
+  const EntryPtr base = origin_.FindEntry("v1");
+  SetTraces("v1", {{MakeProfile("lib/b.so", 8)}});
+  Entry touched = *FindFile("v1", "lib/b.so");
+  ++touched.mtime.seconds;
+  ASSERT_TRUE(Repack("v1"));
+  TreeEditor editor(reader_, origin_.objects().GetWriter(), {});
+  const TreePath path = {"lib", "b.so"};
+  const Entry head = editor.Put(*base, path, touched).value();
+  const Entry merged = editor.Merge(head, {}, base.get(), *origin_.FindEntry("v1")).value();
+  EXPECT_EQ(*reader_.LookUpPath(std::make_shared<Entry>(merged), path).value(), touched);
 }
 
 TEST_F(StartPacksTest, IgnoresTraceThatReadsMostOfRelease) {

@@ -49,7 +49,10 @@ class SelectingSource : public TrackedSource {
         SkipDirectory();
       } else if (const auto found = files_.find(path); found != files_.end()) {
         SourceItem& traced_item = found->second.item;
-        if (item->content != nullptr) traced_item = *std::move(item);
+        if (item->content != nullptr) {
+          traced_item = *std::move(item);
+          traced_item.entry.content_hash = {};  // Only that of a downloaded file is known.
+        }
         if (traced_item.content != nullptr) return traced_item;
       }
     }

@@ -1,0 +1,89 @@
+# Start packs
+
+## Problem
+
+A storm is limited by bytes: 100 workers with 3 GB jobs saturated two proxies for 145 s. Jobs touch under half of what their blocks hold,
+and about a fifth of the packs that cross the WAN. A calculation before any code promised these megabytes:
+
+| | scipy | torch | root | gcc |
+|---|---|---|---|---|
+| Packs, ordinary layout | 183 | 193 | 404 | 56 |
+| Blocks, ordinary layout | 81 | 64 | 277 | 22 |
+| Whole small files repacked, plus the other blocks | 59 | 49 | 224 | 16 |
+| Touched pages in start blocks | 35 | 24 | 115 | 9 |
+
+Below, **computed** bytes come from the catalogs (`zenith-layout-bench`), and omit read-ahead and wrong prefetches. Unless stated, they
+are the mean MB of 8 programs whose page-exact profiles built the layout (seen) or of 4 others (unseen). The machine was heavily loaded
+throughout (load 40 to 300 on 32 cores), so times are rough; bytes do not depend on that.
+
+## Design
+
+- **Traced files are read first, and once.** A second pass over a finished tree would have been simpler, but it stores small files twice,
+  and makes the origin verify each large library twice.
+- **A chunk stays whole, and is stored once, if its traces read 80% of it.** Otherwise its traced pages are copied, and the remaining
+  extents point into the complete ordinary block. Storing only the remainder would save the copy, but the next publish could not find the
+  chunk by its hash. The origin indexed only extents, so it now also indexes the whole block behind a partial extent.
+- **Groups are sets of traces.** A small group joins a similar one if the unread bytes cost less than a further block (8 KiB) or pack
+  (256 KiB). A program's packs then hold at most 3% more than its blocks, which is what Squid needs.
+- **Existing blocks are kept** unless a new layout saves a tenth. That makes `repack` idempotent and keeps caches useful.
+
+| Computed: blocks / packs | scipy | torch | root | gcc |
+|---|---|---|---|---|
+| Seen, ordinary | 24.1 / 93 | 53.3 / 182 | 190 / 370 | 20.6 / 59 |
+| Seen, profiles of the same release (zstd 9) | 11.3 / 11.4 | 22.6 / 22.7 | 69.5 / 69.6 | 7.1 / 7.2 |
+| Seen, profiles of a much older release | 19.1 / 53 | 47.2 / 140 | 176 / 302 | 18.4 / 36 |
+| Unseen, ordinary | 36.3 / 120 | 52.4 / 170 | 203 / 421 | 18.7 / 57 |
+| Unseen, same release | 19.2 / 49 | 28.1 / 63 | 86 / 154 | 9.6 / 29 |
+| Unseen, much older release | 30.1 / 91 | 45.5 / 129 | 189 / 358 | 17.2 / 41 |
+| Blocks of the seen programs' files, read whole: ordinary, same release | 62, 67 | 199, 205 | 395, 468 | 36, 41 |
+| Stored release: ordinary, same release | 270, 281 | 518, 527 | 891, 978 | 354, 371 |
+
+## Whole files or pages
+
+`--start-whole-file-size` selects any point between the two.
+
+| Files stay whole up to | scipy seen | unseen | stored | gcc seen | unseen | stored |
+|---|---|---|---|---|---|---|
+| 1 byte | 11.2 | 19.0 | 281 | 7.1 | 9.6 | 371 |
+| **64 KiB** | 11.3 | 19.2 | 281 | 7.1 | 9.6 | 371 |
+| 1 MiB (their chunks) | 15.2 | 25.3 | 271 | 7.7 | 9.8 | 370 |
+| Any size (their chunks) | 19.8 | 30.5 | 265 | 18.1 | 16.4 | 348 |
+
+Pages cost 4 to 7% of storage and give most of the gain. Splitting small files gains 1%, since jobs read those whole anyway. A density
+threshold of 60% instead of 80% gave 11.8 and 7.8 MB, and one of 95% gave 11.2 and 7.0. Start blocks of 128, 256 and 512 KiB gave 11.6,
+11.3 and 11.2 MB for scipy; unseen programs did best at 256 KiB.
+
+## Compression level
+
+| zstd level | 3 | 5 | **7** | 9 | 12 | **15** | 19 |
+|---|---|---|---|---|---|---|---|
+| scipy seen, MB | 12.0 | 11.8 | 11.4 | 11.3 | 11.2 | 10.7 | 10.6 |
+| Publisher CPU s (9.2 without start packs) | 9.2 | 9.9 | 11.4 | 12.1 | 23 | 34 | 58 |
+| Decoding, MB/s on one loaded core (`zstd -b`) | 755 | | 698 | 576 | | 550 | 633 |
+
+A publish uses level 7, the highest that stays within 1.3 times its CPU time. `repack` uses 15: it saves 6% of every worker's bytes, and
+adds about 40 ms of decoding to a start that reads 100 MB.
+
+## Rebuilt large files
+
+When a file's size has changed, its pages have moved. We expected content matching to find them. The prototype
+(`experiments/page_alignment.cc`) samples 12-byte anchors from the old traced pages, keeps those that are unique in the new file and agree
+with their neighbours, and interpolates. It charges the predicted pages, plus the ordinary blocks under the kernel's 128 KiB read-around
+at each page that was not predicted.
+
+| MB of content | python | libtorch_cpu | libCling | RooFitCore.pcm | cc1plus |
+|---|---|---|---|---|---|
+| Pages that the job reads | 4.8 | 32 | 56 | 11 | 14 |
+| No prediction | 6.8 | 87 | 135 | 29 | 39 |
+| Scaled offsets, whole chunks | 7.1 | 113 | 151 | 29 | 41 |
+| Matched pages (recall) | 8.3 (82%) | 94 (77%) | 130 (89%) | 42 (66%) | 42 (86%) |
+| With a margin of one page, and gaps of 32 KiB filled | 6.8 | 85 | 113 | 37 | 37 |
+
+The missed tenth is scattered, so it touches half of the ordinary blocks. The gain over no prediction is at most 16%, and would need the
+old files at the publisher and a way to hand the new offsets to the origin. We did not build it, nor matching by symbols, which cannot
+find new functions either. A rebuilt file contributes whole chunks, the same that workers derive from the inherited trace, and is never
+stored twice. `repack` after the first jobs recovers the full gain.
+
+## Successive releases
+
+RESULTS
