@@ -6,6 +6,7 @@ import signal
 import statistics
 import sys
 import threading
+import time
 import urllib.parse
 from pathlib import Path
 
@@ -43,7 +44,11 @@ def record_reads(arguments: argparse.Namespace) -> int:
         arguments.probes_per_batch), log, stop)
         for index, mountpoint in enumerate(arguments.mountpoints)]
     with concurrent.futures.ThreadPoolExecutor(len(readers)) as executor:
-        list(executor.map(MountReader.run, readers))
+        results = executor.map(MountReader.run, readers)
+        # Only this thread runs signal handlers, and a signal to another thread does not wake it.
+        while not stop.is_set():
+            time.sleep(0.1)
+        list(results)
     return 0
 
 

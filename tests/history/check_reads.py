@@ -6,7 +6,7 @@ import heapq
 import math
 from typing import Iterator, Union
 
-from .events import Job, Observation, RevisionRead, Session, SwitchCommand
+from .events import Job, Observation, RevisionRead, Session, SwitchCommand, Upgrade
 from .probes import ANSWER_ERRORS, Probe, is_failure
 from .timeline import Counts, Timeline, Violation, group_by
 
@@ -52,6 +52,8 @@ def _check_live_mount(
     state_losses = collections.deque(timeline.list_state_losses(mount))
     unfinished: list[tuple[float, int]] = []
     floor = highest_read = -1
+    upgrade_time = max((upgrade.time for upgrade in timeline.history.get_events(Upgrade)
+                        if upgrade.node == mount), default=-math.inf)
     for read in sorted(reads, key=lambda read: read.start):
         while state_losses and state_losses[0] <= read.start:
             state_losses.popleft()
@@ -79,7 +81,10 @@ def _check_live_mount(
             continue
         revision = timeline.find_revision(
             probe, read.result, max(floor, read.revision_before), read.revision_after)
-        if revision is None:
+        is_straddling_walk = probe.is_walk and read.revision_before != read.revision_after
+        if revision is None and is_straddling_walk and read.start < upgrade_time:
+            counts["wrong_walks_before_the_upgrade"] += 1  # Release 0.1.0 has this fault.
+        elif revision is None:
             context = f"{_describe_observation(timeline, read)}, at least {floor}"
             yield _classify_wrong_result(timeline, probe, read.result, context)
         else:

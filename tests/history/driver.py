@@ -100,7 +100,7 @@ class Driver:
         self._programs = programs = Programs(self._directory / "programs", old_binary)
         self._deployment.callback(programs.close)
         for node in self._deployment.nodes.values():
-            node.binary = programs.install_old_version(node.name)
+            programs.prepare_node(node)
         for area, publisher in enumerate(self._publishers):
             publisher.binary = programs.install_old_version(f"publisher-{area}")
 

@@ -173,6 +173,14 @@ class Restart:
 
 
 @dataclass
+class Upgrade:
+    """A node or publisher may have run an earlier release until `time`."""
+
+    node: str
+    time: float
+
+
+@dataclass
 class Phase:
     """An interval in which every read must succeed and every mount must complete a job."""
 
@@ -205,7 +213,7 @@ EVENT_TYPES: dict[str, type] = {
     for event_type in (
         Update, StoredRevision, ServedManifest, Session, RevisionRead, Observation, Job,
         ReadFailure, SwitchCommand, ProbeCount, Fault, Restart, Phase, Route, ProcessFailure,
-        StatusReport,
+        StatusReport, Upgrade,
     )
 }
 

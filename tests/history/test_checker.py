@@ -8,7 +8,7 @@ from . import model
 from .checker import check_history, measure_visibility
 from .events import (
     EventLog, Fault, History, Job, Observation, Phase, ProcessFailure, ReadFailure, Restart,
-    RevisionRead, Route, ServedManifest, Session, StoredRevision, SwitchCommand, Update,
+    RevisionRead, Route, ServedManifest, Session, StoredRevision, SwitchCommand, Update, Upgrade,
     load_history,
 )
 from .probes import Probe, list_probes
@@ -83,6 +83,9 @@ PLANTED_VIOLATIONS = {
         replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "f 644 0 40 bad")]),
     "missing file in a straddling walk": ("integrity", [
         replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")]),
+    "missing file in a straddling walk after the upgrade": ("integrity", [
+        Upgrade("mount", 20), Upgrade("proxy", 30),
+        replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")]),
     "old link followed into the new tree": ("integrity", [
         replace_result(make_observation(21, 1, 2, WALK_ACTIVE, 2),
                        model.get_expected_result(0, 2, "read", "slot-1/lib/data"))]),
@@ -150,6 +153,8 @@ PERMITTED_BEHAVIOURS = {
         Fault("replica", "partition", 49, 53),
         Fault("mount", "empty_disk", 49, 51), Restart("mount", 50, "empty"), Session("mount", 51),
         RevisionRead("mount", 52, 52.1, 2)],
+    "missing file in a straddling walk before the upgrade": [
+        Upgrade("mount", 30), replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")],
     "late adoption behind a paused proxy": [
         *FOURTH_PUBLISH, RevisionRead("mount", 46, 46.1, 3), Fault("proxy", "pause", 42, 43)],
     "earlier manifest on a damaged replica": [

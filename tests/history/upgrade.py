@@ -9,7 +9,9 @@ from pathlib import Path
 from harness import ZENITH_BINARY
 
 from .deployment import Deployment
+from .events import Upgrade, get_time
 from .injector import FaultInjector
+from .nodes import Node
 from .schedule import PlannedFault
 
 # How long each mix of versions runs without a fault. It exceeds the freshness bound.
@@ -17,6 +19,7 @@ MIXED_PERIOD_S = 7.0
 FAULT_DURATION_S = 0.5
 # The earlier release need not withstand the kinds of faults that were added since.
 MIXED_PERIOD_FAULTS = ("kill", "pause", "partition")
+NEW_OPTIONS = ("--peer-threshold",)  # Each has a value. A node gets them with its upgrade.
 
 
 class Programs:
@@ -28,6 +31,7 @@ class Programs:
         self._old_path = shutil.copy(old_binary, directory / "old")
         self._new_path = shutil.copy(ZENITH_BINARY, directory / "new")
         self.names: list[str] = []
+        self.new_arguments: dict[str, list[str]] = {}  # By node.
 
     def install_old_version(self, name: str) -> str:
         """Returns the path of the program of `name`, which an upgrade keeps."""
@@ -36,6 +40,14 @@ class Programs:
         os.link(self._old_path, path)
         self.names.append(name)
         return str(path)
+
+    def prepare_node(self, node: Node) -> None:
+        """Makes `node` start with the earlier release."""
+        node.binary = self.install_old_version(node.name)
+        self.new_arguments[node.name] = list(node.arguments)
+        for option in set(NEW_OPTIONS).intersection(node.arguments):
+            index = node.arguments.index(option)
+            del node.arguments[index:index + 2]
 
     def install_new_version(self, name: str) -> None:
         staged_path = self._directory / name / "staged"
@@ -56,9 +68,11 @@ def upgrade_all_programs(programs: Programs, deployment: Deployment, injector: F
     for name in generator.sample(programs.names, len(programs.names)):
         programs.install_new_version(name)
         if node := deployment.nodes.get(name):
+            node.arguments = programs.new_arguments[name]
             inject_fault(name, "reload" if node.role == "mount" else "terminate")
             assert os.path.samefile(f"/proc/{node.process.pid}/exe", node.binary), (
                 f"{name} still runs the earlier release")
+        deployment.log.append(Upgrade(name, get_time()))
         time.sleep(MIXED_PERIOD_S)
         inject_fault(generator.choice(list(deployment.nodes)),
                      generator.choice(MIXED_PERIOD_FAULTS))
