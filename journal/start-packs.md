@@ -61,7 +61,7 @@ threshold of 60% instead of 80% gave 11.8 and 7.8 MB, and one of 95% gave 11.2 a
 | Publisher CPU s (9.2 without start packs) | 9.2 | 9.9 | 11.4 | 12.1 | 23 | 34 | 58 |
 | Decoding, MB/s on one loaded core (`zstd -b`) | 755 | | 698 | 576 | | 550 | 633 |
 
-A publish uses level 7, the highest that stays within 1.3 times its CPU time. `repack` uses 15: it saves 6% of every worker's bytes, and
+A publish uses level 7, which takes about 1.3 times its CPU time. `repack` uses 15: it saves 6% of every worker's bytes, and
 adds about 40 ms of decoding to a start that reads 100 MB.
 
 ## Rebuilt large files
@@ -86,4 +86,41 @@ stored twice. `repack` after the first jobs recovers the full gain.
 
 ## Successive releases
 
-RESULTS
+`bench/run start-packs --files 8000 --variants 3` publishes 30 generated releases of 150 MB, each with the profiles of the one before. The
+table has ratios to `--no-start-packs`; bytes are computed.
+
+| | Storage | Publish time | Publisher CPU | LAN | WAN | LAN, previous release cached | LAN, whole files |
+|---|---|---|---|---|---|---|---|
+| Limit | 1.25 | 1.3 | | | | 1.0 | 1.2 |
+| `mapped`, first version | 1.15 | 1.98 | 2.03 | 0.68 | 0.52 | 1.17 | 0.82 |
+| Moves limited to 25% of new bytes, not 48% | 1.08 | 1.53 | 1.73 | 0.72 | 0.55 | 1.07 | 0.85 |
+| Also blocks of 128 KiB, not 256 | 1.09 | 1.57 | 1.59 | 0.72 | 0.57 | 0.99 | 0.85 |
+| 15%, and hardly any further moves | 0.87 | 1.53 | 1.42 | 0.81 | 0.79 | 0.73 | 0.93 |
+| **20%; 256 KiB only within one file** | 1.03 | 1.51 | 1.57 | 0.73 | 0.60 | 0.95 | 0.86 |
+| `synthetic`, which reads 80% of the release | 1.00 | 1.13 | 1.15 | 1.00 | 1.00 | 1.00 | 1.00 |
+
+A block of many files loses its density when any of them changes, so only a block within one file is larger. Sorting each 2 MiB of the
+reading order by file, together with those larger blocks, took root from 71.9 to 70.1 MB; pure file order gave 71.7, and unseen programs
+91.5 instead of 85.7. The traces of `synthetic` are ignored, because the ordinary layout is dense for them.
+
+**The publish time of `mapped` misses its limit.** Its traces name 80% of the files, and mapping them and compressing at level 7 add half
+to a publish that otherwise mostly hashes. For scipy, the publisher's CPU time grew 1.31 times for a first release and 1.24 times for a
+successor. A single file can also exceed the limit for whole files: libCling with 12 profiles costs 1.24 times its bytes.
+
+## Real jobs
+
+These are interface counters of single runs, which include about 4% of protocol overhead.
+
+| `bench/run start --profile own --repack-profile`, MB | scipy | torch | root | gcc |
+|---|---|---|---|---|
+| LAN, over three runs | 37 to 40 | 25 to 26 | 128 to 137 | 9 to 10 |
+| Packs that the job needs, computed | 33 | 22 | 128 | 7 |
+| WAN, with `--push-budget 0` | 99 | 79 | 277 | 25 |
+| LAN through Squid | 87 | 87 | | 19 |
+
+The WAN moved two to four times the packs that the job needs, because the worker also requests packs speculatively. With its WAN
+heuristics off, torch moved 38 MB. The first runs fetched 58, 44, 254 and 16 MB over the LAN: `profile record` had recorded the kernel's
+read-ahead, 1.6 times the pages. The recording mount now has none.
+
+With traces inherited from the previous release of scipy, four seen programs fetched 107 MB and four unseen ones 135 MB, against 175 and
+195 MB for version 0.1.0. A later build, in which only sampled jobs record exact pages, fetched 131 and 173 MB.
