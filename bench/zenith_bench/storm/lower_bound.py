@@ -69,7 +69,8 @@ def measure_download_rate(addresses: list[tuple[str, int]], byte_count: int) -> 
         start_time = time.monotonic()
         # The connections share one iterator, so the faster ones take more chunks.
         list(executor.map(download_chunks, connections, itertools.repeat(iter(range(chunk_count)))))
-        return chunk_count * CHUNK_BYTES / (time.monotonic() - start_time)
+        elapsed_s = time.monotonic() - start_time
+    return chunk_count * CHUNK_BYTES / elapsed_s
 
 
 def measure_local_start(paths: Workspace, worker: Worker, job: Job,

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import dataclasses
+import mmap
 import random
 import threading
 import time
@@ -18,6 +19,7 @@ from .coordination import CoordinatorClient
 
 WORKERS_PER_VICTIM = 5
 FIRST_METRICS_PORT = 20000
+MEMORY_RELEASE_TIME_S = 1.5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,13 +28,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="seeds the arrival time and the variant; from 0, unique per machine")
     parser.add_argument("--busy-cores", type=int, default=0,
                         help="after its start, the job computes on this many cores")
+    parser.add_argument("--touch-memory-mb", type=int, default=1,
+                        help="occupy this much memory until just before the arrival, so that a "
+                             "virtual machine's host has backed it, as physical memory always is")
     workload.add_arguments(parser)
     coordination.add_arguments(parser)
     workers.add_arguments(parser)
 
 
-def run_scheduled_job(worker: Worker, job: Job, schedule: Record) -> Record:
+def run_scheduled_job(worker: Worker, job: Job, schedule: Record, memory: mmap.mmap) -> Record:
     arrival_s = random.Random(f"arrival {worker.index}").uniform(0, schedule["window_s"])
+    coordination.sleep_until(schedule["start_time"] + arrival_s - MEMORY_RELEASE_TIME_S)
+    memory.close()
     coordination.sleep_until(schedule["start_time"] + arrival_s)
     cpu_at_arrival = coordination.read_machine_cpu_seconds()
     epoch = time.monotonic() + schedule["start_time"] - time.time()
@@ -70,14 +77,16 @@ def run_command(arguments: argparse.Namespace) -> None:
     with ProcessGroup(paths.log_directory) as group, contextlib.ExitStack() as cleanup:
         worker = Worker(index, system, group, site["proxy_urls"], paths.run_directory, arguments)
         cleanup.callback(worker.unmount)
+        memory = mmap.mmap(-1, arguments.touch_memory_mb << 20,
+                           mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
         client.wait_for_document("workers-ready")
         schedule = client.wait_for_document("schedule")
         is_victim = index % WORKERS_PER_VICTIM == 0 and coordination.schedule_fault(
             schedule, "workers", group, worker.role)
         if is_victim:
-            threading.Thread(target=run_scheduled_job, args=(worker, job, schedule),
+            threading.Thread(target=run_scheduled_job, args=(worker, job, schedule, memory),
                              daemon=True).start()
-        report: Record = {} if is_victim else run_scheduled_job(worker, job, schedule)
+        report: Record = {} if is_victim else run_scheduled_job(worker, job, schedule, memory)
         report |= compute_until_jobs_end(paths, client, arguments.busy_cores)
         report |= {"variant": variant, "is_victim": is_victim,
                    "cpu_s": sum(group.get_cpu_seconds().values()),
