@@ -137,7 +137,7 @@ def https_replica(cluster, tmp_path):
         "0.0.0.0:443": f"127.0.0.1:{port}",
         "/etc/ssl/certs/zenith-replica.pem": certificate,
         "/etc/ssl/private/zenith-replica.key": key,
-        "/var/lib/zenith-replica": cluster.replicas[0].directory,
+        "/var/lib/zenith/replica": cluster.replicas[0].directory,
         "http://127.0.0.1:8000": cluster.replicas[0].url,
     }
     with run_nginx(load_example("nginx-replica.conf", replacements), tmp_path / "nginx", port):
