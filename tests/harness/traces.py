@@ -1,4 +1,4 @@
-"""Posts hand-made trace reports, in the format of docs/traces.md, and reads what was learned."""
+"""Posts synthetic trace reports (docs/trace-protocol.md), and reads what was learned."""
 
 import http.client
 import json
