@@ -8,7 +8,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 class RelayHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         relay = self.server
-        relay.paths.append(self.path)
+        # A request that bypasses caches is still a request for the same file.
+        path = self.path.partition("?unique=")[0]
+        relay.paths.append(path)
         request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         connection = http.client.HTTPConnection("127.0.0.1", relay.target_port, timeout=120)
         try:
@@ -16,7 +18,7 @@ class RelayHandler(BaseHTTPRequestHandler):
                 return
             connection.request(self.command, self.path, request_body, dict(self.headers))
             response = connection.getresponse()
-            status, body = relay.rewrite(self.path, response.status, response.read())
+            status, body = relay.rewrite(path, response.status, response.read())
             if relay.is_cut:
                 return
             self.send_response(status)
