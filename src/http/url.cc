@@ -17,6 +17,18 @@ std::string FormatHost(const std::string& host) {
   return host.find(':') == std::string::npos ? host : absl::StrCat("[", host, "]");
 }
 
+// Users may type characters in a path that RFC 3986 requires to be escaped. Existing escapes must
+// stay, which boost::urls::encode does not permit.
+std::string EscapeTypedUrl(std::string_view text) {
+  constexpr auto kUnescaped = boost::urls::pchars + boost::urls::grammar::lut_chars("/[]?#% ");
+  std::string escaped;
+  for (const char character : text) {
+    escaped += kUnescaped(character) ? std::string(1, character)
+                                     : fmt::format("%{:02X}", static_cast<uint8_t>(character));
+  }
+  return escaped;
+}
+
 }  // namespace
 
 std::string HostPort::ToString() const { return absl::StrCat(FormatHost(host), ":", port); }
@@ -53,9 +65,7 @@ absl::StatusOr<Url> ParseUrl(std::string_view text) {
   }
   if (input.find("://") == std::string::npos) input.insert(0, "http://");
 
-  // Users may type characters in a path that RFC 3986 wants escaped.
-  input =
-      boost::urls::encode(input, boost::urls::pchars + boost::urls::grammar::lut_chars("/[]?#% "));
+  input = EscapeTypedUrl(input);
   const auto parsed = boost::urls::parse_uri(input);
   if (!parsed) return make_error("expected http://HOST[:PORT][/PATH]");
   if (parsed->has_userinfo()) return make_error("credentials are not allowed");
