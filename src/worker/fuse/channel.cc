@@ -18,6 +18,8 @@ namespace {
 // No dentry has this name, because the VFS resolves it without a lookup.
 constexpr std::string_view kBarrierName = "..";
 constexpr size_t kMaxBatchMessageCount = 32768;
+// Marks the `unique` of an INTERRUPT for the request with the remaining bits.
+constexpr uint64_t kInterruptBit = 1;
 
 std::string EncodeNotification(fuse_notify_code code, std::string_view payload) {
   const fuse_out_header header = {
@@ -72,6 +74,13 @@ void Channel::SendReply(const Request& request, std::string_view payload) const 
 
 void Channel::SendError(const Request& request, int error_number) const {
   WriteReply(request, error_number, {});
+}
+
+// The kernel ignores a successful reply to an INTERRUPT, once it has looked up the request.
+bool Channel::IsAnswered(const Request& request) const {
+  const fuse_out_header header = {.len = sizeof(header),
+                                  .unique = request.header().unique | kInterruptBit};
+  return write(descriptor_, &header, sizeof(header)) < 0 && errno == ENOENT;
 }
 
 void Channel::WriteReply(const Request& request, int error_number, std::string_view payload) const {

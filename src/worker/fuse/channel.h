@@ -47,6 +47,8 @@ class Channel {
   // A reply to a request that was aborted or already answered is dropped.
   void SendReply(const Request& request, std::string_view payload) const;
   void SendError(const Request& request, int error_number) const;
+  // Returns true if the kernel no longer waits for a reply to `request`. Changes nothing.
+  bool IsAnswered(const Request& request) const;
 
   // Drops the attributes and cached pages of `node_id`. Takes no directory lock.
   void InvalidateInode(uint64_t node_id) const;

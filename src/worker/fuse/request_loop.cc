@@ -57,11 +57,16 @@ RequestLoop::~RequestLoop() {
 void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
   fcntl(channel_.descriptor(), F_SETFL, O_NONBLOCK);
   for (const size_t slot_index : journal_.RecoverRequests()) {
+    const Request request = journal_.GetRequest(slot_index);
+    // Its sender has moved on, and WalkTracker would take it for a step of the current path walk.
+    if (channel_.IsAnswered(request)) {
+      journal_.ReleaseSlot(slot_index);
+      continue;
+    }
     if (!fail_pending_requests) {
       ReplaySlot(slot_index, table);
       continue;
     }
-    const Request request = journal_.GetRequest(slot_index);
     LogError(
         "EIO for FUSE opcode {} on node {}: the worker crashed repeatedly while it was pending",
         request.header().opcode, request.header().nodeid);

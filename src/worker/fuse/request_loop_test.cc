@@ -1,9 +1,12 @@
 #include "worker/fuse/request_loop.h"
 
+#include <sys/mount.h>
 #include <sys/socket.h>
 
 #include "base/testing/status_matchers.h"
+#include "base/testing/temporary_directory.h"
 #include "worker/daemon/shared_state.h"
+#include "worker/fuse/mount_point.h"
 #include "worker/testing/fake_client.h"
 
 namespace zenith {
@@ -73,6 +76,28 @@ TEST_F(RequestReplayTest, NodeOutlivesForgetDuringItsReplay) {
   });
   EXPECT_EQ(kind_during_replay, NodeKind::kDirectory);
   EXPECT_EQ(table_.GetNodeCount(), 1);
+}
+
+TEST_F(RequestReplayTest, OnlyARequestThatTheKernelWaitsForIsReplayed) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  ReplayRequests([] {});  // Empties the journal.
+  const TemporaryDirectory mount_point;
+  device_ = MountFileSystem(mount_point.path(), {}).value();
+  alignas(fuse_in_header) JournalStorage::ReceiveBuffer buffer{};
+  const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
+  ASSERT_GT(size, 0);
+  const Request init_request(std::span<const char>(buffer.data(), size));
+  const auto count_replays = [&] {
+    RequestJournal(&state_file_.state().journal).StoreRequest(init_request);
+    int request_count = 0;
+    ReplayRequests([&] { ++request_count; });
+    return request_count;
+  };
+  EXPECT_EQ(count_replays(), 1);
+  EXPECT_EQ(count_replays(), 1) << "the handler sent no reply";
+  Channel(device_.get()).SendError(init_request, EPROTO);
+  EXPECT_EQ(count_replays(), 0);
+  EXPECT_EQ(umount2(mount_point.path().c_str(), MNT_DETACH), 0);
 }
 
 }  // namespace
