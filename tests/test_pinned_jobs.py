@@ -1,5 +1,6 @@
 """`zenith run` on a worker that has the package: the life of a pin, nesting, and the launcher."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -222,6 +223,8 @@ def test_mpi_ranks_that_are_pinned_separately_read_each_other_s_memory(node):
 
 @pytest.fixture(scope="module")
 def apptainer():
+    if not shutil.which("micromamba"):
+        pytest.skip("installing Apptainer needs micromamba")
     prefix = PROJECT_ROOT / "build/apptainer"
     subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
     return prefix
