@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/signing.h"
+#include "fetch/hedged_request.h"
 #include "fetch/latency_prober.h"
 #include "fetch/pending_fetches.h"
 #include "fetch/site_shard.h"
@@ -143,7 +144,11 @@ void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback ca
       if (response.ok()) selector_.ReportProxyKind(proxy, IsFromZenithProxy(response->headers));
     });
   }
-  http_->Start(address_request(proxies.front()), std::move(callback));
+  std::vector<HttpClientRequest> requests{address_request(proxies.front())};
+  for (const int proxy : std::span(proxies).subspan(1)) {
+    if (request.method == "GET" && proxy != kDirect) requests.push_back(address_request(proxy));
+  }
+  SendHedgedRequest(*http_, std::move(requests), std::move(callback));
 }
 
 void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback callback) {

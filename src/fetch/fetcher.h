@@ -103,8 +103,8 @@ class Fetcher {
   // does nothing for objects that another kind of source would serve.
   virtual void SendHints(std::span<const ObjectRef> objects, HintPriority priority) = 0;
 
-  // Sends `request` once on the best route; its `url` is a path below the repository's URL. A
-  // failure counts against no source.
+  // Sends `request` on the best route; its `url` is a path below the repository's URL. A GET is
+  // hedged at the other proxies. A failure counts against no source.
   virtual void SendRequest(HttpClientRequest request, HttpClient::Callback callback) = 0;
 
   // Runs `task` on the network thread after `delay`, unless Stop() comes first.

@@ -68,6 +68,21 @@ TEST_F(FetcherTest, RequestsRangesOnlyFromAZenithProxy) {
   EXPECT_EQ(*fetched.bytes, content_.substr(100, 120));
 }
 
+TEST_F(FetcherTest, SendsAGetThroughAnotherProxyIfOneIsPausedOrStopped) {
+  CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
+  for (FakeServer* proxy : {&proxy_, &other_proxy_}) {
+    for (const auto fail : {&FakeServer::Pause, &FakeServer::Stop}) {
+      (proxy->*fail)();
+      const auto promise = std::make_shared<std::promise<StatusOr<HttpClientResponse>>>();
+      fetcher_->SendRequest({.url = "/manifest", .stall_timeout = 1h},
+                            [promise](auto response) { promise->set_value(std::move(response)); });
+      ASSERT_OK_AND_ASSIGN(const HttpClientResponse response, promise->get_future().get());
+      EXPECT_EQ(response.body, "manifest");
+      proxy->Restart();
+    }
+  }
+}
+
 TEST_F(FetcherTest, FetchesWholePacksThroughOtherProxies) {
   CreateFetcher({&replica_}, {&other_replica_});
   ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched, fetcher_->GetBlocks(object_, {MakeRange(9, 5)}));
