@@ -1,11 +1,12 @@
 """Runs one mount and one job of a storm."""
 
 import argparse
+import concurrent.futures
 import contextlib
 import dataclasses
 import mmap
 import random
-import threading
+import signal
 import time
 
 from .. import results, workers, workspace
@@ -36,8 +37,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     workers.add_arguments(parser)
 
 
-def run_scheduled_job(worker: Worker, job: Job, schedule: Record, memory: mmap.mmap) -> Record:
+def run_scheduled_job(worker: Worker, job: Job, schedule: Record, memory: mmap.mmap,
+                      is_victim: bool) -> Record:
     arrival_s = random.Random(f"arrival {worker.index}").uniform(0, schedule["window_s"])
+    if is_victim and arrival_s >= schedule["window_s"] / 2:
+        return {}
     coordination.sleep_until(schedule["start_time"] + arrival_s - MEMORY_RELEASE_TIME_S)
     memory.close()
     coordination.sleep_until(schedule["start_time"] + arrival_s)
@@ -83,10 +87,10 @@ def run_command(arguments: argparse.Namespace) -> None:
         schedule = client.wait_for_document("schedule")
         is_victim = index % WORKERS_PER_VICTIM == 0 and coordination.schedule_fault(
             schedule, "workers", group, worker.role)
-        if is_victim:
-            threading.Thread(target=run_scheduled_job, args=(worker, job, schedule, memory),
-                             daemon=True).start()
-        report: Record = {} if is_victim else run_scheduled_job(worker, job, schedule, memory)
+        executor = cleanup.enter_context(concurrent.futures.ThreadPoolExecutor(1))
+        cleanup.callback(group.send_signal, worker.role, signal.SIGCONT)
+        outcome = executor.submit(run_scheduled_job, worker, job, schedule, memory, is_victim)
+        report: Record = {} if is_victim else outcome.result()
         report |= compute_until_jobs_end(paths, client, arguments.busy_cores)
         report |= {"variant": variant, "is_victim": is_victim,
                    "cpu_s": sum(group.get_cpu_seconds().values()),
