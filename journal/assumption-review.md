@@ -2,7 +2,7 @@
 
 ## Problem
 
-Tests share the code's assumptions about other software, so they cannot reveal a wrong one. An independent review
+Tests share the code's assumptions about other software, so they cannot reveal a wrong one. A model that had not written the code
 compared those assumptions with their sources, and tried each suspicion on the running program. Every fix below has a
 test that fails without it.
 

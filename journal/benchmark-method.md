@@ -34,7 +34,7 @@ allow it as the default of a namespace here.
 
 ## Counting
 
-Metrics of the system under test would make the peer, `baseline` and the head count different things. So the delay
+Metrics of the system under test would make the peer, the baseline 47c292e and the head count different things. So the delay
 line logs each HTTP request line that it forwards, which also gives fetches per distinct object, and bytes are
 interface counters, headers included. CPU and memory come from `/proc`. Both clients detach, and the peer's forks
 twice more, so processes are attributed by an inherited environment variable and not by parentage. nginx overwrites

@@ -1,6 +1,6 @@
 # The whole system on 307 machines
 
-[docs/performance.md](../docs/performance.md#grid-scale-run) describes the deployment, the workload and the faults. The tree's
+[The measurements of the first release](first-release-measurements.md#grid-scale-run) describe the deployment, the workload and the faults. The tree's
 2.08 million files (4.7 GB, 1.8 GB stored) were published as four concurrent parts, and confirmed after 62 s.
 
 ## Every run with four sites
@@ -56,7 +56,7 @@ and p99 was 1.65 s. A nearly equal rise appears late in the storm of 108 mounts,
 
 ## Runs at one site
 
-[The table](../docs/performance.md#storms-on-separate-machines) has those without peers. With peer exchange, p50, p99 and the maximum were
+[The table](first-release-measurements.md#storms-on-separate-machines) has those without peers. With peer exchange, p50, p99 and the maximum were
 0.96, 2.10 and 2.49 s for 1,008 mounts on one proxy, 1.02, 5.22 and 6.73 s with its link capped, and 0.96, 2.09 and 4.49 s for 5,130 on eight.
 Those with 108 and 1,008 mounts ran at the same time,
 on separate machines. The one with 5,130 mounts and no fault precedes fix 1. The larger job and the largest peer exchange ran on the final

@@ -3,10 +3,10 @@
 ## Problem
 
 The promises concern what happens between processes, under faults, in windows of microseconds. A test written by the
-author of a mechanism shares that author's assumptions. So `tests/history/` was written without reading `src/`: from the
+author of a mechanism shares that author's assumptions. So another model wrote `tests/history/` without reading `src/`: from the
 requirements, the docs, `--help` and observed behaviour. It has its own reader of the stored format, written from
 docs/format.md, which decoded real repositories on its first run. The page had seven inexact spots (equal revisions,
-the end of the key chain, the path of a revision's tree, two extent selectors and others), which went to its author.
+the end of the key chain, the path of a revision's tree, two extent selectors and others), which were reported.
 
 ## Method, and the options not taken
 
@@ -51,7 +51,7 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
 - It reported five lost publishes in 528 faults. In each, a newer version appeared in a revision below the one that its
   command reported: the first commit was unconfirmed and lost with the origin's disk, and the retry was confirmed. The
   check now accepts a write in revisions before its confirmed one. An older version after a confirmation is still a violation.
-  This change to the check had an independent review.
+  Another model reviewed this change to the check.
 - It required a mount with a damaged cache to start while all of its sources sent corrupt replies. The driver now
   retries that start. A mount with an intact cache must still start at the first attempt.
 - It treated one `ESTALE` as an unexpected error. A file had replaced a directory between `opendir` and `readdir`, which
@@ -73,7 +73,7 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
 
 ## Review of those changes
 
-A second checker, who had written neither the product nor the changes and did not read `src/`, reviewed three of them.
+A second model, which had written neither the product nor the changes and did not read `src/`, reviewed three of them.
 
 | Change | Verdict |
 |---|---|
@@ -81,7 +81,7 @@ A second checker, who had written neither the product nor the changes and did no
 | The retried start of a mount | Also wider than its reason: any exit code 1 after a loss of the cache was retried, even with healthy sources, which would hide a mount that trips over its damaged cache once. A retry now needs a fault on every proxy of the mount, or on every replica, in that round. A link fault on one proxy counts for all: the first version of this rule overlooked that a site's proxies share their WAN relays, and stopped seed 214 when a mount with an empty cache refused corrupt manifests. A separate test has one corrupt proxy beside a healthy one. |
 | Recording revisions before `gc` | Sound. It only adds observations, which get the same checks. But the 16 reports had been the only symptom of early expiry, since `EIO` is permitted during faults, so retention now has its own tests. |
 
-A third checker, under the same conditions, reviewed the changes to fault tests after 4829f02.
+A third model, under the same conditions, reviewed the changes to fault tests after 4829f02.
 
 | Change | Verdict |
 |---|---|
@@ -122,7 +122,7 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | 6606207 | Seeds 206, 213 and 214, after that fix; the retry rule above stopped 214 after 75 faults | 363 | 2,788 | 6.9 million | 752 | 1,268 (0) | None |
 | 6606207 | Seed 214 with the corrected rule; the refused start did not recur | 142 | 1,132 | 3.4 million | 366 | 537 (0) | None |
 | 6606207 | Seeds 301 to 312, six at a time on 32 cores, at first beside the whole test suite | 2,070 | 13,690 | 35 million | 4,584 | 5,573 (3) | Freshness, in seed 307 |
-| acea05b | Seeds 301 to 312, three at a time on 32 cores at a load of about 28; run by the author of that fix | 2,064 | 13,716 | 40 million | 4,848 | 5,782 (3) | None |
+| acea05b | Seeds 301 to 312, three at a time on 32 cores at a load of about 28; run by the model that wrote that fix | 2,064 | 13,716 | 40 million | 4,848 | 5,782 (3) | None |
 | c4f8239 | Seeds 501 and 502, with a profile | 358 | 2,343 | 7.1 million | 869 | 1,021 (1) | None; the 25 reports above |
 | 1d5bfb5 | Seeds 307 and 401 to 411, four at a time on 32 cores at a load of 12 to 89 | 2,601 | 13,586 | 47 million | 6,183 | 5,033 (0) | None |
 | 1d5bfb5 | Seeds 501 and 502, with a profile | 315 | 2,249 | 7.8 million | 921 | 918 (0) | None |

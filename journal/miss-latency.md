@@ -104,11 +104,11 @@ predictors, scipy reached 97 MB on one core, so libraries now get 5%: 92 to 93 M
 No gain on the loaded machine, two runs each: a `--kernel-read-ahead` of 64 or 32 KiB beside read-around, and huge pages for malloc.
 
 **One core.** Nothing overlaps there, so the time is the job's CPU time plus the client's: for root about 3.5 s plus 2.5 s, much of
-it zstd and SHA-256, which `baseline` pays too. Prefetching can only merge requests, and pays for that with its waste. Root went from
+it zstd and SHA-256, which 47c292e pays too. Prefetching can only merge requests, and pays for that with its waste. Root went from
 6.5 and 6.6 s to 5.8 and 6.0; scipy stayed at 3.7 to 4.2.
 
 ## Not tried
 
 - Running the predictors, and activating another reader, after the request is sent: about 130 us per miss.
 - Replying straight from the decoded blocks: the copy is 2 to 3% of the client's CPU time.
-- A comparison with the tag `baseline`, which took 8.3 s in the series that gave 9.6 s. That difference is unexplained.
+- A comparison with 47c292e, which took 8.3 s in the series that gave 9.6 s. That difference is unexplained.

@@ -1,6 +1,6 @@
 # Review as a new user
 
-An independent review, made without reading the source, typed the guides' commands: a release manager's day, then a site administrator's,
+A model that had not read the source typed the guides' commands: a release manager's day, then a site administrator's,
 as root and as an ordinary user. Then came the variants that users produce: trailing slashes, relative paths, `localhost`,
 nodes started in any order or restarted at once on their port, a static web server as the source, closed pipes, Ctrl-C,
 and key, TOML and profile files as editors save them.

@@ -45,7 +45,7 @@ Raw sockets over the delay line, one run per column, milliseconds for 2 MiB. The
 `bench/run wan-miss` at 100 ms on an idle machine, three runs. "First window" had steps 2 and 3 without padding, and a
 window that started at 16 packs and always aimed for three bandwidth-delay products.
 
-| | `baseline`: 16 fetches | First window |
+| | 47c292e: 16 fetches | First window |
 |---|---|---|
 | First miss, ms | 942 to 944 | 807 to 812 |
 | Later misses, also after 12 s idle, ms | 161 to 181 | 161 to 189 |
@@ -66,7 +66,7 @@ the 0.8 s is paid again whenever concurrency passes its previous maximum, and so
 | root with a profile | 17.9, 18.1 | 18.2, 19.8 | 17.0, 17.5 |
 
 The final version at 1 Gbit/s, in one run of `wan-miss` on a busy machine: first miss 267 ms, later ones 166 to 184 ms,
-196 ms during hints, and hints at 682 Mbit/s. So demand is faster and bulk a tenth slower than with `baseline`.
+196 ms during hints, and hints at 682 Mbit/s. So demand is faster and bulk a tenth slower than with 47c292e.
 
 Padding gains about a second. The other two changes are within this noise, and so was starting at 8 packs instead of 16.
 
