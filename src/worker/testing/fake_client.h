@@ -30,6 +30,8 @@ class FakeClient : public Client {
   void ExpireRevision(uint64_t number);
   void VoidRevision(uint64_t number);
   void SetFetchHook(FetchHook hook);
+  // A fetch may outlast the request that started it.
+  void WaitForFetches() { fetch_pool_.WaitUntilIdle(); }
   void SetAccessObserver(AccessObserver* observer) { observer_ = observer; }
   PreloadTarget* GetPreloadTarget() const { return preload_target_; }
   std::vector<std::string> GetIoErrors() const;

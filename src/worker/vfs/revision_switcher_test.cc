@@ -140,6 +140,7 @@ TEST_F(RevisionSwitchTest, ReplyInFlightReachesTheKernelBeforeTheInvalidation) {
   }
   EXPECT_EQ(names.size(), 5000);
   EXPECT_EQ(ListPath("d"), std::set<std::string>{"new"});
+  client_.WaitForFetches();
 }
 
 TEST_F(RevisionSwitchTest, HeldDirectoryFollowsItsPathThroughRemovalAndReturn) {
