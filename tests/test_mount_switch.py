@@ -109,6 +109,22 @@ def test_job_starts_beside_bind_mounts_of_replaced_entries(running_cluster, tmp_
         assert shell.run(f"grep -c {tmp_path}/nightly /proc/self/mountinfo") == "1"
 
 
+@needs_root
+def test_job_never_sees_what_a_bind_mount_of_a_removed_directory_covers(running_cluster, tmp_path):
+    mount = running_cluster.start_mount()
+    other_files = {"first/file": "", "second/file": "", "third/file": ""}
+    files = {"nightly/.zenith/revisions/published": "", **other_files}
+    publish_and_wait(running_cluster, mount, files)
+    (tmp_path / "nightly/.zenith/revisions/covered").mkdir(parents=True)
+    run_job = f"{ZENITH_BINARY} run {mount.path} --revision 1 --"
+    with Shell("unshare", "--mount", cwd=tmp_path) as shell:
+        assert shell.run(f"mount --bind {mount.path}/tree/nightly nightly") == ""
+        publish_and_wait(running_cluster, mount, other_files)
+        publish_and_wait(running_cluster, mount, files)
+        assert shell.run(f"{run_job} ls nightly/.zenith/revisions") == "published"
+
+
+@pytest.mark.sanitizers
 def test_pinned_job_sees_one_revision_and_no_other(running_cluster):
     running_cluster.publish({"file": "one", "removed/file": "kept"}, "/tree")
     mount = running_cluster.start_mount()

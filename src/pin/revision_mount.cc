@@ -5,6 +5,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
@@ -95,8 +96,12 @@ bool IsolateParentMount(const MountTable& table, const MountInfo& mount) {
 
 // The kernel mounts nothing on a removed entry. So this detaches `mount` in this namespace only,
 // and returns the mount point below it, which the caller must cover. Returns no descriptor on
-// failure.
+// failure, with EBUSY if `mount` has mounts inside it, which the job would lose.
 FileDescriptor DetachMount(const MountTable& table, const MountInfo& mount) {
+  if (std::ranges::find(table, mount.id, &MountInfo::parent_id) != table.end()) {
+    errno = EBUSY;
+    return {};
+  }
   const MountInfo* parent = FindMountById(table, mount.parent_id);
   if (parent == nullptr || !CallMount(OpenMount(table, *parent), MS_SLAVE)) return {};
   const size_t name_index = mount.mount_point.rfind('/') + 1;
@@ -143,6 +148,8 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
   // A user namespace may add noexec, but gets EPERM if it tries to clear it.
   if (!CallMount(new_root, MS_REMOUNT | MS_BIND | GetMountFlags(mount)) && errno != EPERM)
     return false;
+  // `old_root` is then the directory that `mount` covered. No part of it may become visible.
+  if (mount.is_root_removed) return true;
 
   std::set<std::string> inner_paths = {kRevisionsPath};
   for (const MountInfo& child : table) {
