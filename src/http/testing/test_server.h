@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "base/testing/wait_until.h"
 #include "http/server.h"
 
 namespace zenith {
@@ -20,11 +21,6 @@ inline std::unique_ptr<HttpServer> StartTestServer(HttpHandler handler,
                                                    HttpServerOptions options = {}) {
   if (options.thread_count == 0) options.thread_count = 2;
   return HttpServer::Start(std::move(options), std::move(handler)).value();
-}
-
-// Returns false if `condition` has not become true within a minute.
-inline bool WaitUntil(const std::function<bool()>& condition) {
-  return PollUntil(condition, std::chrono::minutes(1), std::chrono::milliseconds(2));
 }
 
 // A TCP connection that sends exactly the given bytes.

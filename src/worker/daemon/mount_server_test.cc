@@ -78,7 +78,7 @@ TEST_F(MountServerTest, StalledReadsBlockNoOtherRequest) {
   for (const auto& [path, content] : MakeFiles("slow", kStalledReadCount)) {
     reads[content] = std::async(std::launch::async, [this, path = path] { return ReadPath(path); });
   }
-  WaitUntil([&] { return stalled_count == kStalledReadCount; });
+  EXPECT_TRUE(WaitUntil([&] { return stalled_count == kStalledReadCount; }));
   EXPECT_EQ(ReadPath("fast"), "fast");
   EXPECT_EQ(ListPath("").size(), kStalledReadCount + 1);
   SwitchTo({{"fast", "new"}});
@@ -142,10 +142,10 @@ TEST_F(MountServerTest, InodeCountStaysBoundedOverManyRevisions) {
     ASSERT_EQ(ReadPath(name + ".absent"), "ENOENT");
     ASSERT_EQ(ReadPath(fmt::format(".zenith/revisions/{}/{}", revision, name)), name);
   }
-  WaitUntil([&] {
+  EXPECT_TRUE(WaitUntil([&] {
     mount_->server().RunMaintenance();
     return mount_->server().table().GetNodeCount() < 10 * RevisionReaper::kRetainedTreeCount;
-  });
+  }));
   EXPECT_EQ(ReadPath(".zenith/revisions/2/changed"), "release2/file");
 }
 
@@ -158,7 +158,7 @@ TEST_F(MountServerTest, UnusedInodesAreDroppedBeyondTheLimit) {
   for (const std::string& name : ListPath("many")) ASSERT_TRUE(OpenPath("many/" + name).is_valid());
   ASSERT_GT(mount_->server().table().GetNodeCount(), 2000);
   mount_->server().RunMaintenance();
-  WaitUntil([&] { return mount_->server().table().GetNodeCount() < 100; });
+  EXPECT_TRUE(WaitUntil([&] { return mount_->server().table().GetNodeCount() < 100; }));
   EXPECT_EQ(ReadRelativePath(directory, "file"), "content");
   EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())),
             GetPath("directory"));

@@ -23,10 +23,10 @@ class CoreFollowerTest : public testing::Test {
 
   // Replies to the main thread until `follower` follows it.
   static void ReplyUntilFollowing(CoreFollower& follower) {
-    WaitUntil([&] {
+    EXPECT_TRUE(WaitUntil([&] {
       follower.PrepareReply(getpid());
       return follower.IsFollowing();
-    });
+    }));
   }
 };
 
@@ -49,7 +49,7 @@ TEST_F(CoreFollowerTest, MonitorRestoresReaderThatMakesNoProgress) {
   CoreFollower follower(/*device_descriptor=*/-1, /*is_enabled=*/true, [] { return true; });
   std::thread([&, core_count = GetCoreCount()] {
     ReplyUntilFollowing(follower);
-    WaitUntil([&] { return IsRestored(core_count); });
+    EXPECT_TRUE(WaitUntil([&] { return IsRestored(core_count); }));
     follower.StopFollowing();
   }).join();
 }
@@ -59,12 +59,12 @@ TEST_F(CoreFollowerTest, DoesNotFollowOnFullMachine) {
   CoreFollower follower(/*device_descriptor=*/-1, /*is_enabled=*/true,
                         [&] { return ++sample_count < 0; });
   std::thread([&] {
-    WaitUntil([&] {
+    EXPECT_TRUE(WaitUntil([&] {
       follower.PrepareReply(getpid());
       EXPECT_FALSE(follower.IsFollowing());
       follower.StopFollowing();
       return sample_count > 20;
-    });
+    }));
   }).join();
 }
 

@@ -190,7 +190,7 @@ TEST_P(PreloadedContentTest, EqualsTheSourceAndEndsInZeros) {
     content.resize(mapping.GetBytes().size());
     EXPECT_TRUE(mapping.GetBytes() == content) << path;
   }
-  WaitUntil([&] { return preloaded_bytes.Value() >= expected_bytes; });
+  EXPECT_TRUE(WaitUntil([&] { return preloaded_bytes.Value() >= expected_bytes; }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, PreloadedContentTest, testing::Bool());
@@ -261,7 +261,7 @@ TEST_F(PreloaderTest, DoesNotWaitForPagesOfAPendingRead) {
     return OkStatus();
   });
   auto content = std::async(std::launch::async, [&] { return ReadOpenFile(file); });
-  WaitUntil([&] { return is_pending.load(); });
+  EXPECT_TRUE(WaitUntil([&] { return is_pending.load(); }));
   EXPECT_OK(RunBatch({MakeRange("file")}));
   EXPECT_THAT(ListCachedPages("file"), testing::Contains(3 * kMiB / kPageBytes));
   release.set_value();

@@ -77,11 +77,6 @@ uint64_t GetRequestCount(const std::string& operation) {
                                    .Value());
 }
 
-void WaitUntil(const std::function<bool()>& condition) {
-  ASSERT_TRUE(PollUntil(condition, std::chrono::minutes(1), std::chrono::milliseconds(1)))
-      << "the condition did not become true";
-}
-
 FakeTree MakeFiles(const std::string& prefix, int count) {
   FakeTree tree;
   for (int index = 0; index < count; ++index)

@@ -8,6 +8,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
+#include "base/testing/wait_until.h"
 #include "worker/daemon/in_process_mount.h"
 #include "worker/testing/fake_client.h"
 
@@ -44,9 +45,6 @@ bool ReadDirectoryBatch(const FileDescriptor& directory, std::multiset<std::stri
 
 // Returns the number of requests that the mounts of this process have received.
 uint64_t GetRequestCount(const std::string& operation);
-
-// Fails the test if `condition` does not become true within a minute.
-void WaitUntil(const std::function<bool()>& condition);
 
 // Returns `count` files named `prefix` plus a number.
 FakeTree MakeFiles(const std::string& prefix, int count);

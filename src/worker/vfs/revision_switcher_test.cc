@@ -133,7 +133,7 @@ TEST_F(RevisionSwitchTest, ReplyInFlightReachesTheKernelBeforeTheInvalidation) {
   });
   std::multiset<std::string> names;
   std::jthread lister([&] { ReadDirectoryBatch(directory, names); });
-  WaitUntil([&] { return is_listing_stalled.load(); });
+  EXPECT_TRUE(WaitUntil([&] { return is_listing_stalled.load(); }));
   SwitchTo({{"d/new", "new"}});
   lister.join();
   while (ReadDirectoryBatch(directory, names)) {

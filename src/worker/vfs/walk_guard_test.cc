@@ -33,7 +33,7 @@ class WalkGuardTest : public MountFixture {
       return OkStatus();
     });
     std::future<std::string> result = std::async(std::launch::async, walk);
-    WaitUntil([&] { return is_stalled.load(); });
+    EXPECT_TRUE(WaitUntil([&] { return is_stalled.load(); }));
     action();
     release.set_value();
     result.wait();
@@ -101,7 +101,7 @@ TEST_F(WalkGuardTest, ChangedEntriesAreCachedOnceNoOldWalkIsLeft) {
   Mount({{"current", "->blue"}, {"blue/file", "old"}, {"removed", ""}});
   EXPECT_EQ(ReadPath("current/file"), "old");
   SwitchTo({{"current", "->green"}, {"green/file", "new"}});
-  WaitUntil([&] { return !MayHaveOldWalks(); });
+  EXPECT_TRUE(WaitUntil([&] { return !MayHaveOldWalks(); }));
   const auto count_requests = [&] {
     EXPECT_EQ(ReadPath("current/file"), "new");
     EXPECT_EQ(ReadPath("removed"), "ENOENT");
