@@ -1,11 +1,11 @@
 #pragma once
 
-#include <algorithm>
 #include <utility>
 
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "base/status.h"
+#include "base/token_bucket.h"
 
 namespace zenith {
 
@@ -13,14 +13,13 @@ namespace zenith {
 class LogThrottle {
  public:
   // Allows `burst_count` lines at once, and then one per `interval`.
-  LogThrottle(Duration interval, int burst_count)
-      : interval_(interval), burst_count_(burst_count) {}
+  LogThrottle(Duration interval, int burst_count) : tokens_(burst_count, interval) {}
   LogThrottle() : LogThrottle(std::chrono::seconds(30), 1) {}
 
   bool ShouldLog(MonotonicTime now = GetMonotonicTime()) {
     const MutexLock lock(mutex_);
-    if (budget_full_time_ > now + (burst_count_ - 1) * interval_) return false;
-    budget_full_time_ = std::max(budget_full_time_, now) + interval_;
+    if (!tokens_.HasToken(now)) return false;
+    tokens_.TakeToken(now);
     return true;
   }
 
@@ -28,16 +27,14 @@ class LogThrottle {
   // that of the attempt before is always logged. Messages vary too much to compare.
   bool ShouldLog(const Status& result) {
     if (const MutexLock lock(mutex_); std::exchange(last_code_, result.code()) != result.code()) {
-      budget_full_time_ = MonotonicTime();
+      tokens_.Refill();
     }
     return !result.ok() && ShouldLog();
   }
 
  private:
-  const Duration interval_;
-  const int burst_count_;
   Mutex mutex_;
-  MonotonicTime budget_full_time_ ABSL_GUARDED_BY(mutex_);
+  TokenBucket tokens_ ABSL_GUARDED_BY(mutex_);
   StatusCode last_code_ ABSL_GUARDED_BY(mutex_) = StatusCode::kOk;
 };
 

@@ -9,10 +9,10 @@
 #include "base/mutex.h"
 #include "base/recent_map.h"
 #include "base/thread_pool.h"
+#include "base/token_bucket.h"
 #include "format/trace.h"
 #include "http/server.h"
 #include "trace/footprint.h"
-#include "trace/service/token_bucket.h"
 
 namespace zenith {
 

@@ -13,6 +13,7 @@ class TokenBucket {
 
   bool HasToken(MonotonicTime now) const { return full_time_ <= now + (capacity_ - 1) * interval_; }
   void TakeToken(MonotonicTime now) { full_time_ = std::max(full_time_, now) + interval_; }
+  void Refill() { full_time_ = MonotonicTime(); }
 
  private:
   int capacity_;
