@@ -127,4 +127,12 @@ std::vector<std::string_view> SplitProcessStat(std::string_view text) {
   return SplitText(text.substr(text.rfind(')') + 1), ' ');
 }
 
+std::string_view GetProcessStatusField(std::string_view status, std::string_view name) {
+  const std::string prefix = fmt::format("\n{}:\t", name);
+  const size_t position = status.find(prefix);
+  if (position == std::string_view::npos) return {};
+  status.remove_prefix(position + prefix.size());
+  return status.substr(0, status.find('\n'));
+}
+
 }  // namespace zenith

@@ -54,4 +54,8 @@ void UnblockSignals(std::initializer_list<int> signal_numbers);
 // Element 1 is the state; see proc(5). The result points into `text`.
 std::vector<std::string_view> SplitProcessStat(std::string_view text);
 
+// Returns the value of the field `name` in `status`, the content of /proc/PID/status, or an empty
+// string if it is absent. The first line, which holds the command name, is not searched.
+std::string_view GetProcessStatusField(std::string_view status, std::string_view name);
+
 }  // namespace zenith

@@ -19,8 +19,8 @@ bool IsKilledPreloadProcess(const std::string& process_id) {
   const std::string status =
       ReadFile(GetRealFileSystem(), "/proc/" + process_id + "/status", kMiB).value_or("");
   return status.starts_with("Name:\tzenith-preload\n") &&
-         status.find("\nState:\tZ") != std::string::npos &&
-         status.find("\nThreads:\t1\n") == std::string::npos;
+         GetProcessStatusField(status, "State").starts_with('Z') &&
+         GetProcessStatusField(status, "Threads") != "1";
 }
 
 }  // namespace

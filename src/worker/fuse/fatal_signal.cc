@@ -4,19 +4,18 @@
 #include <csignal>
 
 #include "base/file_system.h"
+#include "base/process.h"
 #include "base/text.h"
 #include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
 
-// Returns the hexadecimal signal set after `label` in the text of /proc/PID/status.
-uint64_t ParseSignalSet(std::string_view status, std::string_view label) {
+// Returns the signal set in the field `name` of `status`, the content of /proc/PID/status.
+uint64_t ParseSignalSet(std::string_view status, std::string_view name) {
+  const std::string_view digits = GetProcessStatusField(status, name);
   uint64_t signals = 0;
-  if (const size_t index = status.find(label); index != std::string_view::npos) {
-    std::from_chars(status.data() + index + label.size(), status.data() + status.size(), signals,
-                    16);
-  }
+  std::from_chars(digits.data(), digits.data() + digits.size(), signals, 16);
   return signals;
 }
 
@@ -25,9 +24,9 @@ uint64_t ParseSignalSet(std::string_view status, std::string_view label) {
 bool HasFatalSignal(uint32_t thread_id) {
   const std::string status =
       ReadFile(GetProcFileSystem(), fmt::format("/proc/{}/status", thread_id), kMiB).value_or("");
-  uint64_t signals = ParseSignalSet(status, "\nSigPnd:\t") | ParseSignalSet(status, "\nShdPnd:\t");
-  for (const std::string_view label : {"\nSigBlk:\t", "\nSigIgn:\t", "\nSigCgt:\t"}) {
-    signals &= ~ParseSignalSet(status, label);
+  uint64_t signals = ParseSignalSet(status, "SigPnd") | ParseSignalSet(status, "ShdPnd");
+  for (const std::string_view name : {"SigBlk", "SigIgn", "SigCgt"}) {
+    signals &= ~ParseSignalSet(status, name);
   }
   for (const int harmless_signal :
        {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {

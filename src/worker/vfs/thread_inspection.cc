@@ -24,18 +24,9 @@ StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name) 
   return absl::IsNotFound(content.status()) ? std::string() : std::move(content);
 }
 
-// Returns the value of the line `name` in the content of a "status" file, or an empty string.
-std::string_view GetStatusField(std::string_view status, std::string_view name) {
-  const std::string prefix = fmt::format("\n{}:\t", name);
-  const size_t position = status.find(prefix);
-  if (position == std::string_view::npos) return {};
-  status.remove_prefix(position + prefix.size());
-  return status.substr(0, status.find('\n'));
-}
-
 bool IsProcOfOwnNamespace() {
   const std::string status = ReadFile(GetRealFileSystem(), "/proc/self/status", kMiB).value_or("");
-  return GetStatusField(status, "NSpid") == std::to_string(getpid());
+  return GetProcessStatusField(status, "NSpid") == std::to_string(getpid());
 }
 
 bool IsVisible(const std::string& path) {
@@ -92,12 +83,12 @@ SchedulerState ReadSchedulerState(ThreadId thread_id) {
   using enum SchedulerState::Activity;
   const StatusOr<std::string> status = ReadThreadFile(thread_id, "status");
   if (!status.ok()) return {};
-  const std::string_view state = GetStatusField(*status, "State");
+  const std::string_view state = GetProcessStatusField(*status, "State");
   if (state.empty()) return {kExited};
-  if (GetStatusField(*status, "VmSize").empty()) return {kSleeping};  // A kernel thread.
+  if (GetProcessStatusField(*status, "VmSize").empty()) return {kSleeping};  // A kernel thread.
   if (state[0] == 'R') return {};
   return {state[0] == 'D' ? kUninterruptible : kSleeping,
-          ParseUint64(GetStatusField(*status, "voluntary_ctxt_switches")).value_or(0)};
+          ParseUint64(GetProcessStatusField(*status, "voluntary_ctxt_switches")).value_or(0)};
 }
 
 Duration ReadCpuTime(ThreadId thread_id) {
