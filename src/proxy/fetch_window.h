@@ -44,7 +44,6 @@ class FetchWindow {
 
   void RecordFinish(const Fetch& fetch);
 
-  bool IsIdle() const { return fetch_count_ == 0; }
   uint64_t window_bytes() const { return window_bytes_; }
 
  private:

@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.peers import start_introduced_mount
+from harness.traces import encode_varints
 
 from .relay import LOOPBACK_HOST
 from .scenario import (
@@ -85,16 +86,6 @@ def test_new_mount_bypasses_a_proxy_that_corrupts_manifests(cluster, start_relay
     relays[corrupt_index].reply_filters.append(corrupt_manifest)
     for _ in range(3):
         assert (cluster.start_mount(proxies=relays).path / "release/file").read_text() == "content"
-
-
-def encode_varints(*numbers):
-    encoded = bytearray()
-    for number in numbers:
-        while number >= 0x80:
-            encoded.append(number & 0x7f | 0x80)
-            number >>= 7
-        encoded.append(number)
-    return bytes(encoded)
 
 
 def announce_peer(proxy, object_paths, peer_port):

@@ -24,7 +24,6 @@ class BatchExecutor final : public PrefetchExecutor {
 
   bool Submit(JobId job, PrefetchBatch batch) override;
   void Cancel(JobId job) override;
-  bool CanFillPageCache() const override { return GetTarget() != nullptr; }
 
  private:
   struct Batch {
