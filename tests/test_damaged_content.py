@@ -127,7 +127,7 @@ def test_lost_content_gets_no_new_name_and_blocks_no_other_change(cluster, damag
 
     def assert_refused(*arguments):
         result = cluster.run_publisher_command(*arguments, expected_exit_code=1)
-        assert "the content is damaged" in result.stderr
+        assert "the content is corrupt" in result.stderr
 
     assert_refused("cp", "first", "copy")
     assert_refused("cp", "first/data", "copy", "--dry-run")

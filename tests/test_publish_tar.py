@@ -264,10 +264,10 @@ def test_data_after_the_end_marker_is_ignored(cluster, compress, marker_size):
 def test_zeroed_header_is_not_taken_for_the_end_marker(cluster, offset, size):
     archive = bytearray(make_archive(*map(make_file, "abcd")))
     archive[offset: offset + size] = bytes(size)
-    assert b"damaged" in publish_archive(cluster, bytes(archive), expected_exit_code=1).stderr
+    assert b"corrupt" in publish_archive(cluster, bytes(archive), expected_exit_code=1).stderr
 
 
 def test_gzip_checksum_is_verified(cluster):
     compressed = gzip.compress(make_archive(make_file("a", "original")), compresslevel=0)
     damaged = compressed.replace(b"original", b"0riginal")
-    assert b"damaged" in publish_archive(cluster, damaged, expected_exit_code=1).stderr
+    assert b"corrupt" in publish_archive(cluster, damaged, expected_exit_code=1).stderr

@@ -231,7 +231,7 @@ def test_replica_that_starts_with_objects_missing_waits_for_a_source(cluster, re
     replica.stop()
     pack = find_largest_object(replica)
     pack.unlink()
-    wait_for_problem(replica.start(), "1 absent or damaged objects")
+    wait_for_problem(replica.start(), "1 absent or corrupt objects")
     assert replica.get_revision() is None
     cluster.origin.start()
     replica.wait_for_revision(1)

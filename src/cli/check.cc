@@ -30,11 +30,11 @@ void PrintResult(const CheckResult& result, bool as_json) {
                                       {"objects", report.object_count},
                                       {"bytes", report.byte_count},
                                       {"repaired", report.repaired_count},
-                                      {"damaged", report.damaged_count}}));
+                                      {"damaged", report.corrupt_count}}));
   } else {
     fmt::print("revision {}: checked {} objects, {}; {} repaired, {} damaged\n", result.revision,
                report.object_count, FormatByteSize(report.byte_count), report.repaired_count,
-               report.damaged_count);
+               report.corrupt_count);
   }
 }
 
@@ -52,8 +52,8 @@ Status RunCheck(CheckCommandOptions options) {
   const auto check_target = IsUrl(options.target) ? CheckServer : CheckDirectory;
   ZENITH_ASSIGN_OR_RETURN(const CheckResult result, check_target(options.target, options.check));
   PrintResult(result, options.json);
-  if (result.report.damaged_count == 0) return OkStatus();
-  return DataLossError("{} objects are absent or damaged", result.report.damaged_count);
+  if (result.report.corrupt_count == 0) return OkStatus();
+  return DataLossError("{} objects are absent or corrupt", result.report.corrupt_count);
 }
 
 void DefineCheckCommand(Command& command) {
@@ -62,7 +62,7 @@ void DefineCheckCommand(Command& command) {
       .SetRequired();
   AddTrustOption(command, options->trusted_root);
   AddUrlListOption(command, "--repair-from", options->check.repair_urls,
-                   "Node from which to fetch what is absent or damaged in the directory");
+                   "Node from which to fetch what is absent or corrupt in the directory");
   command.AddFlag("--quick", options->check.skip_pack_content,
                   "Verify the catalogs, but read no pack");
   command.AddFlag("--json", options->json, "Print the result as JSON");

@@ -10,7 +10,7 @@
 namespace zenith {
 namespace {
 
-// Only a silent replica makes a search take this long. See journal/freshness.md.
+// Only an unresponsive replica makes a search take this long. See journal/freshness.md.
 constexpr std::chrono::milliseconds kWaitForQuorum{3000};
 constexpr std::chrono::milliseconds kWaitAfterQuorum{250};
 // One HTTP cache of a site may hold an older manifest than another has already delivered.

@@ -76,7 +76,7 @@ StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes);
 // This many bytes at the start of an encoded request hold its signer, session and sequence number.
 inline constexpr size_t kRequestIdentityBytes = 128;
 
-// Ties a response to its request, so that a damaged, cached or misrouted response, or one from a
+// Ties a response to its request, so that a corrupt, cached or misrouted response, or one from a
 // gateway, is never taken for the origin's answer. It is no signature.
 std::string ComputeResponseChecksum(std::string_view request_bytes, StatusCode code,
                                     std::string_view response_body);

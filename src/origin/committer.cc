@@ -45,7 +45,7 @@ Status Committer::CommitEmptyRevision() {
 
 StatusOr<std::string> Committer::LoadObject(const ObjectRef& object) {
   StatusOr<std::string> bytes = repository_.objects().Get(object);
-  if (!IsAbsentOrDamaged(bytes.status()) || !replication_.get()->RepairObject(object.hash).ok())
+  if (!IsAbsentOrCorrupt(bytes.status()) || !replication_.get()->RepairObject(object.hash).ok())
     return bytes;
   return repository_.objects().Get(object);
 }

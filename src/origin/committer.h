@@ -43,7 +43,7 @@ class Committer {
   Status CommitEmptyRevision();
 
  private:
-  // Fetches a committed object from the replicas if it is absent or damaged here.
+  // Fetches a committed object from the replicas if it is absent or corrupt here.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
 
   // These need mutex_.

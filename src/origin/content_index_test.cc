@@ -179,7 +179,7 @@ TEST_F(ContentIndexTest, PowerLossAndWriteErrorsYieldNoFalseFact) {
   }
 }
 
-TEST_F(ContentIndexTest, DamagedFilesYieldNoFalseFact) {
+TEST_F(ContentIndexTest, CorruptFilesYieldNoFalseFact) {
   for (int round = 0; round < 10; ++round) {
     OpenIndex();
     AddPacks(20);

@@ -103,7 +103,7 @@ TEST_F(FaultTest, ANearlyFullDiskRefusesUploadsButStillCommitsRemovals) {
   EXPECT_OK(Begin()->Commit({Operation::MakeRemove({"a"})}));
 }
 
-TEST_F(FaultTest, ALostDamagedOrReplayedResponseIsRetriedAndAppliedOnce) {
+TEST_F(FaultTest, ALostCorruptOrReplayedResponseIsRetriedAndAppliedOnce) {
   std::vector<HttpResponse> responses;
   const auto relay = StartRelay([&](const HttpRequest& request) {
     HttpResponse response = responses.emplace_back(ForwardRequest(request));

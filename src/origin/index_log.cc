@@ -128,7 +128,7 @@ StatusOr<std::vector<IndexEntry>> IndexLog::Find(const Hash& hash) const {
   std::vector<IndexEntry> entries;
   for (const uint64_t offset : offsets) {
     std::array<char, kMaxRecordBytes> buffer;
-    // A damaged table may hold any offset, including one that the system call refuses.
+    // A corrupt table may hold any offset, including one that the system call refuses.
     ByteReader reader({buffer.data(), file_->ReadAt(offset, buffer).value_or(0)});
     std::ranges::copy_if(ReadRecord(reader), std::back_inserter(entries),
                          [&hash](const IndexEntry& entry) { return entry.hash == hash; });

@@ -25,7 +25,7 @@ struct IndexEntry {
   ObjectRef marker_owner;  // Only for a marker.
 };
 
-// Any part of the directory may be lost or damaged, which loses entries but never yields a false
+// Any part of the directory may be lost or corrupt, which loses entries but never yields a false
 // one. Find may run on any thread at any time, and so may Scan. Calls of Append must not overlap.
 class IndexLog {
  public:
@@ -44,7 +44,7 @@ class IndexLog {
   // Returns the entries with `hash` in its newest 16 records, the newest first.
   StatusOr<std::vector<IndexEntry>> Find(const Hash& hash) const;
 
-  // Visits the records from `offset` on. Returns where the file ends or the first damaged one is.
+  // Visits the records from `offset` on. Returns where the file ends or the first corrupt one is.
   using RecordVisitor = absl::FunctionRef<Status(uint64_t offset, std::span<const IndexEntry>)>;
   StatusOr<uint64_t> Scan(uint64_t offset, RecordVisitor visit) const;
 

@@ -26,7 +26,7 @@ bool LossDetector::IsLost(const Hash& hash) {
     return false;
   }
   // The replica may be working on an old manifest whose objects have been collected since.
-  if (scrubber_.HasIrreparableDamage(hash)) return true;
+  if (scrubber_.HasIrreparableCorruption(hash)) return true;
   unneeded_objects_.Insert(hash, head_revision, 1);
   return false;
 }
@@ -36,7 +36,7 @@ bool LossDetector::DetectLoss(std::span<const Hash> missing_objects) {
     if (!IsLost(hash)) continue;
     LogError("the replicas need object {}, and no node has an intact copy", hash);
     if (!repository_.complete_set().RetainOnly([](const Reference&) { return false; }).ok()) break;
-    // Deduplication would otherwise use the damaged file again.
+    // Deduplication would otherwise use the corrupt file again.
     repository_.objects().Remove(hash).IgnoreError();
     return true;
   }

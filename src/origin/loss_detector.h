@@ -24,7 +24,7 @@ class LossDetector {
   uint64_t confirmed_revision() const { return confirmed_revision_; }
 
   // `missing_objects` are those that blocked replicas could not fetch. Returns true if one is
-  // needed, damaged here and beyond repair. It is then removed, and no catalog counts as complete.
+  // needed, corrupt here and beyond repair. It is then removed, and no catalog counts as complete.
   bool DetectLoss(std::span<const Hash> missing_objects);
 
  private:

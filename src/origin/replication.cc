@@ -27,10 +27,10 @@ constexpr milliseconds kCloseTimeout{1'000};
 Status CheckReplicaList(Repository& repository, const ReplicationOptions& options) {
   EpochStore epochs(&repository);
   const bool has_replicas = !options.replica_urls.empty();
-  if (epochs.was_damaged() && !has_replicas) {
+  if (epochs.was_corrupt() && !has_replicas) {
     if (options.allow_replica_removal && options.force_recovery) return epochs.Store({});
     return FailedPreconditionError(
-        "the stored list of replicas is damaged: pass the previous --replica options, or else "
+        "the stored list of replicas is corrupt: pass the previous --replica options, or else "
         "--allow-replica-removal and --force-recovery");
   }
   // A backup may predate a change of the list.
@@ -104,7 +104,7 @@ class ReplicationImpl final : public Replication {
     // A rewritten catalog also references the content of unchanged entries.
     const auto repair_object = [this](const ObjectRef& object) -> StatusOr<std::string> {
       if (repairer_.Repair(object.hash).ok()) return repository_.objects().Get(object);
-      return NotFoundError("object {} is absent or damaged, and no reachable replica has it",
+      return NotFoundError("object {} is absent or corrupt, and no reachable replica has it",
                            object.hash);
     };
     ZENITH_RETURN_IF_ERROR(repository_.Commit(
@@ -127,7 +127,7 @@ class ReplicationImpl final : public Replication {
     if (status.ok()) return OkStatus();
     if (stop_token_.stop_requested()) return UnavailableError("the origin is stopping");
     return NotFoundError(
-        "the content is damaged at the origin; publish it again from its source: {}", status);
+        "the content is corrupt at the origin; publish it again from its source: {}", status);
   }
 
   Status CheckKeyChange(const KeyList& next_list) const override {
@@ -262,7 +262,7 @@ class ReplicationImpl final : public Replication {
     loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
     // No catalog counts as complete any more, so a commit notices an absent object without a mark.
     ObjectStore& objects = repository_.objects();
-    for (const Hash& hash : objects.ListDamaged()) {
+    for (const Hash& hash : objects.ListCorruptObjects()) {
       if (absl::IsNotFound(objects.GetObjectInfo(hash).status()))
         objects.Remove(hash).IgnoreError();
     }

@@ -73,10 +73,10 @@ class Replication {
   // a successor. Returns false after `timeout` or Stop(). Do not hold the commit lock meanwhile.
   virtual bool WaitForConfirmation(uint64_t revision, std::chrono::milliseconds timeout) = 0;
 
-  // Fetches an object that is absent or damaged here from a replica, durably. Blocks.
+  // Fetches an object that is absent or corrupt here from a replica, durably. Blocks.
   virtual Status RepairObject(const Hash& hash) = 0;
 
-  // Repairs the damaged objects that `content` reaches, or returns kNotFound. Blocks.
+  // Repairs the corrupt objects that `content` reaches, or returns kNotFound. Blocks.
   virtual Status EnsureReadable(std::span<const Reference> content) = 0;
 
   // Refuses a change of the signing keys while recovered revisions await the operator's review.

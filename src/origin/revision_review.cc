@@ -14,7 +14,7 @@ std::string GetReviewPath(const Repository& repository) {
   return repository.state_directory() + "/unreviewed";
 }
 
-// A damaged file stands for a review of all revisions.
+// A corrupt file stands for a review of all revisions.
 std::optional<Review> LoadReview(const Repository& repository) {
   const auto file = ReadFile(repository.file_system(), GetReviewPath(repository), kKiB);
   if (absl::IsNotFound(file.status())) return std::nullopt;

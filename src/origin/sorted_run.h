@@ -27,7 +27,7 @@ struct KeyOffset {
 // The file holds the pairs, the first key of every page, a Bloom filter and the pair count, in host
 // byte order. The page keys stay in memory, at one byte per 16 pairs. So does the filter, at one
 // byte per pair, which is why only runs of up to 16 million pairs have one. Nothing has a checksum,
-// so damage yields missing or wrong offsets, but never a crash. Thread-safe.
+// so corruption yields missing or wrong offsets, but never a crash. Thread-safe.
 class SortedRun {
  public:
   using Pointer = std::shared_ptr<const SortedRun>;

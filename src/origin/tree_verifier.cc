@@ -53,7 +53,7 @@ StatusOr<bool> TreeVerifier::LeaseObject(const ObjectRef& object) {
 
 Status TreeVerifier::StoreObject(const ObjectRef& object, std::string_view bytes, bool is_catalog) {
   if (const Status status = VerifyObject(object, bytes); !status.ok()) {
-    return UnavailableError("an upload was damaged in transit: {}", status);
+    return UnavailableError("an upload was corrupted in transit: {}", status);
   }
   lease_.Add(object.hash);
   ZENITH_RETURN_IF_ERROR(storage_.objects.Put(object.hash, bytes));

@@ -154,7 +154,8 @@ TEST_F(VerificationTest, AMissingObjectFailsTheCommitUntilItIsUploaded) {
 TEST_F(VerificationTest, RefusesAnObjectThatDoesNotMatchItsHash) {
   const UploadObject object{UploadObject::Kind::kPack, MakeObjectRef("right"), "wrong"};
   const auto client = Begin({.retry_timeout = Duration::zero()});
-  EXPECT_THAT(client->Upload({&object, 1}), HasError(StatusCode::kUnavailable, "damaged"));
+  EXPECT_THAT(client->Upload({&object, 1}),
+              HasError(StatusCode::kUnavailable, "corrupted in transit"));
   EXPECT_THAT(client->FindMissingObjects({&object.ref, 1}).value(), ElementsAre(object.ref));
 }
 

@@ -22,10 +22,10 @@ constexpr seconds kFetchTimeout{5};
 // An upstream that is cut off sends no reset, so workers may keep preferring it until a poll times
 // out: for up to kMaxPollWait + kFetchTimeout. See journal/grid-scale.md.
 constexpr seconds kMaxPollWait{2};
-// An upstream counts as silent if a probe takes this much longer than two round trips, of which one
-// may open a connection.
+// An upstream counts as unresponsive if a probe takes this much longer than two round trips, of
+// which one may open a connection.
 constexpr milliseconds kProbeMargin{200};
-// A starting mount waits for every replica, so one that has been silent gets only this long.
+// A starting mount waits for every replica, so one that has been unresponsive gets only this long.
 constexpr milliseconds kWaitAfterTimeout{500};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
 constexpr seconds kMinPollingPeriod{120};  // Polling lasts this long after a worker's request.
@@ -36,7 +36,7 @@ struct ManifestCopy {
   HttpBody body;
   std::string repository_name;
   ManifestEvidence evidence;
-  std::optional<uint64_t> revision;  // Unset if the manifest is damaged or of a newer format.
+  std::optional<uint64_t> revision;  // Unset if the manifest is corrupt or of a newer format.
   seconds lifetime = kMinPollInterval;
   seconds initial_age{0};
   MonotonicTime receive_time = GetMonotonicTime();
@@ -91,7 +91,8 @@ struct ManifestCache::Upstream {
   Status last_result = UnavailableError("the manifest has not been fetched yet");
   std::optional<Duration> latency;
   MonotonicTime last_request_time;
-  uint64_t missed_revision = 0;  // The highest that other upstreams got while this one was silent.
+  uint64_t missed_revision =
+      0;  // The highest that other upstreams got while this one was unresponsive.
 
   std::string timestamp_file;  // Fetched only if manifest responses carry no timestamp.
   MonotonicTime next_timestamp_time;

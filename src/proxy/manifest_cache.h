@@ -21,9 +21,9 @@ namespace zenith {
 // served with its Age until its lifetime ends or a poll fails. It is not authenticated here:
 // workers do that. Its ManifestEvidence is passed on, with the timestamp file of a static server.
 //
-// While an upstream is silent and another has a newer revision of a repository with the same name,
-// long polls of the silent one are answered at once, which makes workers ask their other replicas.
-// A response never holds another upstream's manifest.
+// While an upstream is unresponsive and another has a newer revision of a repository with the same
+// name, long polls of the unresponsive one are answered at once, which makes workers ask their
+// other replicas. A response never holds another upstream's manifest.
 //
 // Thread-safe. Call Stop, then stop `client`, before destroying it.
 class ManifestCache {

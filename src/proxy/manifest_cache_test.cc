@@ -75,14 +75,14 @@ TEST_F(ManifestCacheTest, ReportsAFailedUpstreamUnlessStaleIsAcceptedAndThenReco
   EXPECT_EQ(Get(url_).body, MakeManifest(3));
 }
 
-TEST_F(ManifestCacheTest, FailsAWorkersLongPollIfTheUpstreamIsSilent) {
+TEST_F(ManifestCacheTest, FailsAWorkersLongPollIfTheUpstreamIsUnresponsive) {
   StartPolling(1);
   first_.HoldRequests(path_);
   FetchFromSecondUpstream(MakeManifest(2, "unrelated"));
   EXPECT_EQ(Get(url_ + "?after=1&wait=20").status, 504);
 }
 
-TEST_F(ManifestCacheTest, ReleasesLongPollsOfASilentUpstreamIfAnotherHasANewerRevision) {
+TEST_F(ManifestCacheTest, ReleasesLongPollsOfAUnresponsiveUpstreamIfAnotherHasANewerRevision) {
   StartPolling(1);
   first_.HoldRequests(path_);
   auto waiting = StartRequest({.url = url_ + "?after=1&wait=60"});

@@ -48,7 +48,7 @@ struct ProxyMetrics {
                                          "The cache's quota, or less if the disk has less room.");
   Counter& cache_evicted_bytes =
       GetCounter("zenith_proxy_cache_evicted_bytes_total", "Bytes evicted from the cache.");
-  Counter& cache_damaged_entries = GetCounter("zenith_proxy_cache_damaged_entries_total",
+  Counter& cache_corrupt_entries = GetCounter("zenith_proxy_cache_damaged_entries_total",
                                               "Cached objects that failed verification.");
   Counter& cache_write_failures =
       GetCounter("zenith_proxy_cache_write_failures_total", "Objects that could not be cached.");

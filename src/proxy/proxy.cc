@@ -260,8 +260,8 @@ class SiteProxy final : public Proxy {
     metrics_.cache_used_bytes.Set(static_cast<double>(current.used_bytes));
     metrics_.cache_capacity_bytes.Set(static_cast<double>(current.capacity_bytes));
     metrics_.cache_evicted_bytes.Increment(get_increase(&DiskCacheStatistics::evicted_bytes));
-    metrics_.cache_damaged_entries.Increment(
-        get_increase(&DiskCacheStatistics::damaged_entry_count));
+    metrics_.cache_corrupt_entries.Increment(
+        get_increase(&DiskCacheStatistics::corrupt_entry_count));
     metrics_.cache_write_failures.Increment(get_increase(&DiskCacheStatistics::failed_write_count));
     client_->Schedule(kCacheMetricsInterval, [this, current] { ReportCacheMetrics(current); });
   }

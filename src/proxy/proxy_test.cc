@@ -124,7 +124,7 @@ TEST_F(ProxyTest, FollowsRedirectsOnlyToAllowedUpstreams) {
   EXPECT_EQ(unlisted.CountRequests(path_), 0);
 }
 
-TEST_F(ProxyTest, RefetchesOnlyADamagedCopy) {
+TEST_F(ProxyTest, RefetchesOnlyACorruptCopy) {
   const HttpHeaders no_cache = MakeHeaders("Cache-Control", "no-cache");
   Get(first_.url() + path_);
   EXPECT_TRUE(Get(first_.url() + path_, no_cache).body == content_);

@@ -18,8 +18,8 @@ constexpr size_t kMinRetainedBytes = 4 * kMiB;
 
 }  // namespace
 
-Status MakeDamagedArchiveError(const char* cause) {
-  return InvalidArgumentError("the archive is truncated, damaged or not in tar format ({})",
+Status MakeCorruptArchiveError(const char* cause) {
+  return InvalidArgumentError("the archive is truncated, corrupt or not in tar format ({})",
                               EscapeControlCharacters(cause == nullptr ? "" : cause));
 }
 
@@ -66,7 +66,7 @@ ssize_t ArchiveInput::ReadFile(archive* /*handle*/, void* input, const void** by
 }
 
 Status ArchiveInput::MakeDecompressionError() const {
-  return MakeDamagedArchiveError(file_error_.empty() ? archive_error_string(decompressor_.get())
+  return MakeCorruptArchiveError(file_error_.empty() ? archive_error_string(decompressor_.get())
                                                      : file_error_.c_str());
 }
 

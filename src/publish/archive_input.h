@@ -69,6 +69,6 @@ class ArchiveInput {
 };
 
 // The error for input that cannot be decoded. `cause` is a library's message, and may be null.
-Status MakeDamagedArchiveError(const char* cause);
+Status MakeCorruptArchiveError(const char* cause);
 
 }  // namespace zenith

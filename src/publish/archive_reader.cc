@@ -160,7 +160,7 @@ ssize_t ArchiveReader::ReadInput(archive* /*handle*/, void* reader, const void**
 
 Status ArchiveReader::MakeArchiveError() const {
   if (!input_status_.ok()) return input_status_;
-  return MakeDamagedArchiveError(archive_error_string(archive_.get()));
+  return MakeCorruptArchiveError(archive_error_string(archive_.get()));
 }
 
 StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
@@ -196,7 +196,7 @@ StatusOr<std::optional<uint64_t>> ArchiveReader::SkipContiguousContent() {
   is_content_skipped_ = true;
   if (GetConsumedOffset() == offset) return std::nullopt;  // A sparse file without any data.
   if (offset + *contiguous_size_ > std::min(GetConsumedOffset(), input_->plain_file().size)) {
-    return MakeDamagedArchiveError("a member has less data than its size");
+    return MakeCorruptArchiveError("a member has less data than its size");
   }
   return offset;
 }

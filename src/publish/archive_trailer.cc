@@ -47,7 +47,7 @@ StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint6
       has_complete_marker = true;
       continue;
     }
-    if (offset == marker_offset) return MakeDamagedArchiveError("its last header is incomplete");
+    if (offset == marker_offset) return MakeCorruptArchiveError("its last header is incomplete");
     zero_block_count = 0;
     // A writer that does not clear its buffer pads the last record with bytes of the previous one.
     if (offset >= kTarRecordBytes &&
@@ -62,7 +62,7 @@ StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint6
     }
     has_other_data = true;
   }
-  return MakeDamagedArchiveError(
+  return MakeCorruptArchiveError(
       fmt::format("it continues after a header of zeros at offset {}", marker_offset).c_str());
 }
 

@@ -16,7 +16,7 @@ bool IsTarHeader(std::string_view block);
 bool IsPlainArchive(const SourceFile& file);
 
 // Reads on from the end marker at `marker_offset`. Returns the offset of an appended archive, or
-// nullopt at the end of `input`. Fails if the marker turns out to be a header that damage has
+// nullopt at the end of `input`. Fails if the marker turns out to be a header that corruption has
 // zeroed.
 StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset);
 

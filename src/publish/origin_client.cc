@@ -213,7 +213,7 @@ class HttpOriginClient final : public OriginClient {
             "{} is not an origin (HTTP {}); replicas, proxies and web servers accept no changes",
             options_.url, response.status);
       }
-      return UnavailableError("the response of {} (HTTP {}) is damaged, or that is not an origin",
+      return UnavailableError("the response of {} (HTTP {}) is corrupt, or that is not an origin",
                               options_.url, response.status);
     }
     has_responded_ = true;

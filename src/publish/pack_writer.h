@@ -34,7 +34,7 @@ struct PieceLocation {
 // Groups pieces into blocks, compresses those in parallel, and concatenates them in order into
 // packs. The packs depend only on the sequence of calls. Not thread-safe.
 //
-// A later release pays for the whole of a pack that it uses a part of, so a pack should hold
+// A later release needs the whole of a pack that it uses a part of, so a pack should hold
 // content that is replaced together. Large files therefore get packs of their own, and a pack ends
 // early where the source continues after a long stretch of deduplicated content.
 class PackWriter {

@@ -111,7 +111,7 @@ std::vector<int> ReusePolicy::DecideWindow() {
   }
   windows_.pop_front();
 
-  // Sparse packs are the cheapest to leave. Blocks come next: every worker pays for them.
+  // Sparse packs are the cheapest to leave. Blocks come next: every worker downloads them.
   AbandonContainers(&StoredCopy::pack, options_.sparse_pack_utilization, true, references);
   AbandonContainers(&StoredCopy::block, options_.sufficient_block_utilization, false, references);
   AbandonContainers(&StoredCopy::pack, options_.sufficient_pack_utilization, false, references);

@@ -17,7 +17,7 @@ struct CheckTargetOptions {
   // For a directory only.
   std::vector<std::string> repair_urls;
   bool skip_pack_content = false;
-  // Called on several threads at once, for each object that was absent, damaged or unreadable.
+  // Called on several threads at once, for each object that was absent, corrupt or unreadable.
   std::function<void(const Hash&, const Status& error, const Status& repair)> report_error;
   std::function<void(const CheckReport&)> report_progress;
 };
@@ -31,7 +31,7 @@ struct CheckResult {
 StatusOr<CheckResult> CheckDirectory(const std::string& directory,
                                      const CheckTargetOptions& options);
 
-// Downloads every object. A Zenith server repairs what it finds damaged as it serves it.
+// Downloads every object. A Zenith server repairs what it finds corrupt as it serves it.
 StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptions& options);
 
 }  // namespace zenith

@@ -94,7 +94,7 @@ EpochStore::EpochStore(Repository* repository)
     epoch_ = record->epoch;
     replica_urls_ = record->replica_urls;
   } else if (!absl::IsNotFound(record.status())) {
-    was_damaged_ = true;
+    was_corrupt_ = true;
     LogError("ignoring the epoch record {}: {}", Quote(path_), record.status());
   }
 }

@@ -38,12 +38,12 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
 // Thread-safe. The getters never wait for the disk.
 class EpochStore {
  public:
-  // A damaged file is logged and counts as none, like an old disk.
+  // A corrupt file is logged and counts as none, like an old disk.
   explicit EpochStore(Repository* repository);
 
   std::optional<Epoch> GetEpoch() const;
   std::vector<std::string> GetReplicaUrls() const;
-  bool was_damaged() const { return was_damaged_; }
+  bool was_corrupt() const { return was_corrupt_; }
 
   // Durably replaces the record if CanReplaceEpoch allows it, and returns whether it does.
   StatusOr<bool> Accept(const EpochOffer& offer);
@@ -55,7 +55,7 @@ class EpochStore {
 
   FileSystem& file_system_;
   const std::string path_;
-  bool was_damaged_ = false;
+  bool was_corrupt_ = false;
   std::mutex write_mutex_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::optional<Epoch> epoch_;

@@ -33,7 +33,7 @@ TEST_F(EpochStoreTest, AcceptedRecordSurvivesPowerLoss) {
   EXPECT_EQ(EpochStore(replica_.get()).GetEpoch(), offer_.epoch);
 }
 
-TEST_F(EpochStoreTest, ReadsGoldenRecordAndIgnoresDamagedOne) {
+TEST_F(EpochStoreTest, ReadsGoldenRecordAndIgnoresCorruptOne) {
   ASSERT_OK(EpochStore(replica_.get()).Store(offer_));
   const std::string path = replica_->state_directory() + "/epoch";
   std::string text = LoadGoldenFile("epoch.v1", ReadFile(file_system_, path, kKiB).value());
@@ -65,13 +65,13 @@ TEST_F(EpochStoreTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
               HasError(StatusCode::kUnauthenticated, "not a signing key"));
   EXPECT_FALSE(VerifyEpochOffer(genuine, *replica_, other_key.public_key()).ok());
   for (size_t index = 0; index < genuine.size(); index += 13) {
-    std::string damaged = genuine;
-    damaged[index] ^= 1;
-    EXPECT_FALSE(VerifyEpochOffer(damaged, *replica_, root).ok()) << index;
+    std::string corrupt = genuine;
+    corrupt[index] ^= 1;
+    EXPECT_FALSE(VerifyEpochOffer(corrupt, *replica_, root).ok()) << index;
   }
 }
 
-TEST_F(EpochStoreTest, StatusIsRefusedIfDamagedOrReplayed) {
+TEST_F(EpochStoreTest, StatusIsRefusedIfCorruptOrReplayed) {
   const NodeStatus status{.role = "replica",
                           .manifest = origin_->GetHead()->text,
                           .epoch = offer_.epoch,
@@ -80,9 +80,9 @@ TEST_F(EpochStoreTest, StatusIsRefusedIfDamagedOrReplayed) {
   EXPECT_EQ(DecodeNodeStatus(json, "first").value().revision, 0);
   EXPECT_THAT(DecodeNodeStatus(json, "second"), HasError(StatusCode::kDataLoss, "earlier request"));
   for (size_t index = 0; index < json.size(); ++index) {
-    std::string damaged = json;
-    damaged[index] ^= 1;
-    EXPECT_FALSE(DecodeNodeStatus(damaged, "first").ok()) << damaged;
+    std::string corrupt = json;
+    corrupt[index] ^= 1;
+    EXPECT_FALSE(DecodeNodeStatus(corrupt, "first").ok()) << corrupt;
   }
   EXPECT_FALSE(DecodeNodeStatus(std::string(200'000, '[') + std::string(200'000, ']'), "").ok());
 }

@@ -142,7 +142,7 @@ class GarbageCollector {
   Status SweepObject(const Hash& hash, bool is_leased) {
     const StatusOr<FileInfo> info = repository_.objects().GetObjectInfo(hash);
     if (absl::IsNotFound(info.status())) {
-      if (!options_.dry_run && !is_leased) repository_.objects().ClearDamage(hash);
+      if (!options_.dry_run && !is_leased) repository_.objects().ClearCorruptionMark(hash);
       return OkStatus();
     }
     ZENITH_RETURN_IF_ERROR(info.status());
@@ -160,8 +160,8 @@ class GarbageCollector {
   Status SweepBucket(size_t bucket) {
     if (stop_token_.stop_requested()) return CancelledError("the server is stopping");
     ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> candidates, repository_.objects().ListBucket(bucket));
-    // Of garbage that another process has removed, only the damage mark is left to sweep.
-    for (const Hash& hash : repository_.objects().ListDamaged()) {
+    // Of garbage that another process has removed, only the corruption mark is left to sweep.
+    for (const Hash& hash : repository_.objects().ListCorruptObjects()) {
       if (hash.bytes[0] == bucket && !repository_.objects().GetObjectInfo(hash).ok()) {
         candidates.push_back(hash);
       }

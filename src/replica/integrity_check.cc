@@ -32,7 +32,7 @@ StatusOr<CheckReport> CheckObjects(const Manifest& manifest, const CheckOptions&
     const std::lock_guard lock(mutex);
     ++report.object_count;
     report.byte_count += reference.object.size;
-    if (had_error) ++(children.ok() ? report.repaired_count : report.damaged_count);
+    if (had_error) ++(children.ok() ? report.repaired_count : report.corrupt_count);
     if (options.report_progress) options.report_progress(report);
     return std::move(children).value_or(std::vector<Reference>());
   };

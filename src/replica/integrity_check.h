@@ -14,8 +14,8 @@ struct CheckReport {
   uint64_t object_count = 0;
   uint64_t byte_count = 0;
   uint64_t repaired_count = 0;
-  // Still absent, damaged or unreadable. What only such a catalog reaches was not checked.
-  uint64_t damaged_count = 0;
+  // Still absent, corrupt or unreadable. What only such a catalog reaches was not checked.
+  uint64_t corrupt_count = 0;
 };
 
 // The functions are called on several threads at once.

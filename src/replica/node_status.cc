@@ -62,7 +62,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
                           {"problem", status.error},
                           {"unix_seconds", status.unix_seconds},
                           {"lag_seconds", status.lag_seconds},
-                          {"damaged_objects", status.damaged_object_count}};
+                          {"damaged_objects", status.corrupt_object_count}};
   if (const StatusOr<Manifest> manifest = DecodeManifest(status.manifest); manifest.ok()) {
     value["repository"] = manifest->repository_name;
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;
@@ -84,7 +84,7 @@ StatusOr<NodeStatus> DecodeNodeStatus(std::string_view json, std::string_view no
     const std::string checksum = value.at("checksum").get<std::string>();
     value.erase("checksum");
     if (checksum != ComputeChecksum(value, nonce)) {
-      return DataLossError("the status is damaged, or answers an earlier request");
+      return DataLossError("the status is corrupt, or answers an earlier request");
     }
     return DecodeFields(value);
   });

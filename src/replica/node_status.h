@@ -41,14 +41,14 @@ struct NodeStatus {
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.
-  uint64_t damaged_object_count = 0;
+  uint64_t corrupt_object_count = 0;
 };
 
 // The query parameter by which a node tells a fresh response from a cached or replayed one.
 inline constexpr std::string_view kNonceParameter = "nonce";
 std::string GenerateNonce();
 
-// The JSON has a checksum over `nonce` and the other members, since a damaged or outdated status
+// The JSON has a checksum over `nonce` and the other members, since a corrupt or outdated status
 // could otherwise confirm a publish.
 std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce);
 StatusOr<NodeStatus> DecodeNodeStatus(std::string_view json, std::string_view nonce);

@@ -30,13 +30,13 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
   is_irreparable |= response.headers.Contains(kIrreparableHeader);
   if (absl::IsDataLoss(response.ToStatus())) return NotFoundError("{} has no intact copy", url);
   ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), url));
-  if (ComputeHash(response.body) != hash) return DataLossError("{} sent a damaged copy", url);
+  if (ComputeHash(response.body) != hash) return DataLossError("{} sent a corrupt copy", url);
   return std::move(response.body);
 }
 
 Status ObjectRepairer::Repair(const Hash& hash) {
   static Counter& repair_count =
-      GetCounter("zenith_object_repairs_total", "Absent or damaged objects fetched again.");
+      GetCounter("zenith_object_repairs_total", "Absent or corrupt objects fetched again.");
   Status error = NotFoundError("no other node has object {}", hash);
   bool is_irreparable = false;
   for (const std::string& url : list_source_urls_()) {
@@ -45,12 +45,12 @@ Status ObjectRepairer::Repair(const Hash& hash) {
       if (!absl::IsNotFound(bytes.status())) error = bytes.status();
       continue;
     }
-    const bool was_damaged = objects_.IsDamaged(hash);
+    const bool was_corrupt = objects_.IsCorrupt(hash);
     const uint64_t lost_object_count = objects_.GetLostObjectCount();
     ZENITH_RETURN_IF_ERROR(objects_.Put(hash, *bytes));
     ZENITH_RETURN_IF_ERROR(objects_.Sync(lost_object_count));
     repair_count.Increment();
-    if (was_damaged) LogInfo("repaired object {} from {}", hash, url);
+    if (was_corrupt) LogInfo("repaired object {} from {}", hash, url);
     return OkStatus();
   }
   objects_.SetIrreparable(hash, is_origin_ ? absl::IsNotFound(error) : is_irreparable);
@@ -63,7 +63,7 @@ bool ObjectRepairer::ShouldAskSources(const Hash& hash) {
     absence_period_end_ = now + kAbsencePeriod;
   }
   return !absent_objects_.contains(hash) &&
-         (absent_objects_.size() < kMaxAbsentObjectsPerPeriod || objects_.IsDamaged(hash));
+         (absent_objects_.size() < kMaxAbsentObjectsPerPeriod || objects_.IsCorrupt(hash));
 }
 
 void ObjectRepairer::StartRepair(const Hash& hash, Callback callback) {
@@ -82,7 +82,7 @@ void ObjectRepairer::StartRepair(const Hash& hash, Callback callback) {
 }
 
 void ObjectRepairer::FinishRepair(const Hash& hash, const Status& status) {
-  if (!status.ok() && !objects_.IsDamaged(hash)) has_unexplained_absence_ = true;
+  if (!status.ok() && !objects_.IsCorrupt(hash)) has_unexplained_absence_ = true;
   std::unique_lock lock(mutex_);
   if (absl::IsNotFound(status)) absent_objects_.insert(hash);
   const auto waiting = callbacks_.extract(hash);

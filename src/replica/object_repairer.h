@@ -1,4 +1,4 @@
-// Replaces a node's own absent or damaged objects with copies from other nodes.
+// Replaces a node's own absent or corrupt objects with copies from other nodes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -41,7 +41,7 @@ class ObjectRepairer {
         stop_token_(std::move(stop_token)) {}
 
   // Durably stores a verified copy. Returns kNotFound only if every source denies having one.
-  // After a failure, the store knows whether a damaged object is irreparable.
+  // After a failure, the store knows whether a corrupt object is irreparable.
   Status Repair(const Hash& hash);
 
   // Calls `callback` with the result of Repair, on another thread unless too many are queued.
@@ -49,8 +49,8 @@ class ObjectRepairer {
   // are asked for absent objects only at a limited rate.
   void StartRepair(const Hash& hash, Callback callback);
 
-  // Whether, since the previous call, StartRepair has failed for an object without a damage mark.
-  // Only a walk of the catalogs can tell whether this node must hold it.
+  // Whether, since the previous call, StartRepair has failed for an object without a corruption
+  // mark. Only a walk of the catalogs can tell whether this node must hold it.
   bool TakeUnexplainedAbsence() { return has_unexplained_absence_.exchange(false); }
 
  private:

@@ -22,7 +22,7 @@ Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_r
   if (head == nullptr) return OkStatus();
   const auto load = [&](const ObjectRef& object) { return repository.objects().Get(object); };
   const Status status = VerifyManifest(head->text, trusted_root, nullptr, load).status();
-  if (!absl::IsUnauthenticated(status)) return OkStatus();  // A damaged key list gets repaired.
+  if (!absl::IsUnauthenticated(status)) return OkStatus();  // A corrupt key list gets repaired.
   return AddContext(status, fmt::format("the manifest in {} does not match --trust",
                                         Quote(repository.directory())));
 }
@@ -121,7 +121,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   Status RepairObjects(const Manifest& manifest) {
     // The publish that made `manifest` may have uploaded a lost object again.
-    for (const Hash& hash : repository_->objects().ListDamaged()) {
+    for (const Hash& hash : repository_->objects().ListCorruptObjects()) {
       if (repository_->objects().IsIrreparable(hash)) repairer_.Repair(hash).IgnoreError();
     }
     return scrubber_.RepairReachable(ListReferences(manifest),
@@ -138,8 +138,8 @@ class ReplicaServerImpl final : public ReplicaServer {
     const Status repair = RepairObjects(repository_->GetHead()->manifest);
     // What every source lacks too is lost, and waiting for it would only take the rest offline.
     if (repair.ok() || absl::IsNotFound(repair)) return OkStatus();
-    return UnavailableError("waiting for a source of {} absent or damaged objects: {}",
-                            repository_->objects().GetDamagedCount(), repair);
+    return UnavailableError("waiting for a source of {} absent or corrupt objects: {}",
+                            repository_->objects().GetCorruptCount(), repair);
   }
 
   void CatchUpAndServe() {

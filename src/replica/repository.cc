@@ -101,9 +101,9 @@ Status Repository::LoadHead() {
   const Status& status = head.status();
   if (status.ok()) {
     head_ = *head;
-  } else if (IsAbsentOrDamaged(status) || absl::IsUnauthenticated(status) ||
+  } else if (IsAbsentOrCorrupt(status) || absl::IsUnauthenticated(status) ||
              absl::IsResourceExhausted(status)) {
-    LogError("ignoring the damaged manifest {}: {}", Quote(manifest_path_), status);
+    LogError("ignoring the corrupt manifest {}: {}", Quote(manifest_path_), status);
   } else {
     return AddContext(status, Quote(manifest_path_));
   }
@@ -167,12 +167,12 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
   const auto may_be_absent = [&] {
     return options.ignore_irreparable_objects && objects_->IsIrreparable(object.hash);
   };
-  if (options.fetch_object && IsAbsentOrDamaged(bytes.status()) && !may_be_absent()) {
+  if (options.fetch_object && IsAbsentOrCorrupt(bytes.status()) && !may_be_absent()) {
     bytes = options.fetch_object(object);
     if (bytes.ok()) ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, *bytes));
   }
   if (!bytes.ok() && may_be_absent()) return std::vector<Reference>();
-  if (options.ignore_lost_objects && IsAbsentOrDamaged(bytes.status())) {
+  if (options.ignore_lost_objects && IsAbsentOrCorrupt(bytes.status())) {
     LogError("continuing without a lost object: {}", bytes.status());
     return std::vector<Reference>();
   }

@@ -30,7 +30,7 @@ struct RepositoryHead {
 };
 
 struct RepositoryCommitOptions {
-  // Returns the verified bytes of an absent or damaged object. Unset: such an object is an error.
+  // Returns the verified bytes of an absent or corrupt object. Unset: such an object is an error.
   ObjectLoader fetch_object;
   int thread_count = GetCoreCount();
   std::stop_token stop_token;
@@ -48,7 +48,7 @@ struct RepositoryCommitOptions {
 class Repository {
  public:
   // Creates what is missing of the layout. Fails if another process has the directory open. A
-  // damaged manifest is logged and counts as none.
+  // corrupt manifest is logged and counts as none.
   static StatusOr<std::unique_ptr<Repository>> Open(FileSystem* file_system,
                                                     const std::string& directory);
 
@@ -108,8 +108,8 @@ class Repository {
   std::shared_ptr<const RepositoryHead> head_;  // Guarded by head_mutex_.
 };
 
-// Whether `status` says that an object is absent or damaged, as opposed to unreadable right now.
-inline bool IsAbsentOrDamaged(const Status& status) {
+// Whether `status` says that an object is absent or corrupt, as opposed to unreadable right now.
+inline bool IsAbsentOrCorrupt(const Status& status) {
   return absl::IsNotFound(status) || absl::IsDataLoss(status);
 }
 

@@ -31,7 +31,7 @@ HttpResponse MakeObjectErrorResponse(const ObjectStore& objects, const Hash& has
   HttpResponse response =
       MakeErrorResponse(absl::IsNotFound(error) || objects.IsIrreparable(hash)
                             ? NotFoundError("no object {}", hash)
-                            : DataLossError("object {} is damaged or unreadable here", hash));
+                            : DataLossError("object {} is corrupt or unreadable here", hash));
   if (objects.IsIrreparable(hash)) response.headers.Add(kIrreparableHeader, "1");
   return response;
 }
@@ -107,7 +107,7 @@ NodeStatus RepositoryService::GetStatus() const {
   status.instance = instance_;
   status.unix_seconds = GetUnixSeconds();
   status.is_serving = is_serving_;
-  status.damaged_object_count = repository_.objects().GetDamagedCount();
+  status.corrupt_object_count = repository_.objects().GetCorruptCount();
   if (const auto head = repository_.GetHead()) {
     status.revision = head->manifest.revision;
     status.manifest = head->text;

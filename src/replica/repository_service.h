@@ -31,7 +31,7 @@ std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
                                   std::string_view manifest_text);
 
 // Objects and the status are served from the start, the manifest only after StartServing. An object
-// is verified before it is sent; one that is absent or damaged is fetched from another node first.
+// is verified before it is sent; one that is absent or corrupt is fetched from another node first.
 // Thread-safe. The HTTP server must stop before this is destroyed.
 class RepositoryService {
  public:

@@ -162,7 +162,7 @@ TEST_F(RepositoryTest, RestoredCopyIsDetectedAndCheckedAgain) {
   EXPECT_OK(VerifyHead(*repository_));
 }
 
-TEST_F(RepositoryTest, DamagedManifestCountsAsNone) {
+TEST_F(RepositoryTest, CorruptManifestCountsAsNone) {
   const std::string manifest = publisher_.Publish({{"a", 1}});
   Reopen();
   ASSERT_OK(Sync(manifest));

@@ -32,7 +32,8 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
       scrub_task_(&repository->file_system(), repository->state_directory() + "/last-scrub",
                   scrub_interval) {
   if (const Status status = repository_.objects().watcher().Start(); !status.ok()) {
-    LogWarning("damage by other processes will be found only by requests and scrubs: {}", status);
+    LogWarning("corruption by other processes will be found only by requests and scrubs: {}",
+               status);
   }
   thread_ = std::jthread([this] { Run(); });
 }
@@ -60,36 +61,36 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
     };
   }
   options.handle_error = [&](const ObjectRef& object, const Status& error) {
-    objects.MarkDamaged(object.hash, error);
+    objects.MarkCorrupt(object.hash, error);
     objects.SetUnreachable(object.hash, false);
     return repairer_.Repair(object.hash);
   };
   options.thread_count = kCheckThreadCount;
   options.stop_token = stop_token_;
   ZENITH_ASSIGN_OR_RETURN(const CheckReport report, CheckObjects(head->manifest, options));
-  LogInfo("checked the {} of {} objects: {} repaired, {} still damaged",
+  LogInfo("checked the {} of {} objects: {} repaired, {} still corrupt",
           verify_packs ? "content" : "presence", report.object_count, report.repaired_count,
-          report.damaged_count);
+          report.corrupt_count);
   return report;
 }
 
-bool Scrubber::HasIrreparableDamage(const Hash& hash_to_verify) {
+bool Scrubber::HasIrreparableCorruption(const Hash& hash_to_verify) {
   const StatusOr<CheckReport> report = CheckRepository(/*verify_packs=*/false, hash_to_verify);
-  return report.ok() && report->damaged_count > 0;
+  return report.ok() && report->corrupt_count > 0;
 }
 
 Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy) {
   WaitForStartupCheck();
-  DetectDamage();
+  DetectCorruption();
   ObjectStore& objects = repository_.objects();
   const auto is_ignored = [&](const Hash& hash) {
     return policy == IrreparablePolicy::kIgnore && objects.IsIrreparable(hash);
   };
-  if (std::ranges::all_of(objects.ListDamaged(), is_ignored)) return OkStatus();
+  if (std::ranges::all_of(objects.ListCorruptObjects(), is_ignored)) return OkStatus();
 
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
     const Hash& hash = reference.object.hash;
-    if (objects.IsDamaged(hash) && !objects.Verify(hash).ok()) {
+    if (objects.IsCorrupt(hash) && !objects.Verify(hash).ok()) {
       objects.SetUnreachable(hash, false);
       const Status repair = is_ignored(hash) ? OkStatus() : repairer_.Repair(hash);
       if (is_ignored(hash)) return std::vector<Reference>();
@@ -102,12 +103,13 @@ Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePo
 
 void Scrubber::VerifyHeldObject(const Hash& hash) {
   ObjectStore& objects = repository_.objects();
-  if (const Status status = objects.Verify(hash); !status.ok()) objects.MarkDamaged(hash, status);
+  if (const Status status = objects.Verify(hash); !status.ok()) objects.MarkCorrupt(hash, status);
 }
 
-void Scrubber::DetectDamage() {
+void Scrubber::DetectCorruption() {
   const std::lock_guard lock(detection_mutex_);
-  const SweepBlocker sweep_blocker(&repository_.leases());  // What a sweep removes is no damage.
+  // An object that a sweep removes must not be marked as corrupt.
+  const SweepBlocker sweep_blocker(&repository_.leases());
   const ObjectWatcher::Changes changes = repository_.objects().watcher().TakeChanges();
   for (const Hash& hash : changes.hashes) VerifyHeldObject(hash);
   if (changes.is_incomplete) CheckRepository(/*verify_packs=*/false).IgnoreError();
@@ -115,19 +117,19 @@ void Scrubber::DetectDamage() {
   const MonotonicTime deadline = GetMonotonicTime() + kTickInterval;
   for (const Hash& hash : changes.hashes) {
     if (GetMonotonicTime() >= deadline) break;
-    if (repository_.objects().IsDamaged(hash)) repairer_.Repair(hash).IgnoreError();
+    if (repository_.objects().IsCorrupt(hash)) repairer_.Repair(hash).IgnoreError();
   }
-  if (!changes.hashes.empty()) ClassifyDamage();
-  SaveDamageMarks();
+  if (!changes.hashes.empty()) ClassifyCorruption();
+  SaveCorruptionMarks();
 }
 
-void Scrubber::ClassifyDamage() {
+void Scrubber::ClassifyCorruption() {
   ObjectStore& objects = repository_.objects();
-  const std::vector<Hash> hashes = objects.ListDamaged();
+  const std::vector<Hash> hashes = objects.ListCorruptObjects();
   const auto head = repository_.GetHead();
   if (hashes.empty() || head == nullptr) return;
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
-    if (objects.IsDamaged(reference.object.hash)) return std::vector<Reference>();
+    if (objects.IsCorrupt(reference.object.hash)) return std::vector<Reference>();
     return ReadReferences(reference);
   };
   ObjectWalker walker(kCheckThreadCount);
@@ -140,11 +142,11 @@ StatusOr<std::vector<Reference>> Scrubber::ReadReferences(const Reference& refer
   if (reference.kind == ObjectKind::kPack) return std::vector<Reference>();
   const StatusOr<std::string> bytes = repository_.objects().Get(reference.object);
   if (bytes.ok()) return ListReferences(reference.kind, *bytes);
-  repository_.objects().MarkDamaged(reference.object.hash, bytes.status());
+  repository_.objects().MarkCorrupt(reference.object.hash, bytes.status());
   return bytes.status();
 }
 
-void Scrubber::LoadDamageMarks() {
+void Scrubber::LoadCorruptionMarks() {
   const std::lock_guard lock(marks_mutex_);
   saved_marks_ = ReadFile(repository_.file_system(), marks_path_, kMaxMarksFileBytes).value_or("");
   for (const std::string_view line : SplitText(saved_marks_, '\n')) {
@@ -152,10 +154,10 @@ void Scrubber::LoadDamageMarks() {
   }
 }
 
-void Scrubber::SaveDamageMarks() {
+void Scrubber::SaveCorruptionMarks() {
   const std::lock_guard lock(marks_mutex_);
   std::string marks;
-  for (const Hash& hash : repository_.objects().ListDamaged()) marks += hash.ToHex() + "\n";
+  for (const Hash& hash : repository_.objects().ListCorruptObjects()) marks += hash.ToHex() + "\n";
   if (marks != saved_marks_ &&
       WriteFileDurably(repository_.file_system(), marks_path_, marks).ok()) {
     saved_marks_ = std::move(marks);
@@ -164,23 +166,23 @@ void Scrubber::SaveDamageMarks() {
 
 bool Scrubber::RetryRepairs() {
   bool has_repaired = false;
-  for (const Hash& hash : repository_.objects().ListDamaged()) {
+  for (const Hash& hash : repository_.objects().ListCorruptObjects()) {
     if (stop_token_.stop_requested()) return false;
     // `zenith check` may have replaced it.
     has_repaired |= repository_.objects().Verify(hash).ok() || repairer_.Repair(hash).ok();
   }
   if (!has_repaired) return false;
-  // A repaired catalog may reach further damage that no check could see so far.
+  // A repaired catalog may reach further corruption that no check could see so far.
   CheckRepository(/*verify_packs=*/false).IgnoreError();
   return true;
 }
 
 void Scrubber::Run() {
-  static Gauge& damaged_objects =
+  static Gauge& corrupt_objects =
       GetGauge("zenith_damaged_objects", "Stored objects that are known to need repair.");
-  LoadDamageMarks();
+  LoadCorruptionMarks();
   CheckRepository(/*verify_packs=*/false).IgnoreError();
-  ClassifyDamage();
+  ClassifyCorruption();
   startup_check_done_.set_value();
 
   Duration retry_delay = kTickInterval;
@@ -195,13 +197,13 @@ void Scrubber::Run() {
       next_check_time = now + kDetectionInterval + kCheckPauseFactor * (GetMonotonicTime() - now);
     }
     if (now >= next_detection_time) {
-      DetectDamage();
+      DetectCorruption();
       next_detection_time = now + kDetectionInterval;
     }
-    SaveDamageMarks();
-    const uint64_t damaged_count = repository_.objects().GetDamagedCount();
-    damaged_objects.Set(static_cast<double>(damaged_count));
-    if (damaged_count == 0 || GetMonotonicTime() < next_retry_time) continue;
+    SaveCorruptionMarks();
+    const uint64_t corrupt_count = repository_.objects().GetCorruptCount();
+    corrupt_objects.Set(static_cast<double>(corrupt_count));
+    if (corrupt_count == 0 || GetMonotonicTime() < next_retry_time) continue;
     retry_delay = RetryRepairs() ? kTickInterval : std::min(2 * retry_delay, kMaxRetryDelay);
     next_retry_time = GetMonotonicTime() + retry_delay;
   }

@@ -1,4 +1,4 @@
-// Finds and repairs damage in a running node's repository before a reader meets it.
+// Finds and repairs corruption in a running node's repository before a reader meets it.
 #pragma once
 
 #include <future>
@@ -21,7 +21,7 @@ inline constexpr Duration kDefaultScrubInterval = std::chrono::days(7);
 //     a request has failed for an object that is not known to be needed;
 //   - verifies the files that other processes change;
 //   - verifies all content once per `scrub_interval` (zero: never);
-//   - retries failed repairs, and keeps the damage marks in state/damaged across restarts.
+//   - retries failed repairs, and keeps the corruption marks in state/damaged across restarts.
 // Request a stop through `stop_token` before destroying this.
 class Scrubber {
  public:
@@ -34,28 +34,28 @@ class Scrubber {
 
   enum class IrreparablePolicy { kIgnore, kFail };
 
-  // Returns OK if `roots` reach no object that is known to be damaged, or that another process has
-  // damaged before this call, after trying to repair those. The error is kNotFound if no source has
-  // such an object. Reads no catalog while there is no damage. Thread-safe.
+  // Returns OK if `roots` reach no object that is known to be corrupt, or that another process has
+  // corrupted before this call, after trying to repair those. The error is kNotFound if no source
+  // has such an object. Reads no catalog while there is no corruption. Thread-safe.
   Status RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy);
 
-  // Checks the presence of all objects, and the content of `hash_to_verify`. Returns whether damage
-  // remains after repairs. Thread-safe.
-  bool HasIrreparableDamage(const Hash& hash_to_verify);
+  // Checks the presence of all objects, and the content of `hash_to_verify`. Returns whether
+  // corruption remains after repairs. Thread-safe.
+  bool HasIrreparableCorruption(const Hash& hash_to_verify);
 
  private:
   void Run();
-  // Marks and tries to repair the damage among the files that have changed since the last call.
-  void DetectDamage();
+  // Marks and tries to repair the corruption among the files that have changed since the last call.
+  void DetectCorruption();
   void VerifyHeldObject(const Hash& hash);
   // Marks a catalog that it cannot read.
   StatusOr<std::vector<Reference>> ReadReferences(const Reference& reference);
-  // Notes which damaged objects are garbage, so that they raise no alert.
-  void ClassifyDamage();
+  // Notes which corrupt objects are garbage, so that they raise no alert.
+  void ClassifyCorruption();
   // Returns whether any repair succeeded.
   bool RetryRepairs();
-  void LoadDamageMarks();
-  void SaveDamageMarks();
+  void LoadCorruptionMarks();
+  void SaveCorruptionMarks();
   // Fails if it was stopped, or there is nothing to check yet.
   StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& hash_to_verify = Hash());
 
@@ -64,7 +64,8 @@ class Scrubber {
   const std::stop_token stop_token_;
   const MonotonicTime startup_deadline_;
   const std::string marks_path_;
-  std::mutex detection_mutex_;  // Held while DetectDamage has changes that it has not yet verified.
+  // Held while DetectCorruption has changes that it has not yet verified.
+  std::mutex detection_mutex_;
   std::mutex marks_mutex_;
   std::string saved_marks_;  // The content of marks_path_. Guarded by marks_mutex_.
   PeriodicTask scrub_task_;

@@ -120,7 +120,7 @@ StatusOr<std::string> TraceStore::ReadBundle(const ObjectRef& bundle) {
     return bytes;
   }
   if (HasBundle(bundle)) {
-    LogWarning("trace bundle {} is absent or damaged", bundle.hash);
+    LogWarning("trace bundle {} is absent or corrupt", bundle.hash);
     RemoveBundle(bundle.hash);
   }
   return NotFoundError("no trace bundle {}", bundle.hash);

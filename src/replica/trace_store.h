@@ -16,7 +16,7 @@ std::string EncodeStoredIndex(const VersionedIndex& index);
 StatusOr<VersionedIndex> DecodeStoredIndex(std::string_view bytes);
 
 // Bundles are kept apart from the repository's objects, so no collection, check or sync sees them.
-// Whatever is absent or damaged on disk counts as not learned. Thread-safe. The HTTP server must
+// Whatever is absent or corrupt on disk counts as not learned. Thread-safe. The HTTP server must
 // stop before this is destroyed.
 class TraceStore {
  public:
@@ -34,7 +34,7 @@ class TraceStore {
   bool HasBundle(const ObjectRef& bundle) const;
   // Returns those of `index` that are not stored. Requests for them get a plain status 404.
   std::vector<ObjectRef> MarkAbsentBundles(const VersionedIndex& index);
-  // Deletes a bundle that is damaged.
+  // Deletes a bundle that is corrupt.
   StatusOr<std::string> ReadBundle(const ObjectRef& bundle);
   StatusOr<TraceBundle> LoadBundle(const ObjectRef& bundle);
   // Durable after the next SetIndex.

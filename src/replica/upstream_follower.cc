@@ -84,7 +84,7 @@ StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
   const std::optional<std::string_view> role = response->headers.Get(kRoleHeader);
   if (role &&
       response->headers.Get(kDigestHeader) != ComputeManifestDigest(nonce, *role, response->body)) {
-    return DataLossError("the manifest response is damaged, or answers an earlier request");
+    return DataLossError("the manifest response is corrupt, or answers an earlier request");
   }
   return response;
 }

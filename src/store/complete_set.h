@@ -18,7 +18,7 @@ namespace zenith {
 // A walk of a Merkle tree stops at members of this set, so it costs in proportion to the change.
 //
 // Forgetting a member only costs a longer walk. Additions are therefore appended to a log without a
-// flush, and a torn or damaged record is skipped. Removals are durable. Holds about 60 bytes of
+// flush, and a torn or corrupt record is skipped. Removals are durable. Holds about 60 bytes of
 // memory per member, and packs are never members. Thread-safe.
 class CompleteSet {
  public:

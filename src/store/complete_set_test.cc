@@ -28,7 +28,7 @@ TEST_F(CompleteSetTest, ReadsGoldenLog) {
   EXPECT_FALSE(set->Contains({ComputeHash("a"), 1}));
 }
 
-TEST_F(CompleteSetTest, SkipsDamagedRecordAndAppendsAfterTornOne) {
+TEST_F(CompleteSetTest, SkipsCorruptRecordAndAppendsAfterTornOne) {
   Open()->Add(members_);
   std::string log = ReadLog();
   log[33] ^= 1;

@@ -185,7 +185,7 @@ class SegmentedCache final : public DiskCache {
       found->second.verified_until_seconds = GetSeconds() + kVerifiedIdleSeconds;
     } else {
       index_.erase(found);
-      ++statistics_.damaged_entry_count;
+      ++statistics_.corrupt_entry_count;
     }
   }
 

@@ -44,13 +44,13 @@ struct DiskCacheStatistics {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less free space.
   uint64_t evicted_bytes = 0;
-  uint64_t damaged_entry_count = 0;
+  uint64_t corrupt_entry_count = 0;
   uint64_t failed_write_count = 0;
 };
 
 // Entries are appended to a few hundred segment files, so an insert creates no file and a hit opens
 // none. The oldest segment is evicted whole; an entry that is read shortly before is copied to the
-// newest. Nothing is synced: a crash may lose or damage entries, which verification then drops.
+// newest. Nothing is synced: a crash may lose or corrupt entries, which verification then drops.
 //
 // Thread-safe. One process writes to a directory at a time.
 class DiskCache {
@@ -69,10 +69,10 @@ class DiskCache {
   // Like Put, with one write for `entries`, of which `bytes` is the concatenation.
   virtual absl::Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) = 0;
 
-  // Reads and verifies an entry. One that is damaged or unreadable is dropped, and is a miss.
+  // Reads and verifies an entry. One that is corrupt or unreadable is dropped, and is a miss.
   virtual std::optional<std::string> Get(const Hash& hash) = 0;
 
-  // Reads a part of an entry without verifying it. If the caller finds it damaged, Get drops it.
+  // Reads a part of an entry without verifying it. If the caller finds it corrupt, Get drops it.
   virtual std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset,
                                                uint64_t size) = 0;
 

@@ -79,13 +79,13 @@ TEST_F(DiskCacheTest, NoticesModificationWhileOpen) {
   EXPECT_FALSE(cache_->FindVerified(MakeHash(0)));
   EXPECT_FALSE(cache_->Get(MakeHash(0)));
   EXPECT_EQ(cache_->Get(MakeHash(1)), MakeContent(1));
-  EXPECT_EQ(cache_->GetStatistics().damaged_entry_count, 1);
+  EXPECT_EQ(cache_->GetStatistics().corrupt_entry_count, 1);
   PutRange(0, 1);
   Reopen();
   EXPECT_EQ(cache_->Get(MakeHash(0)), MakeContent(0));
 }
 
-TEST_F(DiskCacheTest, RandomDamageCausesOnlyMisses) {
+TEST_F(DiskCacheTest, RandomCorruptionCausesOnlyMisses) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 40; ++round) {
     for (uint64_t number = 0; number < 100; ++number) {
@@ -169,14 +169,14 @@ TEST_F(DiskCacheTest, RefusesASecondUser) {
   EXPECT_THAT(DiskCache::Open(options_), HasError(StatusCode::kFailedPrecondition, "in use"));
 }
 
-TEST_F(DiskCacheTest, ConcurrentUseWithEvictionDamagesNothing) {
+TEST_F(DiskCacheTest, ConcurrentUseWithEvictionCorruptsNothing) {
   EXPECT_OK(RunInParallel(5000, 8, [&](size_t index) {
     const uint64_t number = MixBits(index) % 300;
     cache_->FindVerified(MakeHash(number));
     if (cache_->Get(MakeHash(number))) return OkStatus();
     return cache_->Put(MakeHash(number), MakeContent(number));
   }));
-  EXPECT_EQ(cache_->GetStatistics().damaged_entry_count, 0);
+  EXPECT_EQ(cache_->GetStatistics().corrupt_entry_count, 0);
   EXPECT_GT(cache_->GetStatistics().evicted_bytes, 0);
 }
 

@@ -83,7 +83,7 @@ auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
 Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
   if (const auto existing = OpenObject(hash); existing.ok()) {
     if (VerifyObjectFile(**existing, hash).ok()) {
-      ClearDamage(hash);
+      ClearCorruptionMark(hash);
       return OkStatus();
     }
   }
@@ -97,7 +97,7 @@ Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
     const std::lock_guard lock(mutex_);
     is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
     if (is_staged) staged_sequence_numbers_.insert(sequence_number);
-    staged_repairs_.insert(damaged_objects_.extract(hash));
+    staged_repairs_.insert(corrupt_objects_.extract(hash));
   }
   if (is_staged) {
     flush_pool_.Submit([this, hash, sequence_number, file = std::move(file)]() mutable {
@@ -137,7 +137,7 @@ void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, std::shared_
     dirty_buckets_.set(bucket);
   } else {
     ++lost_object_count_;
-    damaged_objects_.insert(staged_repairs_.extract(hash));
+    corrupt_objects_.insert(staged_repairs_.extract(hash));
     last_flush_error_ = AddContext(status, fmt::format("cannot store object {}", hash));
   }
   staged_objects_.erase(hash);
@@ -215,67 +215,67 @@ Status ObjectStore::Verify(const Hash& hash, Duration max_age) {
   const auto file = OpenObject(hash);
   Status status = file.ok() ? verify_file(**file) : file.status();
   if (status.ok()) {
-    ClearDamage(hash);
+    ClearCorruptionMark(hash);
   } else if (file.ok() || watcher_.HasChanged(hash)) {
-    MarkDamaged(hash, status);
+    MarkCorrupt(hash, status);
   }
   return status;
 }
 
-void ObjectStore::MarkDamaged(const Hash& hash, const Status& error) {
-  static Counter& damage_count = GetCounter("zenith_object_damage_total",
-                                            "Stored objects found absent, damaged or unreadable.");
+void ObjectStore::MarkCorrupt(const Hash& hash, const Status& error) {
+  static Counter& corruption_count = GetCounter(
+      "zenith_object_damage_total", "Stored objects found absent, corrupt or unreadable.");
   verifications_.Erase(hash);
-  if (const std::lock_guard lock(mutex_); !damaged_objects_.try_emplace(hash).second) return;
-  damage_count.Increment();
+  if (const std::lock_guard lock(mutex_); !corrupt_objects_.try_emplace(hash).second) return;
+  corruption_count.Increment();
   LogError("stored object {} needs repair: {}", hash, error);
 }
 
-void ObjectStore::ClearDamage(const Hash& hash) {
+void ObjectStore::ClearCorruptionMark(const Hash& hash) {
   const std::lock_guard lock(mutex_);
-  damaged_objects_.erase(hash);
+  corrupt_objects_.erase(hash);
 }
 
-bool ObjectStore::IsDamaged(const Hash& hash) const {
+bool ObjectStore::IsCorrupt(const Hash& hash) const {
   const std::lock_guard lock(mutex_);
-  return damaged_objects_.contains(hash);
+  return corrupt_objects_.contains(hash);
 }
 
-std::vector<Hash> ObjectStore::ListDamaged() const {
+std::vector<Hash> ObjectStore::ListCorruptObjects() const {
   const std::lock_guard lock(mutex_);
   std::vector<Hash> hashes;
-  hashes.reserve(damaged_objects_.size());
-  for (const auto& [hash, mark] : damaged_objects_) hashes.push_back(hash);
+  hashes.reserve(corrupt_objects_.size());
+  for (const auto& [hash, mark] : corrupt_objects_) hashes.push_back(hash);
   return hashes;
 }
 
-uint64_t ObjectStore::GetDamagedCount() const {
+uint64_t ObjectStore::GetCorruptCount() const {
   const std::lock_guard lock(mutex_);
-  return staged_repairs_.size() + std::ranges::count_if(damaged_objects_, [](const auto& entry) {
+  return staged_repairs_.size() + std::ranges::count_if(corrupt_objects_, [](const auto& entry) {
            return !entry.second.is_unreachable;
          });
 }
 
 void ObjectStore::SetUnreachable(const Hash& hash, bool is_unreachable) {
   const std::lock_guard lock(mutex_);
-  const auto found = damaged_objects_.find(hash);
-  if (found != damaged_objects_.end()) found->second.is_unreachable = is_unreachable;
+  const auto found = corrupt_objects_.find(hash);
+  if (found != corrupt_objects_.end()) found->second.is_unreachable = is_unreachable;
 }
 
 void ObjectStore::SetIrreparable(const Hash& hash, bool is_irreparable) {
   const std::lock_guard lock(mutex_);
-  const auto found = damaged_objects_.find(hash);
-  if (found != damaged_objects_.end()) found->second.is_irreparable = is_irreparable;
+  const auto found = corrupt_objects_.find(hash);
+  if (found != corrupt_objects_.end()) found->second.is_irreparable = is_irreparable;
 }
 
 bool ObjectStore::IsIrreparable(const Hash& hash) const {
   const std::lock_guard lock(mutex_);
-  const auto found = damaged_objects_.find(hash);
-  return found != damaged_objects_.end() && found->second.is_irreparable;
+  const auto found = corrupt_objects_.find(hash);
+  return found != corrupt_objects_.end() && found->second.is_irreparable;
 }
 
 StatusOr<bool> ObjectStore::Contains(const ObjectRef& object) {
-  if (IsDamaged(object.hash)) return false;
+  if (IsCorrupt(object.hash)) return false;
   const StatusOr<FileInfo> info = GetObjectInfo(object.hash);
   if (info.ok()) return !info->is_directory && info->size == object.size;
   if (absl::IsNotFound(info.status())) return false;
@@ -322,7 +322,7 @@ StatusOr<int64_t> ObjectStore::GetChangeTimeNs(const Hash& hash) {
 Status ObjectStore::Remove(const Hash& hash) {
   Status status =
       watcher_.RunUnreported(hash, [&] { return file_system_.RemoveFile(GetFinalPath(hash)); });
-  if (status.ok() || absl::IsNotFound(status)) ClearDamage(hash);
+  if (status.ok() || absl::IsNotFound(status)) ClearCorruptionMark(hash);
   return status;
 }
 

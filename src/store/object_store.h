@@ -42,7 +42,7 @@ class ObjectStore {
                                                      std::string objects_directory,
                                                      std::string staging_directory);
 
-  // `hash` must be the SHA-256 of `bytes`. Replaces a damaged copy and leaves an intact one alone.
+  // `hash` must be the SHA-256 of `bytes`. Replaces a corrupt copy and leaves an intact one alone.
   // Blocks while too many objects wait to be flushed.
   Status Put(const Hash& hash, std::string_view bytes);
 
@@ -52,25 +52,25 @@ class ObjectStore {
   Status Sync(uint64_t lost_object_count);
   uint64_t GetLostObjectCount() const;
 
-  // Whether a file of the right size is present, and not marked as damaged. Does not read it.
+  // Whether a file of the right size is present, and not marked as corrupt. Does not read it.
   StatusOr<bool> Contains(const ObjectRef& object);
 
   // Hashes the file, unless it was written or hashed within `max_age` and its inode is unchanged.
-  // Sets or clears its damage mark. An absent object gets one only if its removal was observed.
+  // Sets or clears its corruption mark. An absent object gets one only if its removal was observed.
   Status Verify(const Hash& hash, Duration max_age = kVerificationLifetime);
 
-  // A damage mark says that the store has held an object, and that its file is now absent, corrupt
-  // or unreadable. Marks are in memory; Put and Remove clear them. A marked file stays, since the
-  // failure may have been that of one read.
-  void MarkDamaged(const Hash& hash, const Status& error);
-  void ClearDamage(const Hash& hash);
-  bool IsDamaged(const Hash& hash) const;
-  std::vector<Hash> ListDamaged() const;
+  // A corruption mark says that the store has held an object, and that its file is now absent,
+  // corrupt or unreadable. Marks are in memory; Put and Remove clear them. A marked file stays,
+  // since the failure may have been that of one read.
+  void MarkCorrupt(const Hash& hash, const Status& error);
+  void ClearCorruptionMark(const Hash& hash);
+  bool IsCorrupt(const Hash& hash) const;
+  std::vector<Hash> ListCorruptObjects() const;
   // Omits the objects that are noted as unreachable. Includes repairs that are not yet flushed.
-  uint64_t GetDamagedCount() const;
+  uint64_t GetCorruptCount() const;
 
   // These note whether the manifest does not reach an object, and whether no node has an intact
-  // copy. They have no effect on an object without a damage mark.
+  // copy. They have no effect on an object without a corruption mark.
   void SetUnreachable(const Hash& hash, bool is_unreachable);
   void SetIrreparable(const Hash& hash, bool is_irreparable);
   bool IsIrreparable(const Hash& hash) const;
@@ -78,7 +78,7 @@ class ObjectStore {
   // Once started, it reports the changes that other processes make.
   ObjectWatcher& watcher() { return watcher_; }
 
-  // Returns the verified bytes, or kDataLoss if they are damaged.
+  // Returns the verified bytes, or kDataLoss if they are corrupt.
   StatusOr<std::string> Get(const ObjectRef& object);
 
   // These do not verify the content.
@@ -96,7 +96,7 @@ class ObjectStore {
   Status Remove(const Hash& hash);
 
  private:
-  struct DamageMark {
+  struct CorruptionMark {
     bool is_unreachable = false;
     bool is_irreparable = false;
   };
@@ -137,8 +137,9 @@ class ObjectStore {
   mutable std::mutex mutex_;  // Guards the members below, except flush_pool_.
   std::condition_variable flush_finished_;
   absl::flat_hash_map<Hash, uint64_t> staged_objects_;  // Values are sequence numbers.
-  absl::flat_hash_map<Hash, DamageMark> damaged_objects_;
-  absl::flat_hash_map<Hash, DamageMark> staged_repairs_;  // A failed flush restores these marks.
+  absl::flat_hash_map<Hash, CorruptionMark> corrupt_objects_;
+  absl::flat_hash_map<Hash, CorruptionMark>
+      staged_repairs_;  // A failed flush restores these marks.
   std::set<uint64_t> staged_sequence_numbers_;
   std::bitset<kBucketCount> existing_buckets_;
   std::bitset<kBucketCount> dirty_buckets_;

@@ -104,7 +104,7 @@ TEST_F(ObjectStoreTest, ReadErrorIsNotAbsence) {
               HasError(StatusCode::kResourceExhausted, ""));
 }
 
-TEST_F(ObjectStoreTest, PutReplacesDamagedCopy) {
+TEST_F(ObjectStoreTest, PutReplacesCorruptCopy) {
   const ObjectRef object = MakeObjectRef("content");
   ASSERT_OK(Put("content"));
   ASSERT_OK(store_->Sync(0));
@@ -125,7 +125,7 @@ TEST_F(ObjectStoreTest, WatcherReportsOnlyChangesByOthers) {
   ASSERT_OK(file_system_.RemoveFile(directory_.GetPath(GetObjectPath(deleted))));
   EXPECT_FALSE(store_->Verify(swept).ok());
   EXPECT_FALSE(store_->Verify(deleted).ok());
-  EXPECT_THAT(store_->ListDamaged(), testing::ElementsAre(deleted));
+  EXPECT_THAT(store_->ListCorruptObjects(), testing::ElementsAre(deleted));
   const ObjectWatcher::Changes changes = store_->watcher().TakeChanges();
   EXPECT_THAT(changes.hashes, testing::ElementsAre(deleted));
   EXPECT_FALSE(changes.is_incomplete);

@@ -59,7 +59,7 @@ StatusOr<std::unique_ptr<WorkLog>> WorkLog::Open(const std::string& directory) {
     const std::string_view record = reader.ReadString();
     if (reader.failed()) break;  // The end, or a record that was not written completely.
     if (!log->ReplayRecord(ByteReader(record))) {
-      return DataLossError("{} is damaged at offset {}", Quote(path), log->file_bytes_);
+      return DataLossError("{} is corrupt at offset {}", Quote(path), log->file_bytes_);
     }
   }
   if (ftruncate(log->file_->descriptor(), static_cast<off_t>(log->file_bytes_)) != 0) {

@@ -43,7 +43,7 @@ TEST_F(WorkLogTest, ALogThatEndsAnywhereHasNoHalfRenameAndCanBeContinued) {
 TEST_F(WorkLogTest, RefusesAMalformedRecord) {
   std::string bytes = WriteRename();
   bytes[bytes.find("new")] = '/';
-  EXPECT_THAT(Replay(bytes), HasError(StatusCode::kDataLoss, "damaged at offset"));
+  EXPECT_THAT(Replay(bytes), HasError(StatusCode::kDataLoss, "corrupt at offset"));
 }
 
 }  // namespace

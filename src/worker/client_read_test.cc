@@ -33,7 +33,7 @@ class ClientReadTest : public ClientFixture, public ::testing::WithParamInterfac
     return packs;
   }
 
-  void DamageCachedData() {
+  void CorruptCachedData() {
     for (const auto& item :
          std::filesystem::recursive_directory_iterator(options_.cache_directory + "/data-0")) {
       if (!item.is_regular_file()) continue;
@@ -120,14 +120,14 @@ TEST_P(ClientReadTest, ServesCachedDataOfflineAfterARestart) {
   EXPECT_EQ(ReadFile("text").value(), files_.at("text"));
 }
 
-TEST_P(ClientReadTest, RefetchesWhatIsDamagedOnDisk) {
-  for (const bool is_damaged_while_open : {false, true}) {
+TEST_P(ClientReadTest, RefetchesWhatIsCorruptOnDisk) {
+  for (const bool is_corrupted_while_open : {false, true}) {
     ASSERT_OK(OpenClient());
     ASSERT_OK(ReadFile("large"));
     client_.reset();
-    if (!is_damaged_while_open) DamageCachedData();
+    if (!is_corrupted_while_open) CorruptCachedData();
     ASSERT_OK(OpenClient());
-    if (is_damaged_while_open) DamageCachedData();
+    if (is_corrupted_while_open) CorruptCachedData();
     EXPECT_TRUE(ReadFile("large").value() == files_.at("large"));
   }
 }

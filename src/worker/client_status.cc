@@ -25,7 +25,7 @@ json FormatCache(const ClientState& state) {
   return {
       {"directory", state.options.cache_directory},  {"used_bytes", disk.used_bytes},
       {"capacity_bytes", disk.capacity_bytes},       {"evicted_bytes", disk.evicted_bytes},
-      {"damaged_entries", disk.damaged_entry_count}, {"failed_writes", disk.failed_write_count}};
+      {"damaged_entries", disk.corrupt_entry_count}, {"failed_writes", disk.failed_write_count}};
 }
 
 json FormatFetches(const FetchStatistics& statistics) {

@@ -16,7 +16,7 @@ void AddPublishedCopy(const TreeReader& reader, const Entry* published, Fragment
       published->content_hash != fragment.file->item.entry.content_hash) {
     return;
   }
-  // A damaged predecessor only costs its copies.
+  // A corrupt predecessor only costs its copies.
   const auto extents = reader.GetExtents(*published, fragment.offset, fragment.size)
                            .value_or(std::vector<FileExtent>());
   if (extents.empty()) return;

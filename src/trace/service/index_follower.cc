@@ -28,7 +28,7 @@ Status TraceIndexFollower::FetchChanges(std::chrono::seconds wait) {
   const std::optional<uint64_t> base_version = headers.GetNumber(kTraceBaseHeader);
   if (headers.Get(kTraceChecksumHeader) != ComputeHash(response.body).ToHex() ||
       base_version.value_or(index_.version) != index_.version) {
-    return DataLossError("the trace index from {} is damaged", base_url_);
+    return DataLossError("the trace index from {} is corrupt", base_url_);
   }
   ZENITH_ASSIGN_OR_RETURN(const TraceIndex entries, DecodeTraceIndex(response.body));
   if (!base_version) index_.releases.clear();

@@ -14,7 +14,7 @@ StatusOr<std::string_view> DecodeStateFile(std::string_view magic, std::string_v
   const Hash checksum = reader.ReadHash();
   const std::string_view content = reader.ReadBytes(reader.remaining_size());
   if (has_magic && checksum == ComputeHash(content)) return content;
-  return DataLossError("the file is damaged or not of format {}", magic);
+  return DataLossError("the file is corrupt or not of format {}", magic);
 }
 
 }  // namespace zenith

@@ -17,8 +17,8 @@
 namespace zenith {
 namespace {
 
-// Linux 5.14 speaks 7.34. A fixed version makes every kernel behave alike, and lets a new worker
-// serve a connection whose INIT it has not seen.
+// Linux 5.14 speaks 7.34. A fixed version makes every kernel behave alike, and lets a new mount
+// daemon serve a connection whose INIT it has not seen.
 constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
 // Reads that wait for the network must not use up the kernel's slots for other reads.

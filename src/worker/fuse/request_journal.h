@@ -34,7 +34,7 @@ struct JournalStorage {
 // Calls RequestJournal::ListRequests.
 using PendingRequestLister = std::function<std::optional<std::vector<fuse_in_header>>()>;
 
-// Keeps every unanswered request in shared memory, so that the next worker can
+// Keeps every unanswered request in shared memory, so that the next mount daemon can
 // answer those of a killed one. The kernel copies a request straight into a
 // receive buffer, so there is no moment at which it could be lost. A request may
 // be answered twice; the kernel drops the second reply. Thread-safe.
@@ -42,7 +42,7 @@ class RequestJournal {
  public:
   explicit RequestJournal(JournalStorage* storage) : storage_(*storage) {}
 
-  // Returns the slots of the requests that the previous worker left unanswered.
+  // Returns the slots of the requests that the previous mount daemon left unanswered.
   // Call once, before any other method.
   std::vector<size_t> RecoverRequests();
 

@@ -27,8 +27,8 @@ TEST(RequestJournalTest, RecoversUnansweredRequestsExceptForget) {
   ReceiveRequest(journal.PrepareReceiveBuffer(1), FUSE_LOOKUP, 6, "received");
   ReceiveRequest(journal.PrepareReceiveBuffer(2), FUSE_FORGET, 8, "forget");
 
-  // The second worker is killed too, before it answers anything.
-  for (int worker = 0; worker < 2; ++worker) {
+  // The second mount daemon is killed too, before it answers anything.
+  for (int daemon_index = 0; daemon_index < 2; ++daemon_index) {
     RequestJournal next_journal(&state_file.state().journal);
     std::vector<std::string_view> names;
     for (const size_t slot : next_journal.RecoverRequests())

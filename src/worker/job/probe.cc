@@ -21,7 +21,7 @@ namespace {
 constexpr std::chrono::milliseconds kRecoveryTimeout{3000};
 constexpr char kSuccessMarker = '\0';
 
-// O_DIRECT bypasses the page cache, so the worker has to produce the bytes.
+// O_DIRECT bypasses the page cache, so the mount daemon has to produce the bytes.
 Status ReadFirstBytes(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   alignas(4096) std::array<char, 4096> buffer{};

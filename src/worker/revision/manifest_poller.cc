@@ -59,7 +59,7 @@ void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
     const Duration next_delay = outcome.is_trusted
                                     ? std::min(lifetime / kPollsPerLifetime, max_age - outcome.age)
                                     : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
-    // A cache that serves an older manifest, or a damaged one, is made to refetch.
+    // A cache that serves an older manifest, or a corrupt one, is made to refetch.
     ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
                         outcome.was_rejected || outcome.age >= max_age);
   });

@@ -17,8 +17,8 @@ namespace zenith {
 //   That alone bounds staleness, whichever replicas are frozen and whatever caches lie between.
 // - The preferred replica is watched with long polls, which bring a publish in one round trip.
 //   Where the server or proxy cannot hold a request, it is polled every second instead. A Zenith
-//   proxy ends a long poll early if that replica is silent and another has a newer revision; the
-//   scheduled polls then start at once.
+//   proxy ends a long poll early if that replica is unresponsive and another has a newer revision;
+//   the scheduled polls then start at once.
 //
 // Stop the fetcher before destroying this object.
 class ManifestPoller {

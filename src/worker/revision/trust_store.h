@@ -9,7 +9,7 @@
 
 namespace zenith {
 
-// The record is kept twice and overwritten in place, one copy at a time. So a crash or one damaged
+// The record is kept twice and overwritten in place, one copy at a time. So a crash or one corrupt
 // file loses nothing, and a full disk does not keep a worker from adopting revisions. Several
 // processes and repositories may share `directory`. Not thread-safe.
 class TrustStore {
@@ -24,7 +24,7 @@ class TrustStore {
 
  private:
   std::string GetCopyPath(int copy_index) const;
-  // A damaged or foreign record is std::nullopt; a failure to read is an error.
+  // A corrupt or foreign record is std::nullopt; a failure to read is an error.
   StatusOr<std::optional<VerifiedManifest>> LoadFile(const std::string& path) const;
   Status WriteCopy(int copy_index, std::string_view content, bool should_sync);
 

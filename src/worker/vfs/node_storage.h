@@ -50,14 +50,14 @@ struct NodeRecord {
   // that is being evicted.
   bool is_settling;
   bool is_regular_file;   // If set, no path walk continues after this node.
-  bool is_free_deferred;  // Reset by each worker.
+  bool is_free_deferred;  // Reset by each mount daemon.
   InodeNumbering numbering;
   NodeId parent_id;
   NodeId revision_id;  // The kRevision node that it is read from, or 0 for the live revision.
   // The switch sequence numbers since which a live directory has had its last two listings.
   uint32_t listing_version;
   uint32_t previous_listing_version;
-  // Derived from the fields above, and rebuilt by each worker.
+  // Derived from the fields above, and rebuilt by each mount daemon.
   uint32_t reference_count;
   NodeId first_child_id;
   NodeId next_sibling_id;
