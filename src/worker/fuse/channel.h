@@ -60,7 +60,7 @@ class Channel {
   //
   // The writes are made by a child process. They sleep uninterruptibly on
   // directory locks that unanswered requests hold, so a thread that made them
-  // would keep a killed worker from exiting, and hence from being replaced.
+  // would keep a killed mount daemon from exiting, and hence from being replaced.
   Status ApplyInvalidations(const InvalidationBatch& batch) const;
   // Applies and clears `batch` if it has reached a few megabytes.
   Status FlushIfFull(InvalidationBatch& batch) const;

@@ -68,7 +68,8 @@ void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
       continue;
     }
     LogError(
-        "EIO for FUSE opcode {} on node {}: the worker crashed repeatedly while it was pending",
+        "EIO for FUSE opcode {} on node {}: the mount daemon crashed repeatedly while it was "
+        "pending",
         request.header().opcode, request.header().nodeid);
     channel_.SendError(request, EIO);
     journal_.ReleaseSlot(slot_index);
@@ -170,7 +171,8 @@ void RequestLoop::ActivateReader() {
   reader_needed_.notify_one();
 }
 
-// The kernel holds a request's node only until the reply, which the previous worker may have sent.
+// The kernel holds a request's node only until the reply, which the previous mount daemon may have
+// sent.
 void RequestLoop::ReplaySlot(size_t slot_index, InodeTable& table) {
   const Request request = journal_.GetRequest(slot_index);
   const auto node_id = static_cast<NodeId>(request.header().nodeid);

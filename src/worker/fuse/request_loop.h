@@ -39,7 +39,7 @@ class RequestLoop {
   // Waits for the pending requests, so stop the client first.
   ~RequestLoop();
 
-  // Answers the requests that the previous worker left unanswered, with EIO if
+  // Answers the requests that the previous mount daemon left unanswered, with EIO if
   // `fail_pending_requests` is set, and starts to read new ones. `table` must outlive the loop.
   void Start(InodeTable& table, bool fail_pending_requests);
 

@@ -29,8 +29,8 @@ class CallbackHandler final : public RequestHandler {
   const std::function<void()> on_request_;
 };
 
-// The state that a worker leaves if it is killed after it has answered a request for a directory,
-// but before it has cleared the request from the journal.
+// The state that a mount daemon leaves if it is killed after it has answered a request for a
+// directory, but before it has cleared the request from the journal.
 class RequestReplayTest : public testing::Test {
  protected:
   RequestReplayTest() {

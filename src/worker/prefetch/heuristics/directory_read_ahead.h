@@ -8,7 +8,7 @@ namespace zenith {
 
 // For jobs that read most of a package, in an order of their own. Entering a directory fetches its
 // files, and entering a second child of a directory fetches that whole subtree. Only what the
-// credit covers entirely is fetched, so the scope grows with success and shrinks to nothing on
+// budget covers entirely is fetched, so the scope grows with success and shrinks to nothing on
 // scattered reads. Not thread-safe; never blocks.
 class DirectoryReadAhead {
  public:
