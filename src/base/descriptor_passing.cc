@@ -38,6 +38,8 @@ bool SendWithDescriptor(int socket, std::span<iovec> parts, int descriptor) {
 
 ssize_t ReceiveWithDescriptor(int socket, std::span<iovec> parts, FileDescriptor& descriptor) {
   SocketMessage message(parts);
+  // The padding of `control` would let the kernel install a second descriptor, which would leak.
+  message.fields.msg_controllen = CMSG_LEN(sizeof(int));
   const ssize_t size = recvmsg(socket, &message.fields, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (const cmsghdr* control = size > 0 ? CMSG_FIRSTHDR(&message.fields) : nullptr) {
     int received = -1;
