@@ -1,15 +1,27 @@
-# Fails if a non-test file in DIRECTORY includes a project header outside ALLOWED (comma-separated).
+# Fails if a non-test file in DIRECTORY includes a project header outside ALLOWED, or if a file in
+# one of SUBDIRECTORIES includes a header from a later one. Both lists are comma-separated.
 
 cmake_minimum_required(VERSION 3.25)
 string(REPLACE "," ";" allowed_libraries "${ALLOWED}")
+string(REPLACE "," ";" subdirectories "${SUBDIRECTORIES}")
+cmake_path(GET DIRECTORY FILENAME library)
 file(GLOB_RECURSE files ${DIRECTORY}/*.cc ${DIRECTORY}/*.h)
 list(FILTER files EXCLUDE REGEX "_test\\.cc$|/testing/[^/]+$")
 foreach(file IN LISTS files)
+  file(RELATIVE_PATH relative_path ${DIRECTORY} ${file})
+  string(REGEX MATCH "^[^/]+" subdirectory "${relative_path}")
+  list(FIND subdirectories ${subdirectory} file_index)
   file(STRINGS ${file} includes REGEX "^#include \"")
   foreach(include IN LISTS includes)
     string(REGEX MATCH "\"([a-z]+)/" _ "${include}")
     if(IS_DIRECTORY ${DIRECTORY}/../${CMAKE_MATCH_1} AND NOT CMAKE_MATCH_1 IN_LIST allowed_libraries)
       message(SEND_ERROR "${file}: ${include} breaks the layering; allowed libraries: ${ALLOWED}")
+    endif()
+    if(file_index GREATER_EQUAL 0 AND include MATCHES "\"${library}/([a-z_]+)/")
+      list(FIND subdirectories ${CMAKE_MATCH_1} header_index)
+      if(header_index GREATER file_index)
+        message(SEND_ERROR "${file}: ${include} breaks the layering; from lowest to highest: ${SUBDIRECTORIES}")
+      endif()
     endif()
   endforeach()
 endforeach()

@@ -15,8 +15,8 @@
 #include "base/process.h"
 #include "pin/mount_info.h"
 #include "transaction/view_server.h"
+#include "worker/inode/tree_view.h"
 #include "worker/job/pinned_mount.h"
-#include "worker/vfs/tree_view.h"
 
 namespace zenith {
 namespace {

@@ -5,9 +5,9 @@
 #include <string>
 
 #include "base/thread_pool.h"
+#include "worker/daemon/request_dispatcher.h"
+#include "worker/daemon/request_loop.h"
 #include "worker/daemon/shared_state.h"
-#include "worker/fuse/request_dispatcher.h"
-#include "worker/fuse/request_loop.h"
 
 namespace zenith {
 

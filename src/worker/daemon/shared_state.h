@@ -7,7 +7,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "worker/fuse/request_journal.h"
-#include "worker/vfs/node_storage.h"
+#include "worker/inode/node_storage.h"
 
 namespace zenith {
 

@@ -9,7 +9,7 @@
 #include <cerrno>
 
 #include "base/file_descriptor.h"
-#include "worker/vfs/tree_view.h"
+#include "worker/inode/tree_view.h"
 
 namespace zenith {
 namespace {

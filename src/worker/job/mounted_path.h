@@ -5,7 +5,7 @@
 
 #include "format/path.h"
 #include "worker/client_options.h"
-#include "worker/vfs/variant_links.h"
+#include "worker/inode/variant_links.h"
 
 namespace zenith {
 

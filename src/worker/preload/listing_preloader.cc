@@ -1,7 +1,7 @@
 #include "worker/preload/listing_preloader.h"
 
 #include "base/poll_policy.h"
-#include "worker/vfs/tree_view.h"
+#include "worker/inode/tree_view.h"
 
 namespace zenith {
 namespace {

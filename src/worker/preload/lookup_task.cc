@@ -7,7 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "worker/vfs/tree_view.h"
+#include "worker/inode/tree_view.h"
 
 namespace zenith {
 namespace {

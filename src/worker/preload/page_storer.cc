@@ -1,8 +1,8 @@
 #include "worker/preload/page_storer.h"
 
+#include "worker/inode/tree_view.h"
 #include "worker/preload/content_counters.h"
 #include "worker/preload/store_task.h"
-#include "worker/vfs/tree_view.h"
 
 namespace zenith {
 namespace {

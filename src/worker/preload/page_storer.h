@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "worker/inode/inode_table.h"
 #include "worker/prefetch/preload_target.h"
 #include "worker/preload/page_tracker.h"
 #include "worker/preload/task_scheduler.h"
-#include "worker/vfs/inode_table.h"
 
 namespace zenith {
 

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
+#include "worker/inode/tree_view.h"
 #include "worker/preload/store_task.h"
-#include "worker/vfs/tree_view.h"
 
 namespace zenith {
 namespace {

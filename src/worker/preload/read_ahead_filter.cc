@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "worker/vfs/tree_view.h"
+#include "worker/inode/tree_view.h"
 
 namespace zenith {
 

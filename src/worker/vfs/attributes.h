@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "format/entry.h"
-#include "worker/vfs/inode_table.h"
+#include "worker/inode/inode_table.h"
 
 namespace zenith {
 

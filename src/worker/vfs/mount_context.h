@@ -3,14 +3,14 @@
 #include "worker/client.h"
 #include "worker/fuse/channel.h"
 #include "worker/fuse/request_context.h"
+#include "worker/inode/inode_table.h"
+#include "worker/inode/tree_view.h"
 #include "worker/preload/listing_preloader.h"
 #include "worker/preload/read_ahead_filter.h"
 #include "worker/vfs/attributes.h"
-#include "worker/vfs/inode_table.h"
 #include "worker/vfs/link_gate.h"
 #include "worker/vfs/negative_cache.h"
 #include "worker/vfs/reply_barrier.h"
-#include "worker/vfs/tree_view.h"
 #include "worker/vfs/walk_tracker.h"
 
 namespace zenith {

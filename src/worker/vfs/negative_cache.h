@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "worker/fuse/channel.h"
-#include "worker/vfs/inode_table.h"
+#include "worker/inode/inode_table.h"
 
 namespace zenith {
 

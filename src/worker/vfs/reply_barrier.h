@@ -6,7 +6,7 @@
 
 #include "base/mutex.h"
 #include "worker/fuse/request_journal.h"
-#include "worker/vfs/node_storage.h"
+#include "worker/inode/node_storage.h"
 #include "worker/vfs/thread_inspection.h"
 
 namespace zenith {

@@ -11,7 +11,7 @@
 
 #include "base/mutex.h"
 #include "worker/fuse/request.h"
-#include "worker/vfs/inode_table.h"
+#include "worker/inode/inode_table.h"
 #include "worker/vfs/thread_inspection.h"
 
 namespace zenith {

@@ -1,4 +1,4 @@
-#include "worker/vfs/tree_view.h"
+#include "worker/inode/tree_view.h"
 
 #include <cstring>
 

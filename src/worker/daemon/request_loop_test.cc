@@ -1,4 +1,4 @@
-#include "worker/fuse/request_loop.h"
+#include "worker/daemon/request_loop.h"
 
 #include <sys/mount.h>
 #include <sys/socket.h>

@@ -14,8 +14,8 @@
 #include "worker/fuse/core_follower.h"
 #include "worker/fuse/pending_requests.h"
 #include "worker/fuse/request_journal.h"
+#include "worker/inode/inode_table.h"
 #include "worker/preload/preloader.h"
-#include "worker/vfs/inode_table.h"
 
 namespace zenith {
 

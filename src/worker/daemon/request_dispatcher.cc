@@ -1,4 +1,4 @@
-#include "worker/fuse/request_dispatcher.h"
+#include "worker/daemon/request_dispatcher.h"
 
 #include <unistd.h>
 

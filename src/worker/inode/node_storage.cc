@@ -1,4 +1,4 @@
-#include "worker/vfs/node_storage.h"
+#include "worker/inode/node_storage.h"
 
 #include <atomic>
 #include <cstring>

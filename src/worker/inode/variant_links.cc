@@ -1,4 +1,4 @@
-#include "worker/vfs/variant_links.h"
+#include "worker/inode/variant_links.h"
 
 #include <absl/strings/ascii.h>
 

@@ -6,8 +6,8 @@
 
 #include "catalog/tree_reader.h"
 #include "format/path.h"
-#include "worker/vfs/node_storage.h"
-#include "worker/vfs/variant_links.h"
+#include "worker/inode/node_storage.h"
+#include "worker/inode/variant_links.h"
 
 namespace zenith {
 

@@ -1,4 +1,4 @@
-#include "worker/vfs/inode_table.h"
+#include "worker/inode/inode_table.h"
 
 #include <atomic>
 #include <cstring>

@@ -1,4 +1,4 @@
-#include "worker/vfs/inode_table.h"
+#include "worker/inode/inode_table.h"
 
 #include <sys/wait.h>
 
@@ -8,7 +8,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "worker/daemon/shared_state.h"
-#include "worker/vfs/tree_view.h"
+#include "worker/inode/tree_view.h"
 
 namespace zenith {
 namespace {

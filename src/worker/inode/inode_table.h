@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "worker/vfs/node_graph.h"
+#include "worker/inode/node_graph.h"
 
 namespace zenith {
 

@@ -1,4 +1,4 @@
-#include "worker/fuse/request_loop.h"
+#include "worker/daemon/request_loop.h"
 
 #include <fcntl.h>
 #include <poll.h>

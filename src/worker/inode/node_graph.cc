@@ -1,4 +1,4 @@
-#include "worker/vfs/node_graph.h"
+#include "worker/inode/node_graph.h"
 
 #include <absl/container/inlined_vector.h>
 

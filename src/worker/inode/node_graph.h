@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "worker/vfs/node_storage.h"
+#include "worker/inode/node_storage.h"
 
 namespace zenith {
 
