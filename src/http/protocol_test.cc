@@ -15,7 +15,8 @@ TEST(UrlTest, NormalizesWhatUsersType) {
 
 TEST(UrlTest, RejectsWhatIsNotABaseUrl) {
   for (const char* text : {"", "/srv/repo", "ftp://host", "file:///etc", "http://user:pw@host",
-                           "http://host?x", "http://host/#x", "http://host:99999", "http://a b"}) {
+                           "http://host?x", "http://host/#x", "http://host:99999", "http://a b",
+                           "http://host:80x", "http://host:port/repo", "http://[::1]x"}) {
     EXPECT_THAT(ParseUrl(text), HasError(StatusCode::kInvalidArgument, "invalid URL")) << text;
   }
 }

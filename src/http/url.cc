@@ -80,7 +80,9 @@ absl::StatusOr<Url> ParseUrl(std::string_view text) {
   const absl::StatusOr<HostPort> authority =
       ParseHostPort(absl::AsciiStrToLower(std::string(parsed->encoded_host())) + ":" +
                     (parsed->port().empty() ? default_port : std::string(parsed->port())));
-  if (!authority.ok() || authority->host.empty() ||
+  // Boost 1.81 takes what follows the digits of the port, such as the "x" of ":80x", for the path.
+  const bool has_port_suffix = !parsed->encoded_path().empty() && !parsed->is_path_absolute();
+  if (!authority.ok() || has_port_suffix || authority->host.empty() ||
       authority->host.find('%') != std::string::npos) {
     return make_error("invalid host or port");
   }
