@@ -1,5 +1,7 @@
 // Decodes the input as every message of the publish protocol. What decodes must survive a round
 // trip.
+#include <algorithm>
+
 #include "format/publish_messages.h"
 #include "format/publish_request.h"
 
@@ -17,7 +19,10 @@ void CheckInput(std::string_view input) {
   DecodePublishRequest(input).IgnoreError();
   if (const StatusOr<ChangeSet> change_set = DecodeChangeSet(input); change_set.ok()) {
     ZENITH_CHECK(DecodeChangeSet(EncodeChangeSet(*change_set)).value() == *change_set);
-    ZENITH_CHECK(!DescribeChangeSet(*change_set).empty());
+    const bool has_only_messages =
+        std::ranges::count(change_set->operations, Operation::Type::kSetMessage,
+                           &Operation::type) == std::ssize(change_set->operations);
+    ZENITH_CHECK(DescribeChangeSet(*change_set).empty() == has_only_messages);
   }
   CheckMessage(DecodeBeginMessage, input);
   CheckMessage(DecodeBeginReply, input);
