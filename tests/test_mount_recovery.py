@@ -22,6 +22,7 @@ from harness.processes import count_mounts, is_mounted
 
 KILL_COUNT = int(os.environ.get("ZENITH_KILL_COUNT", 150))
 FILE_COUNT = 20
+READER_COUNT = 4
 PR_GET_IO_FLUSHER = 58
 PF_MEMALLOC_NOIO = 0x80000
 
@@ -59,10 +60,11 @@ def check_listing(tree, minimum_version):
     return version
 
 
-def run_reader(tree, seed, stop, results):
+def run_reader(tree, seed, started, stop, results):
     """Puts (round count, longest round in seconds) or a traceback in `results`."""
     generator = random.Random(seed)
     version = round_count = longest_seconds = 0
+    started.wait()
     try:
         with open(tree / "files/9", "rb", buffering=0) as held_file:
             held_content = held_file.read()
@@ -83,13 +85,18 @@ def run_reader(tree, seed, stop, results):
 @contextlib.contextmanager
 def apply_load(cluster, mount):
     """Reads, maps, lists and publishes until the block ends, and checks all that was read."""
-    stop, results = multiprocessing.Event(), multiprocessing.Queue()
+    # pytest-xdist may run a test on a thread that `threading` has not started. A child that is
+    # forked from such a thread always exits with 1.
+    context = multiprocessing.get_context("spawn")
+    started = context.Barrier(READER_COUNT + 1, timeout=120)
+    stop, results = context.Event(), context.Queue()
     readers = [
-        multiprocessing.Process(target=run_reader, args=(mount.path / "tree", seed, stop, results))
-        for seed in range(4)
+        context.Process(target=run_reader, args=(mount.path / "tree", seed, started, stop, results))
+        for seed in range(READER_COUNT)
     ]
     for reader in readers:
         reader.start()
+    started.wait()
 
     def publish_until_stopped():
         version = 1
