@@ -24,8 +24,11 @@ def list_lagging_urls(*arguments):
     return [server["url"] for server in servers if not server["arrived"]]
 
 
-def test_wait_returns_once_replicas_and_proxies_serve_a_later_tag(running_cluster, tmp_path):
-    cluster = running_cluster
+def test_wait_returns_once_replicas_and_proxies_serve_a_later_tag(cluster, tmp_path):
+    # Each revision arrives at Squid only after the lifetime of the manifest.
+    cluster.start_origin("--lifetime=3s", replica_count=1)
+    cluster.replicas[0].wait_for_revision(0)
+    cluster.start_proxy()
     replica, port = cluster.replicas[0], find_free_port()
     urls = [cluster.origin.url, replica.url, cluster.proxies[0].url, f"http://127.0.0.1:{port}"]
     with run_squid([replica.port], tmp_path / "squid", port):

@@ -100,6 +100,7 @@ def test_origin_deduplicates_split_chunks_and_start_blocks(cluster, tmp_path):
     assert cluster.publish({"renamed": LIBRARY}, "other")["uploaded_pack_bytes"] == 0
 
 
+@pytest.mark.sanitizers
 def test_repack_keeps_content_inodes_and_page_cache(cluster, tmp_path):
     cluster.start_origin()
     source = write_release(tmp_path / "release")

@@ -46,6 +46,7 @@ def run_job(cluster, release, *options, **sources):
     return mount.read_log()
 
 
+@pytest.mark.sanitizers
 def test_a_site_fetches_the_successor_of_what_it_ran_also_after_restarts(site):
     proxy, idle_proxy = site.proxies[0], site.start_proxy()
     run_job(site, "app/v1", proxies=[proxy])

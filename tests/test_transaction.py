@@ -115,6 +115,7 @@ def test_result_equals_that_on_a_local_copy(cluster, release, tmp_path, work_par
 
 
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.sanitizers
 def test_random_operations_match_a_local_copy(cluster, tmp_path, seed):
     contents = {"/".join(names): str(names) * 999 for names in itertools.product("ab", repeat=3)}
     local = write_tree(tmp_path / "local", contents)
@@ -204,6 +205,7 @@ def test_view_is_private_pinned_and_elsewhere_read_only(cluster, release):
     assert read_published(cluster, "bin/tool", "../v2/file") == "hotfix\nnew\n"
 
 
+@pytest.mark.sanitizers
 def test_disjoint_changes_are_merged(cluster, release, tmp_path):
     local = write_tree(tmp_path / "local", RELEASE)
     scripts = ["echo 1 >bin/tool; mkdir -p new; echo 1 >new/1", "mkdir -p new; echo 2 >new/2",

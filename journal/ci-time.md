@@ -1,0 +1,37 @@
+# Which checks run on which machine
+
+## Problem
+
+`.ci/run` must end within 90 minutes on 2 cores, which is 180 CPU minutes, and should take about 15
+minutes on 32. The project has grown to about 520 translation units, and each sanitizer compiles them again.
+
+## Measurements
+
+The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates them.
+
+| Stage | Build | Unit tests | Cluster tests |
+|---|---|---|---|
+| lint | 53 | | |
+| fuzz | 8, with 10 s of each fuzzer | | |
+| asan | 52 for the last 385 of 583 steps | not recorded | not recorded |
+| tsan | 20 for 213 of 583 steps | 20 | 11 |
+| release | not measured without ccache | 2 | 13 |
+| package | 1.5 with its tests, since ccache has the objects of release | | |
+
+## Decisions
+
+- Machines with fewer than 8 cores run lint, release and package. Before, 2 cores also ran asan, but lint
+  and its build alone now take about 130 of the 180 minutes.
+- TSan skips the model checker, which has one thread and was its longest unit test (151 s).
+- The fault history takes 2 minutes and used to start last in three stages. It now starts first.
+- One test waited twice for Squid's copy of a manifest to expire. A lifetime of 3 s took it from 120 s to 7 s.
+- One run left 13 GB of temporary files, and pytest keeps three runs. A test that passes now leaves none.
+
+## What only the slower stages found
+
+- Boost's assertions, which the release build lacks, refused the way in which URLs were escaped.
+- Two test helpers named `WaitUntil` differed only in their return type, and so shared a symbol. Only the
+  ASan build did not inline one of them, and eight tests read an undefined result.
+- Fuzzing found that Boost 1.81 parses `http://host:80x` with the path `x`.
+- TSan defers a signal handler while its thread is in a restarted `waitpid`, so the test of the signals
+  that `zenith transaction` forwards hangs there, and is not marked for the sanitizers.
