@@ -14,6 +14,10 @@ constexpr size_t kMaxReleasesBeforeJob = 2;
 constexpr size_t kMaxReleases = 512;
 constexpr size_t kMaxStepsBeforeJob = 1024;
 constexpr size_t kMinReportedSteps = 8;
+// Each exact page costs a request. A job that is not sampled spends at most about 0.3 s on them,
+// and none on the largest files, which would need all of that by themselves.
+constexpr size_t kMaxExactPageCount = 4096;
+constexpr uint64_t kMaxExactFileBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -30,7 +34,8 @@ JobPlanner::JobPlanner(const PrefetchContext& context, TraceSource& source, cons
 void JobPlanner::Start() {
   {
     const MutexLock lock(mutex_);
-    heuristics_.emplace(HeuristicContext{context_, weak_from_this()});
+    heuristics_.emplace(HeuristicContext{context_, weak_from_this(), options_.job, options_.tree,
+                                         /*may_preload=*/!options_.is_sampled});
   }
   source_.LoadIndex([weak = weak_from_this()](const BundleMapPtr& bundles) {
     const auto self = weak.lock();
@@ -98,6 +103,7 @@ void JobPlanner::ObserveAccess(const Access& access) {
     if (!first_read_) first_read_ = MakeStep(access);
     is_running_job_ = (access.entry->mode & 0111) != 0 || access.path != first_read_->path;
   }
+  if (access.length == kTracePageBytes) ++exact_page_count_;
   if (IsRecording()) recorder_->RecordStep(MakeStep(access));
   SearchTraces(access, tasks);
   if (load_count_ == 0) return PlanAccess(access);
@@ -129,19 +135,23 @@ void JobPlanner::PlanAccess(const Access& access) {
   if (!is_predicted && access.kind == Access::Kind::kRead && access.offset == 0 &&
       remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
+  if (!is_predicted) {
+    heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0, inferred_steps);
+  }
   for (const ProfileStep& step : inferred_steps) {
     if (options_.is_sampled || !IsRecording()) continue;
     recorder_->RecordStep(step);
     is_exact_ = false;
   }
-  if (!is_predicted) heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
 }
 
-bool JobPlanner::NeedsExactPages(const Access& read) const {
+bool JobPlanner::NeedsExactPages(const Access& read) {
   const MutexLock lock(mutex_);
-  return (options_.is_sampled ||
-          (getenv("EXACT") && is_exact_ && remaining_untraced_files_ == 0)) &&
-         is_running_job_ && IsRecording() && recorder_->IsMostlyReadAhead(MakeStep(read));
+  if (!is_running_job_ || !IsRecording() || getenv("NOEXACT")) return false;
+  const bool is_affordable = exact_page_count_ < kMaxExactPageCount &&
+                             read.entry->size <= kMaxExactFileBytes &&
+                             !replay_.KnowsPath(read.path);
+  return (options_.is_sampled || is_affordable) && recorder_->IsMostlyReadAhead(MakeStep(read));
 }
 
 uint64_t JobPlanner::GetRecorderBytes() const {

@@ -33,7 +33,7 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
   void Start();
 
   void ObserveAccess(const Access& access);
-  bool NeedsExactPages(const Access& read) const;
+  bool NeedsExactPages(const Access& read);
 
   MonotonicTime last_access_time() const { return last_access_time_; }
   uint64_t GetRecorderBytes() const;
@@ -80,6 +80,7 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
 
   std::optional<TraceRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
   bool is_exact_ ABSL_GUARDED_BY(mutex_) = true;
+  size_t exact_page_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t reported_step_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

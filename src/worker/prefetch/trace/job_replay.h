@@ -23,6 +23,8 @@ class JobReplay {
   // prefetching and that the job has probably taken.
   bool ObserveStep(const MountedTree& tree, const ProfileStep& step, Profile& inferred_steps);
 
+  bool KnowsPath(std::string_view path) { return FindRelease(path) != nullptr; }
+
  private:
   struct Release {
     ReleaseTracesPtr traces;

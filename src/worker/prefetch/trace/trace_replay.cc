@@ -6,22 +6,18 @@
 namespace zenith {
 namespace {
 
-double P(const char* n, double d) {
-  const char* v = getenv(n);
-  return v ? atof(v) : d;
-}
 // Windows and budgets count bytes of content. A smaller unit costs about as much CPU time as this.
-const uint64_t kMinUnitCostBytes = P("MINCOST", 8) * kKiB;
-const uint64_t kFirstWindowBytes = P("W0", 2) * kMiB;
-const uint64_t kMaxWindowBytes = P("WMAX", 64) * kMiB;
-const uint64_t kChunksPerWindow = P("CH", 8);
-const double kInitialBudgetBytes = P("B0", 16) * kMiB;
-const double kWasteRatio = P("R", 0.5);
-const double kMinWasteRatio = P("RMIN", 0.1);
-const double kGrowth = P("G", 2);
-const size_t kMatchedObservationCount = P("K", 32);
-const bool kDir = P("DIR", 1);
-const uint64_t kMissBytes = P("MISS", 128) * kKiB;
+constexpr uint64_t kMinUnitCostBytes = 8 * kKiB;
+// What a read that was not prefetched costs: the two blocks that the kernel's read-ahead spans.
+constexpr uint64_t kMissBytes = 256 * kKiB;
+constexpr uint64_t kFirstWindowBytes = 2 * kMiB;
+constexpr uint64_t kMaxWindowBytes = 64 * kMiB;
+constexpr uint64_t kChunksPerWindow = 8;
+constexpr double kInitialBudgetBytes = 16 * kMiB;
+// The budget that each confirmed byte earns, and the least that each missed byte earns.
+constexpr double kWasteRatio = 0.5;
+constexpr double kMinWasteRatio = 0.05;
+constexpr size_t kMatchedObservationCount = 32;
 // The WAN's bandwidth-delay product is 125 MB at 10 Gbit/s and 100 ms.
 constexpr uint64_t kDistantWindowBytes = 256 * kMiB;
 constexpr size_t kMaxScannedUnits = 65'536;
@@ -113,8 +109,7 @@ void TraceReplay::ObserveUnit(uint32_t unit, bool is_site_cold, ReplayPlan& plan
   state.is_observed = true;
   const TraceUnit& touched = model_.units()[unit];
   const bool has_new_match = MatchTraces(touched.traces);
-  std::string_view directory = EnterDirectories(model_.paths()[touched.path_index].path);
-  if (!kDir) directory = {};
+  const std::string_view directory = EnterDirectories(model_.paths()[touched.path_index].path);
   DetectEviction(unit);
   uint64_t window_bytes = kFirstWindowBytes;
   if (!IsResident(unit)) {
@@ -122,7 +117,7 @@ void TraceReplay::ObserveUnit(uint32_t unit, bool is_site_cold, ReplayPlan& plan
   } else if (const auto& chunk = resident_.units[unit].chunk) {
     window_bytes = chunk->window_bytes;
     if (chunk->checkpoint == unit) {
-      window_bytes = std::min<uint64_t>(kGrowth * window_bytes, kMaxWindowBytes);
+      window_bytes = std::min<uint64_t>(2 * window_bytes, kMaxWindowBytes);
       ConfirmChunk(*chunk, plan);
     } else if (!has_new_match && directory.empty()) {
       return;  // The job has overtaken the transfer.
