@@ -3,10 +3,12 @@
 import json
 import random
 import subprocess
+import sys
 
 import pytest
 
 from harness import run_zenith, wait_until, write_tree
+from harness.cluster import sum_metric
 
 FILE_SIZE = 1 << 20
 USED_NAMES = [f"data/{index:02}" for index in (3, 29, 17, 11)]
@@ -123,3 +125,28 @@ def test_prefetch_names_the_cause_of_an_error(running_cluster, release, tmp_path
                                ([mount.path / "app", "--proxies-only"], "uses no proxy"),
                                ([running_cluster.origin.url], "needs --path")]:
         assert message in run_zenith("prefetch", *arguments, expected_exit_code=1).stderr
+
+
+def test_profile_holds_exactly_the_pages_that_a_mapping_touched(running_cluster, release, tmp_path):
+    mount = running_cluster.start_mount()
+    program = ("import mmap, sys; file = open(sys.argv[1]); "
+               "mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)[500_000]")
+    run_zenith("profile", "record", "--release", mount.path / "app/1", "-o", tmp_path / "output",
+               "--name", "job", "--", sys.executable, "-c", program, mount.path / "app/1/data/00")
+    lines = (tmp_path / "output/job").read_text().splitlines()[1:]
+    assert [line for line in lines if line[0] != "#"] == [f"499712 4096 {FILE_SIZE} data/00"]
+
+
+def test_each_concurrent_job_of_a_mount_is_replayed(running_cluster):
+    job_count = 8
+    files = {f"{job}/{index}": f"{job} {index}" for job in range(job_count) for index in range(9)}
+    for job in range(job_count):
+        files[f".zenith-profiles/{job}"] = "zenith-profile 1\n" + "".join(
+            f"0 3 3 {job}/{index}\n" for index in range(9))
+    running_cluster.publish(files, "/app")
+    mount = running_cluster.start_mount()
+    jobs = [subprocess.Popen(["cat", f"{mount.path}/app/{job}/0", f"{mount.path}/app/{job}/1"],
+                             start_new_session=True) for job in range(job_count)]
+    assert [job.wait() for job in jobs] == [0] * job_count
+    wait_until(lambda: sum_metric(run_zenith("status", mount.path, "--metrics").stdout,
+                                  "zenith_client_profile_replays_total") == job_count)
