@@ -52,6 +52,18 @@ class ResponseParser::Implementation final : public http::basic_parser<false> {
  public:
   explicit Implementation(HttpClientResponse& response) : response_(response) {}
 
+  // Returns the number of bytes of `input` that were consumed. Unlike `put`, it accepts a status
+  // line without the space after the status code, as some servers send it.
+  size_t ParseBytes(std::string_view input, beast::error_code& error) {
+    constexpr size_t kCodeEnd = std::string_view("HTTP/1.1 200").size();
+    if (response_.status != 0 || input.size() <= kCodeEnd || input[kCodeEnd] != '\r') {
+      return put(boost::asio::buffer(input), error);
+    }
+    const std::string padded_input = std::string(input).insert(kCodeEnd, " ");
+    const size_t byte_count = put(boost::asio::buffer(padded_input), error);
+    return byte_count > kCodeEnd ? byte_count - 1 : byte_count;
+  }
+
  private:
   void on_response_impl(int status, beast::string_view /*reason*/, int /*version*/,
                         beast::error_code& /*error*/) override {
@@ -137,7 +149,7 @@ Status ResponseParser::ParseInput() {
   // The parser is not eager, so each call stops after the header or a chunk.
   while (!input.empty() && !is_in_place_ && !is_done_ && !implementation_->is_done()) {
     beast::error_code error;
-    input.remove_prefix(implementation_->put(boost::asio::buffer(input), error));
+    input.remove_prefix(implementation_->ParseBytes(input, error));
     if (error == http::error::need_more && input.size() < kMaxInputBytes) break;
     if (error) return UnavailableError("malformed HTTP response: {}", error.message());
     if (!has_header_ && implementation_->is_header_done()) ZENITH_RETURN_IF_ERROR(HandleHeader());
