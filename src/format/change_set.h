@@ -1,4 +1,4 @@
-// Change sets: what a publisher asks the origin to turn into one revision. See docs/origin.md.
+// Change sets: what the origin turns into one revision. See docs/publish-protocol.md.
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,5 @@
 // The messages of the publish protocol, which travel inside a PublishRequest and in the body of its
-// response. See docs/origin.md. Every decoder rejects malformed and oversized input.
+// response. See docs/publish-protocol.md. Every decoder rejects malformed and oversized input.
 #pragma once
 
 #include <cstddef>

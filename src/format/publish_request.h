@@ -1,4 +1,4 @@
-// The signed envelope of every request of the publish protocol. See docs/origin.md.
+// The signed envelope of every request of the publish protocol. See docs/publish-protocol.md.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// The binary forms of reports, bundles and the index. docs/traces.md specifies them.
+// The binary forms of reports, bundles and the index. docs/trace-protocol.md specifies them.
 #include <algorithm>
 #include <limits>
 

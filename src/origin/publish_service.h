@@ -1,4 +1,4 @@
-// The origin's side of the publish protocol. See docs/origin.md.
+// The origin's side of the publish protocol. See docs/publish-protocol.md.
 #pragma once
 
 #include <functional>

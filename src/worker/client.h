@@ -83,7 +83,7 @@ class Client {
   virtual Status CheckHealth() = 0;
 
   // An object with the repository name, "adopted_revision", ages, sources, cache and transfer
-  // counts, and recent errors. docs/workers.md lists the fields. Never waits for the network.
+  // counts, and recent errors. docs/monitoring.md has the fields. Never waits for the network.
   virtual nlohmann::json GetStatus() const = 0;
 
   // Makes blocked and later calls that need the network fail with kCancelled. Idempotent.

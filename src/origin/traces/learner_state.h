@@ -1,5 +1,5 @@
-// What the origin stores about traces beside the index and the bundles. docs/traces.md specifies
-// it.
+// What the origin stores about traces beside the index and the bundles. docs/trace-protocol.md
+// specifies it.
 #pragma once
 
 #include <map>

@@ -16,7 +16,7 @@ struct PushedVolume {
   friend bool operator==(const PushedVolume&, const PushedVolume&) = default;
 };
 
-// docs/traces.md specifies the stored form.
+// docs/trace-protocol.md specifies the stored form.
 struct SiteUsage {
   struct Release {
     int64_t last_job_unix_seconds = 0;
