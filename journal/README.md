@@ -1,18 +1,22 @@
 # Journal
 
-One file per key decision: the problem, the options with their numbers, the failures and the wrong guesses.
-Figures here are as they were measured at the time; [docs/performance.md](../docs/performance.md) has the current ones.
+Each file records one key decision: the problem, the options with their numbers, the failures and the wrong guesses.
+An entry describes the code and the figures of its time, and a later entry in the same row may supersede it.
+[docs/performance.md](../docs/performance.md) has the current figures. Older entries call the mount daemon "the worker".
 
 | Area | Entries |
 |---|---|
-| Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline](baseline.md) |
-| Format | [Object layout](object-layout.md), [catalog format](catalog-format.md) |
-| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md) |
-| Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md) |
+| Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline 47c292e](baseline.md), [measurements of the first release](first-release-measurements.md) |
+| Format | [Object layout](object-layout.md), [catalog format](catalog-format.md), [start packs](start-packs.md) |
+| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [transactions](transactions.md), [images and archives](images-and-archives.md) |
+| Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md) |
 | Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md) |
-| Fetching | [Failover and freshness](failover.md), [speculation](speculation.md), [cold start](cold-start.md), [access profiles](access-profiles.md), [miss latency](miss-latency.md) |
-| The mount | [Revision switch](revision-switch.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [preloading](preloading.md) |
+| Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [slow and faulty sources](failure-model.md), [freshness and health](freshness.md), [miss latency](miss-latency.md) |
+| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [learning and pushing traces](trace-learning.md), [replaying traces](trace-replay.md), [preloading](preloading.md) |
+| The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [tool compatibility](tool-compatibility.md), [variant symlinks](variant-symlinks.md) |
+| Deployment | [Job pinning](job-pinning.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md) |
-| Checks | [History checker](history-checker.md), [assumptions](assumption-review.md), [the guides](user-review.md) |
+| Checks | [History checker](history-checker.md), [which checks run where](ci-time.md) |
+| Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md) |
 
-`experiments/` holds code that was measured and not adopted.
+[experiments/](experiments) holds code that was measured and not adopted.
