@@ -24,6 +24,7 @@ class BatchExecutor final : public PrefetchExecutor {
 
   bool Submit(JobId job, PrefetchBatch batch) override;
   void Cancel(JobId job) override;
+  bool CanFillPageCache() const override { return GetTarget() != nullptr; }
 
  private:
   struct Batch {

@@ -74,6 +74,9 @@ class PrefetchExecutor {
 
   // Drops the steps of `job` that have not started. Their batches end with kCancelled.
   virtual void Cancel(JobId job) = 0;
+
+  // False if PrefetchDepth::kPageCache currently equals kWorker, so that no read is hidden.
+  virtual bool CanFillPageCache() const = 0;
 };
 
 }  // namespace zenith
