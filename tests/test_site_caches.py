@@ -162,7 +162,7 @@ def test_a_proxy_follows_a_static_https_replica(cluster, https_replica):
 
 def test_https_needs_a_trusted_certificate(cluster, https_replica, monkeypatch):
     command = ["cat", https_replica.url, "/release/file", "--trust", cluster.trust_key]
-    assert "certificate" in run_zenith(*command, "--timeout", "1s", expected_exit_code=1).stderr
+    assert "certificate" in run_zenith(*command, expected_exit_code=1).stderr
     monkeypatch.setenv("SSL_CERT_FILE", str(https_replica.certificate))
     assert run_zenith(*command).stdout == "first"
     follower = cluster.start_replica(upstreams=[https_replica])
@@ -180,7 +180,7 @@ def test_ca_file_replaces_the_certificates_of_the_system(cluster, https_replica,
     def read_file(*environment):
         script = 'mount --bind "$0" /etc/ssl/certs && exec env -u SSL_CERT_FILE "$@"'
         command = ["unshare", "-rm", "sh", "-c", script, system_directory, *environment]
-        command += [ZENITH_BINARY, "cat", https_replica.url, "/release/file", "--timeout", "2s"]
+        command += [ZENITH_BINARY, "cat", https_replica.url, "/release/file"]
         return subprocess.run([*command, "--trust", cluster.trust_key], capture_output=True)
 
     assert read_file().stdout == b"first"
