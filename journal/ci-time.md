@@ -13,15 +13,16 @@ The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates t
 |---|---|---|---|
 | lint | 53 | | |
 | fuzz | 8, with 10 s of each fuzzer | | |
-| asan | 52 for the last 385 of 583 steps | not recorded | not recorded |
+| asan | 52 for the last 385 of 583 steps | 16 | 16 |
 | tsan | 20 for 213 of 583 steps | 20 | 11 |
-| release | not measured without ccache | 2 | 13 |
+| release | 47, from a sample of 26 files | 2 | 13 |
 | package | 1.5 with its tests, since ccache has the objects of release | | |
 
 ## Decisions
 
 - Machines with fewer than 8 cores run lint, release and package. Before, 2 cores also ran asan, but lint
-  and its build alone now take about 130 of the 180 minutes.
+  and its build alone now take an estimated 130 of the 180 minutes.
+- On 2 cores, the cluster tests took 26 minutes one at a time, half of it idle. Two now run at once.
 - TSan skips the model checker, which has one thread and was its longest unit test (151 s).
 - The fault history takes 2 minutes and used to start last in three stages. It now starts first.
 - One test waited twice for Squid's copy of a manifest to expire. A lifetime of 3 s took it from 120 s to 7 s.

@@ -115,3 +115,11 @@ Records of absent names were reclaimed only by a switch, so after 264,000 lookup
 `stat` calls on one absent name made 5,000 requests. The daemon now drops all such names whenever the
 table is half full, and the same calls make 1. An LRU order is not available, because the kernel
 reports no hit.
+
+## Replay of answered requests
+
+An `open` through a link failed once in the test that kills the mount daemon. Its error was not recorded,
+and 10,800 further kills did not reproduce it. Reading the code gave one possible cause: a daemon that is
+killed just after a reply leaves the request in the journal, and its replay can end the sender's next,
+restarted walk early, so that a second switch exposes `ESTALE`. Recovery now asks the kernel whether it
+still waits for each request, by replying to an `INTERRUPT` of it, and drops the others.
