@@ -59,7 +59,8 @@ program that first ran after another could never get its own trace, except by sa
 plus the chunks whose checkpoints it read, marked as inexact.
 
 Sampled jobs were first drawn at 0.5%. That can hit the first job of a cold worker, which sets a storm's p99, and it made tests of
-preloading fail at random. They are now every 200th job of a mount.
+preloading fail at random. Counting every 200th job was tried next, but a worker has few cold starts, so its first useful
+sample would come after months. Jobs are now drawn, except a mount's first 64.
 
 ## Page-exact recording
 
@@ -76,3 +77,52 @@ preloading fail at random. They are now every 200th job of a mount.
 
 A process that stays alive across revisions, such as a shell, first kept the traces and residency of its first revision. State is now
 per job and revision. Concurrent jobs share chunks, because the first to read a checkpoint hides it from the others.
+
+## What exact pages cost
+
+We expected about 25 us per page, and recorded every job without history exactly, as the design said. An idle 32-core VM, five cores per
+job, WAN 100 ms, LAN 0.3 ms, two runs each, in seconds:
+
+| | scipy | torch | root | gcc |
+|---|---|---|---|---|
+| 19ae344, cold site | 7.8, 7.9 | 6.2, 6.4 | 12.4, 12.1 | 9.7, 10.5 |
+| No exact pages | 8.0, 8.8 | 6.9, 7.3 | 14.1, 13.6 | 8.7, 10.2 |
+| All pages exact | 9.8, 9.3 | 8.2, 8.3 | 19.2, 19.1 | 8.6, 10.0 |
+| Requests, and MB in the trace, without exact pages (simulated on similar programs) | 634, 110 | 1,326, 154 | 6,230, 565 | 270, 36 |
+| The same with all pages exact | 7,499, 74 | 16,616, 90 | 81,198, 310 | 2,600, 18 |
+| The same, giving up on a file once 35% of its refused pages are touched | 5,029, 83 | 5,425, 146 | 42,085, 470 | 2,582, 19 |
+
+A page costs about 90 us, and there is no cheap subset: the largest libraries are about half touched everywhere. With exact pages
+only in sampled jobs, start packs for scipy's next minor release saved 25% instead of 39%. The compromise is 4,096 pages per job, in files of
+up to 32 MiB.
+
+## Heuristics
+
+The same series turned each heuristic off in turn, with all pages exact, at a cold site. Seconds (root has one run):
+
+| Without | scipy | torch | root | gcc | WAN MB saved |
+|---|---|---|---|---|---|
+| (nothing) | 9.8, 9.3 | 8.2, 8.3 | 19.2, 19.1 | 8.6, 10.0 | |
+| Catalogs | 9.7, 10.6 | 8.7, 9.3 | 21.6 | 10.6, 10.5 | 0 to 47 |
+| Neighbours | 11.6, 11.0 | 9.1, 8.1 | 23.9 | 9.1, 9.5 | 1 to 68 |
+| Libraries | 8.1, 7.9 | 8.4, 8.3 | 22.2 | 10.4, 9.6 | 0 |
+| Rest of a file | 9.1, 8.4 | 8.1, 7.8 | 21.9 | 9.9, 9.6 | 0 |
+| Packages | 9.5, 8.9 | 8.9, 8.6 | 21.3 | 9.2, 9.4 | 0 to 2 |
+| Read-around | 9.3, 9.0 | 7.9, 8.5 | 21.3 | 8.8, 9.3 | 0 |
+| Directory read-ahead | 9.2, 9.6 | 8.1, 8.9 | 20.3 | 9.2, 9.3 | 0 to 2 |
+| Read-ahead | 8.9, 9.4 | 8.3, 8.4 | 20.2 | 8.9, 8.6 | 0 |
+| Small files | 9.3, 9.3 | 8.1, 8.2 | 20.0 | 10.0, 9.2 | 6 to 47 |
+
+Small files gained nothing and was deleted. `tar` needs the two kinds of read-ahead (8.5 s instead of 7.6 without either). Libraries,
+rest of a file and packages are within the noise of this series, and stay until a longer one decides. With history, only the WAN
+heuristics as a group were examined: they hinted 145 and 183 MB for jobs that needed 33 and 22, so they are off while a job follows a trace.
+
+Heuristics at first stopped preloading, because that hides reads from the recorder. `tar` from a warm proxy then took 3.6 s instead of 2.8.
+Directory read-ahead preloads again once it is accurate, and its groups are recorded like a replay's chunks (20,000 files on a loaded
+machine, one run: 2.45 s to 2.21). Read-around does not, because it would record whole blocks of every library.
+
+## Rebuilt libraries
+
+Inherited traces leave ROOT about 960 misses of 3,900, in its rebuilt compiler library and precompiled headers. Requesting the traced ranges
+within 1 MiB, 4 MiB or the whole file around each miss changed nothing (957 to 964), because the budget is the limit. Without a
+budget, 523 misses remain and waste rises from 22% to 31%. Neither was kept.

@@ -147,7 +147,7 @@ void JobPlanner::PlanAccess(const Access& access) {
 
 bool JobPlanner::NeedsExactPages(const Access& read) {
   const MutexLock lock(mutex_);
-  if (!is_running_job_ || !IsRecording() || getenv("NOEXACT")) return false;
+  if (!is_running_job_ || !IsRecording()) return false;
   const bool is_affordable = exact_page_count_ < kMaxExactPageCount &&
                              read.entry->size <= kMaxExactFileBytes &&
                              !replay_.KnowsPath(read.path);

@@ -114,7 +114,7 @@ bool DirectoryReadAhead::TryPrefetch(const ReadEvent& event, size_t depth, bool 
   }
   if (!budget_.TrySpend(stored_bytes)) return false;
   for (const BlockRef& block : blocks) blocks_.Insert(block.hash);
-  if (On('k', event) && context_.may_preload && context_.executor.CanFillPageCache() &&
+  if (context_.may_preload && context_.executor.CanFillPageCache() &&
       budget_.IsTrusted(kMinHitBytesForPreloading)) {
     PreloadFiles(std::move(steps), std::move(hashes));
   } else {

@@ -30,11 +30,6 @@ struct ReadEvent {
   size_t job_depth = 0;
 };
 
-inline bool On(char c, const ReadEvent& e) {
-  const char* v = getenv(e.has_traces ? "OFFT" : "OFF");
-  if (!v && e.has_traces) v = "clfnp";
-  return !v || !strchr(v, c);
-}
 struct HeuristicContext : PrefetchContext {
   // Blocks.
   StatusOr<std::string> ReadRange(const Entry& file, uint64_t offset, uint64_t size) const {

@@ -74,6 +74,7 @@ void Heuristics::HandleRead(ReadEvent event) {
     LogDebug("unforeseen read of {} at {}", Quote(FormatTreePath(event.path)), event.offset);
   }
   Dispatch(event);
+  if (event.has_traces) return;
   if (!event.is_in_job) {
     if (event.is_first_read) lone_read_ = event;
     if (!event.is_executed) return;
@@ -84,19 +85,21 @@ void Heuristics::HandleRead(ReadEvent event) {
     first->new_blocks.clear();
     first->new_packs.clear();
     first->job_depth = std::max<size_t>(first->path.size(), 2) - 2;
-    if (On('l', event)) library_prefetch_.HandleRead(*first);
-    if (On('c', event) && MayBeElfFile(*first->file)) catalog_prefetch_.HandleRead(*first);
+    library_prefetch_.HandleRead(*first);
+    if (MayBeElfFile(*first->file)) catalog_prefetch_.HandleRead(*first);
   }
 }
 
 void Heuristics::Dispatch(const ReadEvent& event) {
-  if (On('c', event)) catalog_prefetch_.HandleRead(event);
-  if (On('d', event)) directory_read_ahead_.HandleRead(event);
-  const bool is_sequential = On('a', event) && read_ahead_.HandleRead(event);
-  if (On('r', event)) read_around_.HandleRead(event, !is_sequential);
-  if (On('l', event)) library_prefetch_.HandleRead(event);
+  directory_read_ahead_.HandleRead(event);
+  const bool is_sequential = read_ahead_.HandleRead(event);
+  read_around_.HandleRead(event, !is_sequential);
+  // The others spend WAN bytes, on packs that traces predict far better.
+  if (event.has_traces) return;
+  catalog_prefetch_.HandleRead(event);
+  library_prefetch_.HandleRead(event);
   neighbour_prefetch_.HandleRead(event);
-  if (On('p', event)) package_prefetch_.HandleRead(event);
+  package_prefetch_.HandleRead(event);
 }
 
 }  // namespace zenith

@@ -47,10 +47,10 @@ void NeighbourPrefetch::HandleRead(const ReadEvent& event) {
   const bool has_unread_part = event.offset > 0 || event.end_offset < event.file->size;
   // LibraryPrefetch knows better which parts of a program matter, unless it has let this read miss.
   const bool prefetches_file =
-      On('f', event) && has_unread_part &&
+      has_unread_part &&
       (MayBeElfFile(*event.file) ? event.is_unpredicted && !event.is_first_read
                                  : event.is_first_read || !event.new_packs.empty());
-  const bool prefetches_neighbours = On('n', event) && event.is_in_job && event.is_first_read &&
+  const bool prefetches_neighbours = event.is_in_job && event.is_first_read &&
                                      !event.new_packs.empty() && !IsLargeElfFile(*event.file) &&
                                      !event.is_executed;
   if ((!prefetches_file && !prefetches_neighbours) || !context_.prefetcher.IsSiteCold()) return;
