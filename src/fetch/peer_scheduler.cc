@@ -199,7 +199,7 @@ void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
 }
 
 void PeerScheduler::AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now) {
-  // Queueing here pays only if a peer may get the blocks meanwhile.
+  // Queueing here is useful only if a peer may get the blocks meanwhile.
   const bool are_peers_useful = now - peer_delivery_time_ < kDeliveryLifetime;
   // Workers that advance in lockstep then take different blocks from the proxies, and swap them.
   if (are_peers_useful && kProxyWindow.HasRoom(proxy_load_) &&

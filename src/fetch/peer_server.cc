@@ -57,8 +57,8 @@ void PeerServer::Stop() {
 void PeerServer::RecordDownload(const Hash& object, std::span<const BlockRange> blocks) {
   inventory_.RecordDownload(object, blocks);
   const MutexLock lock(mutex_);
-  credit_bytes_ += kMaxUploadRatio * GetCoveredRange(blocks).size;
-  is_credit_exhausted_ = false;
+  budget_bytes_ += kMaxUploadRatio * GetCoveredRange(blocks).size;
+  is_budget_exhausted_ = false;
   download_time_ = GetMonotonicTime();
 }
 
@@ -103,10 +103,10 @@ bool PeerServer::ReserveUpload(uint64_t size) {
   const double elapsed_seconds = ToSeconds(now - std::exchange(allowance_time_, now));
   allowance_bytes_ = std::min(allowance_bytes_ + elapsed_seconds * upload_bytes_per_second_,
                               kBurstSeconds * upload_bytes_per_second_);
-  if (size > 0) is_credit_exhausted_ = size > credit_bytes_;
-  if (allowance_bytes_ <= 0 || is_credit_exhausted_) return false;
+  if (size > 0) is_budget_exhausted_ = size > budget_bytes_;
+  if (allowance_bytes_ <= 0 || is_budget_exhausted_) return false;
   allowance_bytes_ -= static_cast<double>(size);
-  credit_bytes_ -= size;
+  budget_bytes_ -= size;
   return true;
 }
 
@@ -130,7 +130,7 @@ HttpResponse PeerServer::ServeBlocks(std::span<const ObjectRef> blocks, uint64_t
     }
     body = HttpBody::FromSharedString(bytes);
     const MutexLock lock(mutex_);
-    credit_bytes_ += total_size - body->size();
+    budget_bytes_ += total_size - body->size();
   }
   uploaded_bytes.Increment(static_cast<double>(body->size()));
   HttpResponse response = MakeResponse(*std::move(body));

@@ -46,8 +46,8 @@ class PeerServer {
   std::atomic<uint64_t> buffered_bytes_{0};  // In responses that are not fully sent.
 
   Mutex mutex_;
-  uint64_t credit_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Earned by downloads.
-  bool is_credit_exhausted_ ABSL_GUARDED_BY(mutex_) = false;
+  uint64_t budget_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Increases with each download.
+  bool is_budget_exhausted_ ABSL_GUARDED_BY(mutex_) = false;
   MonotonicTime download_time_ ABSL_GUARDED_BY(mutex_);
   double allowance_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // A token bucket for the rate.
   MonotonicTime allowance_time_ ABSL_GUARDED_BY(mutex_);

@@ -17,7 +17,7 @@ constexpr uint64_t kBlockCount = 16;
 
 using PeerBehavior = std::function<void(const HttpResponder&)>;
 
-void StaySilent(const HttpResponder& responder) {
+void HoldRequest(const HttpResponder& responder) {
   responder.CallAfter(std::chrono::hours(1), [responder] {});
 }
 
@@ -111,7 +111,7 @@ TEST_F(PeerExchangeTest, CombinesSeveralPeersEvenAfterTheProxyHasFailed) {
   Worker& worker = AddWorker();
   for (const uint64_t first : {0, 8}) {
     const double initial_bytes = GetPeerCounter("downloaded_bytes");
-    // The holder earns upload credit. The worker caches nothing, and so serves nothing.
+    // The holder gains upload budget. The worker caches nothing, and so serves nothing.
     ASSERT_TRUE(WaitUntil([&] {
       FetchBlocks(first == 0 ? first_holder : second_holder, first, 8);
       EXPECT_OK(worker.fetcher->GetBlocks(pack_, ListBlocks(first, 1)));
@@ -204,7 +204,7 @@ TEST_F(PeerExchangeTest, APeerThatSendsWrongResponsesIsDropped) {
 }
 
 TEST_F(PeerExchangeTest, APeerThatPausesCostsAHedgeAndNoTimeout) {
-  const auto peer = AddFakePeer(StaySilent);
+  const auto peer = AddFakePeer(HoldRequest);
   Worker& worker = AddWorker();
   const double request_count = GetPeerCounter("requests");
   const double hedge_count = GetPeerCounter("hedges");
@@ -216,9 +216,9 @@ TEST_F(PeerExchangeTest, APeerThatPausesCostsAHedgeAndNoTimeout) {
 
 TEST_F(PeerExchangeTest, APeerThatNeverAnswersIsNotAskedForBlocks) {
   std::atomic<bool> was_contacted = false;
-  const auto peer = AddFakePeer(StaySilent, [&](const HttpResponder& responder) {
+  const auto peer = AddFakePeer(HoldRequest, [&](const HttpResponder& responder) {
     was_contacted = true;
-    StaySilent(responder);
+    HoldRequest(responder);
   });
   Worker& worker = AddWorker();
   const double request_count = GetPeerCounter("requests");
@@ -237,7 +237,7 @@ TEST_F(PeerExchangeTest, AnnouncementsFollowTimeAndNotTheNumberOfFetches) {
 }
 
 TEST_F(PeerExchangeTest, CancelAndStopEndFetchesThatNoSourceAnswers) {
-  const auto peer = AddFakePeer(StaySilent);
+  const auto peer = AddFakePeer(HoldRequest);
   Worker& worker = AddWorker();
   const double request_count = GetPeerCounter("requests");
   ASSERT_TRUE(FetchUntil(worker, 0, 1, [&] { return GetPeerCounter("requests") > request_count; }));
