@@ -96,7 +96,8 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   FileDescriptor reattachment_socket = ListenForReattachment(
       GetReattachmentName(options.launch, process.mount_point(), STDERR_FILENO));
   ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
-  if (options.client.enable_speculation) {
+  // On one core the job overtakes the stores, which then only add work.
+  if (options.client.enable_speculation && GetCoreCount() > 1) {
     auto preload_process = PreloadProcess::Start(process.device_descriptor());
     if (!preload_process.ok()) LogWarning("preloading is off: {}", preload_process.status());
     options.server.preload.process = std::move(preload_process).value_or(nullptr);
