@@ -36,3 +36,5 @@ The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates t
 - Fuzzing found that Boost 1.81 parses `http://host:80x` with the path `x`.
 - TSan defers a signal handler while its thread is in a restarted `waitpid`, so the test of the signals
   that `zenith transaction` forwards hangs there, and is not marked for the sanitizers.
+- A daemon once outlived its unmount by 3 minutes: the mount namespace of a concurrent benchmark had a copy
+  of the mount. Tests create such namespaces too, so each pytest process now has its own.
