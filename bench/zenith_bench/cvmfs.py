@@ -4,7 +4,9 @@ The repository has the defaults of `cvmfs_server mkfs` and one nested catalog pe
 written with cvmfs_swissknife, so that nothing under /etc or /srv changes.
 """
 
+import collections
 import hashlib
+import json
 import os
 import shutil
 import tempfile
@@ -19,6 +21,11 @@ from .trees import Tree
 from .workspace import Workspace
 
 REPOSITORY_NAME = "bench.example.org"
+
+# The client queues the paths of a bundle in a pipe of 64 KiB and drops those that do not fit.
+# Two bundles of this size fit, each path with its header.
+MAX_BUNDLE_BYTES = 28 << 10
+QUEUE_HEADER_BYTES = 12
 
 NGINX_CONFIGURATION = """\
 user root;
@@ -40,7 +47,8 @@ http {{
 }}
 """
 
-# The values of the distributed default.conf, but for the longer timeout: 5 s fails jobs in a storm.
+# The values of the distributed default.conf, except the last four. The default timeout of 5 s fails
+# jobs in a storm. The bundle pool has one thread for each of the client's 16 connections.
 CLIENT_CONFIGURATION = """\
 CVMFS_SERVER_URL=http://{server_address}:8000
 CVMFS_HTTP_PROXY={proxy_url}
@@ -54,6 +62,9 @@ CVMFS_CLAIM_OWNERSHIP=yes
 CVMFS_USE_GEOAPI=no
 CVMFS_MAX_RETRIES=1
 CVMFS_TIMEOUT=60
+CVMFS_CACHE_SYMLINKS=yes
+CVMFS_PREFETCH_FILEBUNDLES=yes
+CVMFS_BUNDLE_POOL_SIZE=16
 """
 
 # An overlay adds the catalog markers. The statistics database has a fixed path under /var/spool.
@@ -112,8 +123,11 @@ def initialize_repository(directory: Path) -> None:
     sign_manifest(directory)
 
 
-def add_tree(tree: Tree, directory: Path) -> None:
-    """Publishes `tree`, whose top-level names must be new, as one revision."""
+def add_tree(tree: Tree, directory: Path, additions: Path | None = None) -> None:
+    """Publishes `tree`, whose top-level names must be new, as one revision.
+
+    With `additions`, `tree` must be published already, and the revision adds only those files.
+    """
     manifest, union = directory / "manifest", directory / "union"
     markers = Path(tempfile.mkdtemp(prefix="markers-", dir=directory))
     markers.chmod(0o755)
@@ -122,10 +136,12 @@ def add_tree(tree: Tree, directory: Path) -> None:
         (markers / release / ".cvmfscatalog").touch()
     published = (directory / "storage" / ".cvmfspublished").read_text(errors="replace")
     root_catalog_hash = published.splitlines()[0].removeprefix("C")
-    run_checked(["unshare", "--mount", "sh", "-c", SYNC_SCRIPT, "sh", markers, tree.directory,
+    layers = f"{additions}:{markers}" if additions else str(markers)
+    previous_tree = tree.directory if additions else directory / "empty"
+    run_checked(["unshare", "--mount", "sh", "-c", SYNC_SCRIPT, "sh", layers, tree.directory,
                  union, REPOSITORY_NAME, "cvmfs_swissknife", "sync", "-f", "overlayfs",
-                 "-u", union, "-s", union, "-c", directory / "empty", "-b", root_catalog_hash,
-                 "-o", manifest, "-w", f"file://{directory / 'storage'}",
+                 "-u", union, "-s", additions or union, "-c", previous_tree,
+                 "-b", root_catalog_hash, "-o", manifest, "-w", f"file://{directory / 'storage'}",
                  "-K", directory / "master.pub", "-N", REPOSITORY_NAME, "-i", "-p",
                  "-l", str(4 << 20), "-a", str(8 << 20), "-h", str(16 << 20),
                  *get_storage_options(directory)])
@@ -135,6 +151,33 @@ def add_tree(tree: Tree, directory: Path) -> None:
 def create_repository(tree: Tree, directory: Path) -> None:
     initialize_repository(directory)
     add_tree(tree, directory)
+
+
+def clone_repository(source: Path, destination: Path) -> None:
+    """Copies a repository. The objects under storage/data become hard links."""
+    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("data"))
+    run_checked(["cp", "--archive", "--link", source / "storage/data", destination / "storage"])
+
+
+def split_into_bundles(opened_paths: list[Path]) -> dict[Path, list[Path]]:
+    """Maps each trigger file to the files that the client prefetches when it is opened.
+
+    Bundles list `opened_paths` in order of first use. The trigger of each is at the start of the
+    previous one, so the client's queue neither drains nor overflows.
+    """
+    open_counts = collections.Counter(opened_paths)
+    segments: dict[int, list[Path]] = collections.defaultdict(list)
+    queued_bytes = 0
+    for path in open_counts:
+        queued_bytes += QUEUE_HEADER_BYTES + len(os.fsencode(f"/{path}"))
+        segments[queued_bytes // MAX_BUNDLE_BYTES].append(path)
+    bundles = {opened_paths[0]: segments[0]} if opened_paths else {}
+    for index in range(1, len(segments)):
+        # Every open of a trigger queues its bundle again.
+        trigger = min((path for path in segments[index - 1] if path not in bundles),
+                      key=lambda path: open_counts[path])
+        bundles[trigger] = segments[index]
+    return bundles
 
 
 class Cvmfs(System):
@@ -151,6 +194,21 @@ class Cvmfs(System):
     def publish_tree(self, tree: Tree) -> None:
         self._repository = self._workspace.get_cached(
             f"repositories/{tree.name}-cvmfs", lambda path: create_repository(tree, path))
+
+    def publish_bundles(self, tree: Tree, opened_paths: list[Path]) -> None:
+        """Adds file bundles for `opened_paths` in `tree` to a private copy of the repository."""
+        additions = self._workspace.make_directory("bundles")
+        additions.chmod(0o755)
+        for trigger, paths in split_into_bundles(opened_paths).items():
+            bundle_file = additions / trigger.with_name(f".cvmfsbundle-{trigger.name}.cvmfsbundle")
+            bundle_file.parent.mkdir(parents=True, exist_ok=True)
+            bundle_file.write_text(json.dumps({
+                "name": "CVMFS_BUNDLE", "version": "1.0.0", "encoding": "UTF-8",
+                "dependencies": [f"/{path}" for path in paths]}))
+        copy = self._workspace.make_directory("published") / "copy"
+        clone_repository(self._repository, copy)
+        add_tree(tree, copy, additions)
+        self._repository = copy
 
     def start_servers(self, site: Site) -> None:
         configuration = site.directory / "nginx.conf"

@@ -87,6 +87,21 @@ def build_real_command(prefix: Path, program: Command) -> Command:
     return ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}", *program]
 
 
+def trace_opened_files(workspace: Workspace, prefix: Path,
+                       command: Command) -> tuple[str, list[Path]]:
+    """Returns the output of `command`, and the file of each of its opens, relative to `prefix`."""
+    home_directory = workspace.make_directory("home")
+    trace = home_directory / "trace"
+    output = run_checked(
+        ["env", "-C", home_directory,
+         "strace", "-fzy", "--seccomp-bpf", "--trace=open,openat,execve", "-o", trace, *command],
+        environment=build_job_environment(home_directory))
+    paths = (Path(os.path.realpath(opened or executed))
+             for opened, executed in OPENED_PATH.findall(trace.read_text()))
+    return output, [path.relative_to(prefix) for path in paths
+                    if path.is_relative_to(prefix) and path.is_file()]
+
+
 def create_real_job(workspace: Workspace, name: str, tree: Tree, release: str,
                     program: Command) -> Job:
     prefix = tree.directory / release
@@ -96,16 +111,9 @@ def create_real_job(workspace: Workspace, name: str, tree: Tree, release: str,
     command = build_real_command(prefix, program)
 
     def record_reference(directory: Path) -> None:
-        home_directory = workspace.make_directory("home")
-        trace = home_directory / "trace"
-        (directory / "output").write_text(run_checked(
-            ["env", "-C", home_directory,
-             "strace", "-fzy", "--seccomp-bpf", "--trace=open,openat,execve", "-o", trace,
-             *command], environment=build_job_environment(home_directory)))
-        paths = {Path(os.path.realpath(opened or executed))
-                 for opened, executed in OPENED_PATH.findall(trace.read_text())}
-        listing = "".join(f"{path.relative_to(prefix)}\n" for path in sorted(paths)
-                          if path.is_relative_to(prefix) and path.is_file())
+        output, paths = trace_opened_files(workspace, prefix, command)
+        (directory / "output").write_text(output)
+        listing = "".join(f"{path}\n" for path in sorted(set(paths)))
         (directory / "plan").write_text(
             run_checked([workspace.tool, "plan", prefix, "--pattern=listed"], listing))
 

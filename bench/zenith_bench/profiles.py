@@ -4,6 +4,7 @@ import argparse
 import sys
 
 from . import jobs
+from .cvmfs import Cvmfs
 from .deployment import deploy_system
 from .jobs import Job
 from .processes import BenchmarkError, Command, run_checked
@@ -17,7 +18,8 @@ SHARED_OPERATION_COUNT = 20
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--profile", choices=["own", "wrong", *jobs.REAL_JOBS],
                         help="publish a profile with the job's release: that of the job itself, "
-                             "of random files (synthetic only), or of another real job")
+                             "of random files (synthetic only), or of another real job. "
+                             "With `own`, CernVM-FS gets file bundles")
     parser.add_argument("--repack-profile", action="store_true",
                         help="then lay out start packs from that profile")
 
@@ -61,3 +63,9 @@ def publish_profile(workspace: Workspace, system: Zenith, job: Job,
     system.publish_directory(output_directory, f"/{job.release}/.zenith-profiles")
     if arguments.repack_profile and system.has_command("repack"):
         system.repack_release(None, job.release)
+
+
+def publish_file_bundles(workspace: Workspace, system: Cvmfs, job: Job) -> None:
+    """Publishes CernVM-FS's equivalent of the profile of `job`."""
+    _, opened_paths = jobs.trace_opened_files(workspace, job.tree.directory, job.commands[0])
+    system.publish_bundles(job.tree, opened_paths)

@@ -126,6 +126,8 @@ def run_command(arguments: argparse.Namespace) -> None:
             system.publish_tree(job.tree)
             if arguments.profile and isinstance(system, Zenith):
                 profiles.publish_profile(paths, system, job, arguments)
+            elif arguments.profile == "own" and isinstance(system, Cvmfs):
+                profiles.publish_file_bundles(paths, system, job)
         for _ in range(arguments.repeats):
             for system in systems:
                 with deploy_system(paths, system, arguments) as deployed:
