@@ -34,8 +34,12 @@ StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKe
 // Like VerifyManifest, but allows for `previous` having an unconfirmed key list that the origin has
 // lost. It also accepts a higher revision whose chain omits that list, if that list permits its
 // signing key, or does not revoke it and the same root key has since issued a list of that number.
-// So no revocation is ever undone. After a rotation of the root key, only a list that preceded the
-// rotation or descends from the new root key is accepted, so a retired root key can issue none.
+// A revoked key thus cannot undo its own revocation. Once another key has replaced the list,
+// however, the result no longer has the revocations that only the omitted lists contained.
+//
+// After a rotation of the root key, only a list that preceded the rotation or descends from a list
+// with the new root key is accepted, so the old root key can issue none. A rotation back to an
+// earlier root key does not retire the intermediate one, whose lists also descend from that key.
 StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const PublicKey& trusted_root,
                                               const VerifiedManifest* previous,
                                               const ObjectLoader& loader);

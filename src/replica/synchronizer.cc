@@ -39,6 +39,28 @@ class ByteBudget {
   uint64_t used_bytes_ = 0;
 };
 
+constexpr uint64_t kMaxTrustRecordBytes = 256 * kMiB;
+
+// The file holds a trust record while the manifest's chain omits a rotation of the root key.
+std::string GetLostRotationPath(const Repository& repository) {
+  return repository.state_directory() + "/lost-rotation";
+}
+
+// Returns the recorded VerifiedManifest::lost_rotation_chain. A record that is corrupt, or that
+// was written under another `trusted_root`, counts as none.
+StatusOr<std::vector<std::string>> LoadLostRotation(const Repository& repository,
+                                                    const PublicKey& trusted_root) {
+  const std::string path = GetLostRotationPath(repository);
+  const StatusOr<std::string> bytes =
+      ReadFile(repository.file_system(), path, kMaxTrustRecordBytes);
+  if (absl::IsNotFound(bytes.status())) return std::vector<std::string>();
+  ZENITH_RETURN_IF_ERROR(bytes.status());
+  const StatusOr<VerifiedManifest> record = DecodeTrustRecord(*bytes, trusted_root);
+  if (record.ok()) return record->lost_rotation_chain;
+  LogWarning("ignoring {}: {}", path, record.status());
+  return std::vector<std::string>();
+}
+
 }  // namespace
 
 FetcherOptions MakeBulkFetcherOptions(std::vector<std::string> urls, int parallel_request_count) {
@@ -86,7 +108,8 @@ StatusOr<PublicKey> Synchronizer::GetTrustedRoot(const Manifest& candidate) {
   return key_list.root_key;
 }
 
-StatusOr<bool> Synchronizer::ShouldAdopt(std::string_view manifest_text, const Manifest& manifest) {
+StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
+    std::string_view manifest_text, const Manifest& manifest) {
   const auto head = repository_.GetHead();
   const ObjectLoader loader = [this](const ObjectRef& object) { return LoadKeyList(object); };
   if (head != nullptr) {
@@ -96,28 +119,21 @@ StatusOr<bool> Synchronizer::ShouldAdopt(std::string_view manifest_text, const M
     }
     const bool is_behind = manifest.revision < head->manifest.revision &&
                            manifest.key_list_number <= head->manifest.key_list_number;
-    if (is_behind || manifest_text == head->text) return false;
+    if (is_behind || manifest_text == head->text) return std::nullopt;
   }
   ZENITH_ASSIGN_OR_RETURN(const PublicKey root, GetTrustedRoot(manifest));
-  if (head == nullptr) {
-    ZENITH_RETURN_IF_ERROR(VerifyManifest(manifest_text, root, nullptr, loader).status());
-    return true;
-  }
-  ZENITH_ASSIGN_OR_RETURN(const auto current, VerifyManifest(head->text, root, nullptr, loader));
-  StatusOr<VerifiedManifest> candidate = VerifyManifest(manifest_text, root, &current, loader);
-  if (!candidate.ok() && manifest.revision > head->manifest.revision &&
-      head->key_list.HasSigningKey(manifest.signing_key)) {
-    // This node may hold an unconfirmed key change that the origin lost with its disk.
-    ZENITH_RETURN_IF_ERROR(VerifyManifest(manifest_text, root, nullptr, loader).status());
-    return true;
-  }
-  ZENITH_RETURN_IF_ERROR(candidate.status());
-  const ManifestOrder order = CompareManifests(*candidate, current);
+  if (head == nullptr) return VerifyManifest(manifest_text, root, nullptr, loader);
+  ZENITH_ASSIGN_OR_RETURN(auto current, VerifyManifest(head->text, root, nullptr, loader));
+  ZENITH_ASSIGN_OR_RETURN(current.lost_rotation_chain, LoadLostRotation(repository_, root));
+  ZENITH_ASSIGN_OR_RETURN(VerifiedManifest candidate,
+                          VerifyNextManifest(manifest_text, root, &current, loader));
+  const ManifestOrder order = CompareManifests(candidate, current);
   if (order == ManifestOrder::kConflicting && manifest.root != head->manifest.root) {
     return FailedPreconditionError("revision {} names another tree than the stored revision {}",
                                    manifest.revision, head->manifest.revision);
   }
-  return order == ManifestOrder::kNewer || order == ManifestOrder::kVoidsCurrent;
+  if (order != ManifestOrder::kNewer && order != ManifestOrder::kVoidsCurrent) return std::nullopt;
+  return candidate;
 }
 
 Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
@@ -169,11 +185,21 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   const std::lock_guard lock(mutex_);
   ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
-  ZENITH_ASSIGN_OR_RETURN(const bool should_adopt, ShouldAdopt(manifest_text, manifest));
-  if (!should_adopt) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const auto candidate, VerifyCandidate(manifest_text, manifest));
+  if (!candidate) return OkStatus();
+  // The record is written before the commit and removed after it, so a crash loses no rotation.
+  const std::string record_path = GetLostRotationPath(repository_);
+  const bool is_rotation_lost = !candidate->lost_rotation_chain.empty();
+  if (is_rotation_lost) {
+    ZENITH_RETURN_IF_ERROR(
+        WriteFileDurably(repository_.file_system(), record_path, EncodeTrustRecord(*candidate)));
+  }
   fetcher_->sources().ReportReplicaRevision(static_cast<int>(source_index), manifest.revision);
-  return AddContext(FetchAndCommit(manifest_text),
-                    fmt::format("cannot sync to revision {}", manifest.revision));
+  ZENITH_RETURN_IF_ERROR(AddContext(FetchAndCommit(manifest_text),
+                                    fmt::format("cannot sync to revision {}", manifest.revision)));
+  if (is_rotation_lost) return OkStatus();
+  const Status status = repository_.file_system().RemoveFile(record_path);
+  return absl::IsNotFound(status) ? OkStatus() : status;
 }
 
 void Synchronizer::SyncToResponses(StatusQueryResult& query) {

@@ -68,7 +68,9 @@ class Synchronizer {
   Status SelectSources(const std::vector<std::string>& source_urls);
   StatusOr<std::string> LoadKeyList(const ObjectRef& object);
   StatusOr<PublicKey> GetTrustedRoot(const Manifest& candidate);
-  StatusOr<bool> ShouldAdopt(std::string_view manifest_text, const Manifest& manifest);
+  // Returns nullopt if the repository holds `manifest` or a newer one.
+  StatusOr<std::optional<VerifiedManifest>> VerifyCandidate(std::string_view manifest_text,
+                                                            const Manifest& manifest);
   Status FetchAndCommit(std::string_view manifest_text);
 
   Repository& repository_;

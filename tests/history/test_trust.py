@@ -1,17 +1,26 @@
 """What the signatures promise: revocation of a stolen key, and rejection of replays and forks."""
 
 import contextlib
+import hashlib
 import http.client
 
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from harness import run_zenith, wait_until
 from harness.repositories import wait_until_ready
 
 from .relay import LOOPBACK_HOST
-from .signed_format import parse_manifest
+from .signed_format import parse_key_list, parse_manifest
 
 FORGED_REVISION = 1_000_000
+
+
+def append_signature(body, key_path):
+    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text().split()[1]))
+    signer = key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw).hex()
+    return body + f"signature {signer} {key.sign(body).hex()}\n".encode()
 
 
 def sign_as_revision(data, revision, key_path):
@@ -19,9 +28,7 @@ def sign_as_revision(data, revision, key_path):
     manifest = parse_manifest(data)
     body = manifest.signed_bytes.replace(
         b"\nrevision %d\n" % manifest.get_number("revision"), b"\nrevision %d\n" % revision)
-    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text().split()[1]))
-    signer = manifest.get_values("signature")[0]
-    return body + f"signature {signer} {key.sign(body).hex()}\n".encode()
+    return append_signature(body, key_path)
 
 
 def substitute_manifest(relay, data):
@@ -127,6 +134,54 @@ def test_replica_and_proxy_drop_a_forged_revision_after_the_revocation(cluster, 
     restore_manifest(relay)
     replica.wait_for_revision(revision)
     assert (cluster.start_mount().path / "release/file").read_text() == "current"
+
+
+def forge_second_key_list(cluster, data):
+    """Stores a successor of key list 1 at the origin, signed by the first root key.
+
+    Returns the manifest `data`, which names key list 1, as FORGED_REVISION under that successor.
+    """
+    manifest = parse_manifest(data)
+    first_hash, first_size = manifest.get_values("key-list")
+    objects = cluster.origin.directory / "objects"
+    body = parse_key_list((objects / first_hash[:2] / first_hash[2:]).read_bytes()).signed_bytes
+    key_list = append_signature(
+        body.replace(b"\nnumber 1\n", f"\nnumber 2\nprevious {first_hash} {first_size}\n".encode()),
+        cluster.keys / "root.key")
+    second_hash = hashlib.sha256(key_list).hexdigest()
+    (objects / second_hash[:2]).mkdir(exist_ok=True)
+    (objects / second_hash[:2] / second_hash[2:]).write_bytes(key_list)
+    data = data.replace(b"\nkey-list-number 1\n", b"\nkey-list-number 2\n").replace(
+        f"{first_hash} {first_size}".encode(), f"{second_hash} {len(key_list)}".encode())
+    return sign_as_revision(data, FORGED_REVISION, cluster.keys / "signing.key")
+
+
+@pytest.mark.parametrize("is_rotation_lost", [False, True])
+def test_replica_rejects_a_key_list_of_a_retired_root_key(cluster, start_relay, is_rotation_lost):
+    relay = start_relay(cluster.start_origin())
+    first_manifest = cluster.origin.fetch("manifest")
+    run_zenith("key", "generate", cluster.keys / "next.key")
+    run_zenith("key", "rotate", cluster.origin.url, cluster.trust_key, cluster.keys / "next.key",
+               "--key", cluster.keys / "root.key")
+    revision = cluster.origin.get_revision()
+    replica = cluster.start_replica("--sync-interval", "1s", upstreams=[relay])
+    replica.wait_for_revision(revision)
+    if is_rotation_lost:
+        substitute_manifest(
+            relay, sign_as_revision(first_manifest, revision + 1, cluster.keys / "signing.key"))
+        replica.wait_for_revision(revision + 1)
+    replica.stop()
+    expected_manifest = (replica.directory / "manifest").read_bytes()
+    substitute_manifest(relay, forge_second_key_list(cluster, first_manifest))
+    replica.start()
+    wait_until(lambda: "retired root key" in replica.read_log(), "the refusal")
+    assert (replica.directory / "manifest").read_bytes() == expected_manifest
+
+    restore_manifest(relay)
+    publish_two_releases(cluster)
+    replica.wait_for_revision(revision + 2)
+    wait_until(lambda: not (replica.directory / "state/lost-rotation").exists(),
+               "the removal of the record")
 
 
 def test_second_tree_under_an_adopted_revision_number_is_rejected(cluster, start_relay):
