@@ -26,7 +26,7 @@ own: 207 against 202 MB on the WAN, 875 against 849 LAN requests. Without a prof
 - **Trigger.** A profile is looked for only when a program is read or a second file follows, so reading one data file
   in a release fetches nothing extra.
 - **Lead.** Replaying everything at once is simplest, but all Python jobs of a release start with the same file, and
-  each would pull every profile over the LAN. So the lead starts at 16 MiB and grows by what the job confirms.
+  each would pull every profile over the LAN. So the prefetch distance starts at 16 MiB and grows by what the job confirms.
 - **Resolving paths.** The first version blocked on one whole path at a time while starting one fetch for each of the
   others. Torch's catalogs then took about ten round trips, during which the WAN idled. Now it waits for one catalog at
   a time, so all paths descend together, and it hints the packs that are known early.

@@ -140,6 +140,21 @@ In that third run, the lifetime was 5 s until the origin was replaced and 60 s a
 and all replicas lost power together. The new origin recovered 101 MiB in 11 s, and the publishers' next confirmation came 11 s later.
 No read failed in the whole run; a power loss also kills the readers of that machine.
 
+## The last runs of the first release
+
+Both runs checked commit 1d5bfb5, once each, on virtual machines with Linux 7.3.
+
+| | The long run | Separate machines |
+|---|---|---|
+| Setup | Seeds 307 and 401 to 411, four at a time on 32 shared cores at a median load of 50 | 14 machines of 2 cores in 5 sites, 100 ms per WAN hop; 12 mounts; 17 minutes |
+| Faults | 2,601 | 31 power losses, 3 partitions, and the origin's machine destroyed while a replica lost its disk |
+| Switches | 13,586 | 22,448 |
+| Confirmed changes | 4,669 | 2,004 |
+| Live reads; pinned jobs | 47 million; 6,183 | 23 million; 5,756 |
+| Freshness checks; their bound | 8,173; 6 s | 65,003; 15 s |
+| Walks that straddled a switch; those with a result of neither revision | 5,033; 0 | 5,436; 0 |
+| **Violations** | **0** | **0** |
+
 ## Not covered
 
 - The runs never kill the supervisor of a mount alone, revoke a stolen key, or put Squid in front of the mounts; other
