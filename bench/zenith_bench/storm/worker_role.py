@@ -83,12 +83,12 @@ def run_command(arguments: argparse.Namespace) -> None:
         cleanup.callback(worker.unmount)
         memory = mmap.mmap(-1, arguments.touch_memory_mb << 20,
                            mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
-        client.wait_for_document("workers-ready")
+        if str(index) not in client.wait_for_document("workers-ready"):
+            raise BenchmarkError(f"storm {arguments.name} has begun without machine {index}")
         schedule = client.wait_for_document("schedule")
         is_victim = index % WORKERS_PER_VICTIM == 0 and coordination.schedule_fault(
             schedule, "workers", group, worker.role)
         executor = cleanup.enter_context(concurrent.futures.ThreadPoolExecutor(1))
-        cleanup.callback(group.send_signal, worker.role, signal.SIGCONT)
         outcome = executor.submit(run_scheduled_job, worker, job, schedule, memory, is_victim)
         report: Record = {} if is_victim else outcome.result()
         report |= compute_until_jobs_end(paths, client, arguments.busy_cores)
@@ -104,6 +104,9 @@ def run_command(arguments: argparse.Namespace) -> None:
             except BenchmarkError as error:
                 report["error"] = str(error)
         client.wait_for_document("worker-results", results.replace_infinity(report))
+        # A paused job needs the proxies to finish.
+        group.send_signal(worker.role, signal.SIGCONT)
+        outcome.result()
         if schedule["measure_bounds"]:
             lower_bound.measure_bounds(paths, client, worker, job, variant, arguments)
         client.wait_for_document("end")

@@ -1,0 +1,69 @@
+# The storm at full size: 3 GB on each of 400 machines
+
+**Problem.** Earlier storms read at most 40 MB per worker. With 3 GB on 100 machines that arrived within 30 s at cold proxies, 0.1.0 had a p99 of
+145 s, and of 41 s with peer exchange. The targets were a p99 within 1.5 times that of the machines' lower bound, and a third of 0.1.0's. **Both are missed.**
+
+[The benchmark](../bench/README.md#a-release-storm) ran on virtual machines with Linux 7.3: workers of 4 vCPUs with one mount each, two proxies of 8 vCPUs,
+a LAN round trip of 3 ms, and a WAN of 100 ms and 1 Gbit/s. Traffic passed through tunnels that use the machines' own cores, and core speeds vary by up to a factor of two.
+Eight workers had run the first release, and nobody recorded or warmed anything. Jobs check every byte. **Each row is one run.** No job failed in any.
+
+| Workers | Code | Release | p50, p99, max, s | p99 of the bound, s | Mount's CPU s | GB from the proxies |
+|---|---|---|---|---|---|---|
+| 100, all new | Just before 8e4a1fe | 2 | 11.7, 14.9, 15.1 | 4.7 | 30 | 11.2 |
+| The same 100 | 0.1.0 with peers | 2 | 24.4, 39.2, 41.1 | | 25 | 1.4 |
+| **400, of which 300 new** | **58d9ae8** | 2 | **10.6, 14.9, 17.1** | 4.4 | 28 | 17.9 |
+| The same 400 | 0.1.0 with peers | 3 | 23.8, 33.9, 47.2 | | 21 | 1.5 |
+| 50 | 58d9ae8 | 2 | 6.6, 11.9, 11.9 | | 15 | 4.4 |
+| 100 | 58d9ae8 | 2 | 6.6, 11.1, 11.2 | | 15 | 4.6 |
+| 100 | 58d9ae8, proxies alone | 3 | 30.9, 58.9, 61.8 | | 16 | 112 |
+| 396 | 13bf995 | 2 | 9.7, **19.0**, 20.1 | | 19 | 12.0 |
+| 100, twelve scipy programs | Just before 8e4a1fe | 2 | 1.7, 3.5, 4.2 | 2.0 | 0.9 | 3.2 |
+
+The proxies had fetched 360 of their 369 MB before the first of the 400 arrived. p99 grew by 25% from 50 to 400 workers, where the target was 20%, but the
+smaller storms ran on machines that had been used, as four sites at once. Two machines joined the storm of 13bf995 after their arrival times and displaced two results, so it has 396.
+
+## The bottleneck is the worker's CPU
+
+A slow worker's four cores are busy for 80 to 90% of its start. The median machine downloads 418 MB/s, and runs the job from warm local disk in 0.8 s.
+
+**On a new virtual machine, half of that CPU time is the first use of memory,** which the host has yet to back: the job and the cache fill 4.2 GB of page cache.
+Touching the memory minutes earlier did not help, because the guest returns free pages. Holding 12 GB until 1.5 s before the arrival (`--touch-memory-mb`) removed
+those faults from the profile, and gave 16 CPU s and a p50 of 9.1 s. But p99 was still 13.3 s, on the fifth release and with ten times the hedges, which I did not explain. No 3 GB row above uses
+it; the scipy row holds 3 GB. Without the faults, one machine spent 21% of its time on decoding and storing pages, 14% in the tunnel, 9% on receiving and verifying, and 3% on cache writes. It was idle for 34%.
+
+**On used machines, the tail is the first arrivals.** They upload three times their download while their own job starts.
+
+**Later releases are slower.** The job made 7,000 requests on release 2 and about 9,000 on release 4.
+
+**Replay got worse between 58d9ae8 and 13bf995.** The four variants' median read misses rose from 142, 364, 201 and 308 to 274, 926, 1,482 and 840.
+I suspect 0df5d01, since what a heuristic preloads for the predecessor's jobs may be missing from their traces. I did not bisect it.
+
+## Faults
+
+100 workers, code 58d9ae8, with the fault 30 s into the window. The rows are from three sets of machines, so differences of 2 s mean little.
+
+| Fault | Release | p50, p99, max, s |
+|---|---|---|
+| None | 3 | 7.9, 14.3, 14.5 |
+| A proxy is killed | 3 | 7.1, 12.8, 13.1 |
+| A proxy is paused | 3 | 8.1, 12.3, 13.1 |
+| The replica is paused | 4 | 8.5, 13.7, 14.0 |
+| Every fifth worker is paused | 4 | 8.4, 16.5, 16.5; the four slowest jobs had ended before the fault |
+| None, but started jobs keep all cores busy | 4 | 7.8, 15.1, 16.3 |
+
+**A paused proxy first gave a maximum of 33.8 s.** A new mount asked one proxy for the trace index, once. If that was the paused one, the job ran without a trace.
+The request is now hedged.
+
+Busy jobs got 92% of the CPU time that they asked for during the rest of the storm: 98% on machines that uploaded under 100 MB, and 90% on those that uploaded over 1.5 GB.
+That misses the target of a slowdown under 5%. The tunnel does not share the upload threads' low priority; I did not separate its part.
+
+With a peer port that refuses connections, 20 workers that arrived within 10 s had a p50 of 18.8 and 21.8 s and a maximum of 24.1 and 28.3 s. Alternating runs
+without peer exchange had 17.9 and 21.3 s, and 24.1 and 27.3 s. I timed neither a port that drops packets nor unrelated jobs.
+
+## What did not work
+
+- **A window of 3 MiB at the peers, instead of 8,** was to shorten the queue ahead of a miss. p99 was 13.9 s against 11.1 s, on other machines.
+- **The first lower bound flattered us.** Four bulk streams from one neighbour reached 24 to 343 MB/s, so Zenith seemed three times as fast as a plain download.
+  Requests of 1 MiB to eight idle workers reach about four times that median. The earlier estimate of 10 to 15 s for this download was also too high.
+- **Killing a paused mount, its job and its namespace at once** left one of 20 machines with a preload thread that waited for a locked page, and could not be killed.
+  The benchmark now resumes such a mount.
