@@ -6,7 +6,7 @@ An entry describes the code and the figures of its time, and a later entry in th
 
 | Area | Entries |
 |---|---|
-| Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline 47c292e](baseline.md), [measurements of the first release](first-release-measurements.md) |
+| Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline 47c292e](baseline.md), [measurements of the first release](first-release-measurements.md), [CernVM-FS's file bundles](file-bundles.md) |
 | Format | [Object layout](object-layout.md), [catalog format](catalog-format.md), [start packs](start-packs.md) |
 | Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [transactions](transactions.md), [images and archives](images-and-archives.md) |
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md) |
