@@ -10,12 +10,12 @@ An entry describes the code and the figures of its time, and a later entry in th
 | Format | [Object layout](object-layout.md), [catalog format](catalog-format.md), [start packs](start-packs.md) |
 | Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [transactions](transactions.md), [images and archives](images-and-archives.md) |
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md) |
-| Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md) |
+| Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md), [peer sets](peer-sets.md) |
 | Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [slow and faulty sources](failure-model.md), [freshness and health](freshness.md), [miss latency](miss-latency.md) |
 | Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [learning and pushing traces](trace-learning.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md) |
 | The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [variant symlinks](variant-symlinks.md) |
 | Deployment | [Job pinning](job-pinning.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md) |
-| Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md) |
+| Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md) |
 | Checks | [History checker](history-checker.md), [which checks run where](ci-time.md) |
 | Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md) |
 
