@@ -36,7 +36,8 @@ it; the scipy row holds 3 GB. Without the faults, one machine spent 21% of its t
 **Later releases are slower.** The job made 7,000 requests on release 2 and about 9,000 on release 4.
 
 **Replay got worse between 58d9ae8 and 13bf995.** The four variants' median read misses rose from 142, 364, 201 and 308 to 274, 926, 1,482 and 840.
-I suspect 0df5d01, since what a heuristic preloads for the predecessor's jobs may be missing from their traces. I did not bisect it.
+I suspect 0df5d01, since what a heuristic preloads for the predecessor's jobs may be missing from their traces. In one local run with 3,000 files,
+turning off its preloading of directories reduced three successor jobs' FUSE reads from 571, 445 and 584 to 161, 196 and 440.
 
 ## Faults
 
