@@ -52,6 +52,7 @@ struct HttpClientResponse {
   std::chrono::microseconds time_to_first_byte{0};  // From sending the request, once connected.
   std::chrono::microseconds connect_time{0};  // Of the TCP handshake; zero if none was needed.
   std::chrono::microseconds total_time{0};
+  bool was_resent = false;  // The server may have executed an earlier copy of the request.
 
   // OK for 2xx. Otherwise the code is that of ConvertHttpStatus, and the message has the HTTP
   // status and the first line of a plain-text body.

@@ -49,6 +49,7 @@ std::shared_ptr<ClientExchange> ClientCall::StartExchange(bool needs_new_connect
   auto exchange = std::make_shared<ClientExchange>(
       pool_, endpoint_, request_, partial_response_ ? missing_range_ : request_.range,
       [this](ClientExchange& source) { HandleExchangeEvent(source); });
+  was_resent_ |= exchange_ != nullptr;
   exchange->Start(needs_new_connection);
   return exchange;
 }
@@ -103,6 +104,7 @@ void ClientCall::HandleResponse(HttpClientResponse response) {
   }
   response.total_time =
       std::chrono::ceil<std::chrono::microseconds>(GetMonotonicTime() - start_time_);
+  response.was_resent = was_resent_;
   Finish(std::move(response));
 }
 

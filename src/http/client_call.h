@@ -64,6 +64,7 @@ class ClientCall final : public HttpCall, public std::enable_shared_from_this<Cl
   int reconnect_count_ = 0;
   int redirect_count_ = 0;
   bool is_suspended_ = false;
+  bool was_resent_ = false;
 };
 
 }  // namespace zenith

@@ -218,7 +218,8 @@ class HttpOriginClient final : public OriginClient {
     }
     has_responded_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);
-    if (was_refused != nullptr) *was_refused = !IsOutcomeUnknown(code);
+    // An origin that restarted between two copies of a request does not know of the first.
+    if (was_refused != nullptr) *was_refused = !IsOutcomeUnknown(code) && !response.was_resent;
     if (response.body.ends_with('\n')) response.body.pop_back();
     return Status(code, EscapeControlCharacters(response.body));
   }
