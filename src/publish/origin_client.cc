@@ -314,7 +314,10 @@ class HttpOriginClient final : public OriginClient {
     }
   }
 
-  Status MakeUnknownOutcomeError(const Status& cause) const {
+  Status MakeUnknownOutcomeError(const Status& error) const {
+    // The origin's statement holds only for the last attempt.
+    const std::string_view message = GetMessage(error);
+    const std::string_view cause = message.substr(0, message.rfind("; nothing was committed"));
     return {StatusCode::kUnknown,
             fmt::format("{}; the change may or may not be committed: repeat the command with "
                         "--publish-id {} to apply it at most once",

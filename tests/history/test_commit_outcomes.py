@@ -36,6 +36,7 @@ def test_commit_that_is_resent_to_a_restarted_origin(cluster, start_relay, tmp_p
         "--key", cluster.publisher_key, expected_exit_code=1 if is_revision_expired else 0)
     if is_revision_expired:
         assert UNKNOWN_OUTCOME_TEXT in result.stderr
+        assert "nothing was committed" not in result.stderr
     else:
         reply = json.loads(result.stdout)
         assert (reply["revision"], reply["already_applied"]) == (base_revision + 1, False)
