@@ -77,4 +77,4 @@ and the cost of scattered reads. All three pass.
 - Restoring the same backup of an origin without replicas twice reuses numbers.
 - If the only replica has a corrupt pack, a proxy fetches it about ten times a second until the read times out.
 - The HTTP client refuses bare line feeds. It also refused a status line without the space after its code, until 80d3cdd.
-- Power loss, separate machines and older kernels were not part of this check.
+- Power loss, separate machines and older kernels were not part of this check. [A later one](power-loss-check.md) covers the first two.
