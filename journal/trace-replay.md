@@ -118,8 +118,14 @@ rest of a file and packages are within the noise of this series, and stay until 
 heuristics as a group were examined: they hinted 145 and 183 MB for jobs that needed 33 and 22, so they are off while a job follows a trace.
 
 Heuristics at first stopped preloading, because that hides reads from the recorder. `tar` from a warm proxy then took 3.6 s instead of 2.8.
-Directory read-ahead preloads again once it is accurate, and its groups are recorded like a replay's chunks (20,000 files on a loaded
-machine, one run: 2.45 s to 2.21). Read-around does not, because it would record whole blocks of every library.
+We let directory read-ahead preload again once it was accurate, and recorded its groups like a replay's chunks (0df5d01). The first job
+gained a tenth (2.45 s to 2.21, one run), but its trace had holes, and the next release paid: on 400 machines, read misses rose two- to
+sevenfold and p99 from 14.9 to 19.0 s. The storm matters more, so heuristics do not preload.
+
+Limiting exact pages also stopped the refusal of read-ahead in files that a trace knows. That was wrong for page-exact traces with start packs:
+each checkpoint, and each fault that overtook the replay, read 128 KiB around itself, from ordinary packs that no proxy had. With a profile and
+a repack at a cold site, root took 17.7 s against 9.2 s for 19ae344 (medians of three). Refusing read-ahead where the trace is sparse gave
+6.8 s against 8.5 s (one run, another machine).
 
 ## Rebuilt libraries
 

@@ -34,8 +34,7 @@ JobPlanner::JobPlanner(const PrefetchContext& context, TraceSource& source, cons
 void JobPlanner::Start() {
   {
     const MutexLock lock(mutex_);
-    heuristics_.emplace(HeuristicContext{context_, weak_from_this(), options_.job, options_.tree,
-                                         /*may_preload=*/!options_.is_sampled});
+    heuristics_.emplace(HeuristicContext{context_, weak_from_this()});
   }
   source_.LoadIndex([weak = weak_from_this()](const BundleMapPtr& bundles) {
     const auto self = weak.lock();
@@ -135,9 +134,7 @@ void JobPlanner::PlanAccess(const Access& access) {
   if (!is_predicted && access.kind == Access::Kind::kRead && access.offset == 0 &&
       remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
-  if (!is_predicted) {
-    heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0, inferred_steps);
-  }
+  if (!is_predicted) heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
   for (const ProfileStep& step : inferred_steps) {
     if (options_.is_sampled || !IsRecording()) continue;
     recorder_->RecordStep(step);
@@ -148,10 +145,12 @@ void JobPlanner::PlanAccess(const Access& access) {
 bool JobPlanner::NeedsExactPages(const Access& read) {
   const MutexLock lock(mutex_);
   if (!is_running_job_ || !IsRecording()) return false;
-  const bool is_affordable = exact_page_count_ < kMaxExactPageCount &&
-                             read.entry->size <= kMaxExactFileBytes &&
-                             !replay_.KnowsPath(read.path);
-  return (options_.is_sampled || is_affordable) && recorder_->IsMostlyReadAhead(MakeStep(read));
+  const ProfileStep step = MakeStep(read);
+  if (!recorder_->IsMostlyReadAhead(step)) return false;
+  if (options_.is_sampled) return true;
+  if (exact_page_count_ >= kMaxExactPageCount) return false;
+  return replay_.KnowsPath(read.path) ? replay_.IsSparselyTraced(step)
+                                      : read.entry->size <= kMaxExactFileBytes;
 }
 
 uint64_t JobPlanner::GetRecorderBytes() const {

@@ -19,38 +19,26 @@ constexpr uint64_t kMaxEntryCount = 4096;
 constexpr uint64_t kMaxBytesPerFile = kMiB;
 constexpr uint64_t kMaxDecodedBytes = 32 * kMiB;
 
-// A group of preloaded files has this many blocks, and is followed by its checkpoint.
-constexpr size_t kBlocksPerGroup = 6;
-// Preloading turns the hit rate into an estimate, so that is first measured on this many bytes.
-constexpr uint64_t kMinHitBytesForPreloading = 4 * kMiB;
-
-// Appends a step for the start of each file in `listing`. `prefix` is empty or ends with a slash.
-// Returns false if a catalog is not cached.
-bool ListFiles(const TreeReader& reader, const ListingPtr& listing, const std::string& prefix,
-               bool is_recursive, std::vector<PrefetchStep>& steps) {
+// Calls `visit` for the leading blocks of the files in `listing`. Returns false if a catalog is not
+// cached.
+bool VisitBlocks(const TreeReader& reader, const Listing& listing, bool is_recursive,
+                 absl::FunctionRef<void(const BlockRef&)> visit) {
   bool is_complete = true;
-  for (const Shard& shard : listing->shards()) {
+  for (const Shard& shard : listing.shards()) {
     const StatusOr<ListingPtr> child = reader.LoadShard(shard);
-    is_complete &= child.ok() && ListFiles(reader, *child, prefix, is_recursive, steps);
+    is_complete &= child.ok() && VisitBlocks(reader, **child, is_recursive, visit);
   }
-  for (const Entry& entry : listing->entries()) {
+  for (const Entry& entry : listing.entries()) {
     if (entry.is_directory() && is_recursive) {
-      is_complete &= ListFiles(reader, entry.listing, prefix + entry.name + "/", true, steps);
+      is_complete &= VisitBlocks(reader, *entry.listing, true, visit);
     }
-    if (entry.extents.empty()) continue;
-    steps.push_back({PrefetchStep::Kind::kRange, prefix + entry.name, EntryPtr(listing, &entry), 0,
-                     std::min(entry.size, kMaxBytesPerFile)});
+    uint64_t offset = 0;
+    for (auto extent = entry.extents.begin();
+         extent != entry.extents.end() && offset < kMaxBytesPerFile; offset += extent++->length) {
+      if (extent->block) visit(*extent->block);
+    }
   }
   return is_complete;
-}
-
-void VisitBlocks(const PrefetchStep& step, absl::FunctionRef<void(const BlockRef&)> visit) {
-  uint64_t offset = 0;
-  for (const Extent& extent : step.entry->extents) {
-    if (offset >= step.length) return;
-    if (extent.block) visit(*extent.block);
-    offset += extent.length;
-  }
 }
 
 }  // namespace
@@ -99,13 +87,7 @@ bool DirectoryReadAhead::TryPrefetch(const ReadEvent& event, size_t depth, bool 
   const auto add_block = [&](const BlockRef& block) {
     if (!blocks_.Contains(block.hash) && hashes.insert(block.hash).second) blocks.push_back(block);
   };
-  std::string prefix;
-  for (const std::string& name : std::span(event.path).first(depth)) prefix += name + "/";
-  std::vector<PrefetchStep> steps;
-  if (!ListFiles(context_.non_blocking_reader, directory->listing, prefix, is_recursive, steps)) {
-    return false;
-  }
-  for (const PrefetchStep& step : steps) VisitBlocks(step, add_block);
+  if (!VisitBlocks(context_.non_blocking_reader, listing, is_recursive, add_block)) return false;
   uint64_t stored_bytes = 0;
   uint64_t content_bytes = 0;
   for (const BlockRef& block : blocks) {
@@ -114,38 +96,8 @@ bool DirectoryReadAhead::TryPrefetch(const ReadEvent& event, size_t depth, bool 
   }
   if (!budget_.TrySpend(stored_bytes)) return false;
   for (const BlockRef& block : blocks) blocks_.Insert(block.hash);
-  if (context_.may_preload && context_.executor.CanFillPageCache() &&
-      budget_.IsTrusted(kMinHitBytesForPreloading)) {
-    PreloadFiles(std::move(steps), std::move(hashes));
-  } else {
-    context_.prefetcher.PrefetchBlocks(std::move(blocks), content_bytes <= kMaxDecodedBytes);
-  }
+  context_.prefetcher.PrefetchBlocks(std::move(blocks), content_bytes <= kMaxDecodedBytes);
   return true;
-}
-
-void DirectoryReadAhead::PreloadFiles(std::vector<PrefetchStep> steps,
-                                      absl::flat_hash_set<Hash> new_blocks) {
-  Group group;
-  for (PrefetchStep& step : steps) {
-    // ReadAhead must see the start of a larger file.
-    step.is_checkpoint = group.blocks.size() >= kBlocksPerGroup || step.length < step.entry->size ||
-                         &step == &steps.back();
-    VisitBlocks(step, [&](const BlockRef& block) {
-      if (new_blocks.erase(block.hash) > 0) group.blocks.push_back(block);
-    });
-    if (!step.is_checkpoint) {
-      group.steps.push_back({step.path, step.length, 0, step.length});
-      continue;
-    }
-    groups_by_checkpoint_.Insert(step.path, std::exchange(group, {}));
-  }
-  context_.executor.Submit(context_.job,
-                           {context_.tree, PrefetchDepth::kPageCache, std::move(steps)});
-}
-
-DirectoryReadAhead::Group DirectoryReadAhead::TakeGroup(const std::string& checkpoint_path) {
-  Group* group = groups_by_checkpoint_.Find(checkpoint_path);
-  return group == nullptr ? Group() : std::exchange(*group, {});
 }
 
 }  // namespace zenith

@@ -1,9 +1,6 @@
 // Fetches and decompresses the other files of the directories that a job reads.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include "format/profile.h"
 #include "worker/prefetch/heuristics/heuristic_context.h"
 #include "worker/prefetch/heuristics/speculation_budget.h"
 
@@ -19,15 +16,6 @@ class DirectoryReadAhead {
 
   void HandleRead(const ReadEvent& event);
 
-  // Once the guesses are accurate, files are preloaded, which hides their reads. One file after
-  // each group is left for the job to request, and stands for the whole group.
-  struct Group {
-    Profile steps;
-    std::vector<BlockRef> blocks;
-  };
-  // Returns an empty group unless this is the first read of a checkpoint.
-  Group TakeGroup(const std::string& checkpoint_path);
-
  private:
   struct DirectoryState {
     bool are_files_requested = false;
@@ -37,13 +25,11 @@ class DirectoryReadAhead {
   // Requests the files of the ancestor of event.file that has `depth` names. Returns false, and
   // requests nothing, if the budget is too low or a catalog is not cached.
   bool TryPrefetch(const ReadEvent& event, size_t depth, bool is_recursive);
-  void PreloadFiles(std::vector<PrefetchStep> steps, absl::flat_hash_set<Hash> new_blocks);
 
   const HeuristicContext& context_;
   SpeculationBudget budget_;
   RecentMap<size_t, DirectoryState> directories_{8192};  // By a hash of the root and the path.
-  RecentMap<std::string, Group> groups_by_checkpoint_{512};
-  RecentSet<Hash> blocks_{16384};  // Requested or read.
+  RecentSet<Hash> blocks_{16384};                        // Requested or read.
 };
 
 }  // namespace zenith

@@ -55,9 +55,6 @@ struct HeuristicContext : PrefetchContext {
   void Submit(std::function<void()> task) const { pool.TrySubmit(BindToJob(std::move(task))); }
 
   std::weak_ptr<void> owner;  // Of the heuristics.
-  JobId job = 0;
-  MountedTree tree;
-  bool may_preload = false;
   const TreeReader& blocking_reader = catalogs.blocking_reader();
   const TreeReader& non_blocking_reader = catalogs.prefetching_reader();
 };

@@ -21,8 +21,8 @@ size_t RecentPaths::GetCommonDepth(const TreePath& path) const {
   return depth;
 }
 
-void Heuristics::ObserveAccess(const Access& access, bool has_traces, Profile& inferred_steps) {
-  if (access.kind == Access::Kind::kRead) ObserveRead(access, has_traces, inferred_steps);
+void Heuristics::ObserveAccess(const Access& access, bool has_traces) {
+  if (access.kind == Access::Kind::kRead) ObserveRead(access, has_traces);
   if (access.kind == Access::Kind::kListing) ObserveListing(access);
 }
 
@@ -35,7 +35,7 @@ void Heuristics::ObserveListing(const Access& access) {
                                    recent_directories_.GetCommonDepth(path));
 }
 
-void Heuristics::ObserveRead(const Access& access, bool has_traces, Profile& inferred_steps) {
+void Heuristics::ObserveRead(const Access& access, bool has_traces) {
   const auto extents =
       context_.non_blocking_reader.GetExtents(*access.entry, access.offset, access.length);
   if (!extents.ok()) return;
@@ -49,11 +49,6 @@ void Heuristics::ObserveRead(const Access& access, bool has_traces, Profile& inf
     if (extent.block && read_blocks_.Insert(extent.block->hash)) {
       event.new_blocks.push_back(*extent.block);
     }
-  }
-  DirectoryReadAhead::Group group = directory_read_ahead_.TakeGroup(std::string(access.path));
-  std::ranges::move(group.steps, std::back_inserter(inferred_steps));
-  for (const BlockRef& block : group.blocks) {
-    if (read_blocks_.Insert(block.hash)) event.new_blocks.push_back(block);
   }
   if (event.new_blocks.empty()) return;
   event.path = ParseTreePath(access.path).value_or(TreePath());

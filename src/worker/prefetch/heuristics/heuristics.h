@@ -35,11 +35,11 @@ class Heuristics {
  public:
   explicit Heuristics(HeuristicContext context) : context_(std::move(context)) {}
 
-  // `has_traces` is ReadEvent::has_traces. Appends the preloaded reads that `access` stands for.
-  void ObserveAccess(const Access& access, bool has_traces, Profile& inferred_steps);
+  // `has_traces` is ReadEvent::has_traces.
+  void ObserveAccess(const Access& access, bool has_traces);
 
  private:
-  void ObserveRead(const Access& access, bool has_traces, Profile& inferred_steps);
+  void ObserveRead(const Access& access, bool has_traces);
   void ObserveListing(const Access& access);
   void HandleRead(ReadEvent event);
   void Dispatch(const ReadEvent& event);

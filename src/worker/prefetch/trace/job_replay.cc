@@ -49,6 +49,22 @@ JobReplay::Release* JobReplay::FindRelease(std::string_view path) {
   return found == releases_.end() ? nullptr : &*found;
 }
 
+bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
+  const Release* release = FindRelease(read.path);
+  if (release == nullptr) return false;
+  const auto [begin, end] = release->traces->FindUnits(read);
+  const auto units = std::span(release->traces->model.units()).subspan(begin, end - begin);
+  if (units.empty()) return false;
+  const auto is_gap = [](const TraceUnit& left, const TraceUnit& right) {
+    return left.offset + left.length < right.offset;
+  };
+  if (std::ranges::adjacent_find(units, is_gap) != units.end()) return true;
+  const bool lacks_start = units.front().offset > read.offset;
+  const bool lacks_end = units.back().offset + units.back().length < read.offset + read.length;
+  // A learned range that is too long to lie inside a read may just be a whole block.
+  return release->traces->is_published ? lacks_start || lacks_end : lacks_start && lacks_end;
+}
+
 bool JobReplay::ObserveStep(const MountedTree& tree, const ProfileStep& step,
                             Profile& inferred_steps) {
   Release* release = FindRelease(step.path);

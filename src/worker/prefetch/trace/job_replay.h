@@ -23,6 +23,9 @@ class JobReplay {
   // prefetching and that the job has probably taken.
   bool ObserveStep(const MountedTree& tree, const ProfileStep& step, Profile& inferred_steps);
 
+  // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
+  bool IsSparselyTraced(const ProfileStep& read);
+
   bool KnowsPath(std::string_view path) { return FindRelease(path) != nullptr; }
 
  private:
