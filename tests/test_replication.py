@@ -1,6 +1,5 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
-import shutil
 
 import pytest
 
@@ -22,6 +21,7 @@ from harness.repositories import (
     wait_for_voters,
     wait_until_ready,
 )
+from harness.repositories import copy_live_directory
 
 NO_QUORUM = "recovery needs all"
 
@@ -263,7 +263,7 @@ def test_replica_directory_becomes_origin_without_replicas(cluster):
     mirror.wait_for_revision(publish(cluster, "first"))
     destroy_disk(cluster.origin)
     assert "zenith init" in run_zenith(*cluster.origin.arguments, expected_exit_code=1).stderr
-    shutil.copytree(mirror.directory, cluster.origin.directory, dirs_exist_ok=True)
+    copy_live_directory(mirror.directory, cluster.origin.directory, dirs_exist_ok=True)
     cluster.origin.start()
     assert publish(cluster, "second") == 100_001
     assert_converges(cluster, ["first", "second"])

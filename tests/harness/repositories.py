@@ -58,10 +58,21 @@ def destroy_disk(server):
     shutil.rmtree(server.directory)
 
 
+def copy_live_directory(source, destination, **options):
+    """Copies a running server's directory, whose temporary files may vanish meanwhile."""
+    def copy_file(source_file, destination_file):
+        try:
+            shutil.copy2(source_file, destination_file)
+        except FileNotFoundError:
+            pass
+
+    return shutil.copytree(source, destination, copy_function=copy_file, **options)
+
+
 def save_disk(server, name="backup"):
     """Copies the directory, and returns a function that kills the server and restores the copy."""
     backup = server.directory.with_suffix(f".{name}")
-    shutil.copytree(server.directory, backup)
+    copy_live_directory(server.directory, backup)
 
     def restore_disk():
         destroy_disk(server)
