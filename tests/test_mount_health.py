@@ -15,7 +15,6 @@ from harness import ZENITH_BINARY, Cluster, find_free_port, run_zenith, wait_unt
 from harness.fault_relay import FaultRelay
 from harness.static_server import serve_directory
 from harness.third_party import run_squid
-from harness.repositories import copy_live_directory
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
 
@@ -128,8 +127,8 @@ def test_status_compares_only_servers_of_one_repository(running_cluster, tmp_pat
         shutil.rmtree(other.directory)
         run_zenith("init", other.directory / "origin", "--name", other_name, "--keys", other.keys)
         other.start_origin()
-        old_copy = copy_live_directory(cluster.origin.directory, tmp_path / "copy",
-                                       ignore=shutil.ignore_patterns("state", "timestamp*"))
+        old_copy = shutil.copytree(cluster.origin.directory, tmp_path / "copy",
+                                   ignore=shutil.ignore_patterns("state", "timestamp*"))
         cluster.publish({"file": "content"}, "app")
         run_zenith("key", "generate", tmp_path / "team.key")
         run_zenith("key", "add", cluster.origin.url, tmp_path / "team.pub", "--publisher", "team",

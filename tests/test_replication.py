@@ -15,13 +15,13 @@ from harness.replication import (
     start_group,
 )
 from harness.repositories import (
+    copy_live_directory,
     destroy_disk,
     save_disk,
     wait_for_problem,
     wait_for_voters,
     wait_until_ready,
 )
-from harness.repositories import copy_live_directory
 
 NO_QUORUM = "recovery needs all"
 
