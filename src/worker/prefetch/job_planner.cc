@@ -134,7 +134,9 @@ void JobPlanner::PlanAccess(const Access& access) {
   if (!is_predicted && access.kind == Access::Kind::kRead && access.offset == 0 &&
       remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
-  if (!is_predicted) heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
+  // Another thread of the job can get here before Start has run.
+  if (!is_predicted && heuristics_)
+    heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
   for (const ProfileStep& step : inferred_steps) {
     if (options_.is_sampled || !IsRecording()) continue;
     recorder_->RecordStep(step);
