@@ -146,7 +146,7 @@ def test_tab_completed_release_is_removed_without_force(cluster):
         assert "unset variable" in get_refusal(cluster, "rm", path)
 
 
-def test_pipe_that_lacks_a_subdirectory_needs_force(cluster, tmp_path):
+def test_pipe_that_removes_any_entry_needs_force(cluster, tmp_path):
     def publish_pipe(names, *options, expected_exit_code=0):
         archive = subprocess.run(["tar", "-c", *names], cwd=source, capture_output=True).stdout
         arguments = ["publish", "-", "--path", "v1", *options]
@@ -156,6 +156,12 @@ def test_pipe_that_lacks_a_subdirectory_needs_force(cluster, tmp_path):
 
     source = write_tree(tmp_path / "source", RELEASE)
     cluster.publish({**RELEASE, "lib/old": "old"}, "v1")
+    assert b'"/v1/lib/"' in publish_pipe(["bin", "lib"], expected_exit_code=1).stderr
+    cluster.publish({**RELEASE, "setup.sh": "setup"}, "v1")
+    result = publish_pipe(["bin", "lib", "setup.sh"], expected_exit_code=1)
+    assert b'"/v1/setup.sh"' in result.stderr
+    cluster.publish(RELEASE, "v1")
+    write_tree(source, {"bin/tool": "changed", "bin/added": "added"})
     publish_pipe(["bin", "lib"])
     assert b'"/v1/lib/"' in publish_pipe(["bin", "missing"], expected_exit_code=1).stderr
     assert list_names(cluster, "v1") == ["bin", "lib"]

@@ -56,12 +56,18 @@ class ChangePreparer {
                       stats),
         start_packs_(draft, options, batch_reader_, GetPackConsumer(), stats) {}
 
-  // Uploads nothing until every source has passed its check.
-  StatusOr<std::vector<Operation>> PrepareChanges() {
+  // Uploads nothing until every source has passed its check. Removes from guard.piped_paths the
+  // paths whose sources are proven complete.
+  StatusOr<std::vector<Operation>> PrepareChanges(LossGuardOptions& guard) {
     std::vector<std::unique_ptr<Source>> sources;
     std::vector<Operation> operations;
     for (const PathChange& change : options_.changes) {
       ZENITH_ASSIGN_OR_RETURN(sources.emplace_back(), OpenCheckedSource(change));
+      const auto piped_path = std::ranges::find(guard.piped_paths, change.path);
+      if (piped_path != guard.piped_paths.end() && sources.back() != nullptr &&
+          sources.back()->IsProvenComplete()) {
+        guard.piped_paths.erase(piped_path);
+      }
     }
     for (const PathChange& change : options_.changes) {
       ZENITH_ASSIGN_OR_RETURN(operations.emplace_back(), MakeOperation(change));
@@ -208,15 +214,16 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
                                origin.base_manifest().key_list));
   ObjectUploader uploader(origin, options.dry_run, stats);
   DraftStore draft(origin);
+  ReviewOptions review = options.review;
   ZENITH_ASSIGN_OR_RETURN(
       std::vector<Operation> operations,
-      ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges());
+      ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges(review.guard));
   for (const std::string& tag : options.tags) {
     operations.push_back(Operation::MakeSetTag(tag, std::nullopt, options.move_tags));
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<UploadObject> last_objects, uploader.Finish());
   stats.is_committing = true;
-  return ReviewAndCommit(draft, std::move(operations), last_objects, options.review, &stats);
+  return ReviewAndCommit(draft, std::move(operations), last_objects, review, &stats);
 }
 
 bool CanStartOver(const PublishOptions& options, const Status& error) {

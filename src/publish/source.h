@@ -87,6 +87,9 @@ class Source {
   virtual void Rewind() = 0;
   // Whether this is the root filesystem of a container image.
   virtual bool IsImage() const { return false; }
+  // Whether digests prove that no entry is missing, as they do for the layers of an image. Such a
+  // source may remove entries without --force although it comes from a pipe.
+  virtual bool IsProvenComplete() const { return IsImage(); }
 };
 
 // Chooses among the images of a source. An empty member matches any.

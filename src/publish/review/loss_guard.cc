@@ -108,15 +108,10 @@ StatusOr<bool> LosesMostSubdirectoriesDespiteRenames(const TreeChange& change, b
   return LosesMostSubdirectories(change, is_root);
 }
 
-// Looks below an only subdirectory, as LosesMostSubdirectories does.
-StatusOr<bool> HasFewerSubdirectories(TreeChange change) {
-  while (true) {
-    ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
-    ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
-    if (before.count != 1 || after.count != 1) return after.count < before.count;
-    change.before = before.first;
-    change.after = after.first;
-  }
+StatusOr<bool> RemovesAnyEntry(const TreeChange& change) {
+  ChangeSummary summary;
+  ZENITH_RETURN_IF_ERROR(SummarizeChange(change, {TreePath()}, summary));
+  return summary.removed_count > 0;
 }
 
 // Returns the rest of a sentence whose subject is the target, or "" if the change is ordinary.
@@ -155,9 +150,9 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
   }
   if (is_major) return "would lose most of its subdirectories";
   if (std::ranges::count(options.piped_paths, operation.path) == 0) return "";
-  ZENITH_ASSIGN_OR_RETURN(const bool has_fewer, HasFewerSubdirectories(target));
-  return has_fewer
-             ? "would lose a subdirectory, and the program that wrote to the pipe may have failed"
+  ZENITH_ASSIGN_OR_RETURN(const bool removes_entry, RemovesAnyEntry(target));
+  return removes_entry
+             ? "would lose entries, and the program that wrote to the pipe may have failed"
              : "";
 }
 
