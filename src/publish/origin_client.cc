@@ -198,23 +198,41 @@ class HttpOriginClient final : public OriginClient {
     return http_request;
   }
 
-  // Posts a PublishRequest. Sets `*was_refused` if the origin answered with a definite error.
+  // `response` lacks the origin's checksum, or does not match it.
+  Status DescribeUnverifiedResponse(const HttpClientResponse& response,
+                                    uint64_t request_bytes) const {
+    if (response.status / 100 == 2 || response.headers.Contains(kResponseChecksumHeader)) {
+      return UnavailableError("the response of {} (HTTP {}) is corrupt, or that is not an origin",
+                              options_.url, response.status);
+    }
+    if (response.status == 413) {
+      return FailedPreconditionError(
+          "{} refused a request body of {} (HTTP 413); a reverse proxy before the origin must "
+          "accept {} (client_max_body_size in nginx)",
+          options_.url, FormatByteSize(request_bytes), FormatByteSize(kMaxPublishRequestBytes));
+    }
+    // A static web server answers a POST with 405 or 501.
+    if (!has_responded_ && (response.status / 100 == 4 || response.status == 501)) {
+      return FailedPreconditionError(
+          "{} is not an origin (HTTP {}); replicas, proxies and web servers accept no changes",
+          options_.url, response.status);
+    }
+    return UnavailableError("a proxy or web server at {} answered HTTP {} in place of the origin",
+                            options_.url, response.status);
+  }
+
+  // Posts a PublishRequest. Sets `*was_refused` if the response proves that it had no effect.
   StatusOr<std::string> Send(HttpClientRequest request, bool* was_refused = nullptr) {
     const std::string identity = request.body.substr(0, kRequestIdentityBytes);
+    const uint64_t request_bytes = request.body.size();
     ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
                             http_->Send(std::move(request), options_.stop_token));
     const StatusCode code = response.ToStatus().code();
     if (response.headers.Get(kResponseChecksumHeader) !=
         ComputeResponseChecksum(identity, code, response.body)) {
-      // A static web server answers a POST with 405 or 501.
-      if (!has_responded_ && (response.status / 100 == 4 || response.status == 501) &&
-          !response.headers.Contains(kResponseChecksumHeader)) {
-        return FailedPreconditionError(
-            "{} is not an origin (HTTP {}); replicas, proxies and web servers accept no changes",
-            options_.url, response.status);
-      }
-      return UnavailableError("the response of {} (HTTP {}) is corrupt, or that is not an origin",
-                              options_.url, response.status);
+      const Status error = DescribeUnverifiedResponse(response, request_bytes);
+      if (was_refused != nullptr) *was_refused = !IsTransient(error) && !response.was_resent;
+      return error;
     }
     has_responded_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);
