@@ -5,6 +5,7 @@
 #include "base/file_system.h"
 #include "cli/command.h"
 #include "cli/learned_traces.h"
+#include "trace/trace_model.h"
 #include "worker/job/recorded_job.h"
 
 namespace zenith {
@@ -17,12 +18,24 @@ struct RecordOptions {
   std::string name;
 };
 
-void PrintSummary(const Profile& profile, const std::string& output, const TreePath& release) {
+// `is_truncated` means that `profile` lacks steps of the job.
+void PrintSummary(const Profile& profile, bool is_truncated, const std::string& output,
+                  const TreePath& release) {
   std::set<std::string_view> paths;
   uint64_t byte_count = 0;
   for (const ProfileStep& step : profile) {
     if (step.kind == StepKind::kRead) paths.insert(step.path);
     byte_count += step.length;
+  }
+  if (is_truncated) {
+    fmt::print(stderr,
+               "warning: the job exceeds a profile's limit of {} steps or {}; the profile has only "
+               "its first {} steps\n",
+               kMaxProfileSteps, FormatByteSize(kMaxProfileBytes), profile.size());
+  }
+  if (byte_count > TraceModel::kMaxBytesPerTrace) {
+    fmt::print(stderr, "warning: workers prefetch only the first {} of a profile\n",
+               FormatByteSize(TraceModel::kMaxBytesPerTrace));
   }
   TreePath destination = release;
   destination.emplace_back(kProfileDirectoryName);
@@ -59,8 +72,10 @@ StatusOr<int> RecordProfile(const RecordOptions& options) {
   if (std::ranges::count(profile, StepKind::kRead, &ProfileStep::kind) == 0) {
     return FailedPreconditionError("the job read no file in {}", Quote(mount.mount_point));
   }
-  ZENITH_RETURN_IF_ERROR(WriteFileDurably(GetRealFileSystem(), output, EncodeProfile(profile)));
-  PrintSummary(profile, output, release);
+  const std::string text = EncodeProfile(profile);
+  ZENITH_ASSIGN_OR_RETURN(const Profile written, DecodeProfile(text));
+  ZENITH_RETURN_IF_ERROR(WriteFileDurably(GetRealFileSystem(), output, text));
+  PrintSummary(written, recorder.IsTruncated() || written.size() < profile.size(), output, release);
   return 0;
 }
 

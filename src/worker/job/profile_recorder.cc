@@ -2,13 +2,26 @@
 
 #include <algorithm>
 
+#include "trace/report_validation.h"
 #include "worker/prefetch/heuristics/tree_walk.h"
 
 namespace zenith {
 
 void ProfileRecorder::ObserveAccess(const Access& access) {
   const MutexLock lock(mutex_);
-  if (recorder_.step_count() < kMaxRecordedSteps) recorder_.RecordStep(MakeStep(access));
+  if (is_truncated_) return;
+  recorder_.RecordStep(MakeStep(access));
+  if (recorder_.step_count() < kMaxRecordedSteps) return;
+  // Each page is one step, so only the count after merging may end the recording.
+  const Profile steps = recorder_.BuildSteps();
+  recorder_ = {};
+  for (const ProfileStep& step : steps) recorder_.RecordStep(step);
+  is_truncated_ = steps.size() > kMaxRecordedSteps - kMaxProfileSteps;
+}
+
+bool ProfileRecorder::IsTruncated() const {
+  const MutexLock lock(mutex_);
+  return is_truncated_;
 }
 
 TreePath ProfileRecorder::GetCommonDirectory() const {
@@ -26,7 +39,9 @@ TreePath ProfileRecorder::GetCommonDirectory() const {
 Profile ProfileRecorder::BuildProfile(const TreePath& release) const {
   const MutexLock lock(mutex_);
   Profile profile;
-  for (ProfileStep& step : recorder_.BuildSteps()) {
+  Profile steps = recorder_.BuildSteps();
+  RemovePrivateSteps(steps);
+  for (ProfileStep& step : steps) {
     const StatusOr<TreePath> path = ParseTreePath(step.path);
     if (!path.ok()) continue;
     const size_t common_depth = GetCommonDepth(release, *path);
