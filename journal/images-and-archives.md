@@ -16,6 +16,30 @@ check for private files had slowed the republishing of many tiny files.
 A Debian image with a conda environment in a second layer (14,999 files, 428 MiB) equalled `umoci unpack` in content, modes,
 owners and mtimes under `--keep-modes`, except for eight device nodes. bubblewrap and Apptainer ran it from a mount.
 
+### What real images needed
+
+A model's review found that the first version worked only on the tests' own tidy layouts. The rules now come from the OCI index
+specification, Docker's `image/tarexport/save.go`, and Apptainer's OCI conveyor and action script.
+
+| Question | Options | Choice |
+|---|---|---|
+| Docker 25's layout | Read `manifest.json` only if `index.json` is empty; always prefer it; merge both | Merge by configuration digest. The first option was the first guess, but the source shows that the OCI manifest is built from a map of foreign layers, so a tagged image can have none, or a wrong order. `manifest.json` has no index of platforms, so it cannot replace the layout. |
+| Another architecture | Warn; refuse | Refuse without `--platform`. Nobody reads a warning in a pipeline, and every job would fail. |
+| Variants | The publisher's CPU; the baseline | The baseline, because workers may be older. The index states the variant, which the configuration may lack. |
+| A directory of mode 0711 | Omit its content; publish what others can read | Publish it. The catalog discloses the names, but omitting the files breaks jobs. |
+| `Env`, `Entrypoint`, `Cmd` | One JSON file; Apptainer's scripts | Both. Values are quoted literally as Docker treats them, whereas Apptainer's own import evaluates arguments in a shell. Apptainer applies `--env` only after a script named `99-base.sh`, and runs a runscript without `/bin/sh` only if it contains one particular line. |
+
+The generated scripts are tested with `sh`. Apptainer 1.4.5 did not start on the test machine, whose root lacks a capability.
+
+### Two limits that were invisible
+
+nginx refuses bodies above 1 MiB by default. The publisher took its 413 for a corrupt response and retried for 30 s. Smaller requests
+cannot help, because one pack exceeds that limit, so it now fails at once and names the setting.
+
+`zenith profile record` counted each page as a step and stopped at 750,000, which is 2.86 GiB. Merging a read with the previous step
+would fix one sequential reader, but not two interleaved ones. The recorder now merges all steps whenever it reaches the limit, and
+stops, with a warning, only if more than 500,000 remain.
+
 ## Speed
 
 Seconds, three alternating runs, with sources (except the gzip image) and origin on tmpfs. The load average on 32 cores was 47 to 79 in the first four

@@ -85,11 +85,12 @@ def write_blob(layout, media_type, content):
     return {"mediaType": media_type, "digest": f"sha256:{digest}", "size": len(content)}
 
 
-def write_manifest(layout, layers, compression="+gzip", architecture=HOST_ARCHITECTURE):
+def write_manifest(layout, layers, compression="+gzip", architecture=HOST_ARCHITECTURE, **members):
+    """`members` are further members of the image's configuration."""
     archives = [layer if isinstance(layer, bytes) else make_layer(layer) for layer in layers]
     diff_ids = [f"sha256:{hashlib.sha256(archive).hexdigest()}" for archive in archives]
     rootfs = {"type": "layers", "diff_ids": diff_ids}
-    config = {"os": "linux", "architecture": architecture, "rootfs": rootfs}
+    config = {"os": "linux", "architecture": architecture, "rootfs": rootfs, **members}
     blobs = map(COMPRESSORS[compression], archives)
     manifest = {
         "schemaVersion": 2,
@@ -110,6 +111,30 @@ def write_index(layout, descriptors_by_name):
 
 def write_image(layout, layers, compression="+gzip"):
     return write_index(layout, {"v1": write_manifest(layout, layers, compression)})
+
+
+def read_blob(layout, descriptor):
+    return json.loads((layout / get_blob_path(descriptor)).read_bytes())
+
+
+def get_blob_path(descriptor):
+    return "blobs/" + descriptor["digest"].replace(":", "/")
+
+
+def write_platform_index(layout, platforms):
+    """Each image has one file, named after its platform. Only the index states the variants."""
+    manifests = []
+    for name in platforms:
+        members = dict(zip(("architecture", "variant"), name.split("-")), os="linux")
+        manifest = write_manifest(layout, [{name: "1"}], architecture=members["architecture"])
+        manifests.append({**manifest, "platform": members})
+    write_index(layout, {"v1": write_blob(layout, "index.v1+json", {"manifests": manifests})})
+    return manifests
+
+
+def publish_and_list(cluster, source, *options):
+    cluster.publish(source, "image", *options)
+    return list_paths(cluster)
 
 
 def remove_directory_mtimes(tree):
@@ -211,6 +236,125 @@ def test_options_select_among_images_and_platforms(cluster, tmp_path):
         cluster.publish(layout, "image", option)
         assert list_paths(cluster) == [name]
     assert "OCI layout" in get_refusal(cluster, layout / "blobs", "--image=v1")
+
+
+def test_readable_files_below_traversable_directories_are_published(cluster, tmp_path):
+    layer = {}
+    for mode in (0o711, 0o751, 0o754):
+        layer[f"{mode:o}"] = {"type": tarfile.DIRTYPE, "mode": mode}
+        layer[f"{mode:o}/public"] = "1"
+        layer[f"{mode:o}/private"] = {"content": "1", "mode": 0o600}
+    paths = publish_and_list(cluster, write_image(tmp_path / "layout", [layer]))
+    assert paths == ["711", "711/public", "751", "751/public", "754"]
+
+
+def test_piped_image_may_remove_entries(cluster, tmp_path):
+    files = {f"{name}/file": "1" for name in "abcde"}
+    cluster.publish(write_image(tmp_path / "old", [{**files, "removed/file": "1"}]), "image")
+    layout = write_image(tmp_path / "new", [files])
+    archive = subprocess.check_output(["tar", "-C", layout, "-c", "."])
+    cluster.run_publisher_command("publish", "-", "--path", "image", input=archive, text=False)
+    assert "removed" not in list_paths(cluster)
+
+
+def test_other_architecture_needs_the_platform_option(cluster, tmp_path):
+    single, partial, mislabeled = (tmp_path / name for name in ("single", "partial", "mislabeled"))
+    write_index(single, {"v1": write_manifest(single, [{"s390x": "1"}], architecture="s390x")})
+    host_manifest, _ = write_platform_index(partial, [HOST_ARCHITECTURE, "s390x"])
+    (partial / get_blob_path(host_manifest)).unlink()
+    for layout in (single, partial):
+        assert "linux/s390x" in get_refusal(cluster, layout)
+        assert publish_and_list(cluster, layout, "--platform=linux/s390x") == ["s390x"]
+    manifest = write_manifest(mislabeled, [{"file": "1"}], architecture="s390x")
+    write_index(mislabeled, {"v1": {**manifest, "platform": host_manifest["platform"]}})
+    assert "linux/s390x" in get_refusal(cluster, mislabeled)
+
+
+def test_baseline_variant_is_the_default(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    write_platform_index(layout, ["amd64-v2", "amd64", "arm64-v9", "arm64-v8", "arm-v6", "arm-v7"])
+    assert publish_and_list(cluster, layout) in (["amd64"], ["arm64-v8"])
+    for requested, expected in (
+        ("amd64", "amd64"),
+        ("amd64/v1", "amd64"),
+        ("x86_64", "amd64"),
+        ("amd64/v2", "amd64-v2"),
+        ("arm64", "arm64-v8"),
+    ):
+        assert publish_and_list(cluster, layout, f"--platform=linux/{requested}") == [expected]
+    for requested in ("arm", "amd64/v3"):
+        assert "linux/arm/v7" in get_refusal(cluster, layout, f"--platform=linux/{requested}")
+
+
+@pytest.mark.parametrize("name", ["python:3", "docker.io/library/python:3"])
+def test_exact_name_precedes_a_suffix(cluster, tmp_path, name):
+    layout = tmp_path / "layout"
+    exact, other = (write_manifest(layout, [{file: "1"}]) for file in ("exact", "other"))
+    write_index(layout, {"docker.io/vendor/python:3": other, name: exact})
+    assert publish_and_list(cluster, layout, "--image=python:3") == ["exact"]
+    assert publish_and_list(cluster, layout, "--image=vendor/python:3") == ["other"]
+    assert "exactly one" in get_refusal(cluster, layout, "--image=3")
+
+
+def test_artifacts_and_unselected_incomplete_images_are_ignored(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    image = write_manifest(layout, [{"file": "1"}])
+    document = write_blob(layout, "unknown+xml", b"<component/>")
+    manifest = read_blob(layout, image)
+    signature = {"config": write_blob(layout, "config.v1+json", {}), "layers": [document]}
+    descriptors = {
+        "v1": image,
+        "latest": image,
+        "document": document,
+        "artifact": write_blob(layout, "manifest.v1+json", {**manifest, "config": document}),
+        "signature": write_blob(layout, "manifest.v1+json", signature),
+    }
+    assert publish_and_list(cluster, write_index(layout, descriptors)) == ["file"]
+    write_index(layout, {**descriptors, "absent": {"digest": "sha256:" + "0" * 64}})
+    assert publish_and_list(cluster, layout, "--image=v1") == ["file"]
+
+
+@pytest.mark.parametrize("defect", ["untagged", "no-layers", "misordered-layers"])
+def test_docker_manifest_corrects_the_layout_of_docker_25(cluster, tmp_path, defect):
+    layout = tmp_path / "layout"
+    manifest = read_blob(layout, write_manifest(layout, [{"a": "1"}, {".wh.a": "", "b": "2"}], ""))
+    layer_paths = [get_blob_path(layer) for layer in manifest["layers"]]
+    entry = {"Config": get_blob_path(manifest["config"]), "RepoTags": None, "Layers": layer_paths}
+    write_tree(layout, {"manifest.json": json.dumps([entry])})
+    manifest["layers"] = [] if defect == "no-layers" else manifest["layers"][::-1]
+    write_index(layout, {"v1": write_blob(layout, "manifest.v1+json", manifest)})
+    if defect == "untagged":
+        (layout / "index.json").write_text('{"schemaVersion":2,"manifests":null}')
+    assert publish_and_list(cluster, layout) == ["b"]
+
+
+def test_scripts_for_apptainer_reproduce_the_configuration_literally(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    text = "it's \"$HOME\" `false` \\n\n *"
+    config = {
+        "Env": ["PATH=/opt/bin:/usr/bin:/bin", "TEXT=old", f"TEXT={text}", "a.b=1", "SET=image"],
+        "Entrypoint": ["printf", "%s|", text],
+        "Cmd": ["default argument", ""],
+        "WorkingDir": "/data",
+    }
+    write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})
+    cluster.publish(layout, "image")
+    directory = cluster.start_mount().path / "image/.singularity.d"
+    assert json.loads((directory / "oci-config.json").read_text()) == config
+    program = 'for script in env/*.sh; do . "$script"; done; printenv PATH TEXT SET'
+    environment = {"PATH": "/bin", "SET": "user"}
+    output = subprocess.check_output(["sh", "-ec", program], cwd=directory, env=environment)
+    assert output.decode() == f"/opt/bin:/usr/bin:/bin\n{text}\nuser\n"
+    for arguments, expected in (([], "default argument||"), (["$a b"], "$a b|")):
+        output = subprocess.check_output([directory / "runscript", *arguments])
+        assert output.decode() == f"{text}|{expected}"
+
+
+@pytest.mark.parametrize("config", [{"Env": [1]}, {"Cmd": ["a\0b"]}, "text"])
+def test_malformed_configuration_is_refused(cluster, tmp_path, config):
+    layout = tmp_path / "layout"
+    write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})
+    assert "cannot read the image" in get_refusal(cluster, layout)
 
 
 @pytest.mark.parametrize("compression", COMPRESSORS)

@@ -159,7 +159,7 @@ class FilteredSource : public Source {
   struct Level {
     size_t path_size = 0;  // The length of its prefix of relative_path_.
     EntryPtr overlay_base;
-    bool is_private = false;  // In the source, other users cannot read it.
+    bool is_private = false;  // In the source, other users cannot traverse it.
   };
 
   // Returns the current item's path in the repository.
@@ -193,7 +193,7 @@ class FilteredSource : public Source {
   }
 
   Status AcceptItem(SourceItem& item) {
-    const bool is_private = !levels_.empty() && !IsWorldReadable(item.entry);
+    const bool is_private = !levels_.empty() && (item.entry.mode & S_IXOTH) == 0;
     EntryPtr base = filter_.overlay_base;
     if (!levels_.empty()) {
       ZENITH_ASSIGN_OR_RETURN(

@@ -9,16 +9,24 @@
 
 namespace zenith {
 
+// A directory or regular file that belongs to root and has the mtime 0.
+struct GeneratedEntry {
+  std::string path;
+  uint32_t mode = 0;  // With S_IFDIR for a directory.
+  std::string content;
+};
+
 // The tree of a tar archive, or of the layers of an image. Members may come in any order, so the
 // content of an input that cannot be read in place waits in a Spool. Memory is bounded.
 class TarSource : public Source {
  public:
   static StatusOr<std::unique_ptr<TarSource>> Create();
 
-  // Adds every member of `input`. Call these two before the other methods.
+  // Adds every member of `input`. Call these three before the other methods.
   Status LoadArchive(std::unique_ptr<ArchiveInput> input);
   // The same, with the rules of ArchiveTree::BeginLayer.
   Status LoadLayer(std::unique_ptr<ArchiveInput> input);
+  Status AddGeneratedLayer(const std::vector<GeneratedEntry>& entries);
 
   // Returns the regular file at `path`, following symlinks within the archive, or kNotFound.
   StatusOr<SourceFile> FindFile(const std::string& path);

@@ -1,12 +1,9 @@
 #include "publish/image/image_manifest.h"
 
-#include <absl/strings/str_join.h>
-#include <sys/utsname.h>
-
 #include <algorithm>
-#include <set>
+#include <array>
+#include <map>
 
-#include "base/json.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -19,13 +16,12 @@ constexpr int kMaxJsonDepth = 32;
 constexpr size_t kMaxManifestCount = 65536;
 constexpr size_t kMaxLayerCount = 1024;
 constexpr std::string_view kDigestPrefix = "sha256:";
-
-struct Image {
-  std::set<std::string> names;
-  std::string config_path;
-  std::vector<std::string> layer_paths;
-  std::string platform;  // OS/ARCHITECTURE[/VARIANT].
-};
+constexpr auto kImageMediaTypes = std::to_array<std::string_view>(
+    {"application/vnd.oci.image.index.v1+json", "application/vnd.oci.image.manifest.v1+json",
+     "application/vnd.oci.image.config.v1+json",
+     "application/vnd.docker.distribution.manifest.list.v2+json",
+     "application/vnd.docker.distribution.manifest.v2+json",
+     "application/vnd.docker.container.image.v1+json"});
 
 // A file that is named after a SHA-256 hash must have that hash.
 StatusOr<Json> LoadDocument(FileFinder find_file, const std::string& path) {
@@ -62,33 +58,66 @@ StatusOr<std::string> GetBlobPath(const Json& descriptor) {
 
 bool IsOciLayout(FileFinder find_file) { return find_file("oci-layout").ok(); }
 
-StatusOr<std::vector<Image>> ListOciImages(FileFinder find_file) {
+bool HasImageMediaType(const Json& descriptor) {
+  const std::string type = descriptor.value("mediaType", "");
+  return type.empty() || std::ranges::count(kImageMediaTypes, type) != 0;
+}
+
+// Signatures and attestations have the configuration of an image, but no archive among their
+// layers.
+bool IsArtifact(const Json& manifest) {
+  const Json& layers = manifest.at("layers");
+  const auto is_archive = [](const Json& layer) {
+    return layer.value("mediaType", "tar").find("tar") != std::string::npos;
+  };
+  return !HasImageMediaType(manifest.at("config")) ||
+         (!layers.empty() && std::none_of(layers.begin(), layers.end(), is_archive));
+}
+
+Platform ReadPlatform(const Json& object) {
+  if (!object.contains("architecture")) return {};
+  return Platform::Parse(fmt::format("{}/{}/{}", object.value("os", "linux"),
+                                     object.value("architecture", ""),
+                                     object.value("variant", "")));
+}
+
+// Returns `parent` with the names and the platform of `descriptor`.
+ImageManifest ApplyDescriptor(ImageManifest parent, const Json& descriptor) {
+  const Json annotations = descriptor.value("annotations", Json());
+  for (const char* key : {"org.opencontainers.image.ref.name", "io.containerd.image.name"}) {
+    if (annotations.contains(key)) parent.names.insert(annotations[key].get<std::string>());
+  }
+  if (descriptor.contains("platform")) parent.platform = ReadPlatform(descriptor["platform"]);
+  return parent;
+}
+
+StatusOr<std::vector<ImageManifest>> ListOciImages(FileFinder find_file) {
   struct Document {
-    std::string path;
-    std::set<std::string> names;
+    StatusOr<std::string> path;
+    ImageManifest image;
     bool is_optional = false;  // `docker save` lists platforms that it does not include.
   };
-  std::vector<Image> images;
-  std::vector<Document> documents = {{"index.json"}};
+  std::vector<ImageManifest> images;
+  std::vector<Document> documents = {{std::string("index.json")}};
   for (size_t index = 0; index < documents.size(); ++index) {
-    const Document current = documents[index];
-    if (current.is_optional && !find_file(current.path).ok()) continue;
-    ZENITH_ASSIGN_OR_RETURN(const Json document, LoadDocument(find_file, current.path));
-    if (document.contains("config")) {
-      Image& image = images.emplace_back(Image{current.names});
-      ZENITH_ASSIGN_OR_RETURN(image.config_path, GetBlobPath(document.at("config")));
-      for (const Json& layer : document.at("layers")) {
+    auto [path, image, is_optional] = std::move(documents[index]);
+    if (is_optional && path.ok() && !find_file(*path).ok()) continue;
+    const StatusOr<Json> document = path.ok() ? LoadDocument(find_file, *path) : path.status();
+    if (!document.ok()) {
+      image.status = document.status();
+      images.push_back(std::move(image));
+    } else if (!document->contains("config")) {
+      for (const Json& descriptor : document->at("manifests")) {
+        if (!HasImageMediaType(descriptor)) continue;
+        documents.push_back(
+            {GetBlobPath(descriptor), ApplyDescriptor(image, descriptor), index > 0});
+      }
+    } else if (!IsArtifact(*document)) {
+      ZENITH_ASSIGN_OR_RETURN(image.config_path, GetBlobPath(document->at("config")));
+      for (const Json& layer : document->at("layers")) {
         ZENITH_ASSIGN_OR_RETURN(image.layer_paths.emplace_back(), GetBlobPath(layer));
       }
-      continue;
-    }
-    for (const Json& descriptor : document.at("manifests")) {
-      Document& child = documents.emplace_back(Document{"", current.names, index > 0});
-      ZENITH_ASSIGN_OR_RETURN(child.path, GetBlobPath(descriptor));
-      const Json annotations = descriptor.value("annotations", Json());
-      for (const char* key : {"org.opencontainers.image.ref.name", "io.containerd.image.name"}) {
-        if (annotations.contains(key)) child.names.insert(annotations[key].get<std::string>());
-      }
+      images.push_back(std::move(image));
     }
     if (documents.size() > kMaxManifestCount) {
       return InvalidArgumentError("it has more than {} manifests", kMaxManifestCount);
@@ -97,108 +126,92 @@ StatusOr<std::vector<Image>> ListOciImages(FileFinder find_file) {
   return images;
 }
 
-StatusOr<std::vector<Image>> ListDockerImages(FileFinder find_file) {
-  ZENITH_ASSIGN_OR_RETURN(const Json manifest, LoadDocument(find_file, "manifest.json"));
-  std::vector<Image> images;
-  for (const Json& entry : manifest) {
-    Image& image = images.emplace_back();
+std::optional<Json> FindDockerManifest(FileFinder find_file) {
+  StatusOr<Json> manifest = LoadDocument(find_file, "manifest.json");
+  if (!manifest.ok() || !manifest->is_array() || manifest->empty() ||
+      !manifest->front().contains("Config") || !manifest->front().contains("Layers")) {
+    return std::nullopt;
+  }
+  return *std::move(manifest);
+}
+
+// The index.json of Docker 25 omits untagged images, and its OCI manifests may have no layers or
+// misordered ones, so `docker_manifest` takes precedence. It lists only one platform per image.
+void MergeDockerImages(const Json& docker_manifest, std::vector<ImageManifest>& images) {
+  std::multimap<std::string, size_t> indexes_by_config;
+  for (size_t index = 0; index < images.size(); ++index) {
+    indexes_by_config.emplace(images[index].config_path, index);
+  }
+  for (const Json& entry : docker_manifest) {
+    ImageManifest image;
     entry.at("Config").get_to(image.config_path);
     entry.at("Layers").get_to(image.layer_paths);
-    if (const Json tags = entry.value("RepoTags", Json()); !tags.is_null())
+    if (const Json tags = entry.value("RepoTags", Json()); !tags.is_null()) {
       tags.get_to(image.names);
+    }
+    const auto [begin, end] = indexes_by_config.equal_range(image.config_path);
+    for (auto match = begin; match != end; ++match) {
+      ImageManifest& listed = images[match->second];
+      listed.layer_paths = image.layer_paths;
+      if (listed.names.empty()) listed.names = image.names;
+    }
+    if (begin == end) images.push_back(std::move(image));
   }
-  return images;
 }
 
-std::string FormatPlatform(const Json& config) {
-  const std::string variant = config.value("variant", "");
-  return fmt::format("{}/{}{}{}", config.value("os", "unknown"),
-                     config.value("architecture", "unknown"), variant.empty() ? "" : "/", variant);
-}
-
-std::string GetHostPlatform() {
-  utsname host{};
-  uname(&host);
-  const std::string machine = host.machine;
-  if (machine == "x86_64") return "linux/amd64";
-  return machine == "aarch64" ? "linux/arm64" : "linux/" + machine;
-}
-
-// "v1" and "app:v1" both match "example.org/app:v1".
-bool MatchesName(const Image& image, const std::string& name) {
-  return name.empty() || std::ranges::any_of(image.names, [&](const std::string& full_name) {
-           return full_name == name || full_name.ends_with('/' + name) ||
-                  full_name.ends_with(':' + name);
-         });
-}
-
-bool MatchesPlatform(const Image& image, const std::string& platform) {
-  return platform.empty() || (image.platform + '/').starts_with(platform + '/');
-}
-
-bool IsSingleImage(const std::vector<Image>& images) {
-  return !images.empty() && std::ranges::count(images, images.front().config_path,
-                                               &Image::config_path) == std::ssize(images);
-}
-
-StatusOr<Image> SelectImage(FileFinder find_file, const ImageSelector& selector) {
-  ZENITH_ASSIGN_OR_RETURN(std::vector<Image> images,
-                          (IsOciLayout(find_file) ? ListOciImages : ListDockerImages)(find_file));
-  if (images.empty()) return InvalidArgumentError("it contains no image manifest");
-  std::set<std::string> descriptions;
-  for (Image& image : images) {
-    ZENITH_ASSIGN_OR_RETURN(const Json config, LoadDocument(find_file, image.config_path));
-    image.platform = FormatPlatform(config);
-    descriptions.insert(fmt::format("{} for {}", Quote(absl::StrJoin(image.names, " ")),
-                                    EscapeControlCharacters(image.platform)));
-  }
-  std::erase_if(images, [&](const Image& image) {
-    return !MatchesName(image, selector.name) || !MatchesPlatform(image, selector.platform);
-  });
-  if (!images.empty() && !IsSingleImage(images) &&
-      std::ranges::count(images, images.front().names, &Image::names) == std::ssize(images)) {
-    std::erase_if(images,
-                  [](const Image& image) { return !MatchesPlatform(image, GetHostPlatform()); });
-  }
-  if (IsSingleImage(images)) return images.front();
-  return InvalidArgumentError("--image and --platform must select exactly one of its images: {}",
-                              absl::StrJoin(descriptions, ", "));
-}
-
-StatusOr<std::vector<ImageLayer>> FindLayers(FileFinder find_file, const Image& image) {
+Status LoadPlatform(FileFinder find_file, ImageManifest& image) {
   ZENITH_ASSIGN_OR_RETURN(const Json config, LoadDocument(find_file, image.config_path));
-  const Json& digests = config.at("rootfs").at("diff_ids");
-  if (digests.size() != image.layer_paths.size() || digests.size() > kMaxLayerCount) {
-    return InvalidArgumentError(
-        "the image has {} layers and {} diff_ids; expected equal counts of at most {}",
-        image.layer_paths.size(), digests.size(), kMaxLayerCount);
+  image.config_platform = ReadPlatform(config);
+  if (image.config_platform.Matches(image.platform) && image.platform.variant.empty()) {
+    image.platform = image.config_platform;
   }
-  std::vector<ImageLayer> layers;
-  for (const std::string& path : image.layer_paths) {
-    ZENITH_ASSIGN_OR_RETURN(SourceFile file, find_file(path));
-    ZENITH_ASSIGN_OR_RETURN(const Hash hash, ParseDigest(digests.at(layers.size())));
-    layers.push_back({path, std::move(file), hash});
-  }
-  return layers;
+  return OkStatus();
 }
 
 }  // namespace
 
 bool ContainsImage(FileFinder find_file) {
-  if (IsOciLayout(find_file)) return true;
-  const StatusOr<Json> manifest = LoadDocument(find_file, "manifest.json");
-  return manifest.ok() && manifest->is_array() && !manifest->empty() &&
-         manifest->front().contains("Config") && manifest->front().contains("Layers");
+  return IsOciLayout(find_file) || FindDockerManifest(find_file);
 }
 
-StatusOr<std::vector<ImageLayer>> ListImageLayers(FileFinder find_file,
-                                                  const ImageSelector& selector) {
-  try {
-    ZENITH_ASSIGN_OR_RETURN(const Image image, SelectImage(find_file, selector));
-    return FindLayers(find_file, image);
-  } catch (const Json::exception& error) {
-    return InvalidArgumentError("malformed image metadata: {}", error.what());
+StatusOr<std::vector<ImageManifest>> ListImages(FileFinder find_file) {
+  std::vector<ImageManifest> listed_images;
+  if (IsOciLayout(find_file)) {
+    ZENITH_ASSIGN_OR_RETURN(listed_images, ListOciImages(find_file));
   }
+  if (const auto manifest = FindDockerManifest(find_file)) {
+    MergeDockerImages(*manifest, listed_images);
+  }
+  std::vector<ImageManifest> images;
+  std::map<std::pair<std::string, std::string>, size_t> indexes_by_config_and_platform;
+  for (ImageManifest& image : listed_images) {
+    if (image.status.ok()) image.status = LoadPlatform(find_file, image);
+    const auto [found, is_new] = indexes_by_config_and_platform.try_emplace(
+        {image.config_path, image.platform.ToString()}, images.size());
+    if (is_new || image.config_path.empty()) {
+      images.push_back(std::move(image));
+    } else {
+      images[found->second].names.merge(image.names);
+    }
+  }
+  return images;
+}
+
+StatusOr<Image> LoadImage(FileFinder find_file, const ImageManifest& manifest) {
+  ZENITH_ASSIGN_OR_RETURN(const Json config, LoadDocument(find_file, manifest.config_path));
+  const Json& digests = config.at("rootfs").at("diff_ids");
+  if (digests.size() != manifest.layer_paths.size() || digests.size() > kMaxLayerCount) {
+    return InvalidArgumentError(
+        "the image has {} layers and {} diff_ids; expected equal counts of at most {}",
+        manifest.layer_paths.size(), digests.size(), kMaxLayerCount);
+  }
+  Image image{.execution_parameters = config.value("config", Json())};
+  for (const std::string& path : manifest.layer_paths) {
+    ZENITH_ASSIGN_OR_RETURN(SourceFile file, find_file(path));
+    ZENITH_ASSIGN_OR_RETURN(const Hash hash, ParseDigest(digests.at(image.layers.size())));
+    image.layers.push_back({path, std::move(file), hash});
+  }
+  return image;
 }
 
 }  // namespace zenith

@@ -8,6 +8,8 @@
 
 #include "base/text.h"
 #include "publish/archive_trailer.h"
+#include "publish/image/image_selection.h"
+#include "publish/image/runtime_files.h"
 #include "publish/spool.h"
 #include "publish/tar_source.h"
 
@@ -89,23 +91,40 @@ Status UnpackLayer(ImageLayer& layer) {
   return InvalidArgumentError("it does not match its digest in the image's configuration");
 }
 
+StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageSelector& selector,
+                                  std::vector<GeneratedEntry>& runtime_files) {
+  try {
+    ZENITH_ASSIGN_OR_RETURN(std::vector<ImageManifest> manifests, ListImages(find_file));
+    ZENITH_ASSIGN_OR_RETURN(const ImageManifest manifest,
+                            SelectImage(std::move(manifests), selector));
+    ZENITH_ASSIGN_OR_RETURN(Image image, LoadImage(find_file, manifest));
+    ZENITH_ASSIGN_OR_RETURN(runtime_files, GenerateRuntimeFiles(image.execution_parameters));
+    return image;
+  } catch (const nlohmann::json::exception& error) {
+    return InvalidArgumentError("malformed image metadata: {}", error.what());
+  }
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
                                                   const ImageSelector& selector) {
-  StatusOr<std::vector<ImageLayer>> layers = ListImageLayers(find_file, selector);
-  if (!layers.ok()) return InvalidArgumentError("cannot read the image: {}", layers.status());
+  std::vector<GeneratedEntry> runtime_files;
+  StatusOr<Image> image = LoadSelectedImage(find_file, selector, runtime_files);
+  if (!image.ok()) return InvalidArgumentError("cannot read the image: {}", image.status());
+  std::vector<ImageLayer>& layers = image->layers;
   ZENITH_RETURN_IF_ERROR(RunInParallel(
-      layers->size(), std::min(GetCoreCount(), kMaxUnpackThreadCount), [&](size_t index) {
-        ImageLayer& layer = (*layers)[index];
+      layers.size(), std::min(GetCoreCount(), kMaxUnpackThreadCount), [&](size_t index) {
+        ImageLayer& layer = layers[index];
         return AddContext(UnpackLayer(layer), "layer " + Quote(layer.path));
       }));
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<TarSource> source, TarSource::Create());
-  for (const ImageLayer& layer : *layers) {
+  for (const ImageLayer& layer : layers) {
     ZENITH_RETURN_IF_ERROR(
         AddContext(source->LoadLayer(ArchiveInput::OpenPlainFile(layer.file, kLayerPaddingBytes)),
                    "layer " + Quote(layer.path)));
   }
+  ZENITH_RETURN_IF_ERROR(source->AddGeneratedLayer(runtime_files));
   return source;
 }
 

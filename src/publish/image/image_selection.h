@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "publish/image/image_manifest.h"
+
+namespace zenith {
+
+// Returns the only one of `images` that `selector` matches best, or an error that lists them all.
+// Without selector.platform, the image must be for this machine's architecture.
+StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images,
+                                    const ImageSelector& selector);
+
+}  // namespace zenith

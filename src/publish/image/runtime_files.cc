@@ -1,0 +1,97 @@
+#include "publish/image/runtime_files.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+using Strings = std::vector<std::string>;
+
+// Apptainer applies the user's --env after a script of this name. --nv binds libraries in libs.
+constexpr std::string_view kBaseScriptPath = ".singularity.d/env/99-base.sh";
+constexpr std::string_view kBaseScript =
+    "export LD_LIBRARY_PATH=\"${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}/.singularity.d/libs\"\n";
+// Apptainer interprets a runscript that contains this line itself, so the image needs no /bin/sh.
+constexpr std::string_view kInterpreterMarker = R"(eval "set ${SINGULARITY_OCI_RUN}")";
+
+StatusOr<Strings> ReadStrings(const nlohmann::json& parameters, const char* key) {
+  const nlohmann::json member = parameters.value(key, nlohmann::json());
+  if (member.is_null()) return Strings();
+  // Docker also accepts one string in place of an array.
+  Strings values = member.is_string() ? Strings{member.get<std::string>()} : member.get<Strings>();
+  for (const std::string& value : values) {
+    if (value.find('\0') != std::string::npos) {
+      return InvalidArgumentError("{} has the value {} with a null byte", key, Quote(value));
+    }
+  }
+  return values;
+}
+
+// Returns `words` as literal shell words, each after a space.
+std::string QuoteShellWords(const Strings& words) {
+  std::string text;
+  for (const std::string& word : words) {
+    text += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+  }
+  return text;
+}
+
+bool IsShellVariableName(const std::string& name) {
+  return !name.empty() && !absl::ascii_isdigit(name.front()) &&
+         std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
+}
+
+// As in an image that Apptainer converts itself, a variable that it has set already takes
+// precedence, except for PATH.
+std::string GenerateEnvironmentScript(const Strings& assignments) {
+  std::map<std::string, std::string> values_by_name;
+  for (const std::string& assignment : assignments) {
+    const size_t separator = assignment.find('=');
+    if (separator == std::string::npos) continue;
+    values_by_name[assignment.substr(0, separator)] = assignment.substr(separator + 1);
+  }
+  std::string script = "#!/bin/sh\n";
+  for (const auto& [name, value] : values_by_name) {
+    if (!IsShellVariableName(name)) continue;
+    if (name != "PATH") script += fmt::format("[ -n \"${{{}:-}}\" ] || ", name);
+    script += fmt::format("{0}={1}\nexport {0}\n", name, QuoteShellWords({value}).substr(1));
+  }
+  return script;
+}
+
+// As in Docker, the user's arguments replace `command`, and follow `entrypoint`.
+std::string GenerateRunScript(const Strings& entrypoint, const Strings& command) {
+  return fmt::format("#!/bin/sh\n: '\n{}\n'\n[ $# -gt 0 ] || set --{}\nexec{} \"$@\"\n",
+                     kInterpreterMarker, QuoteShellWords(command), QuoteShellWords(entrypoint));
+}
+
+}  // namespace
+
+StatusOr<std::vector<GeneratedEntry>> GenerateRuntimeFiles(
+    const nlohmann::json& execution_parameters) {
+  if (execution_parameters.empty()) return std::vector<GeneratedEntry>();
+  ZENITH_ASSIGN_OR_RETURN(const Strings environment, ReadStrings(execution_parameters, "Env"));
+  ZENITH_ASSIGN_OR_RETURN(Strings entrypoint, ReadStrings(execution_parameters, "Entrypoint"));
+  ZENITH_ASSIGN_OR_RETURN(const Strings command, ReadStrings(execution_parameters, "Cmd"));
+  if (entrypoint == Strings{""}) entrypoint.clear();  // Docker's way to reset an inherited one.
+  std::vector<GeneratedEntry> entries = {
+      {".singularity.d", S_IFDIR | 0755},
+      {".singularity.d/env", S_IFDIR | 0755},
+      {".singularity.d/libs", S_IFDIR | 0755},
+      {".singularity.d/env/10-docker2singularity.sh", 0755, GenerateEnvironmentScript(environment)},
+      {std::string(kBaseScriptPath), 0755, std::string(kBaseScript)},
+      {".singularity.d/oci-config.json", 0644, execution_parameters.dump() + '\n'}};
+  if (!entrypoint.empty() || !command.empty()) {
+    entries.push_back({".singularity.d/runscript", 0755, GenerateRunScript(entrypoint, command)});
+  }
+  return entries;
+}
+
+}  // namespace zenith

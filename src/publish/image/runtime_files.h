@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "base/json.h"
+#include "publish/tar_source.h"
+
+namespace zenith {
+
+// Returns the entries of /.singularity.d from which Apptainer takes the Env, Entrypoint and Cmd of
+// `execution_parameters`, with a copy of that object for other runtimes. Returns none if it is
+// empty. A member of the wrong type throws nlohmann::json::exception.
+StatusOr<std::vector<GeneratedEntry>> GenerateRuntimeFiles(
+    const nlohmann::json& execution_parameters);
+
+}  // namespace zenith
