@@ -92,10 +92,9 @@ class FetcherImpl final : public Fetcher {
   FetchCounters counters_;
   std::atomic<MonotonicTime> last_miss_time_;
   std::atomic<bool> has_sent_request_ = false;
-  ThreadPool verification_pool_{"verify", std::min(GetCoreCount(), 8)};
+  ResponseVerifier verifier_{*http_, 8};
   HintSender hint_sender_{*http_, selector_, counters_};
-  TransferContext context_{options_,           *http_,    selector_,
-                           verification_pool_, counters_, hint_sender_};
+  TransferContext context_{options_, *http_, selector_, verifier_, counters_, hint_sender_};
   PendingFetches fetches_{context_, http_, std::bind_front(&FetcherImpl::RecordDelivery, this)};
   LatencyProber latency_prober_{*http_, selector_};
   // Differs between workers, so that their polls spread over the proxies.
@@ -213,7 +212,7 @@ void FetcherImpl::Stop() {
   is_stopped_ = true;
   lock.unlock();
   http_->Stop();
-  verification_pool_.WaitUntilIdle();
+  verifier_.WaitUntilIdle();
   lock.lock();
   const auto manifest_callbacks = std::exchange(manifest_callbacks_, {});
   lock.unlock();
@@ -241,6 +240,13 @@ StatusOr<Result> WaitForResult(const Start& start) {
 }
 
 }  // namespace
+
+std::vector<ObjectRef> ListBlockReferences(std::span<const BlockRange> blocks) {
+  std::vector<ObjectRef> references;
+  references.reserve(blocks.size());
+  for (const BlockRange& block : blocks) references.push_back({block.hash, block.size});
+  return references;
+}
 
 StatusOr<std::unique_ptr<Fetcher>> Fetcher::Create(FetcherOptions options) {
   ZENITH_ASSIGN_OR_RETURN(options.replica_urls, NormalizeUrls(options.replica_urls));

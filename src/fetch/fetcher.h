@@ -33,6 +33,9 @@ inline ByteRange GetCoveredRange(std::span<const BlockRange> blocks) {
   return {blocks.front().offset, blocks.back().offset + blocks.back().size - blocks.front().offset};
 }
 
+// Returns the hash and the size of each of `blocks`.
+std::vector<ObjectRef> ListBlockReferences(std::span<const BlockRange> blocks);
+
 // Verified bytes of an object: all of it, or a run of blocks that starts at `offset`.
 struct FetchedBytes {
   std::shared_ptr<const std::string> bytes;

@@ -127,6 +127,32 @@ TEST_F(FetcherTest, RepeatsBadDataWithCachesBypassed) {
   EXPECT_EQ(fetcher_->GetStatistics().verification_failure_count, 1);
 }
 
+TEST_F(FetcherTest, RejectsCorruptDataThatThePoolVerifies) {
+  CreateFetcher({&replica_});
+  replica_.SetFault(FakeServer::MakeCorruptingFault());
+  std::vector<std::future<Status>> results(8);
+  for (auto& result : results) {
+    result = StartFetch(repository_.AddObject(GenerateRandomBytes(200'000)));
+  }
+  for (auto& result : results) EXPECT_EQ(result.get().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(FetcherTest, ProbesAProxyThatAnswersARequestForAWholeObjectWithStatus206) {
+  CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
+  FakeServer* owner = RankProxies().first;
+  owner->SetFault([](const HttpRequest& request, HttpResponse& response) {
+    if (ParseObjectUrlPath(request.path)) response = {206};
+    return true;
+  });
+  ASSERT_OK(fetcher_->GetObject(object_));
+  const size_t request_count = owner->CountRequests(object_.hash);
+  // A second probe starts only if the first has failed.
+  EXPECT_TRUE(WaitUntil([&] {
+    return fetcher_->GetObject(object_).ok() && RankProxies().first != owner &&
+           owner->CountRequests(object_.hash) >= request_count + 2;
+  }));
+}
+
 TEST_F(FetcherTest, FailsOverFromEveryKindOfFaultyReplica) {
   const auto resize = [](size_t size) -> FakeServer::Fault {
     return [size](const HttpRequest&, HttpResponse& response) {

@@ -34,7 +34,6 @@ constexpr int kResponseTimesPerHedge = 4;
 constexpr double kSignificantSpeedRatio = 2;
 // A peer whose own job is starting needs its link and its cores.
 constexpr double kDownloadingPeerPenalty = 4;
-constexpr size_t kMaxInlineVerificationBytes = 192 * kKiB;
 
 struct PeerMetrics {
   static PeerMetrics& Get() {
@@ -145,7 +144,7 @@ std::shared_ptr<FetchCall> PeerScheduler::StartFetch(const ObjectRef& object,
 }
 
 void PeerScheduler::CancelAll() {
-  verification_pool_.WaitUntilIdle();
+  verifier_.WaitUntilIdle();
   for (const FetchPointer& fetch : std::exchange(fetches_, {})) {
     fetch->Finish(MakeFetcherStoppedError());
   }
@@ -266,36 +265,32 @@ void PeerScheduler::HandlePeerResponse(const FetchPointer& fetch, const RequestP
   }
   mean_response_time_ += (elapsed - mean_response_time_) / 16;
   request->is_verifying = true;
-  const auto owner = std::make_shared<const HttpClientResponse>(*std::move(response));
-  const std::shared_ptr<const std::string> bytes(owner, &owner->body);
-  if (bytes->size() <= kMaxInlineVerificationBytes) {
-    return AcceptPeerBlocks(fetch, request, VerifyBlocksResponse(request->blocks, *owner), bytes);
-  }
+  const auto blocks = ListIncludedBlocks(request->blocks, response->headers);
+  if (!blocks.ok()) return AcceptPeerBlocks(fetch, request, {}, blocks.status());
   assignment_timer_.RunAfter({});
-  verification_pool_.Submit([=, this] {
-    http_->Post([=, this, blocks = VerifyBlocksResponse(request->blocks, *owner)] {
-      AcceptPeerBlocks(fetch, request, blocks, bytes);
-    });
-  });
+  verifier_.Verify(
+      *std::move(response), ListBlockReferences(*blocks), /*is_thread_idle=*/false,
+      std::bind_front(&PeerScheduler::AcceptPeerBlocks, this, fetch, request, *blocks));
 }
 
 void PeerScheduler::AcceptPeerBlocks(const FetchPointer& fetch, const RequestPointer& request,
-                                     const StatusOr<std::vector<BlockRange>>& blocks,
-                                     const std::shared_ptr<const std::string>& bytes) {
+                                     std::span<const BlockRange> blocks,
+                                     StatusOr<HttpClientResponse> response) {
   Peer& peer = *request->peer;
-  if (!blocks.ok()) {
-    peer_set_.RecordFailure(peer, blocks.status());
+  if (!response.ok()) {
+    peer_set_.RecordFailure(peer, response.status());
     return EndRequest(fetch, request);
   }
-  if (blocks->size() < request->blocks.size()) {
+  if (blocks.size() < request->blocks.size()) {
     // It has evicted blocks, so the rest of its inventory is doubtful too.
     peer.inventory.RemoveObject(fetch->key);
     peer.is_responsive = false;
   }
-  if (!blocks->empty()) {
+  if (!blocks.empty()) {
+    const auto bytes = std::make_shared<const std::string>(std::move(response->body));
     peer.use_time = peer_delivery_time_ = GetMonotonicTime();
     PeerMetrics::Get().downloaded_bytes.Increment(static_cast<double>(bytes->size()));
-    if (fetch->callback) fetch->assembly.AddBlocks(*blocks, bytes);
+    if (fetch->callback) fetch->assembly.AddBlocks(blocks, bytes);
   }
   EndRequest(fetch, request);
 }

@@ -4,9 +4,9 @@
 #include <list>
 #include <random>
 
-#include "base/thread_pool.h"
 #include "fetch/peer_set.h"
 #include "fetch/peer_transfer.h"
+#include "fetch/response_verifier.h"
 
 namespace zenith {
 
@@ -46,8 +46,7 @@ class PeerScheduler {
   void HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
                           StatusOr<HttpClientResponse> response);
   void AcceptPeerBlocks(const FetchPointer& fetch, const RequestPointer& request,
-                        const StatusOr<std::vector<BlockRange>>& blocks,
-                        const std::shared_ptr<const std::string>& bytes);
+                        std::span<const BlockRange> blocks, StatusOr<HttpClientResponse> response);
   void RequestFromProxies(const FetchPointer& fetch);
   void HandleProxyResult(const FetchPointer& fetch, const RequestPointer& request,
                          const StatusOr<FetchedBytes>& result);
@@ -65,7 +64,7 @@ class PeerScheduler {
   Duration mean_response_time_{0};  // Of peers.
   MonotonicTime peer_delivery_time_;
   std::minstd_rand random_{std::random_device()()};
-  ThreadPool verification_pool_{"peer-verify", std::min(GetCoreCount(), 4)};
+  ResponseVerifier verifier_{*http_, 4};
 };
 
 }  // namespace zenith

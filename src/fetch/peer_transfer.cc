@@ -24,32 +24,25 @@ std::shared_ptr<FetchCall> FetchObjectOrBlocks(Fetcher& fetcher, const ObjectRef
 
 HttpClientRequest MakeBlocksRequest(const std::string& address,
                                     std::span<const BlockRange> blocks) {
-  std::vector<ObjectRef> references;
-  for (const BlockRange& block : blocks) references.push_back({block.hash, block.size});
   return {.method = "POST",
           .url = fmt::format("http://{}{}", address, kPeerBlocksUrlPath),
-          .body = EncodePrefetchHints(references),
+          .body = EncodePrefetchHints(ListBlockReferences(blocks)),
           .max_response_bytes = GetCoveredRange(blocks).size + kMaxErrorResponseBytes,
           .total_timeout = kBlocksTimeout};
 }
 
-StatusOr<std::vector<BlockRange>> VerifyBlocksResponse(std::span<const BlockRange> requested_blocks,
-                                                       const HttpClientResponse& response) {
-  const std::string_view included = response.headers.Get(kIncludedBlocksHeader).value_or("");
+StatusOr<std::vector<BlockRange>> ListIncludedBlocks(std::span<const BlockRange> requested_blocks,
+                                                     const HttpHeaders& headers) {
+  const std::string_view included = headers.Get(kIncludedBlocksHeader).value_or("");
   if (included.size() != requested_blocks.size()) {
     return DataLossError("{} has {} digits, expected {}", kIncludedBlocksHeader, included.size(),
                          requested_blocks.size());
   }
-  std::vector<BlockRange> received_blocks;
-  std::string_view rest = response.body;
+  std::vector<BlockRange> blocks;
   for (size_t index = 0; index < included.size(); ++index) {
-    if (included[index] != '1') continue;
-    const BlockRange& block = received_blocks.emplace_back(requested_blocks[index]);
-    ZENITH_RETURN_IF_ERROR(VerifyObject({block.hash, block.size}, rest.substr(0, block.size)));
-    rest.remove_prefix(block.size);
+    if (included[index] == '1') blocks.push_back(requested_blocks[index]);
   }
-  if (!rest.empty()) return DataLossError("{} bytes follow the last block", rest.size());
-  return received_blocks;
+  return blocks;
 }
 
 void BlockAssembly::AddBlocks(std::span<const BlockRange> blocks,

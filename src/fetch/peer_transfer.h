@@ -16,9 +16,9 @@ std::shared_ptr<FetchCall> FetchObjectOrBlocks(Fetcher& fetcher, const ObjectRef
 
 HttpClientRequest MakeBlocksRequest(const std::string& address, std::span<const BlockRange> blocks);
 
-// Returns those of `requested_blocks` that `response` holds, or an error if any byte is wrong.
-StatusOr<std::vector<BlockRange>> VerifyBlocksResponse(std::span<const BlockRange> requested_blocks,
-                                                       const HttpClientResponse& response);
+// Returns those of `requested_blocks` that the headers of a peer's response claim to include.
+StatusOr<std::vector<BlockRange>> ListIncludedBlocks(std::span<const BlockRange> requested_blocks,
+                                                     const HttpHeaders& headers);
 
 // Not thread-safe.
 class BlockAssembly {

@@ -7,19 +7,6 @@ constexpr size_t kMaxPendingFetches = 1 << 18;
 constexpr std::chrono::seconds kOutageTimeout{3};
 constexpr std::chrono::seconds kOutageLifetime{60};
 
-Status VerifyBlocks(std::span<const BlockRange> blocks, std::string_view body) {
-  const uint64_t expected_size = GetCoveredRange(blocks).size;
-  if (body.size() != expected_size) {
-    return DataLossError("range has {} bytes, expected {}", body.size(), expected_size);
-  }
-  for (const BlockRange& block : blocks) {
-    if (ComputeHash(body.substr(block.offset - blocks.front().offset, block.size)) != block.hash) {
-      return DataLossError("block at offset {} fails verification", block.offset);
-    }
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
 // May outlive its owner, which it uses only in tasks of the HTTP client.
@@ -59,11 +46,8 @@ class PendingFetches::Call final : public FetchCall, public std::enable_shared_f
             .key = object_.hash,
             .max_bytes = object_.size,
             .range = blocks_.empty() ? std::nullopt : std::optional(GetCoveredRange(blocks_)),
-            .timeout = timeout,
-            .verify = [self = shared_from_this()](std::string_view body, bool is_range) {
-              return is_range ? VerifyBlocks(self->blocks_, body)
-                              : VerifyObject(self->object_, body);
-            }};
+            .range_blocks = ListBlockReferences(blocks_),
+            .timeout = timeout};
   }
 
   const ObjectRef& object() const { return object_; }

@@ -5,8 +5,8 @@
 
 namespace zenith {
 
-ProxyMonitor::ProxyMonitor(HttpClient& http, SourceSelector& selector)
-    : http_(http), selector_(selector), proxies_(selector.proxy_count()) {}
+ProxyMonitor::ProxyMonitor(HttpClient& http, SourceSelector& selector, ResponseVerifier& verifier)
+    : http_(http), selector_(selector), verifier_(verifier), proxies_(selector.proxy_count()) {}
 
 void ProxyMonitor::RecordFailedRequest(int proxy, const TransferRequest& request) {
   if (!request.IsManifest()) proxies_[proxy].failed_request = request;
@@ -33,13 +33,16 @@ void ProxyMonitor::ProbeFailedProxies() {
 void ProxyMonitor::ProbeObject(Route route) {
   const std::optional<TransferRequest>& request = proxies_[route.proxy].failed_request;
   if (!request) return FinishProbe(route.proxy, OkStatus());
-  http_.Start(
-      MakeHttpRequest(selector_, route, *request),
-      [this, route, verify = request->verify](const StatusOr<HttpClientResponse>& response) {
-        Status status = response.ok() ? response->ToStatus() : response.status();
-        if (status.ok()) status = verify(response->body, response->status == 206);
-        FinishProbe(route.proxy, absl::IsNotFound(status) ? OkStatus() : status);
-      });
+  const auto verify = [this, route, request = *request](StatusOr<HttpClientResponse> response) {
+    const Status status = response.ok() ? response->ToStatus() : response.status();
+    if (!status.ok())
+      return FinishProbe(route.proxy, absl::IsNotFound(status) ? OkStatus() : status);
+    const bool is_range = request.range && response->status == 206;
+    verifier_.Verify(
+        *std::move(response), request.GetExpectedParts(is_range), /*is_thread_idle=*/false,
+        [this, route](const auto& result) { FinishProbe(route.proxy, result.status()); });
+  };
+  http_.Start(MakeHttpRequest(selector_, route, *request), verify);
 }
 
 void ProxyMonitor::FinishProbe(int proxy, const Status& result) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "fetch/response_verifier.h"
 #include "fetch/transfer_request.h"
 
 namespace zenith {
@@ -14,7 +15,7 @@ namespace zenith {
 // For use on the HTTP client's thread only.
 class ProxyMonitor {
  public:
-  ProxyMonitor(HttpClient& http, SourceSelector& selector);
+  ProxyMonitor(HttpClient& http, SourceSelector& selector, ResponseVerifier& verifier);
 
   void RecordFailedRequest(int proxy, const TransferRequest& request);
 
@@ -32,6 +33,7 @@ class ProxyMonitor {
 
   HttpClient& http_;
   SourceSelector& selector_;
+  ResponseVerifier& verifier_;
   std::vector<ProxyState> proxies_;
 };
 

@@ -15,8 +15,6 @@ constexpr size_t kMaxRetryDoublings = 3;
 constexpr size_t kMaxRoundSize = 12;
 // A source that keeps failing after it has sent something must not postpone the timeout forever.
 constexpr size_t kMaxFailedProgressCount = 4;
-// Hashing this much takes about as long as handing it to another thread and back.
-constexpr size_t kMaxInlineVerificationBytes = 192 << 10;
 
 }  // namespace
 
@@ -147,23 +145,14 @@ void Transfer::HandleResponse(AttemptIterator attempt, StatusOr<HttpClientRespon
     return HandleErrorResponse(attempt, *response);
   }
   attempt->is_range = attempt->is_range && response->status == 206;
-  if (!request_.verify) return HandleVerification(attempt, OkStatus(), *std::move(response));
-  // A lone transfer delays no other.
-  if (response->body.size() <= kMaxInlineVerificationBytes ||
-      context_.scheduler.active_count() == 1) {
-    const Status verification = request_.verify(response->body, attempt->is_range);
-    return HandleVerification(attempt, verification, *std::move(response));
-  }
+  if (request_.IsManifest()) return HandleVerification(attempt, std::move(response));
   attempt->is_verifying = true;
-  context_.verification_pool.Submit([self = shared_from_this(), attempt,
-                                     is_range = attempt->is_range,
-                                     response = *std::move(response)]() mutable {
-    Status verification = self->request_.verify(response.body, is_range);
-    self->context_.http.Post([self, attempt, verification = std::move(verification),
-                              response = std::move(response)]() mutable {
-      if (self->callback_) self->HandleVerification(attempt, verification, std::move(response));
-    });
-  });
+  context_.verifier.Verify(
+      *std::move(response), request_.GetExpectedParts(attempt->is_range),
+      /*is_thread_idle=*/context_.scheduler.active_count() == 1,
+      [self = shared_from_this(), attempt](StatusOr<HttpClientResponse> result) {
+        if (self->callback_) self->HandleVerification(attempt, std::move(result));
+      });
 }
 
 void Transfer::HandleTransportError(AttemptIterator attempt, const Status& error) {
@@ -221,11 +210,10 @@ void Transfer::HandleErrorResponse(AttemptIterator attempt, const HttpClientResp
   Continue();
 }
 
-void Transfer::HandleVerification(AttemptIterator attempt, const Status& verification,
-                                  HttpClientResponse response) {
-  if (!verification.ok()) return HandleInvalidBody(attempt, verification);
-  RecordSuccess(*attempt, response);
-  Finish(TransferResult{std::move(response), attempt->route, attempt->is_range});
+void Transfer::HandleVerification(AttemptIterator attempt, StatusOr<HttpClientResponse> response) {
+  if (!response.ok()) return HandleInvalidBody(attempt, response.status());
+  RecordSuccess(*attempt, *response);
+  Finish(TransferResult{*std::move(response), attempt->route, attempt->is_range});
 }
 
 void Transfer::HandleInvalidBody(AttemptIterator attempt, const Status& cause) {

@@ -85,8 +85,7 @@ class Transfer final : public LinkTransfer, public std::enable_shared_from_this<
   void HandleResponse(AttemptIterator attempt, StatusOr<HttpClientResponse> response);
   void HandleTransportError(AttemptIterator attempt, const Status& error);
   void HandleErrorResponse(AttemptIterator attempt, const HttpClientResponse& response);
-  void HandleVerification(AttemptIterator attempt, const Status& verification,
-                          HttpClientResponse response);
+  void HandleVerification(AttemptIterator attempt, StatusOr<HttpClientResponse> response);
   void HandleInvalidBody(AttemptIterator attempt, const Status& cause);
   void EndAttempt(AttemptIterator attempt, const Status& error);
   void Continue();

@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "base/thread_pool.h"
 #include "fetch/fetch_counters.h"
 #include "fetch/fetcher_options.h"
 #include "fetch/hint_sender.h"
@@ -53,10 +52,10 @@ struct TransferContext {
   const FetcherOptions& options;
   HttpClient& http;
   SourceSelector& selector;
-  ThreadPool& verification_pool;
+  ResponseVerifier& verifier;
   FetchCounters& counters;
   HintSender& hint_sender;
-  ProxyMonitor proxy_monitor{http, selector};
+  ProxyMonitor proxy_monitor{http, selector, verifier};
   LinkScheduler scheduler{http, kInitialWindowBytes, options.max_concurrent_fetches};
   ComparisonBudget comparison_budget;
   MonotonicTime upstream_progress_time;  // When a proxy last reported progress.

@@ -1,11 +1,11 @@
 // What a transfer downloads, and its HTTP request on a route. Internal to the fetch library.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
 #include "fetch/route_planner.h"
+#include "format/object_ref.h"
 #include "http/cache_bypass.h"
 #include "http/client.h"
 
@@ -16,16 +16,19 @@ inline constexpr std::chrono::seconds kAuxiliaryRequestTimeout{5};
 
 struct TransferRequest {
   bool IsManifest() const { return only_replica.has_value(); }
+  // Returns what the body of a response must consist of: `range_blocks`, or the whole object.
+  std::vector<ObjectRef> GetExpectedParts(bool is_range) const {
+    return is_range ? range_blocks : std::vector<ObjectRef>{{key, max_bytes}};
+  }
 
   std::string url_path;
-  Hash key;                        // Selects the proxy.
+  Hash key;                        // The hash of an object. Selects the proxy.
   uint64_t max_bytes = 0;          // The size of an object.
   std::optional<ByteRange> range;  // Sent to Zenith proxies only.
-  Duration timeout{0};             // Of one HTTP request without data.
+  std::vector<ObjectRef> range_blocks;
+  Duration timeout{0};  // Of one HTTP request without data.
   CacheBypass cache_bypass = CacheBypass::kNone;
   bool has_seen_cache = false;  // A response has come through an HTTP cache.
-  // Checks a body, which is either `range` or the whole object. Must be thread-safe.
-  std::function<Status(std::string_view body, bool is_range)> verify;
 
   // For manifests: the only replica to ask, once per proxy, with no verification.
   std::optional<int> only_replica;
