@@ -10,10 +10,11 @@ import time
 from harness import wait_until
 
 from .commands import HANG_TIMEOUT_S, require_success, try_zenith
-from .deployment import Deployment
+from .deployment import AREA_COUNT, Deployment
 from .events import Fault, ProcessFailure, Restart, get_time
 from .network_faults import LINK_FAULTS, apply_link_fault
 from .nodes import Node
+from .reader import ReaderOptions, record_job
 from .relay import LOOPBACK_HOST
 from .schedule import DATA_LOSS_FAULTS, PlannedFault
 
@@ -104,6 +105,8 @@ class FaultInjector:
                 if link.callee == node.name and link.has_host_name():
                     self._deployment.host_faults.change_address(link)
             time.sleep(plan.duration_s)
+        elif plan.kind == "corrupt_large_reply" and node.role == "mount":
+            self._run_cold_job(node, plan.kind, generator)
         elif plan.kind == "stale_origin":
             self._restart_with_stale_origin(node, plan)
         elif plan.kind == "fewer_replicas":
@@ -148,6 +151,15 @@ class FaultInjector:
             node.save_snapshot()
         time.sleep(0 if plan.kind == "damaged_disk" else plan.duration_s)
         self.start_node(node, DISKS_BY_RESTART_FAULT[plan.kind])
+
+    def _run_cold_job(self, mount: Node, kind: str, generator: random.Random) -> None:
+        """Runs a job under the link fault `kind`, with an empty cache so that it downloads all."""
+        self.stop_node(mount)
+        mount.erase_disk()
+        with self._make_fault_context(mount, kind, generator):
+            self.start_node(mount, "empty")
+            record_job(ReaderOptions(mount.name, mount.mountpoint, AREA_COUNT), self._log,
+                       revision=None, duration_s=0)
 
     def _restart_with_stale_origin(self, replica: Node, plan: PlannedFault) -> None:
         """Makes `replica` miss publishes, and then find a recovering origin at every upstream."""

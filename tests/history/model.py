@@ -14,6 +14,9 @@ AREA_PARENT = "history"
 BULK_AREA = 0  # Only this area has the directory that is large enough to be sharded.
 BULK_ENTRY_COUNT = 700
 RELEASE_COUNT = 5
+# Files of BULK_AREA whose concurrent reads are large transfers. Half of each is incompressible.
+BLOB_COUNT = 4
+BLOB_BYTES = 1_400_000
 SYMLINK_DEPTH_MAX = 8
 BASE_MTIME_NS = 1_700_000_000_000_000_000
 NAMES = [f"name-{index}" for index in range(9)] + [
@@ -158,7 +161,9 @@ def build_tree(area: int, version: int) -> Tree:
     _add_changing_paths(tree, area, version)
     _add_slots(tree, area, version)
     if area == BULK_AREA:
-        tree["bulk"] = _make_directory(0)
+        tree["bulk"] = tree["blobs"] = _make_directory(0)
+        for index in range(BLOB_COUNT):
+            tree[f"blobs/{index}"] = _make_file(f"blob-{index}", 0, BLOB_BYTES)
         # Each version renames one entry.
         tree.update(_make_bulk_entry(index, (version + index) // BULK_ENTRY_COUNT)
                     for index in range(BULK_ENTRY_COUNT))
@@ -217,9 +222,9 @@ def get_expected_result(area: int, version: int, operation: str, path: str) -> s
         return {"d": "EISDIR", "l": "ELOOP"}.get(node.kind) or describe_node(node)
     if operation == "tree":
         return describe_collection((name, describe_node(child)) for name, child in tree.items())
-    assert operation == "list", operation
+    assert operation in ("list", "concurrent_read"), operation
     if node.kind != "d":
         return "ENOTDIR"
     return describe_collection(
-        (name.rpartition("/")[2], child.kind)
+        (name.rpartition("/")[2], child.kind if operation == "list" else describe_node(child))
         for name, child in tree.items() if name and name.rpartition("/")[0] == path)

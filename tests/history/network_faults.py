@@ -13,6 +13,9 @@ from .signed_format import forge_manifest
 LATE_REPLY_RANGE_S = (0.1, 0.4)
 SLOW_SERVER_DELAY_RANGE_S = (0.5, 4.0)
 SLOW_LINK_BYTES_PER_S = 50_000
+# A worker verifies a larger body on a thread pool, if another transfer is active.
+LARGE_REPLY_BYTES = 192 << 10
+LARGE_REPLY_CORRUPTION_PROBABILITY = 0.75
 FilterPlacement = tuple[list[Filter], Filter]
 
 
@@ -60,6 +63,13 @@ class LinkFault:
     def corrupt_reply(self, exchange: Exchange) -> None:
         exchange.reply_body = flip_random_bit(exchange.reply_body, self.generator)
 
+    def corrupt_large_reply(self, exchange: Exchange) -> None:
+        """Delays large replies so that they overlap. Catalogs pass, so readers reach the files."""
+        if len(exchange.reply_body) > LARGE_REPLY_BYTES:
+            self.delay_reply(exchange)
+            if self.generator.random() < LARGE_REPLY_CORRUPTION_PROBABILITY:
+                self.corrupt_reply(exchange)
+
     def corrupt_request(self, exchange: Exchange) -> None:
         if self.generator.random() < 0.3:
             exchange.request_body = flip_random_bit(exchange.request_body, self.generator)
@@ -103,6 +113,7 @@ LINK_FAULTS: dict[str, Callable[[LinkFault, Relay], list[FilterPlacement]]] = {
     "outbound_partition": LinkFault.drop_outbound,
     "corrupt_reply": lambda fault, link: [(link.reply_filters, fault.corrupt_reply),
                                           (link.request_filters, fault.corrupt_request)],
+    "corrupt_large_reply": lambda fault, link: [(link.reply_filters, fault.corrupt_large_reply)],
     "truncated_reply": lambda fault, link: [(link.reply_filters, fault.truncate_reply)],
     "late_reply": lambda fault, link: [(link.reply_filters, fault.delay_reply)],
     "slow_link": lambda fault, link: [(link.request_filters, fault.share_slow_link)],

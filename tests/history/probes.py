@@ -1,5 +1,6 @@
 """The reads that recorders make, and their execution on a real filesystem."""
 
+import concurrent.futures
 import errno
 import functools
 import mmap
@@ -11,6 +12,8 @@ from . import model
 
 # These errors describe the tree. Any other errno is a failure to answer.
 ANSWER_ERRORS = frozenset({"ENOENT", "ENOTDIR", "EISDIR", "ELOOP", "EINVAL"})
+# Only jobs run these operations, which take too long to fall between two switches.
+JOB_OPERATIONS = frozenset({"concurrent_read", "tree"})
 REVISION_PATH = ".zenith/revision"
 _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 
@@ -19,7 +22,7 @@ class Probe(NamedTuple):
     """One read. A walk needs several kernel requests whose answers can each change."""
 
     area: int
-    operation: str  # "stat", "readlink", "list", "read", "map" or "tree".
+    operation: str  # "stat", "readlink", "list", "read", "map", "concurrent_read" or "tree".
     path: str
     is_walk: bool = False
 
@@ -60,6 +63,8 @@ def _generate_area_probes(area: int) -> Iterator[Probe]:
         yield Probe(area, "stat", path, is_walk=True)
     for path in ("cycle", release):
         yield Probe(area, "list", path, is_walk=True)
+    if area == model.BULK_AREA:
+        yield Probe(area, "concurrent_read", "blobs", is_walk=True)
     yield Probe(area, "tree", "", is_walk=True)
 
 
@@ -151,6 +156,13 @@ def _list_directory(directory_fd: int, path: str) -> list[tuple[str, str]]:
         os.close(fd)
 
 
+def _read_files_concurrently(directory_fd: int, path: str) -> list[tuple[str, str]]:
+    names = [name for name, _ in _list_directory(directory_fd, path)]
+    with concurrent.futures.ThreadPoolExecutor(model.BLOB_COUNT) as executor:
+        return list(zip(names, executor.map(
+            lambda name: _read_file(directory_fd, f"{path}/{name}", use_mapping=False), names)))
+
+
 def _walk_tree(area_fd: int, path: str, kind: str) -> Iterator[tuple[str, str]]:
     if kind == "f":
         yield path, _read_file(area_fd, path, use_mapping=False)
@@ -171,6 +183,8 @@ def run_probe(operation: str, directory_fd: int, path: str) -> str:
             return os.readlink(path, dir_fd=directory_fd)
         if operation == "list":
             return model.describe_collection(_list_directory(directory_fd, path))
+        if operation == "concurrent_read":
+            return model.describe_collection(_read_files_concurrently(directory_fd, path))
         if operation == "tree":
             area_fd = os.open(path or ".", _DIRECTORY_FLAGS, dir_fd=directory_fd)
             try:

@@ -17,8 +17,8 @@ from .events import (
     StatusReport, SwitchCommand, get_time,
 )
 from .probes import (
-    REVISION_PATH, OpenFile, capture_result, get_error_name, is_failure, list_probes,
-    read_revision, run_probe,
+    JOB_OPERATIONS, REVISION_PATH, OpenFile, capture_result, get_error_name, is_failure,
+    list_probes, read_revision, run_probe,
 )
 
 PROBES_PER_BATCH = 40
@@ -86,7 +86,8 @@ class LiveSession:
 
     def run_probes(self, generator: random.Random) -> None:
         held_files: collections.deque[tuple[OpenFile, Observation]] = collections.deque()
-        indexes = [index for index, probe in enumerate(self._probes) if probe.operation != "tree"]
+        indexes = [index for index, probe in enumerate(self._probes)
+                   if probe.operation not in JOB_OPERATIONS]
         while not self._stop.wait(self._options.batch_interval_s) and self._is_mounted():
             # A few probes repeated in a tight loop hit a switch more often than many probes do.
             batch = generator.sample(indexes, generator.choice((2, 8, PROBES_PER_BATCH)))
