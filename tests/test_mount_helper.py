@@ -3,11 +3,13 @@
 import os
 import re
 import signal
+import subprocess
+import sys
 import threading
 
 import pytest
 
-from harness import wait_until
+from harness import run_zenith, wait_until
 from harness.system_mount import SystemMount, start_reader
 
 CONTAINER = ["unshare", "--mount", "--propagation", "private"]
@@ -98,3 +100,42 @@ def test_daemon_that_exits_slowly_causes_no_second_cache(mount):
     assert mount.unmount("--lazy") == 0
     mount.run_helper()
     assert mount.count_caches() == 1
+
+
+REQUEST_DEVICE = """
+import glob, os, socket, sys
+os.chdir(sys.argv[1])
+(name,) = glob.glob("*")
+with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+    connection.connect(name)
+    socket.send_fds(connection, [b"0"], [os.open("/proc/self/ns/mnt", os.O_RDONLY)])
+    print(len(socket.recv_fds(connection, 1, 1)[1]))
+"""
+
+
+def test_device_is_sent_only_within_the_mount_namespace(mount):
+    mount.run_helper()
+    run_zenith("reload", mount.path)
+    directory = mount.cache_directory / "sockets"
+    assert directory.stat().st_mode & 0o777 == 0o700
+    request = [sys.executable, "-c", REQUEST_DEVICE, directory]
+    assert subprocess.check_output(request) == b"1\n"
+    assert subprocess.check_output([*CONTAINER, *request]) == b"0\n"
+
+
+def test_sockets_of_exited_daemons_are_removed(mount):
+    for options in ("cache-size=1G", "cache-size=2G"):
+        mount.run_helper(options)
+        pid = mount.get_status()["supervisor_pid"]
+        assert len(list(mount.cache_directory.glob("sockets/*"))) == 1
+        assert mount.unmount() == 0
+        wait_until(lambda: not os.path.exists(f"/proc/{pid}/exe"))
+
+
+def test_socket_directory_of_another_user_is_not_used(mount):
+    directory = mount.cache_directory / "sockets"
+    directory.mkdir(0o700, parents=True)
+    os.chown(directory, 4100, 4100)
+    mount.run_helper()
+    assert (mount.path / "app/file").read_text() == "content"
+    assert not list(directory.iterdir())

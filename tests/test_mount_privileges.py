@@ -129,3 +129,16 @@ def test_user_namespace_that_maps_only_root(cluster, tmp_path):
             assert (status["CapPrm"], status["NoNewPrivs"]) == (["0" * 16], ["1"])
         finally:
             shell.run("umount mount")
+
+
+@pytest.mark.parametrize("wrapper, cause", [
+    ("setpriv --bounding-set=-sys_admin --inh-caps=-all", "without CAP_SYS_ADMIN"),
+    ("unshare --map-root-user", "another user namespace"),
+])
+def test_root_in_a_container_cannot_switch_or_reload(mount, wrapper, cause):  # noqa: F811
+    for command in (["switch"], ["reload"], ["reload", "--set=variant=ARCH=other"]):
+        result = subprocess.run([*wrapper.split(), ZENITH_BINARY, *command, mount.path],
+                                capture_output=True, text=True)
+        assert (result.returncode, cause in result.stderr) == (1, True), result.stderr
+    subprocess.check_output([*wrapper.split(), ZENITH_BINARY, "probe", mount.path])
+    assert mount.get_status()["restart_count"] == 0

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <atomic>
+#include <filesystem>
 #include <thread>
 
 #include "base/logging.h"
@@ -27,6 +28,16 @@ constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 // serving during this time.
 constexpr Duration kTakeoverDelay = std::chrono::milliseconds(200);
 constexpr Duration kTakeoverTimeout = std::chrono::seconds(10);
+
+Status CheckUserNamespace(uint64_t thread_id) {
+  std::error_code error;
+  if (std::filesystem::equivalent(fmt::format("/proc/{}/ns/user", thread_id), "/proc/self/ns/user",
+                                  error) ||
+      !std::filesystem::exists("/proc/self/ns/user", error)) {  // Without CONFIG_USER_NS.
+    return OkStatus();
+  }
+  return PermissionDeniedError("the caller is in another user namespace");
+}
 
 class Broker {
  public:
@@ -81,6 +92,9 @@ class Broker {
     switch (request.operation) {
       case BrokerOperation::kReadSystemCallKind:
         reply.bytes = static_cast<char>(ReadSystemCallKind(ParseUint64(request.text).value_or(0)));
+        return reply;
+      case BrokerOperation::kCheckUserNamespace:
+        ZENITH_RETURN_IF_ERROR(CheckUserNamespace(ParseUint64(request.text).value_or(0)));
         return reply;
       case BrokerOperation::kCloneMount: {
         ZENITH_ASSIGN_OR_RETURN(reply.descriptor,

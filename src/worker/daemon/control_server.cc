@@ -1,8 +1,14 @@
 #include "worker/daemon/control_server.h"
 
+#include <linux/capability.h>
+
+#include <charconv>
+
 #include "base/metrics.h"
+#include "base/process.h"
 #include "worker/daemon/control_message.h"
 #include "worker/daemon/mount_health.h"
+#include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
 
 namespace zenith {
@@ -15,7 +21,35 @@ std::string GetStringField(const nlohmann::json& object, const char* key) {
   return found != object.end() && found->is_string() ? found->get<std::string>() : "";
 }
 
-bool IsPrivileged(uint32_t user_id) { return user_id == 0 || user_id == GetMountOwner().user_id; }
+// Root in a container has user ID 0 too, so root also needs the capability that mounting needs.
+// `caller.pid` is 0 outside the daemon's PID namespace, where only the user ID is known.
+bool IsPrivileged(const fuse_in_header& caller) {
+  if (caller.uid != 0) return caller.uid == GetMountOwner().user_id;
+  if (caller.pid == 0) return true;
+  const std::string status =
+      ReadFile(GetProcFileSystem(), fmt::format("/proc/{}/status", caller.pid), kMiB).value_or("");
+  const std::string_view digits = GetProcessStatusField(status, "CapEff");
+  uint64_t capabilities = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), capabilities, 16);
+  return (capabilities & (uint64_t{1} << CAP_SYS_ADMIN)) != 0;
+}
+
+Status AuthorizeCommand(const std::string& name, bool changes_options,
+                        const fuse_in_header& caller) {
+  const uid_t owner_id = GetMountOwner().user_id;
+  const std::string context = fmt::format(
+      "permission denied: user {} may not {} a mount of user {}", caller.uid, name, owner_id);
+  if (!IsPrivileged(caller))
+    return PermissionDeniedError("{}{}", context, caller.uid == 0 ? " without CAP_SYS_ADMIN" : "");
+  if (caller.uid != 0) return OkStatus();
+  if (caller.pid == 0 && changes_options)
+    return PermissionDeniedError("{} with new options from outside its PID namespace", context);
+  if (caller.pid == 0 || owner_id != 0 || !HasBroker()) return OkStatus();
+  // Any process can gain every capability in a new user namespace.
+  return AddContext(
+      CallBroker({BrokerOperation::kCheckUserNamespace, std::to_string(caller.pid)}).status(),
+      context);
+}
 
 // Error messages tell which paths and releases a user has read.
 void RemoveErrorsOfOtherUsers(uint32_t user_id, nlohmann::json& status) {
@@ -55,7 +89,8 @@ void ControlServer::HandleRequest(const Request& request, const Node& node) {
   const uint32_t user_id = request.header().uid;
   std::shared_ptr<const std::string> reply;
   if (message.reply_id == 0) {
-    const StatusOr<nlohmann::json> result = RunCommand(ParseCommand(message), node, user_id);
+    const StatusOr<nlohmann::json> result =
+        RunCommand(ParseCommand(message), node, request.header());
     reply = std::make_shared<const std::string>(SerializeJson(
         result.ok() ? *result : nlohmann::json{{"error", GetMessage(result.status())}}));
     message.reply_id = next_reply_id_++;
@@ -75,29 +110,26 @@ void ControlServer::HandleRequest(const Request& request, const Node& node) {
 }
 
 StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command, const Node& node,
-                                                   uint32_t user_id) {
+                                                   const fuse_in_header& caller) {
   const std::string name = GetStringField(command, "command");
-  if (name == "status") return GetStatus(node, user_id);
+  if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
   if (name == "pin") return PinRevision(command, node);
   if (name != "switch" && (name != "reload" || !hooks_.request_reload)) {
     return InvalidArgumentError("unknown control command {}", Quote(name));
   }
-  if (!IsPrivileged(user_id)) {
-    return PermissionDeniedError("permission denied: user {} may not {} a mount of user {}",
-                                 user_id, name, GetMountOwner().user_id);
-  }
-  if (name == "switch") return SwitchRevision(node);
-  nlohmann::json status = GetStatus(node, user_id);
   std::vector<std::string> arguments;
   for (const nlohmann::json& argument : command.value("arguments", nlohmann::json::array())) {
     if (argument.is_string()) arguments.push_back(argument);
   }
+  ZENITH_RETURN_IF_ERROR(AuthorizeCommand(name, /*changes_options=*/!arguments.empty(), caller));
+  if (name == "switch") return SwitchRevision(node);
+  nlohmann::json status = GetStatus(node, caller);
   ZENITH_RETURN_IF_ERROR(hooks_.request_reload(arguments));
   return status;
 }
 
-nlohmann::json ControlServer::GetStatus(const Node& node, uint32_t user_id) const {
+nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& caller) const {
   context_.has_outdated_symlinks.wait(true);  // `zenith reload` ends with the first status.
   nlohmann::json status = context_.client.GetStatus();
   if (context_.variants.is_enabled) status["variants"] = context_.variants.variables;
@@ -109,7 +141,7 @@ nlohmann::json ControlServer::GetStatus(const Node& node, uint32_t user_id) cons
   status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
   status["inode_count"] = context_.table.GetNodeCount();
   status["problem"] = GetMessage(CheckMountHealth(context_.client, context_.table, switcher_));
-  if (!IsPrivileged(user_id)) RemoveErrorsOfOtherUsers(user_id, status);
+  if (!IsPrivileged(caller)) RemoveErrorsOfOtherUsers(caller.uid, status);
   if (hooks_.add_status) hooks_.add_status(status);
   return status;
 }

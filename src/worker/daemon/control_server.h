@@ -19,8 +19,8 @@ struct ControlHooks {
 };
 
 // Answers the control channel (see control_message.h). Any user who can open the mount may send
-// "status", "metrics" and "pin"; only root and the mounting user may send "switch" and "reload",
-// and see the errors of other users. Thread-safe.
+// "status", "metrics" and "pin"; only an ordinary user who has mounted it, and root with
+// CAP_SYS_ADMIN, may send "switch" and "reload", and see the errors of other users. Thread-safe.
 class ControlServer {
  public:
   ControlServer(MountContext* context, RevisionSwitcher* switcher, ControlHooks hooks);
@@ -32,8 +32,8 @@ class ControlServer {
 
  private:
   StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node,
-                                      uint32_t user_id);
-  nlohmann::json GetStatus(const Node& node, uint32_t user_id) const;
+                                      const fuse_in_header& caller);
+  nlohmann::json GetStatus(const Node& node, const fuse_in_header& caller) const;
   StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node);
   StatusOr<nlohmann::json> SwitchRevision(const Node& node);
 

@@ -94,6 +94,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
                 .arguments = options.arguments,
                 .run_maintenance = std::bind_front(RotateLogFile, options.launch.log_path)}));
   FileDescriptor reattachment_socket = ListenForReattachment(
+      options.client.cache_directory,
       GetReattachmentName(options.launch, process.mount_point(), STDERR_FILENO));
   ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
   // On one core the job overtakes the stores, which then only add work.

@@ -47,9 +47,11 @@ void ApplyKernelReadAhead(const LaunchOptions& options, dev_t device_number) {
 Status ReattachMount(const LaunchOptions& options, const std::string& mount_point,
                      const FileDescriptor& log_file) {
   const std::string name = GetReattachmentName(options, mount_point, log_file.get());
-  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device, RequestDevice(name));
+  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device,
+                          RequestDevice(options.cache_directory, name));
   Status status = ReattachFileSystem(device, mount_point, options.kernel);
-  if (!status.ok()) RequestDevice(name).IgnoreError();  // Waits for a daemon that is exiting.
+  // The second request waits for a daemon that is exiting.
+  if (!status.ok()) RequestDevice(options.cache_directory, name).IgnoreError();
   return status;
 }
 
@@ -193,7 +195,7 @@ std::string GetReattachmentName(const LaunchOptions& options, const std::string&
     stat(path, &attributes);
     identity += fmt::format(" {}:{}", attributes.st_dev, attributes.st_ino);
   }
-  return "zenith-mount-" + ComputeHash(identity).ToHex();
+  return ComputeHash(identity).ToHex();
 }
 
 void RotateLogFile(const std::string& log_path) {

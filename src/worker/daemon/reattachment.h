@@ -1,8 +1,10 @@
 // Lets a new `zenith mount` reuse the daemon of an earlier one, which a container or a job has kept
 // alive after the unmount. Otherwise each expiry of an automount would add a daemon and a cache.
 //
-// Both sides derive `name` from everything that determines the daemon's behaviour, and accept only
-// a process of the mounting user.
+// Both sides derive `name` from everything that determines the daemon's behaviour. Whoever has the
+// /dev/fuse descriptor can serve any bytes, and a container may share the mounting user's ID, the
+// network namespace and directories. So the socket is in a subdirectory of the cache with mode
+// 0700, and a client must also send a descriptor of the daemon's mount namespace.
 #pragma once
 
 #include <functional>
@@ -14,9 +16,9 @@
 
 namespace zenith {
 
-// Returns an abstract Unix socket, or none if `name` is empty or in use. Call before
-// DropPrivileges, because a client checks the user who made this call.
-FileDescriptor ListenForReattachment(const std::string& name);
+// Returns a listening socket, or none if `name` is empty or the socket cannot be created. Removes
+// the sockets of daemons that have exited. Call before DropPrivileges.
+FileDescriptor ListenForReattachment(const std::string& cache_directory, const std::string& name);
 
 // Hands out the /dev/fuse descriptor on a listening socket, until it is destroyed.
 class ReattachmentServer {
@@ -34,6 +36,6 @@ class ReattachmentServer {
 
 // Returns the /dev/fuse descriptor of the daemon that serves `name`. If that daemon's file system
 // has ended, waits for its exit, which releases its cache, and fails.
-StatusOr<FileDescriptor> RequestDevice(const std::string& name);
+StatusOr<FileDescriptor> RequestDevice(const std::string& cache_directory, const std::string& name);
 
 }  // namespace zenith

@@ -23,6 +23,7 @@ enum class BrokerOperation : uint32_t {
   kRemoveFile,
 
   kReadSystemCallKind,  // `text` is the thread ID. The reply is one byte.
+  kCheckUserNamespace,  // `text` is a thread ID. Fails unless it is in that of the broker.
   kCloneMount,
   kDropUnusedInodes,
   kReportReady,
