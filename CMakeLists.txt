@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(zenith VERSION 0.1.0 LANGUAGES CXX)
+project(zenith VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -24,6 +24,7 @@ zenith_add_library(base
          absl::btree absl::cleanup absl::function_ref fmt::fmt Threads::Threads prometheus-cpp::core
          nlohmann_json::nlohmann_json
   PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog_header_only)
+set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS ZENITH_VERSION="${PROJECT_VERSION}")
 zenith_add_library(pin LAYERS base)
 zenith_add_library(format LAYERS base)
 zenith_add_library(store LAYERS format)
@@ -43,7 +44,6 @@ zenith_add_library(transaction LAYERS publish worker)
 # Subcommands register themselves, so their objects go straight into the executable.
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(zenith ${cli_sources})
-target_compile_definitions(zenith PRIVATE ZENITH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_transaction zenith_proxy CLI11::CLI11)
 # Without the definitions of its target, toml++ is header-only.
 target_include_directories(zenith SYSTEM PRIVATE

@@ -3,6 +3,8 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "base/version.h"
+
 namespace zenith {
 namespace {
 
@@ -33,6 +35,9 @@ Histogram& GetLatencyHistogram(const std::string& name, const std::string& help,
 }
 
 std::string SerializeMetrics() {
+  GetGauge("zenith_build_info", "1, with the release of the running program as a label.",
+           {{"version", GetVersion()}})
+      .Set(1);
   return prometheus::TextSerializer().Serialize(GetRegistry().Collect());
 }
 

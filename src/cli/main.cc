@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "base/version.h"
 #include "catalog/tree_conflicts.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
@@ -39,7 +40,7 @@ int ReportUsageError(const std::string& invocation, const Command& command,
 class CommandLineParser {
  public:
   explicit CommandLineParser(const Command& root) : app_(root.summary(), root.name()) {
-    app_.set_version_flag("--version", "zenith " ZENITH_VERSION);
+    app_.set_version_flag("--version", "zenith " + GetVersion());
     DefineCommand(root, root.name(), app_);
   }
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/file_system.h"
+#include "base/version.h"
 #include "cli/command.h"
 
 namespace zenith {
@@ -23,10 +24,10 @@ std::string FormatItem(const std::string& term, const std::string& description) 
 Status WriteManPages(const Command& command, const std::string& invocation,
                      const std::string& directory) {
   const std::string name = absl::StrReplaceAll(invocation, {{" ", "-"}});
-  std::string page = fmt::format(".TH {} 1 \"\" \"zenith " ZENITH_VERSION
-                                 "\"\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n",
-                                 absl::AsciiStrToUpper(name), name, EscapeRoff(command.summary()),
-                                 EscapeRoff(invocation + " " + command.GetSynopsis()));
+  std::string page =
+      fmt::format(".TH {} 1 \"\" \"zenith {}\"\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n",
+                  absl::AsciiStrToUpper(name), GetVersion(), name, EscapeRoff(command.summary()),
+                  EscapeRoff(invocation + " " + command.GetSynopsis()));
   if (!command.subcommands().empty()) page += ".SH COMMANDS\n";
   for (const Command& subcommand : command.subcommands()) {
     page += FormatItem(fmt::format("{}-{}(1)", name, subcommand.name()), subcommand.summary());

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/json.h"
+#include "base/version.h"
 #include "http/peer_protocol.h"
 #include "http/protocol.h"
 #include "proxy/allow_list.h"
@@ -164,6 +165,7 @@ class SiteProxy final : public Proxy {
     return MakeJsonResponse(
         200,
         SerializeJson({{"role", "proxy"},
+                       {"version", GetVersion()},
                        {"revision", highest_revision ? nlohmann::json(*highest_revision) : nullptr},
                        {"upstreams", upstreams},
                        {"prefetch", traces_.DescribePushes()},

@@ -1,5 +1,6 @@
 #include "replica/node_status.h"
 
+#include "base/version.h"
 #include "format/manifest.h"
 #include "replica/epoch_store.h"
 #include "replica/json_decoding.h"
@@ -52,6 +53,7 @@ std::string GenerateNonce() { return EncodeHex(GenerateRandomBytes(16)); }
 
 std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   nlohmann::json value = {{"role", status.role},
+                          {"version", GetVersion()},
                           {"instance", status.instance},
                           {"revision", EncodeOptionalNumber(status.revision)},
                           {"manifest", status.manifest},

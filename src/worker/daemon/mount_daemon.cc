@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/resource_limits.h"
+#include "base/version.h"
 #include "http/server.h"
 #include "worker/daemon/broker.h"
 #include "worker/daemon/mount_health.h"
@@ -54,6 +55,7 @@ ControlHooks MakeControlHooks(const DaemonProcess& process, const MountOptions& 
     status["switch_mode"] = switch_automatically ? "auto" : "manual";
     status["arguments"] = arguments;
     status["source"] = source;
+    status["version"] = GetVersion();
     status["supervisor_pid"] = process.supervisor_pid();
     status["worker_pid"] = getpid();
     status["restart_count"] = process.state().restart_count;

@@ -1,0 +1,7 @@
+#include "base/version.h"
+
+namespace zenith {
+
+std::string GetVersion() { return ZENITH_VERSION; }
+
+}  // namespace zenith
