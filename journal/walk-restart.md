@@ -66,15 +66,34 @@ its limit of 20 minutes.
 A warm `stat` through a changed link took 60 to 180 us in the uncached period and 8 us after it. That
 period lasted 2.5 s at a load of 90, because every runnable thread of the machine must get 20 ms.
 
+## Which system call sent the GETATTR
+
+A wider stress test (three starved walkers, 714 switches, 105,096 calls) found six `ESTALE` from
+`inotify_add_watch` and four `statx` calls that found an added directory. The kernel repeats any call
+after an `ESTALE` *during* its walk, but only some after one in the permission check that follows. And
+`AT_EMPTY_PATH` had been taken to mean a descriptor, although it also allows a path.
+
+| Case | Options | Chosen |
+|---|---|---|
+| `AT_EMPTY_PATH` | Read the path from the thread's memory: a page fault there can wait for this mount, or for any user's FUSE daemon. `stat` the descriptor: that can wait for NFS. Compare its path: wrong under bind mounts. | The call uses the descriptor if `/proc/TID/fdinfo` shows the request's inode number. |
+| `inotify_add_watch`, `fanotify_mark` | Nothing tells the final check from one within the walk. | Never restarted in a `GETATTR`. A removed directory gets placeholder attributes, so a walk that continues is restarted by its next `LOOKUP`. |
+| 32-bit programs | Their `open` has the number of the 64-bit `fstat`, and was never restarted at a directory. Found by reading. | A stack pointer below 4 GiB selects the i386 numbers. |
+
+`fgetxattr` also checks permissions without a walk, and now counts as a descriptor call.
+
 ## What remains inexact
 
 - **Anonymous callers.** The kernel sends thread ID 0 for a caller outside the daemon's PID namespace, so
   a restart cannot be attributed. The link gate remains for them, and now waits for their requests in
   flight and for 200 ms of silence. Cold walks are right, and starved ones gave 0 failures in 56 switches.
-  `SCHED_IDLE` walkers that stalled for seconds gave 35 in 208 operations.
+  `SCHED_IDLE` walkers that stalled for seconds gave 35 in 208 operations. `zenith mount` warns if it
+  is not in the host's PID namespace.
 - A call that ends at an added directory without a `GETATTR`, such as `open` with `O_PATH`, is not
-  restarted if another thread has already looked that directory up. Where `/proc/TID/syscall` is
-  unreadable, neither is a `stat` of a directory whose attributes alone changed.
+  restarted if another thread has already looked that directory up. Nor is a watch of or below it.
+  None of these calls returns content.
+- Where `/proc/TID/syscall` is unreadable, as for a user's own mount under Yama, a `stat` of a directory
+  whose attributes alone changed is not restarted. Every call at an added or removed directory is, so an
+  `fstat` or a watch may get `ESTALE`. The alternative would be a listing of neither revision.
 - Two timeouts bound the damage of a stuck thread. One uninterruptible sleep of 10 s outside the mount
   counts as idle, and a switch waits at most 60 s for a restarted walk, which may then see `ESTALE`.
 - Overlayfs above the live tree passed `ESTALE` on in the prototype, with any mechanism. A pinned tree

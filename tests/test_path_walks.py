@@ -138,9 +138,11 @@ def test_cold_walk_from_outside_the_pid_namespace_of_the_mount(cluster, tmp_path
         relay = stack.enter_context(FaultRelay(cluster.origin.port))
         start_process(stack, "unshare", "--pid", "--kill-child", ZENITH_BINARY, "mount", relay.url,
                       mount_path, "--trust", cluster.trust_key, "--cache", tmp_path / "cache",
-                      "--switch", "manual", "--no-prefetch", "--foreground")
+                      "--switch", "manual", "--no-prefetch", "--foreground",
+                      stderr=stack.enter_context(open(tmp_path / "mount.log", "w")))
         stack.callback(subprocess.run, ["umount", "--force", "--lazy", mount_path])
         wait_until((mount_path / "tree").exists)
+        assert "host's PID namespace" in (tmp_path / "mount.log").read_text()
         pool = stack.enter_context(ThreadPoolExecutor())
         contents = make_release("blue", is_nested=True) | {"current": Path("blue")}
         cluster.publish(contents, "/cold")

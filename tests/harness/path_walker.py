@@ -5,7 +5,9 @@ exists. Prints a line once it runs, and then the counts of the results as JSON.
 """
 
 import collections
+import ctypes
 import errno
+import functools
 import json
 import os
 import random
@@ -14,6 +16,24 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 LIVE_MTIME_S = 1000
+AT_EMPTY_PATH = 0x1000
+STATX_BASIC_STATS = 0x7ff
+IN_MODIFY = 2
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def check_result(result):
+    if result < 0:
+        raise OSError(ctypes.get_errno(), "")
+
+
+def call_statx(descriptor, path):
+    check_result(LIBC.statx(descriptor, path.encode(), AT_EMPTY_PATH, STATX_BASIC_STATS,
+                            ctypes.create_string_buffer(256)))
+
+
+def add_watch(watcher, path):
+    check_result(LIBC.inotify_add_watch(watcher, path.encode(), IN_MODIFY))
 
 
 def read_file(path):
@@ -32,9 +52,9 @@ def stat_through_descriptor(path):
         os.close(descriptor)
 
 
-def is_absent(path):
+def is_absent(path, call=os.stat):
     try:
-        os.stat(path)
+        call(path)
     except FileNotFoundError:
         return True
     return False
@@ -51,6 +71,8 @@ def make_operations(root):
     os.fchdir(directory)
     current = f"{root}/current/a/b"
     versions = [0]
+    statx = functools.partial(call_statx, os.open(root, os.O_PATH))
+    watch = functools.partial(add_watch, LIBC.inotify_init1(os.O_CLOEXEC))
 
     def is_version_monotonic(path):
         versions[:] = [versions[-1], int(read_file(path))]
@@ -63,6 +85,10 @@ def make_operations(root):
         "absent file": lambda: is_absent(f"{current}/extra"),
         "absent directory": lambda: is_absent(f"{current}/staging"),
         "added directory": lambda: is_absent(f"{root}/slot{random.randrange(2)}/a/b/staging/x"),
+        "statx": lambda: is_absent("current/a/b/staging", statx),
+        "watch": lambda: not is_absent(f"{root}/latest/a/b", watch),
+        # A watch may end at an added directory (docs/guarantees.md), but gets no other error.
+        "watch added directory": lambda: is_absent(f"{current}/staging", watch) or True,
         "stat file": lambda: os.stat(f"{current}/file").st_size == len("live"),
         "stat directory": lambda: os.stat(current).st_mtime == LIVE_MTIME_S,
         "stat new directory": lambda: not is_absent(f"{root}/latest/a/b"),

@@ -16,7 +16,7 @@
 #include "worker/preload/mount_clone.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/broker_file_service.h"
-#include "worker/vfs/thread_inspection.h"
+#include "worker/vfs/system_call.h"
 
 namespace zenith {
 namespace {
@@ -91,7 +91,7 @@ class Broker {
     BrokerReply reply;
     switch (request.operation) {
       case BrokerOperation::kReadSystemCallKind:
-        reply.bytes = static_cast<char>(ReadSystemCallKind(ParseUint64(request.text).value_or(0)));
+        reply.bytes = static_cast<char>(HandleSystemCallRequest(request.text));
         return reply;
       case BrokerOperation::kCheckUserNamespace:
         ZENITH_RETURN_IF_ERROR(CheckUserNamespace(ParseUint64(request.text).value_or(0)));

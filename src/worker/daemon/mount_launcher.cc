@@ -18,6 +18,7 @@
 #include "worker/daemon/reattachment.h"
 #include "worker/daemon/self_access.h"
 #include "worker/fuse/mount_point.h"
+#include "worker/vfs/thread_inspection.h"
 
 namespace zenith {
 namespace {
@@ -153,6 +154,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   handover.start_directory = std::filesystem::current_path(error);
   ZENITH_ASSIGN_OR_RETURN(handover.mount_point, PrepareMountPoint(options.mount_point));
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
+  WarnAboutAnonymousCallers();
   FileDescriptor log_file;
   if (!options.stay_in_foreground) {
     // The caller may be waiting for the end of a pipe that it passed on.

@@ -22,8 +22,8 @@ enum class BrokerOperation : uint32_t {
   kCreateDirectories,
   kRemoveFile,
 
-  kReadSystemCallKind,  // `text` is the thread ID. The reply is one byte.
   kCheckUserNamespace,  // `text` is a thread ID. Fails unless it is in that of the broker.
+  kReadSystemCallKind,  // `text` is a thread ID and an inode number. The reply is one byte.
   kCloneMount,
   kDropUnusedInodes,
   kReportReady,

@@ -1,6 +1,5 @@
 #include "worker/vfs/reply_barrier.h"
 
-#include "worker/fuse/channel.h"
 #include "worker/vfs/walk_tracker.h"
 
 namespace zenith {
@@ -23,8 +22,9 @@ ThreadId GetSenderId(const fuse_in_header& header) {
 
 }  // namespace
 
-ReplyBarrier::ReplyBarrier(PendingRequestLister list_pending_requests)
-    : is_enabled_(InvalidatesOnlyPositiveEntries(GetKernelRelease())),
+ReplyBarrier::ReplyBarrier(PendingRequestLister list_pending_requests,
+                           const std::string& kernel_release)
+    : is_enabled_(InvalidatesOnlyPositiveEntries(kernel_release)),
       list_pending_requests_(std::move(list_pending_requests)) {}
 
 void ReplyBarrier::ObserveRequest(const Request& request) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/mutex.h"
+#include "worker/fuse/channel.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/inode/node_storage.h"
 #include "worker/vfs/thread_inspection.h"
@@ -15,7 +16,8 @@ namespace zenith {
 // threads that have sent requests. Does nothing on other kernels. Thread-safe.
 class ReplyBarrier {
  public:
-  explicit ReplyBarrier(PendingRequestLister list_pending_requests);
+  explicit ReplyBarrier(PendingRequestLister list_pending_requests,
+                        const std::string& kernel_release = GetKernelRelease());
 
   // Call for every request before answering it. Idempotent.
   void ObserveRequest(const Request& request);

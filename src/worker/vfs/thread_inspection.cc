@@ -1,14 +1,11 @@
 #include "worker/vfs/thread_inspection.h"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
-#include <array>
-#include <cerrno>
-#include <cstdlib>
-
 #include "base/file_system.h"
+#include "base/logging.h"
 #include "base/process.h"
 #include "base/text.h"
 #include "worker/privilege/broker_client.h"
@@ -17,12 +14,8 @@
 namespace zenith {
 namespace {
 
-// Returns an empty string if the thread has exited.
-StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name) {
-  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
-  StatusOr<std::string> content = ReadFile(GetProcFileSystem(), path, kMiB);
-  return absl::IsNotFound(content.status()) ? std::string() : std::move(content);
-}
+// The kernel's PROC_PID_INIT_INO, which no user-space header of Linux 5.10 defines.
+constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;
 
 bool IsProcOfOwnNamespace() {
   const std::string status = ReadFile(GetRealFileSystem(), "/proc/self/status", kMiB).value_or("");
@@ -49,11 +42,6 @@ Status AppendThreads(const std::string& process_id, std::vector<ThreadId>& threa
   return OkStatus();
 }
 
-SystemCallKind ClassifyByFlags(std::string_view hexadecimal_flags) {
-  const uint64_t flags = std::strtoull(std::string(hexadecimal_flags).c_str(), nullptr, 16);
-  return (flags & AT_EMPTY_PATH) != 0 ? SystemCallKind::kDescriptor : SystemCallKind::kPath;
-}
-
 }  // namespace
 
 bool IsAnonymousRequest(const fuse_in_header& header) {
@@ -61,6 +49,23 @@ bool IsAnonymousRequest(const fuse_in_header& header) {
   static const bool kSeesOtherUsers = IsVisible("/proc/1/status");
   return header.pid == 0 || !kHasOwnProc ||
          (!kSeesOtherUsers && header.uid != GetMountOwner().user_id);
+}
+
+void WarnAboutAnonymousCallers() {
+  struct stat attributes = {};
+  if (stat("/proc/self/ns/pid", &attributes) != 0 || attributes.st_ino == kInitialPidNamespaceInode)
+    return;
+  LogWarning(
+      "this mount does not run in the host's PID namespace; during a switch, a system call from {} "
+      "may resolve its path in two revisions, unless its job uses `zenith run`",
+      IsProcOfOwnNamespace() ? "outside the mount's PID namespace"
+                             : "any process (/proc belongs to another PID namespace)");
+}
+
+StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+  StatusOr<std::string> content = ReadFile(GetProcFileSystem(), path, kMiB);
+  return absl::IsNotFound(content.status()) ? std::string() : std::move(content);
 }
 
 StatusOr<std::vector<ThreadId>> ListThreads() {
@@ -103,45 +108,6 @@ Duration ReadCpuTime(ThreadId thread_id) {
   const uint64_t tick_count = ParseUint64(fields[kUserTimeIndex]).value_or(0) +
                               ParseUint64(fields[kUserTimeIndex + 1]).value_or(0);
   return Duration(std::chrono::seconds(1)) / sysconf(_SC_CLK_TCK) * tick_count;
-}
-
-SystemCallKind ReadSystemCallKind(ThreadId thread_id) {
-  if (HasBroker()) {
-    const auto reply =
-        CallBroker({BrokerOperation::kReadSystemCallKind, std::to_string(thread_id)});
-    return reply.ok() ? static_cast<SystemCallKind>(reply->bytes[0]) : SystemCallKind::kUnknown;
-  }
-  const std::string text = ReadThreadFile(thread_id, "syscall").value_or("");
-  if (text.starts_with("running")) return SystemCallKind::kNotBlocked;
-  // The number, six arguments and two registers.
-  const std::vector<std::string_view> fields = SplitText(text, ' ');
-  if (fields.size() < 7) return SystemCallKind::kUnknown;
-  switch (ParseUint64(fields[0]).value_or(UINT64_MAX)) {
-    case SYS_fstat:
-    case SYS_fchdir:
-      return SystemCallKind::kDescriptor;
-    case SYS_statx:
-      return ClassifyByFlags(fields[3]);
-    case SYS_newfstatat:
-    case SYS_faccessat2:
-      return ClassifyByFlags(fields[4]);
-#ifdef SYS_open
-    case SYS_open:
-    case SYS_stat:
-    case SYS_lstat:
-    case SYS_access:
-    case SYS_readlink:
-#endif
-    case SYS_openat:
-    case SYS_openat2:
-    case SYS_faccessat:
-    case SYS_readlinkat:
-    case SYS_chdir:
-    case SYS_execve:
-      return SystemCallKind::kPath;
-    default:
-      return SystemCallKind::kUnknown;
-  }
 }
 
 }  // namespace zenith

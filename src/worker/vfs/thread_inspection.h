@@ -4,6 +4,8 @@
 #include <linux/fuse.h>
 
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/clock.h"
@@ -16,6 +18,12 @@ using ThreadId = uint32_t;
 // Returns true if /proc does not show the sender of a request under the ID in `header`: the sender
 // is outside this PID namespace, /proc belongs to another one, or it is mounted with hidepid.
 bool IsAnonymousRequest(const fuse_in_header& header);
+
+// Logs a warning if this process is not in the initial PID namespace.
+void WarnAboutAnonymousCallers();
+
+// Returns an empty string if the thread has exited.
+StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name);
 
 // Returns at least the visible threads that exist throughout the call. An ID may be repeated.
 StatusOr<std::vector<ThreadId>> ListThreads();
@@ -32,13 +40,5 @@ SchedulerState ReadSchedulerState(ThreadId thread_id);
 
 // Returns 0 if the time cannot be read.
 Duration ReadCpuTime(ThreadId thread_id);
-
-enum class SystemCallKind {
-  kPath,        // Resolves a path, and does so again after ESTALE.
-  kDescriptor,  // Uses an open file, and returns ESTALE to the program.
-  kUnknown,     // Another call, or this process may not trace the thread.
-  kNotBlocked,  // The kernel reports the call only once the thread has left its run queue.
-};
-SystemCallKind ReadSystemCallKind(ThreadId thread_id);
 
 }  // namespace zenith

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/metrics.h"
+#include "worker/vfs/system_call.h"
 
 namespace zenith {
 namespace {
@@ -94,6 +95,13 @@ void SendRemovedDirectoryError(MountContext& context, const Request& request,
   context.channel.SendError(request, is_absent ? ENOENT : ESTALE);
 }
 
+void SendDirectoryAttributes(MountContext& context, const Request& request, const Node& node,
+                             const Entry& directory, bool may_cache) {
+  context.walks.RecordReply(request, WalkTracker::Reply::kIntermediate);
+  context.channel.SendReply(request, GetStructureBytes(context.attributes.EncodeAttributes(
+                                         directory, node.inode_number, may_cache)));
+}
+
 // Returns false if the LOOKUP of `link` in `parent` has to wait for the running switch.
 bool PassLinkGate(MountContext& context, const Request& request, const Node& parent,
                   const Entry& link) {
@@ -163,9 +171,14 @@ bool TrySendDirectoryAttributes(MountContext& context, const Request& request, c
                                    ? EntryChanges{node.sequence, node.sequence, node.sequence}
                                    : FindChanges(context, node, node.path, directory.get());
   if (context.walks.MayPrecede(request, changes.attribute_sequence)) {
-    // The kernel sends the same request for fstat and fchdir, which it does not repeat.
-    const SystemCallKind kind = ReadSystemCallKind(request.header().pid);
+    const SystemCallKind kind = ReadSystemCallKind(request.header().pid, node.inode_number);
     if (kind == SystemCallKind::kNotBlocked) return false;
+    if (kind == SystemCallKind::kWatch && is_removed) {
+      // The reply serves only a permission check. A call that ends here succeeds, as in the old
+      // revision. One that continues sends a LOOKUP, which restarts it.
+      SendDirectoryAttributes(context, request, node, MakeDirectoryEntry(""), /*may_cache=*/false);
+      return true;
+    }
     if (kind == SystemCallKind::kPath ||
         (kind == SystemCallKind::kUnknown &&
          context.walks.MayPrecede(request, changes.existence_sequence))) {
@@ -180,9 +193,7 @@ bool TrySendDirectoryAttributes(MountContext& context, const Request& request, c
   const bool may_cache = context.table.RecordAttributeRequest(node, request.header().pid) &&
                          changes.attribute_sequence == 0 &&
                          !context.walks.IsRestartDirectory(node.id);
-  context.walks.RecordReply(request, WalkTracker::Reply::kIntermediate);
-  context.channel.SendReply(request, GetStructureBytes(context.attributes.EncodeAttributes(
-                                         *directory, node.inode_number, may_cache)));
+  SendDirectoryAttributes(context, request, node, *directory, may_cache);
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <sys/inotify.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <future>
 
@@ -18,6 +20,18 @@ FakeTree AddUnchangedDirectory(FakeTree tree) {
     tree[slot + "/unchanged/directory/"] = "";
   }
   return tree;
+}
+
+std::string FormatResult(ssize_t result) { return result < 0 ? strerrorname_np(errno) : "success"; }
+
+std::string AddWatch(const std::string& path) {
+  const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
+  return FormatResult(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY));
+}
+
+std::string CallStatx(int descriptor, const char* path) {
+  struct statx attributes = {};
+  return FormatResult(statx(descriptor, path, AT_EMPTY_PATH, STATX_BASIC_STATS, &attributes));
 }
 
 class WalkGuardTest : public MountFixture {
@@ -45,6 +59,16 @@ class WalkGuardTest : public MountFixture {
     struct stat attributes = {};
     if (stat(GetPath(path).c_str(), &attributes) != 0) return strerrorname_np(errno);
     return std::to_string(attributes.st_mtime);
+  }
+
+  // Returns the result of `call` for a stalled path to a directory that a switch adds meanwhile.
+  std::string CallOnAddedDirectory(const std::function<std::string(const char* path)>& call) {
+    Mount(AddUnchangedDirectory({{"current", "->blue"}}));
+    const auto action = [&] {
+      SwitchTo(AddUnchangedDirectory({{"current", "->green"}, {"blue/added/", ""}}));
+      EXPECT_EQ(GetMtime("blue/added"), "0");
+    };
+    return RunStalledWalk([&] { return call(GetPath(kStalledPath + "added").c_str()); }, action);
   }
 
   bool MayHaveOldWalks() const {
@@ -89,12 +113,64 @@ TEST_F(WalkGuardTest, StalledWalkDoesNotEnterAnAddedDirectory) {
 }
 
 TEST_F(WalkGuardTest, StalledStatDoesNotEndAtAnAddedDirectory) {
+  struct stat attributes = {};
+  EXPECT_EQ(
+      CallOnAddedDirectory([&](const char* path) { return FormatResult(stat(path, &attributes)); }),
+      "ENOENT");
+}
+
+TEST_F(WalkGuardTest, StalledStatxWithEmptyPathFlagDoesNotEndAtAnAddedDirectory) {
+  EXPECT_EQ(CallOnAddedDirectory([](const char* path) { return CallStatx(AT_FDCWD, path); }),
+            "ENOENT");
+}
+
+TEST_F(WalkGuardTest, StalledStatxFromDescriptorDoesNotEndAtAnAddedDirectory) {
+  const FileDescriptor root(open("/", O_PATH | O_CLOEXEC));
+  EXPECT_EQ(CallOnAddedDirectory([&](const char* path) { return CallStatx(root.get(), path + 1); }),
+            "ENOENT");
+}
+
+TEST_F(WalkGuardTest, StalledWatchOfAddedDirectoryDoesNotGetEstale) {
+  EXPECT_THAT(CallOnAddedDirectory(AddWatch), testing::AnyOf("ENOENT", "success"));
+}
+
+TEST_F(WalkGuardTest, CallsOnDescriptorOfAddedDirectoryDoNotGetEstale) {
+  CallOnAddedDirectory([](const char* path) {
+    // O_PATH sends no GETATTR, so the thread's walk is still older than the switch.
+    const FileDescriptor added(open(path, O_PATH | O_CLOEXEC));
+    struct stat attributes = {};
+    EXPECT_NE(FormatResult(fstat(added.get(), &attributes)), "ESTALE");
+    EXPECT_NE(FormatResult(fstatat(added.get(), "", &attributes, AT_EMPTY_PATH)), "ESTALE");
+    EXPECT_NE(CallStatx(added.get(), ""), "ESTALE");
+    return "";
+  });
+}
+
+TEST_F(WalkGuardTest, ExtendedAttributeOfOpenAddedDirectoryDoesNotGetEstale) {
+  FileDescriptor added;
+  const auto read_attribute = [&](const char* path) {
+    const FileDescriptor unused(open(path, O_PATH | O_CLOEXEC));
+    return FormatResult(fgetxattr(added.get(), "user.name", nullptr, 0));
+  };
   Mount(AddUnchangedDirectory({{"current", "->blue"}}));
   const auto action = [&] {
     SwitchTo(AddUnchangedDirectory({{"current", "->green"}, {"blue/added/", ""}}));
-    EXPECT_EQ(GetMtime("blue/added"), "0");
+    added = OpenPath("blue/added");
   };
-  EXPECT_EQ(RunStalledWalk([&] { return GetMtime(kStalledPath + "added"); }, action), "ENOENT");
+  EXPECT_EQ(RunStalledWalk([&] { return read_attribute(GetPath(kStalledPath).c_str()); }, action),
+            "EOPNOTSUPP");
+}
+
+TEST_F(WalkGuardTest, WatchOfRemovedDirectoryDoesNotGetEstale) {
+  Mount(AddUnchangedDirectory({{"current", "->blue"}, {"blue/a/", ""}}));
+  const FileDescriptor removed = OpenPath("blue/a");
+  const auto add_watch = [&] {
+    // Keeps the thread's walk older than the switch, and sends no request for a changed entry.
+    const FileDescriptor unused(open(GetPath(kStalledPath).c_str(), O_PATH | O_CLOEXEC));
+    return AddWatch(fmt::format("/proc/self/fd/{}", removed.get()));
+  };
+  const auto action = [&] { SwitchTo(AddUnchangedDirectory({{"current", "->green"}})); };
+  EXPECT_THAT(RunStalledWalk(add_watch, action), testing::AnyOf("ENOENT", "success"));
 }
 
 TEST_F(WalkGuardTest, ChangedEntriesAreCachedOnceNoOldWalkIsLeft) {

@@ -55,6 +55,7 @@ void WalkMonitor::SampleThreads(std::vector<ThreadSample> samples) {
   for (ThreadSample& sample : samples) {
     const SchedulerState::Activity activity = sample.state.activity;
     if (activity == kExited) continue;
+    sample.time = GetMonotonicTime();
     sample.may_wait_for_lock = has_slow_request;
     if (sample.thread_id == own_id) {
       sample.state = {kSleeping};

@@ -3,8 +3,8 @@
 namespace zenith {
 namespace {
 
-// The table's variables. That of an active tracker holds one more than the oldest sequence number.
-// That of a thread holds the fingerprint of the request that got ESTALE until the restart is
+// Persistent state, in the variables of InodeTable. Key 0: `oldest_sequence_` + 1, or 0 if the
+// tracker is inactive. Key TID: the fingerprint of the request that got ESTALE until the restart is
 // proven, and kRestartProven from then until the walk ends.
 constexpr uint32_t kOldestSequenceVariable = 0;
 constexpr uint64_t kRestartProven = 1;
@@ -184,12 +184,12 @@ void WalkTracker::EndWalk(ThreadId thread_id, Walk& walk, uint32_t sequence) {
 
 void WalkTracker::ApplySample(const ThreadSample& sample, Walk& walk) {
   using enum SchedulerState::Activity;
-  const MonotonicTime now = GetMonotonicTime();
-  if (std::exchange(walk.last_state, sample.state) != sample.state) walk.last_state_time = now;
+  if (std::exchange(walk.last_state, sample.state) != sample.state)
+    walk.last_state_time = sample.time;
   if (!walk.first_sample && sample.cpu_time > Duration(0)) walk.first_sample = sample;
   if (sample.state.activity == kSleeping || sample.state.activity == kExited ||
       (sample.state.activity == kUninterruptible && !sample.may_wait_for_lock &&
-       now - walk.last_state_time >= kMaxUninterruptibleTime)) {
+       sample.time - walk.last_state_time >= kMaxUninterruptibleTime)) {
     EndWalk(sample.thread_id, walk, sample.sequence);
   } else if (walk.first_sample && sample.cpu_time - walk.first_sample->cpu_time > kMaxWalkCpuTime) {
     EndWalk(sample.thread_id, walk, walk.first_sample->sequence);

@@ -28,6 +28,7 @@ struct ThreadSample {
   uint32_t sequence = 0;
   uint64_t generation = 0;
   SchedulerState state;  // kRunnable if the thread may be waiting for this mount.
+  MonotonicTime time;
   Duration cpu_time{};
   bool may_wait_for_lock = false;  // A slow request of any thread holds a lock in the kernel.
 };

@@ -47,11 +47,14 @@ class WalkTrackerTest : public testing::Test {
     return is_old;
   }
 
-  void ApplySample(SchedulerState::Activity activity, Duration cpu_time) {
+  void ApplySample(SchedulerState::Activity activity, Duration cpu_time,
+                   bool may_wait_for_lock = false) {
     std::vector<ThreadSample> samples = tracker_->BeginSamples(/*only_restarted=*/false);
     ASSERT_EQ(samples.size(), 1);
     samples[0].state.activity = activity;
+    samples[0].time = time_;
     samples[0].cpu_time = cpu_time;
+    samples[0].may_wait_for_lock = may_wait_for_lock;
     tracker_->ApplySamples(samples);
   }
 
@@ -60,6 +63,7 @@ class WalkTrackerTest : public testing::Test {
   std::optional<InodeTable> table_;
   std::optional<WalkTracker> tracker_;
   uint64_t unique_ = 0;
+  MonotonicTime time_ = GetMonotonicTime();
 };
 
 TEST_F(WalkTrackerTest, WalkIsRestartedExactlyOnceThoughTheDaemonRestartsAtEachStep) {
@@ -86,6 +90,26 @@ TEST_F(WalkTrackerTest, RunnableThreadLeavesItsWalkOnlyByUsingCpuTime) {
   ApplySample(SchedulerState::Activity::kRunnable, kCpuTime + 2 * WalkTracker::kMaxWalkCpuTime);
   EXPECT_EQ(tracker_->GetOldestSequence(), 1);
   EXPECT_THAT(table_->ListVariables(), testing::IsEmpty());
+}
+
+TEST_F(WalkTrackerTest, ThreadThatWaitsForKernelLockStaysInItsWalk) {
+  tracker_->AddThreads(1, {kThreadId});
+  for (int count = 0; count < 3; ++count) {
+    ApplySample(SchedulerState::Activity::kUninterruptible, {}, /*may_wait_for_lock=*/true);
+    time_ += 2 * WalkTracker::kMaxUninterruptibleTime;
+  }
+  EXPECT_EQ(tracker_->GetOldestSequence(), 0);
+  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kFinal));
+}
+
+TEST_F(WalkTrackerTest, UninterruptibleSleepOutsideTheMountEndsTheWalkOnlyAfterItsTimeout) {
+  tracker_->AddThreads(1, {kThreadId});
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(tracker_->GetOldestSequence(), 0);
+    ApplySample(SchedulerState::Activity::kUninterruptible, {});
+    time_ += WalkTracker::kMaxUninterruptibleTime / 2;
+  }
+  EXPECT_EQ(tracker_->GetOldestSequence(), 1);
 }
 
 }  // namespace
