@@ -20,17 +20,18 @@ def publish_and_wait(cluster, mount, contents, *options):
 
 
 @pytest.mark.sanitizers
-def test_manual_mount_moves_only_on_switch_but_jobs_get_the_adopted_revision(running_cluster):
+def test_manual_mount_and_its_jobs_move_only_on_switch(running_cluster):
     running_cluster.publish({"file": "one"}, "/tree")
     mount = running_cluster.start_mount("--switch", "manual")
     path = mount.path / "tree/file"
     running_cluster.publish({"file": "two"}, "/tree")
     wait_until(lambda: mount.get_status()["adopted_revision"] == 2)
     assert (path.read_text(), mount.get_status()["revision"]) == ("one", 1)
-    assert run_zenith("run", mount.path, "--", "cat", path).stdout == "two"
+    assert run_zenith("run", mount.path, "--", "cat", path).stdout == "one"
+    assert run_zenith("run", mount.path, "--revision=2", "--", "cat", path).stdout == "two"
     running_cluster.publish({"file": "three"}, "/tree")
     assert run_zenith("switch", mount.path).stdout == "switched from revision 1 to revision 3\n"
-    assert path.read_text() == "three"
+    assert path.read_text() == run_zenith("run", mount.path, "--", "cat", path).stdout == "three"
     assert run_zenith("switch", mount.path).stdout == "already at revision 3\n"
     assert "switched from revision 1 to 3" in mount.read_log()
 

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "base/file_system.h"
+#include "catalog/revision_index.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
 #include "worker/daemon/mount_daemon.h"
@@ -29,8 +30,14 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   LaunchOptions& launch = options->launch;
   AddClientOptions(command, options->client);
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
-  command.AddChoiceOption("--switch", *switch_mode, {"auto", "manual"},
-                          "Move to each new revision at once, or only on `zenith switch`");
+  command.AddChoiceOption(
+      "--switch", *switch_mode, {"auto", "manual"},
+      "Move the tree and new jobs to each revision at once, or on `zenith switch`");
+  command.AddCustomOption("--tag", "NAME", "Follow this tag instead of the newest revision",
+                          [options](const std::string& name) {
+                            options->client.tag = name;
+                            return ValidateTagName(name);
+                          });
   VariantLinks& variants = options->server.variants;
   command.AddFlag("--variant-symlinks", variants.is_enabled,
                   "Expand $(NAME) and $(NAME:-DEFAULT) in symlink targets");

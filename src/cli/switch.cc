@@ -25,7 +25,7 @@ Status RunSwitch(const std::string& mount_point) {
 }
 
 const CommandRegistration kRegistration(
-    "switch", "Move a mount to the newest revision", [](Command& command) {
+    "switch", "Move a mount to the newest revision, or to that of its tag", [](Command& command) {
       auto mount_point = std::make_shared<std::string>();
       command.AddOption("MOUNTPOINT", *mount_point, "A Zenith mount").SetRequired();
       command.AddExample("zenith switch /sw");

@@ -13,6 +13,7 @@
 #include "worker/revision/manifest_poller.h"
 #include "worker/revision/revision_finder.h"
 #include "worker/revision/revision_tracker.h"
+#include "worker/revision/tag_follower.h"
 
 namespace zenith {
 namespace {
@@ -42,6 +43,7 @@ class ClientImpl final : public Client {
   Status Start() {
     if (options_.enable_speculation) planner_.LoadIndex();
     ZENITH_RETURN_IF_ERROR(tracker_.Start());
+    if (!options_.tag.empty()) ZENITH_RETURN_IF_ERROR(tag_follower_.Start());
     poller_.Start();
     return OkStatus();
   }
@@ -51,7 +53,7 @@ class ClientImpl final : public Client {
     tracker_.SetAdoptionCallback(std::move(callback));
   }
   bool IsRevisionVoided(const Revision& revision) const override {
-    return tracker_.IsVoided(revision);
+    return tracker_.IsVoided(revision) || tag_follower_.IsVoided(revision);
   }
   StatusOr<Revision> Refresh() override {
     ZENITH_RETURN_IF_ERROR(tracker_.Refresh(/*bypass_cache=*/true));
@@ -64,6 +66,7 @@ class ClientImpl final : public Client {
     return finder_.FindRevision(number, ThrottlePolicy::kWait);
   }
   StatusOr<ResolvedTag> FindTag(std::string_view name) override { return finder_.FindTag(name); }
+  TagFollower* GetTagFollower() override { return options_.tag.empty() ? nullptr : &tag_follower_; }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
   const TreeReader& GetBlockingReader() const override { return catalogs_.blocking_reader(); }
   const TreeReader& GetLocalReader() const override { return catalogs_.local_reader(); }
@@ -123,6 +126,7 @@ class ClientImpl final : public Client {
                            options_.recorder};
   RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};
   RevisionFinder finder_{options_, fetcher_->sources(), tracker_, catalogs_};
+  TagFollower tag_follower_{options_, tracker_, catalogs_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };
 

@@ -17,6 +17,8 @@
 
 namespace zenith {
 
+class TagFollower;
+
 struct ResolvedTag {
   Revision revision;
   std::string warning;  // For the user, if the tag may have moved. Otherwise empty.
@@ -55,6 +57,9 @@ class Client {
   virtual StatusOr<Revision> FindRevision(uint64_t number) = 0;
   virtual StatusOr<Revision> FindRevisionForJob(uint64_t number) { return FindRevision(number); }
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name) = 0;
+
+  // Null unless ClientOptions::tag is set.
+  virtual TagFollower* GetTagFollower() { return nullptr; }
 
   // The readers share one cache. See CatalogStore.
   virtual TreeReader MakeReader(LoadContext& loads) = 0;

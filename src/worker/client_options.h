@@ -18,6 +18,7 @@ struct ClientOptions {
   PublicKey trusted_root;
   std::string cache_directory;  // Created if missing.
   uint64_t cache_bytes = 20 * kGiB;
+  std::string tag;  // The tag for Client::GetTagFollower, or empty.
   // Read-ahead, catalog prefetch, hints and access profiles. See docs/prefetch.md.
   bool enable_speculation = true;
   bool report_traces = true;

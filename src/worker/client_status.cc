@@ -64,6 +64,7 @@ json FormatClientStatus(const ClientState& state) {
   return {{"repository", manifest.repository_name},
           {"root_key", state.options.trusted_root.ToHex()},
           {"adopted_revision", manifest.revision},
+          {"tag", state.options.tag},
           {"publish_time", FormatUnixTime(manifest.publish_unix_seconds)},
           {"manifest_lifetime_seconds", manifest.lifetime_seconds},
           {"manifest_age_seconds", contact_time ? json(contact_age_seconds) : json()},

@@ -7,7 +7,7 @@ from typing import Iterator, Union
 from .commands import HANG_TIMEOUT_S
 from .events import (
     Job, Observation, Phase, ProcessFailure, ReadFailure, RevisionRead, Route, ServedManifest,
-    Session,
+    Session, StatusReport,
 )
 from .probes import is_failure
 from .timeline import Counts, Timeline, Violation, group_by
@@ -25,11 +25,14 @@ def _list_revision_samples(timeline: Timeline) -> dict[str, list[tuple[float, fl
     manual = {session.mount for session in history.get_events(Session) if session.manual_switch}
     samples = collections.defaultdict(list)
     for job in history.get_events(Job):
-        if job.requested_revision is None:
+        if job.requested_revision is None and job.mount not in manual:
             samples[job.mount].append((job.start, job.end, job.revisions[0]))
     for read in history.get_events(RevisionRead):
         if read.mount not in manual:
             samples[read.mount].append((read.start, read.end, read.revision))
+    for report in history.get_events(StatusReport):
+        if report.mount in manual:
+            samples[report.mount].append((report.start, report.end, report.adopted_revision))
     return samples
 
 

@@ -7,7 +7,6 @@
 #include "base/metrics.h"
 #include "base/process.h"
 #include "worker/daemon/control_message.h"
-#include "worker/daemon/mount_health.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
 
@@ -69,12 +68,28 @@ nlohmann::json ParseCommand(const ControlMessage& message) {
 }  // namespace
 
 // Reply IDs start at the monotonic time, so that those of an earlier daemon are not found.
-ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher, ControlHooks hooks)
+ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher,
+                             SwitchPolicy* policy, ControlHooks hooks)
     : context_(*context),
       switcher_(*switcher),
+      policy_(*policy),
       hooks_(std::move(hooks)),
       next_reply_id_(GetMonotonicTime().time_since_epoch().count()),
       long_replies_(kMaxLongReplyBytes) {}
+
+Status ControlServer::CheckHealth() const {
+  static Gauge& is_healthy = GetGauge("zenith_mount_healthy", "1 if /health reports no problem.");
+  Status status;
+  if (const Revision live = context_.table.GetLiveRevision();
+      context_.client.IsRevisionVoided(live)) {
+    status = FailedPreconditionError("a key revocation has voided revision {}", live.number);
+  }
+  status.Update(context_.client.CheckHealth());
+  status.Update(switcher_.GetLastOutcome());
+  status.Update(policy_.CheckTag());
+  is_healthy.Set(status.ok() ? 1 : 0);
+  return status;
+}
 
 bool ControlServer::MayWaitForNetwork(const Request& request) {
   const auto message = request.GetArgument<ControlMessage>(sizeof(fuse_ioctl_in));
@@ -134,13 +149,14 @@ nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& 
   nlohmann::json status = context_.client.GetStatus();
   if (context_.variants.is_enabled) status["variants"] = context_.variants.variables;
   status["revision"] = node.revision.number;
+  status["job_revision"] = policy_.GetJobRevision().number;
   status["publish_time"] = FormatUnixTime(node.revision.publish_unix_seconds);
   status["pinned"] = !node.is_live();
   status["voided"] = context_.client.IsRevisionVoided(node.revision);
   status["switch_count"] = node.sequence;
   status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
   status["inode_count"] = context_.table.GetNodeCount();
-  status["problem"] = GetMessage(CheckMountHealth(context_.client, context_.table, switcher_));
+  status["problem"] = GetMessage(CheckHealth());
   if (!IsPrivileged(caller)) RemoveErrorsOfOtherUsers(caller.uid, status);
   if (hooks_.add_status) hooks_.add_status(status);
   return status;
@@ -162,8 +178,8 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
     revision = resolved.revision;
     warning = resolved.warning;
   } else {
-    revision = std::ranges::max(context_.table.GetLiveRevision(),
-                                context_.client.GetAdoptedRevision(), {}, &Revision::number);
+    revision = policy_.GetJobRevision();
+    warning = GetMessage(policy_.CheckTag());
   }
   if (context_.client.IsRevisionVoided(revision)) {
     return FailedPreconditionError(
@@ -176,7 +192,8 @@ StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {
   if (!node.is_live())
     return FailedPreconditionError("this mount is pinned to revision {}", node.revision.number);
   const Status refresh_status = context_.client.Refresh().status();
-  ZENITH_RETURN_IF_ERROR(switcher_.SwitchTo(context_.client.GetAdoptedRevision()));
+  ZENITH_RETURN_IF_ERROR(policy_.SwitchToTarget());
+  ZENITH_RETURN_IF_ERROR(policy_.CheckTag());
   return nlohmann::json{{"previous_revision", node.revision.number},
                         {"revision", context_.table.GetLiveRevision().number},
                         {"refresh_error", GetMessage(refresh_status)}};

@@ -7,8 +7,7 @@
 
 #include "base/json.h"
 #include "base/lru_cache.h"
-#include "worker/vfs/mount_context.h"
-#include "worker/vfs/revision_switcher.h"
+#include "worker/daemon/switch_policy.h"
 
 namespace zenith {
 
@@ -23,7 +22,12 @@ struct ControlHooks {
 // CAP_SYS_ADMIN, may send "switch" and "reload", and see the errors of other users. Thread-safe.
 class ControlServer {
  public:
-  ControlServer(MountContext* context, RevisionSwitcher* switcher, ControlHooks hooks);
+  ControlServer(MountContext* context, RevisionSwitcher* switcher, SwitchPolicy* policy,
+                ControlHooks hooks);
+
+  // An error while the live revision is voided, reads fail, the tag cannot be followed, or a newer
+  // revision cannot be adopted or switched to. Also updates the metric. Never blocks.
+  Status CheckHealth() const;
 
   // Answers an IOCTL request for kControlIoctl. Blocks.
   void HandleRequest(const Request& request, const Node& node);
@@ -39,6 +43,7 @@ class ControlServer {
 
   MountContext& context_;
   RevisionSwitcher& switcher_;
+  SwitchPolicy& policy_;
   const ControlHooks hooks_;
   std::atomic<uint64_t> next_reply_id_;
   // Replies that need more than one message, by reply ID and user ID.

@@ -14,7 +14,7 @@
 #include "base/version.h"
 #include "http/server.h"
 #include "worker/daemon/broker.h"
-#include "worker/daemon/mount_health.h"
+#include "worker/daemon/health_endpoint.h"
 #include "worker/daemon/reattachment.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
@@ -126,9 +126,9 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   options.server.on_unmount = &DaemonProcess::ReportUnmount;
   options.server.hooks = MakeControlHooks(
       process, options, metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
-  MountServer server(client.get(), client->GetAdoptedRevision(), process.device_descriptor(),
+  MountServer server(client.get(), GetTargetRevision(*client), process.device_descriptor(),
                      &process.state(), std::move(options.server));
-  health.SetCheck([&] { return CheckMountHealth(*client, server.table(), server.switcher()); });
+  health.SetCheck([&] { return server.CheckHealth(); });
   const ReattachmentServer reattachment_server(
       std::move(reattachment_socket), process.device_descriptor(),
       [&] { return !client->IsRevisionVoided(server.table().GetLiveRevision()); });

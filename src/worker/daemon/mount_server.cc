@@ -33,7 +33,8 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                {}},
       walk_monitor_(&context_.walks, MakePendingRequestLister()),
       switcher_(&context_, &walk_monitor_),
-      control_(&context_, &switcher_, options_.hooks),
+      policy_(&context_, &switcher_, options_.switch_automatically),
+      control_(&context_, &switcher_, &policy_, options_.hooks),
       dispatcher_(&context_, &reaper_, &control_, device_number_),
       loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling, *client,
             dispatcher_, options_.on_unmount),
@@ -47,9 +48,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
   loop_.Start(context_.table, options_.fail_pending_requests);
   walk_thread_ = std::jthread(std::bind_front(&WalkMonitor::Run, &walk_monitor_));
   ApplyVariants();
-  client->SetAdoptionCallback([this](const Revision&) {
-    if (options_.switch_automatically) ScheduleBackgroundWork();
-  });
+  client->SetAdoptionCallback([this](const Revision&) { ScheduleBackgroundWork(); });
   RunMaintenance();
 }
 
@@ -89,9 +88,7 @@ void MountServer::RunMaintenance() {
   const Revision live = context_.table.GetLiveRevision();
   revision.Set(static_cast<double>(live.number));
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
-  const bool is_behind =
-      options_.switch_automatically && context_.client.GetAdoptedRevision() != live;
-  if (is_behind || context_.negatives.HasExcessEntries()) ScheduleBackgroundWork();
+  if (policy_.NeedsUpdate() || context_.negatives.HasExcessEntries()) ScheduleBackgroundWork();
   if (HasExcessInodes()) inode_thread_.TrySubmit([this] { DropExcessInodes(); });
 }
 
@@ -114,10 +111,8 @@ void MountServer::DropExcessInodes() {
 void MountServer::ScheduleBackgroundWork() {
   // If the queue is full, the task in it does this work.
   background_thread_.TrySubmit([this] {
-    // The switcher logs a failure, and RunMaintenance retries.
-    if (options_.switch_automatically)
-      switcher_.SwitchTo(context_.client.GetAdoptedRevision()).IgnoreError();
     // RunMaintenance retries after a failure.
+    policy_.Update();
     if (context_.negatives.HasExcessEntries())
       switcher_.RunExclusively([this] { context_.negatives.EvictEntries().IgnoreError(); });
   });

@@ -43,6 +43,7 @@ class MountServer {
   void RunMaintenance();
 
   RevisionSwitcher& switcher() { return switcher_; }
+  Status CheckHealth() const { return control_.CheckHealth(); }
   const InodeTable& table() const { return context_.table; }
   const WalkTracker& walks() const { return context_.walks; }
 
@@ -61,6 +62,7 @@ class MountServer {
   MountContext context_;
   WalkMonitor walk_monitor_;
   RevisionSwitcher switcher_;
+  SwitchPolicy policy_;
   RevisionReaper reaper_;
   ControlServer control_;
   RequestDispatcher dispatcher_;

@@ -1,32 +1,13 @@
 #include "worker/revision/revision_finder.h"
 
 #include "base/logging.h"
-#include "catalog/revision_index.h"
+#include "worker/revision/index_lookup.h"
 
 namespace zenith {
 namespace {
 
 // A site's proxy may still hold the index while no replica answers.
 constexpr std::chrono::milliseconds kOfflineIndexTimeout{1000};
-
-StatusOr<Revision> LookUpRevision(const RevisionIndex& index, uint64_t number) {
-  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(number));
-  if (!record) return NotFoundError("revision {} is not retained", number);
-  return Revision{record->revision, record->root, record->publish_unix_seconds};
-}
-
-StatusOr<Revision> LookUpTag(const TreeReader& reader, const VerifiedManifest& verified,
-                             std::string_view name) {
-  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
-                          RevisionIndex::Open(reader, verified.manifest.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> number, index.FindTag(name));
-  if (!number) return NotFoundError("no tag {}", Quote(name));
-  return LookUpRevision(index, *number);
-}
-
-bool IsConclusive(const StatusOr<Revision>& result) {
-  return result.ok() || absl::IsNotFound(result.status());
-}
 
 ResolvedTag MakeUncertainTag(std::string_view name, const Revision& revision,
                              std::string_view cause) {
@@ -53,23 +34,20 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number, ThrottlePolicy 
       offline_manifest_ == manifest && offline_revisions_.contains(number)) {
     return offline_revisions_[number];
   }
-  ZENITH_ASSIGN_OR_RETURN(
-      const RevisionIndex index,
-      RevisionIndex::Open(catalogs_.blocking_reader(), manifest->manifest.revision_index));
-  return LookUpRevision(index, number);
+  return LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, number);
 }
 
 StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
   // If the index is not cached, this starts its fetch, which then overlaps the refresh.
   const auto is_absent = [&] {
     return absl::IsNotFound(
-        LookUpTag(catalogs_.prefetching_reader(), *tracker_.GetManifest(), name).status());
+        LookUpTag(catalogs_.prefetching_reader(), tracker_.GetManifest()->manifest, name).status());
   };
   const Status refresh_status = limiter_.Refresh(is_absent, ThrottlePolicy::kWait);
   const StatusOr<Revision> revision = refresh_status.ok()
                                           ? FindAndRecordTag(catalogs_.blocking_reader(), name)
                                           : UnavailableError("{}", refresh_status);
-  if (!IsConclusive(revision)) {
+  if (!IsConclusive(revision.status())) {
     const StatusOr<Revision> offline = FindTagOffline(name);
     if (offline.ok()) return MakeUncertainTag(name, *offline, GetMessage(revision.status()));
     return AddContext(revision.status(), "cannot resolve tag " + Quote(name));
@@ -94,7 +72,7 @@ Status RevisionFinder::RefreshManifest(bool is_name_absent) {
 StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
                                                     std::string_view name) {
   const auto manifest = tracker_.GetManifest();
-  ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(reader, *manifest, name));
+  ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(reader, manifest->manifest, name));
   const Hash record_key = ComputeHash(manifest->bytes + std::string(name));
   if (const MutexLock lock(mutex_); !saved_records_.Insert(record_key)) return revision;
   if (const Status status = OpenTagRecord(name).Save(*manifest); !status.ok()) {
@@ -107,7 +85,7 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   StatusOr<Revision> current;
   const auto try_current_index = [&] {
     current = FindAndRecordTag(catalogs_.prefetching_reader(), name);
-    return IsConclusive(current);
+    return IsConclusive(current.status());
   };
   if (PollUntil(try_current_index, kOfflineIndexTimeout, kOfflineIndexTimeout / 10)) return current;
 
@@ -117,7 +95,7 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
     return current;
   }
   ZENITH_ASSIGN_OR_RETURN(const Revision revision,
-                          LookUpTag(catalogs_.local_reader(), *record, name));
+                          LookUpTag(catalogs_.local_reader(), record->manifest, name));
   const MutexLock lock(mutex_);
   if (std::exchange(offline_manifest_, manifest) != manifest) offline_revisions_.clear();
   return offline_revisions_[revision.number] = revision;

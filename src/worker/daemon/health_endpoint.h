@@ -1,17 +1,11 @@
-// Whether a mount is fit to run jobs, for `zenith status`, `zenith probe`, /health and the metrics.
 #pragma once
 
 #include <functional>
 
 #include "base/mutex.h"
-#include "worker/client.h"
-#include "worker/vfs/revision_switcher.h"
+#include "base/status.h"
 
 namespace zenith {
-
-// An error while the live revision is voided, reads fail, or a newer revision cannot be adopted or
-// switched to. Also updates the metric. Never blocks.
-Status CheckMountHealth(Client& client, const InodeTable& table, const RevisionSwitcher& switcher);
 
 // Answers /health, whose HTTP server starts before the mount is served and outlives that.
 // Thread-safe.

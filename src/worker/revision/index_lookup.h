@@ -1,0 +1,18 @@
+// Lookups in the revision index of a manifest. An absent revision or tag is kNotFound.
+#pragma once
+
+#include "catalog/tree_reader.h"
+#include "format/manifest.h"
+#include "worker/revision/revision.h"
+
+namespace zenith {
+
+StatusOr<Revision> LookUpRevision(const TreeReader& reader, const Manifest& manifest,
+                                  uint64_t number);
+StatusOr<Revision> LookUpTag(const TreeReader& reader, const Manifest& manifest,
+                             std::string_view name);
+
+// False if the index could not be loaded.
+inline bool IsConclusive(const Status& status) { return status.ok() || absl::IsNotFound(status); }
+
+}  // namespace zenith

@@ -1,0 +1,137 @@
+#include "worker/revision/tag_follower.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "worker/revision/index_lookup.h"
+
+namespace zenith {
+
+Status TagFollower::Start() {
+  // A tag name has no slash, so this differs from every directory of RevisionFinder.
+  directory_ = fmt::format(
+      "{}/tags/{}", options_.cache_directory,
+      ComputeHash(tracker_.GetManifest()->manifest.repository_name + "/" + options_.tag));
+  ZENITH_RETURN_IF_ERROR(LoadRecord());
+  const bool is_offline = !tracker_.GetLastContactTime();
+  if (options_.start_from_record || (is_offline && GetRevision().number != 0)) return OkStatus();
+  Update(/*may_advance=*/true);
+  return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
+}
+
+Status TagFollower::LoadRecord() {
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, OpenTrustStore().Load());
+  // A running mount keeps a voided record, so that IsVoided still reports its revision.
+  if (!record ||
+      (!options_.start_from_record &&
+       CompareManifests(*tracker_.GetManifest(), *record) == ManifestOrder::kVoidsCurrent)) {
+    return RemoveRecordedNumbersBelow(UINT64_MAX);
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListRecordedNumbers());
+  if (numbers.empty()) return OkStatus();
+  const uint64_t number = std::ranges::max(numbers);
+  const auto revision = LookUpRevision(catalogs_.local_reader(), record->manifest, number);
+  const MutexLock lock(mutex_);
+  recorded_number_ = number;
+  recorded_manifest_ = std::make_shared<const VerifiedManifest>(*std::move(record));
+  revision_ = revision.value_or(Revision());
+  return OkStatus();
+}
+
+void TagFollower::Update(bool may_advance) {
+  const MutexLock update_lock(update_mutex_);
+  const ManifestPtr manifest = tracker_.GetManifest();
+  const TreeReader& reader = catalogs_.blocking_reader();
+  StatusOr<Revision> tagged = LookUpTag(reader, manifest->manifest, options_.tag);
+  MutexLock lock(mutex_);
+  const uint64_t recorded_number = recorded_number_;
+  const uint64_t followed_number = revision_.number;
+  lock.unlock();
+
+  StatusOr<Revision> next = tagged;
+  if (IsConclusive(tagged.status()) && followed_number < recorded_number &&
+      tagged.value_or(Revision()).number < recorded_number) {
+    next = LookUpRevision(reader, manifest->manifest, recorded_number);
+  }
+  if (may_advance && next.ok() && next->number > followed_number &&
+      !IsVoided({.number = recorded_number})) {
+    if (const Status status = Advance(manifest, *next); !status.ok())
+      tagged = UnavailableError("{}", status);
+  }
+  const MutexLock result_lock(mutex_);
+  updated_manifest_ = IsConclusive(tagged.status()) ? manifest : nullptr;
+  tagged_revision_ = std::move(tagged);
+}
+
+Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revision) {
+  FileSystem& file_system = tracker_.cache_file_system();
+  ZENITH_RETURN_IF_ERROR(catalogs_.WaitForObject(revision.root).status());
+  ZENITH_RETURN_IF_ERROR(OpenTrustStore().Save(*manifest));
+  const std::string path = fmt::format("{}/{}", directory_, revision.number);
+  ZENITH_RETURN_IF_ERROR(file_system.OpenFile(path, OpenMode::kReadWrite).status());
+  ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
+  ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(options_.cache_directory));
+  RemoveRecordedNumbersBelow(revision.number).IgnoreError();
+  LogInfo("following tag {} to revision {}", Quote(options_.tag), revision.number);
+  const MutexLock lock(mutex_);
+  recorded_number_ = revision.number;
+  recorded_manifest_ = manifest;
+  revision_ = revision;
+  return OkStatus();
+}
+
+Revision TagFollower::GetRevision() const {
+  const MutexLock lock(mutex_);
+  return revision_;
+}
+
+bool TagFollower::NeedsUpdate() const {
+  const ManifestPtr manifest = tracker_.GetManifest();
+  const MutexLock lock(mutex_);
+  return manifest != updated_manifest_;
+}
+
+Status TagFollower::CheckTag(uint64_t live_number) const {
+  const MutexLock lock(mutex_);
+  if (!tagged_revision_) return OkStatus();
+  Status status = tagged_revision_->status();
+  if (const uint64_t min_number = std::max(recorded_number_, live_number);
+      status.ok() && (*tagged_revision_)->number < min_number) {
+    status = FailedPreconditionError("it names revision {}, and a mount never goes back from {}",
+                                     (*tagged_revision_)->number, min_number);
+  }
+  return AddContext(status, "cannot follow tag " + Quote(options_.tag));
+}
+
+bool TagFollower::IsVoided(const Revision& revision) const {
+  const ManifestPtr manifest = tracker_.GetManifest();
+  const MutexLock lock(mutex_);
+  return recorded_manifest_ != nullptr && revision.number == recorded_number_ &&
+         CompareManifests(*manifest, *recorded_manifest_) == ManifestOrder::kVoidsCurrent;
+}
+
+StatusOr<std::vector<uint64_t>> TagFollower::ListRecordedNumbers() const {
+  const auto names = tracker_.cache_file_system().ListDirectory(directory_);
+  if (!IsConclusive(names.status())) return names.status();
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (const std::optional<uint64_t> number = ParseUint64(name)) numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+Status TagFollower::RemoveRecordedNumbersBelow(uint64_t end_number) const {
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListRecordedNumbers());
+  for (const uint64_t number : numbers) {
+    if (number >= end_number) continue;
+    ZENITH_RETURN_IF_ERROR(
+        tracker_.cache_file_system().RemoveFile(fmt::format("{}/{}", directory_, number)));
+  }
+  return OkStatus();
+}
+
+TrustStore TagFollower::OpenTrustStore() const {
+  return {tracker_.cache_file_system(), directory_, options_.trusted_root};
+}
+
+}  // namespace zenith

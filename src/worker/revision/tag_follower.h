@@ -1,0 +1,62 @@
+// Selects the revision of a mount that has the option --tag.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/mutex.h"
+#include "worker/revision/revision_tracker.h"
+
+namespace zenith {
+
+// The followed revision is the highest that the tag has named in an Update that may advance. It is
+// durable before anybody sees it, so it does not decrease if the tag is moved back or deleted, also
+// across restarts. The record is a directory in the cache with the manifest of that Update, whose
+// index serves an offline start, and an empty file whose name is the revision number. Thread-safe.
+class TagFollower {
+ public:
+  TagFollower(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs)
+      : options_(options), tracker_(tracker), catalogs_(catalogs) {}
+
+  // Call once, after RevisionTracker::Start. Fails if there is no revision to follow, unless
+  // `start_from_record` is set; GetRevision may then return number 0.
+  Status Start();
+  // Resolves the tag in the adopted manifest. Blocks. CheckTag reports a failure.
+  void Update(bool may_advance);
+
+  Revision GetRevision() const;
+  // True until an Update has succeeded for the adopted manifest.
+  bool NeedsUpdate() const;
+  // An error if the last Update failed, or found the tag absent, below the followed revision or
+  // below `live_number`.
+  Status CheckTag(uint64_t live_number) const;
+  // True if `revision` is the followed one, and a key revocation has voided its manifest.
+  bool IsVoided(const Revision& revision) const;
+
+ private:
+  using ManifestPtr = std::shared_ptr<const VerifiedManifest>;
+
+  Status LoadRecord();
+  Status Advance(const ManifestPtr& manifest, const Revision& revision);
+  // Returns the revision numbers that have a file in `directory_`.
+  StatusOr<std::vector<uint64_t>> ListRecordedNumbers() const;
+  Status RemoveRecordedNumbersBelow(uint64_t end_number) const;
+  TrustStore OpenTrustStore() const;
+
+  const ClientOptions& options_;
+  RevisionTracker& tracker_;
+  CatalogStore& catalogs_;
+  std::string directory_;  // Set by Start.
+  Mutex update_mutex_;     // Serializes Update.
+
+  mutable Mutex mutex_;  // Never held across I/O.
+  uint64_t recorded_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  ManifestPtr recorded_manifest_ ABSL_GUARDED_BY(mutex_);
+  // Has `recorded_number_`, or number 0 while that revision is not found in any index.
+  Revision revision_ ABSL_GUARDED_BY(mutex_);
+  // The result of the last Update, and its manifest if it needs no retry.
+  std::optional<StatusOr<Revision>> tagged_revision_ ABSL_GUARDED_BY(mutex_);
+  ManifestPtr updated_manifest_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace zenith

@@ -1,0 +1,111 @@
+"""With `zenith mount --tag`, the live tree and new jobs follow a tag, and never go back."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.system_mount import SystemMount
+
+
+@pytest.fixture(autouse=True)
+def publish_revisions(cluster):
+    """Revisions 1 to 3 have their number in app/file. Revision 2 has the tag "production"."""
+    cluster.start_origin()
+    for options in ([], ["--tag", "production"], []):
+        cluster.publish({"file": str(cluster.origin.get_revision() + 1)}, "app", *options)
+
+
+def change_tag(cluster, mount, *arguments):
+    cluster.run_publisher_command("tag", "production", *arguments)
+    revision = cluster.origin.get_revision()
+    wait_until(lambda: mount.get_status()["adopted_revision"] == revision)
+
+
+def run_job(mount, *options):
+    return run_zenith("run", mount.path, *options, "--", "cat", mount.path / "app/file")
+
+
+def assert_revision(mount, revision):
+    status = mount.get_status()
+    assert (status["revision"], status["job_revision"]) == (revision, revision)
+    assert (mount.path / "app/file").read_text() == run_job(mount).stdout == str(revision)
+
+
+def restart_daemon(mount):
+    status = mount.get_status()
+    os.kill(status["worker_pid"], signal.SIGKILL)
+    wait_until(lambda: mount.get_status()["restart_count"] > status["restart_count"])
+
+
+@pytest.mark.sanitizers
+def test_tree_and_jobs_follow_the_tag_also_offline(cluster):
+    mount = cluster.start_mount("--tag", "production")
+    assert_revision(mount, 2)
+    assert run_job(mount, "--revision=3").stdout == "3"
+    assert run_zenith("switch", mount.path).stdout == "already at revision 2\n"
+    change_tag(cluster, mount, 3, "--force")
+    mount.wait_for_revision(3)
+    assert_revision(mount, 3)
+    cluster.origin.stop()
+    mount.restart()
+    assert_revision(mount, 3)
+    assert run_zenith("probe", mount.path).stdout == "OK: revision 3\n"
+
+
+@pytest.mark.parametrize("arguments, cause", [([1, "--force"], "never goes back from 2"),
+                                              (["--delete"], "no tag")])
+def test_mount_keeps_its_revision_and_is_unhealthy_until_the_tag_advances(
+        cluster, arguments, cause):
+    mount = cluster.start_mount("--tag", "production")
+    change_tag(cluster, mount, *arguments)
+
+    def restart_without_content():
+        mount.stop()
+        shutil.rmtree(mount.cache_directory / "data-0")
+        mount.start()
+
+    for restart in (lambda: restart_daemon(mount), mount.restart, restart_without_content):
+        restart()
+        wait_until(lambda: cause in mount.get_status()["problem"])
+        assert_revision(mount, 2)
+        assert cause in run_job(mount).stderr
+    assert cause in run_zenith("probe", mount.path, "--timeout=4s", expected_exit_code=1).stderr
+    assert cause in run_zenith("switch", mount.path, expected_exit_code=1).stderr
+    change_tag(cluster, mount, 3, "--force")
+    mount.wait_for_revision(3)
+    run_zenith("probe", mount.path)
+
+
+def test_manual_mount_skips_a_revision_that_the_tag_left_before_the_switch(cluster):
+    mount = cluster.start_mount("--tag", "production", "--switch", "manual")
+    change_tag(cluster, mount, cluster.publish({"file": "4"}, "app")["revision"], "--force")
+    restart_daemon(mount)
+    assert_revision(mount, 2)
+    change_tag(cluster, mount, 3, "--force")
+    assert run_zenith("switch", mount.path).stdout == "switched from revision 2 to revision 3\n"
+    assert_revision(mount, 3)
+
+
+def test_tag_of_a_reload_does_not_move_the_mount_back(cluster):
+    mount = cluster.start_mount()
+    for tag, cause in (("absent", "no tag"), ("production", "never goes back from 3")):
+        run_zenith("reload", mount.path, f"--set=tag={tag}")
+        wait_until(lambda: cause in mount.get_status()["problem"])
+        assert_revision(mount, 3)
+
+
+def test_tag_in_fstab_options_or_configuration_file_must_exist(cluster, tmp_path):
+    mount = SystemMount(cluster, tmp_path)
+    assert "no tag" in mount.run_helper("tag=absent", expected_exit_code=32)
+    assert not os.path.ismount(mount.path)
+    (tmp_path / "mount.toml").write_text('tag = "production"\n')
+    for options in ("tag=production", f"config={tmp_path}/mount.toml"):
+        mount.run_helper(options)
+        try:
+            assert mount.get_status()["tag"] == "production"
+            assert_revision(mount, 2)
+        finally:
+            mount.unmount("--lazy")
