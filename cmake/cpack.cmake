@@ -22,6 +22,16 @@ file(WRITE ${PROJECT_BINARY_DIR}/rpm-post "${post_script}
 %triggerin -- mlocate, plocate
 /usr/libexec/zenith/configure-updatedb enable
 ")
+# After a downgrade to a package without configure-schedulers, %postun runs its own copy.
+set(schedulers_path ${PROJECT_SOURCE_DIR}/packaging/schedulers/configure-schedulers)
+file(READ ${schedulers_path} schedulers_script)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${schedulers_path})
+string(REPLACE "%" "%%" schedulers_script "${schedulers_script}")
+file(WRITE ${PROJECT_BINARY_DIR}/rpm-postun "\
+[ \"$1\" != 0 ] && [ ! -e /usr/libexec/zenith/configure-schedulers ] || exit 0
+set -- disable
+${schedulers_script}")
+set(CPACK_RPM_POST_UNINSTALL_SCRIPT_FILE ${PROJECT_BINARY_DIR}/rpm-postun)
 set(CPACK_RPM_FILE_NAME RPM-DEFAULT)
 set(CPACK_RPM_PACKAGE_LICENSE Apache-2.0)
 set(CPACK_RPM_PACKAGE_DESCRIPTION ${CPACK_PACKAGE_DESCRIPTION})

@@ -17,6 +17,9 @@ install(CODE [[
   file(MAKE_DIRECTORY "${prefix}/share/bash-completion/completions")
   execute_process(COMMAND "${program}" completion bash COMMAND_ERROR_IS_FATAL ANY
                   OUTPUT_FILE "${prefix}/share/bash-completion/completions/zenith")
+  file(WRITE "${prefix}/lib/zenith/plugstack.conf"
+       "required ${CMAKE_INSTALL_PREFIX}/lib/zenith/zenith-slurm.so ${CMAKE_INSTALL_PREFIX}/bin/zenith\n")
+  file(CHMOD "${prefix}/lib/zenith/plugstack.conf" PERMISSIONS OWNER_READ OWNER_WRITE GROUP_READ WORLD_READ)
   file(GLOB units RELATIVE "${unit_directory}" "${unit_directory}/*")
   foreach(unit IN LISTS units)
     file(READ "${unit_directory}/${unit}" text)
