@@ -6,6 +6,7 @@
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
 #include "fetch/testing/fake_server.h"
+#include "http/protocol.h"
 
 namespace zenith {
 namespace {
@@ -58,19 +59,23 @@ class BlockStoreTest : public testing::Test {
   }
 
   std::future<StatusOr<std::string>> StartLoad(const ObjectRef& object) {
+    return StartLoad(MakeWholeObjectBlock(object), FetchPriority::kDemand);
+  }
+
+  std::future<StatusOr<std::string>> StartLoad(const BlockRef& block, FetchPriority priority) {
     const auto result = std::make_shared<std::promise<StatusOr<std::string>>>();
-    store_->Load({{MakeWholeObjectBlock(object)}}, FetchPriority::kDemand,
-                 [result](size_t, const StatusOr<SharedBytes>& bytes) {
-                   if (!bytes.ok()) return result->set_value(bytes.status());
-                   result->set_value(std::string(bytes->view));
-                 });
+    store_->Load({{block}}, priority, [result](size_t, const StatusOr<SharedBytes>& bytes) {
+      if (!bytes.ok()) return result->set_value(bytes.status());
+      result->set_value(std::string(bytes->view));
+    });
     return result->get_future();
   }
 
   TemporaryDirectory directory_;
   FakeRepository repository_;
   FakeServer replica_{repository_};
-  const std::unique_ptr<Fetcher> fetcher_ =
+  FakeServer proxy_{repository_, FakeServer::Kind::kZenithProxy};
+  std::unique_ptr<Fetcher> fetcher_ =
       Fetcher::Create({.replica_urls = {replica_.url()}, .timeout = 60s}).value();
   const std::unique_ptr<DiskCache> disk_ =
       DiskCache::Open({.directory = directory_.path()}).value();
@@ -93,6 +98,45 @@ TEST_F(BlockStoreTest, LoadsShareOneRequestAndDoNotWaitForWrites) {
   for (uint64_t size = 0; size < 2 * CacheWriter::kMaxQueuedBytes; size += 8 * kMiB) {
     ASSERT_OK(StartLoad(repository_.AddObject(GenerateRandomBytes(8 * kMiB))).get());
   }
+}
+
+TEST_F(BlockStoreTest, DemandPromotesAPrefetchInFlight) {
+  fetcher_ =
+      Fetcher::Create({.replica_urls = {replica_.url()}, .proxy_urls = {proxy_.url()}}).value();
+  OpenStore(60s);
+  ASSERT_OK(StartLoad(repository_.AddObject("shows that this is a Zenith proxy")).get());
+  const auto is_promoted = std::make_shared<std::atomic<bool>>(false);
+  proxy_.SetFault([is_promoted](const HttpRequest& request, HttpResponse&) {
+    if (request.headers.Get(kPromoteHeader)) *is_promoted = true;
+    return !ParseObjectUrlPath(request.path).has_value();
+  });
+  const ObjectRef object = repository_.AddObject("content");
+  const auto prefetch = StartLoad(MakeWholeObjectBlock(object), FetchPriority::kSpeculative);
+  ASSERT_TRUE(WaitUntil([&] { return proxy_.CountRequests(object.hash) > 0; }));
+  EXPECT_FALSE(*is_promoted);
+  const auto read = StartLoad(object);
+  EXPECT_TRUE(WaitUntil([&] {
+    proxy_.ReportProgress(kMiB);  // Marks the request as a miss, which a proxy may queue.
+    return is_promoted->load();
+  }));
+}
+
+TEST_F(BlockStoreTest, AWaiterRetriesWithItsOwnPack) {
+  OpenStore(60s);
+  BlockRef kept = MakeWholeObjectBlock(MakeObjectRef("content"));
+  BlockRef collected = kept;
+  kept.pack = repository_.AddObject("content of the kept pack");
+  collected.pack = MakeObjectRef("content of the collected pack");
+  std::promise<void> has_joined;
+  replica_.SetFault([joined = has_joined.get_future().share()](const HttpRequest&, HttpResponse&) {
+    joined.wait();
+    return true;
+  });
+  auto first = StartLoad(collected, FetchPriority::kDemand);
+  auto second = StartLoad(kept, FetchPriority::kDemand);
+  has_joined.set_value();
+  EXPECT_THAT(first.get(), HasError(StatusCode::kNotFound, "404"));
+  EXPECT_EQ(second.get().value_or("failed"), "content");
 }
 
 TEST_F(BlockStoreTest, FetchesWhatAHungDiskHolds) {
