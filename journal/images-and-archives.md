@@ -29,7 +29,9 @@ specification, Docker's `image/tarexport/save.go`, and Apptainer's OCI conveyor 
 | A directory of mode 0711 | Omit its content; publish what others can read | Publish it. The catalog discloses the names, but omitting the files breaks jobs. |
 | `Env`, `Entrypoint`, `Cmd` | One JSON file; Apptainer's scripts | Both. Values are quoted literally as Docker treats them, whereas Apptainer's own import evaluates arguments in a shell. Apptainer applies `--env` only after a script named `99-base.sh`, and runs a runscript without `/bin/sh` only if it contains one particular line. |
 
-The generated scripts are tested with `sh`. Apptainer 1.4.5 did not start on the test machine, whose root lacks a capability.
+The scripts were first tested with `sh` alone. A model's review ran them under Apptainer 1.4.5, whose own shell interpreter turned the
+value `it's` into `it\'s` (it keeps the backslash of `'\''` in an assignment) and CRLF into LF. The quoting now avoids both. The first
+version also set `/.singularity.d` to mode 0755, which published the content of a private directory of that name; only files are added now.
 
 ### Two limits that were invisible
 
@@ -38,7 +40,8 @@ cannot help, because one pack exceeds that limit, so it now fails at once and na
 
 `zenith profile record` counted each page as a step and stopped at 750,000, which is 2.86 GiB. Merging a read with the previous step
 would fix one sequential reader, but not two interleaved ones. The recorder now merges all steps whenever it reaches the limit, and
-stops, with a warning, only if more than 500,000 remain.
+stops, with a warning, only if more than 500,000 remain. Two concurrent readers of 1.76 GiB each gave a profile of one step per file,
+in 47 s and 123 MiB of memory (one run, on a loaded machine).
 
 ## Speed
 

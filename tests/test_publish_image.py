@@ -16,6 +16,7 @@ import pytest
 import zstandard
 
 from harness.browsing import describe_published_tree, run_reader_command
+from harness.processes import PROJECT_ROOT
 from harness.trees import describe_tree, write_tree
 
 MEDIA_TYPE = "application/vnd.oci.image"
@@ -54,8 +55,9 @@ LAYERS = [
 
 
 @pytest.fixture(autouse=True)
-def start_origin(cluster):
-    cluster.start_origin()
+def start_origin(cluster, request):
+    if "start_worker_node" not in request.fixturenames:  # That fixture starts the origin itself.
+        cluster.start_origin()
 
 
 def make_layer(members):
@@ -264,6 +266,7 @@ def test_other_architecture_needs_the_platform_option(cluster, tmp_path):
     (partial / get_blob_path(host_manifest)).unlink()
     for layout in (single, partial):
         assert "linux/s390x" in get_refusal(cluster, layout)
+        assert "linux/s390x" in get_refusal(cluster, layout, "--platform=linux")
         assert publish_and_list(cluster, layout, "--platform=linux/s390x") == ["s390x"]
     manifest = write_manifest(mislabeled, [{"file": "1"}], architecture="s390x")
     write_index(mislabeled, {"v1": {**manifest, "platform": host_manifest["platform"]}})
@@ -348,6 +351,50 @@ def test_scripts_for_apptainer_reproduce_the_configuration_literally(cluster, tm
     for arguments, expected in (([], "default argument||"), (["$a b"], "$a b|")):
         output = subprocess.check_output([directory / "runscript", *arguments])
         assert output.decode() == f"{text}|{expected}"
+
+
+@pytest.mark.skipif(not shutil.which("micromamba"), reason="installing Apptainer needs micromamba")
+def test_apptainer_runs_an_image_without_a_shell_as_configured(start_worker_node, tmp_path):
+    prefix = PROJECT_ROOT / "build/apptainer"
+    subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
+    node = start_worker_node()
+    text = "it's \"$HOME\" `false` \\n \\\n \r\n *"
+    program = (
+        "import json, os, sys; os.stat('/.singularity.d/libs/libdriver.so'); "
+        "print(json.dumps([sys.argv[1:], dict(os.environ)]))"
+    )
+    config = {
+        "Env": ["PATH=/usr/bin", f"TEXT={text}", "HOST_SET=image", "USER_SET=image", "UID=1"],
+        "Entrypoint": ["python3", "-c", program, text],
+        "Cmd": ["default argument", ""],
+    }
+    layer = {name: None for name in ("dev", "etc", "proc", "sys", "usr")}
+    layer |= {name: Path("usr", name) for name in ("lib", "lib64")}
+    layout = tmp_path / "layout"
+    write_index(layout, {"v1": write_manifest(layout, [layer], config=config)})
+    node.wait_for_revision(node.cluster.publish(layout, "image")["revision"])
+    # The user may have no access to the source directory.
+    node.run(f"mkdir /mnt/apptainer; mount --bind {prefix} /mnt/apptainer; touch libdriver.so")
+    for given, expected in (("", config["Cmd"]), ("-x '$a b'", ["-x", "$a b"])):
+        node.run(
+            "HOST_SET=host $AS_USER /mnt/apptainer/bin/apptainer --silent run --no-home "
+            "--bind /usr --containlibs $PWD/libdriver.so --env USER_SET=user "
+            f"/mnt/sw/image {given} >output.json"
+        )
+        arguments, environment = json.loads((node.shared_directory / "output.json").read_text())
+        assert arguments == [text, *expected]
+        assert [environment[name] for name in ("TEXT", "HOST_SET", "USER_SET")] == [
+            text, "image", "user"
+        ]
+        assert environment["LD_LIBRARY_PATH"] == "/.singularity.d/libs"
+
+
+@pytest.mark.parametrize("directory", [".singularity.d", ".singularity.d/env"])
+def test_generated_files_do_not_open_a_private_directory(cluster, tmp_path, directory):
+    layout = tmp_path / "layout"
+    layer = {directory: {"type": tarfile.DIRTYPE, "mode": 0o700}, f"{directory}/secret": "1"}
+    write_index(layout, {"v1": write_manifest(layout, [layer], config={"Cmd": ["true"]})})
+    assert f"{directory}/secret" not in publish_and_list(cluster, layout)
 
 
 @pytest.mark.parametrize("config", [{"Env": [1]}, {"Cmd": ["a\0b"]}, "text"])

@@ -68,7 +68,7 @@ void DefinePublishCommand(Command& command) {
       .SetValueName("NAME");
   command
       .AddOption("--platform", options->image.platform,
-                 "The image's platform, if it has several (default: this machine's)")
+                 "The platform that the image must be for (default: this machine's)")
       .SetValueName("OS/ARCH");
   command.AddCustomOption(
       "--base-revision", "REVISION",

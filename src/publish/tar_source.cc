@@ -1,7 +1,5 @@
 #include "publish/tar_source.h"
 
-#include <sys/stat.h>
-
 #include "base/text.h"
 #include "publish/spool.h"
 
@@ -89,16 +87,15 @@ Status TarSource::LoadLayer(std::unique_ptr<ArchiveInput> input) {
   return LoadArchive(std::move(input));
 }
 
-Status TarSource::AddGeneratedLayer(const std::vector<GeneratedEntry>& entries) {
+Status TarSource::AddGeneratedLayer(const std::vector<GeneratedFile>& files) {
   tree_.BeginLayer();
   const auto spool = std::make_shared<Spool>();
   const auto spool_index = static_cast<uint16_t>(storages_.size());
   storages_.push_back(spool);
   uint64_t spool_size = 0;
-  for (const auto& [path, mode, content] : entries) {
+  for (const auto& [path, mode, content] : files) {
     MemberRecord record{.location = spool_size, .storage_index = spool_index};
-    if (S_ISDIR(mode)) record.entry.type = EntryType::kDirectory;
-    record.entry.mode = mode & ALLPERMS;
+    record.entry.mode = mode;
     record.entry.size = content.size();
     ZENITH_RETURN_IF_ERROR(spool->WriteAt(spool_size, content));
     spool_size += content.size();

@@ -9,10 +9,10 @@
 
 namespace zenith {
 
-// A directory or regular file that belongs to root and has the mtime 0.
-struct GeneratedEntry {
+// A regular file that belongs to root and has the mtime 0.
+struct GeneratedFile {
   std::string path;
-  uint32_t mode = 0;  // With S_IFDIR for a directory.
+  uint32_t mode = 0;
   std::string content;
 };
 
@@ -26,7 +26,8 @@ class TarSource : public Source {
   Status LoadArchive(std::unique_ptr<ArchiveInput> input);
   // The same, with the rules of ArchiveTree::BeginLayer.
   Status LoadLayer(std::unique_ptr<ArchiveInput> input);
-  Status AddGeneratedLayer(const std::vector<GeneratedEntry>& entries);
+  // Existing parent directories keep their modes, so their private content stays omitted.
+  Status AddGeneratedLayer(const std::vector<GeneratedFile>& files);
 
   // Returns the regular file at `path`, following symlinks within the archive, or kNotFound.
   StatusOr<SourceFile> FindFile(const std::string& path);

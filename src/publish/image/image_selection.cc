@@ -18,10 +18,9 @@ int RankName(const std::string& full_name, const std::string& name) {
 }
 
 int RankNames(const ImageManifest& image, const std::string& name) {
-  int rank = name.empty() ? 1 : 0;
-  for (const std::string& full_name : image.names) {
-    if (!name.empty()) rank = std::max(rank, RankName(full_name, name));
-  }
+  if (name.empty()) return 1;
+  int rank = 0;
+  for (const std::string& full_name : image.names) rank = std::max(rank, RankName(full_name, name));
   return rank;
 }
 
@@ -29,7 +28,7 @@ int RankNames(const ImageManifest& image, const std::string& name) {
 int RankPlatform(const Platform& platform, const Platform& requested) {
   if (platform.architecture.empty()) return 2;
   if (!platform.Matches(requested)) return 0;
-  return platform.IsBaseline() || requested.architecture.empty() ? 2 : 1;
+  return platform.IsBaseline() ? 2 : 1;
 }
 
 void KeepHighestRank(std::vector<ImageManifest>& images,
@@ -55,8 +54,8 @@ StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images,
   if (images.empty()) return InvalidArgumentError("it contains no image manifest");
   const std::string descriptions = DescribeImages(images);
   const bool uses_host_platform = selector.platform.empty();
-  const Platform platform =
-      uses_host_platform ? Platform::GetHostPlatform() : Platform::Parse(selector.platform);
+  Platform platform = Platform::Parse(uses_host_platform ? "linux" : selector.platform);
+  if (platform.architecture.empty()) platform.architecture = GetHostArchitecture();
   KeepHighestRank(images, [&](const auto& image) { return RankNames(image, selector.name); });
   // The default platform must not decide between images with different names.
   if (!uses_host_platform || std::ranges::all_of(images, [&](const ImageManifest& image) {

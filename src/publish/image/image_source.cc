@@ -92,7 +92,7 @@ Status UnpackLayer(ImageLayer& layer) {
 }
 
 StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageSelector& selector,
-                                  std::vector<GeneratedEntry>& runtime_files) {
+                                  std::vector<GeneratedFile>& runtime_files) {
   try {
     ZENITH_ASSIGN_OR_RETURN(std::vector<ImageManifest> manifests, ListImages(find_file));
     ZENITH_ASSIGN_OR_RETURN(const ImageManifest manifest,
@@ -109,7 +109,7 @@ StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageSelector& sel
 
 StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
                                                   const ImageSelector& selector) {
-  std::vector<GeneratedEntry> runtime_files;
+  std::vector<GeneratedFile> runtime_files;
   StatusOr<Image> image = LoadSelectedImage(find_file, selector, runtime_files);
   if (!image.ok()) return InvalidArgumentError("cannot read the image: {}", image.status());
   std::vector<ImageLayer>& layers = image->layers;
@@ -124,7 +124,8 @@ StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
         AddContext(source->LoadLayer(ArchiveInput::OpenPlainFile(layer.file, kLayerPaddingBytes)),
                    "layer " + Quote(layer.path)));
   }
-  ZENITH_RETURN_IF_ERROR(source->AddGeneratedLayer(runtime_files));
+  ZENITH_RETURN_IF_ERROR(
+      AddContext(source->AddGeneratedLayer(runtime_files), "cannot add the image's configuration"));
   return source;
 }
 

@@ -22,16 +22,16 @@ std::string GetBaselineVariant(const std::string& architecture) {
 
 }  // namespace
 
+std::string GetHostArchitecture() {
+  utsname host{};
+  uname(&host);
+  return NormalizeArchitecture(host.machine);
+}
+
 Platform Platform::Parse(std::string_view text) {
   std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::MaxSplits('/', 2));
   parts.resize(3);
   return {parts[0], NormalizeArchitecture(parts[1]), parts[2]};
-}
-
-Platform Platform::GetHostPlatform() {
-  utsname host{};
-  uname(&host);
-  return {"linux", NormalizeArchitecture(host.machine), ""};
 }
 
 std::string Platform::ToString() const {

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
@@ -34,12 +33,16 @@ StatusOr<Strings> ReadStrings(const nlohmann::json& parameters, const char* key)
   return values;
 }
 
-// Returns `words` as literal shell words, each after a space.
+// Apptainer's shell interpreter keeps an unquoted backslash in an assignment, and reads CRLF as LF,
+// so the result contains neither.
+std::string QuoteShellWord(const std::string& word) {
+  return "'" + absl::StrReplaceAll(word, {{"'", R"('"'"')"}, {"\r\n", "\r''\n"}}) + "'";
+}
+
+// Puts a space before each word.
 std::string QuoteShellWords(const Strings& words) {
   std::string text;
-  for (const std::string& word : words) {
-    text += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
-  }
+  for (const std::string& word : words) text += ' ' + QuoteShellWord(word);
   return text;
 }
 
@@ -61,7 +64,7 @@ std::string GenerateEnvironmentScript(const Strings& assignments) {
   for (const auto& [name, value] : values_by_name) {
     if (!IsShellVariableName(name)) continue;
     if (name != "PATH") script += fmt::format("[ -n \"${{{}:-}}\" ] || ", name);
-    script += fmt::format("{0}={1}\nexport {0}\n", name, QuoteShellWords({value}).substr(1));
+    script += fmt::format("{0}={1}\nexport {0}\n", name, QuoteShellWord(value));
   }
   return script;
 }
@@ -74,24 +77,21 @@ std::string GenerateRunScript(const Strings& entrypoint, const Strings& command)
 
 }  // namespace
 
-StatusOr<std::vector<GeneratedEntry>> GenerateRuntimeFiles(
+StatusOr<std::vector<GeneratedFile>> GenerateRuntimeFiles(
     const nlohmann::json& execution_parameters) {
-  if (execution_parameters.empty()) return std::vector<GeneratedEntry>();
+  if (execution_parameters.empty()) return std::vector<GeneratedFile>();
   ZENITH_ASSIGN_OR_RETURN(const Strings environment, ReadStrings(execution_parameters, "Env"));
   ZENITH_ASSIGN_OR_RETURN(Strings entrypoint, ReadStrings(execution_parameters, "Entrypoint"));
   ZENITH_ASSIGN_OR_RETURN(const Strings command, ReadStrings(execution_parameters, "Cmd"));
   if (entrypoint == Strings{""}) entrypoint.clear();  // Docker's way to reset an inherited one.
-  std::vector<GeneratedEntry> entries = {
-      {".singularity.d", S_IFDIR | 0755},
-      {".singularity.d/env", S_IFDIR | 0755},
-      {".singularity.d/libs", S_IFDIR | 0755},
+  std::vector<GeneratedFile> files = {
       {".singularity.d/env/10-docker2singularity.sh", 0755, GenerateEnvironmentScript(environment)},
       {std::string(kBaseScriptPath), 0755, std::string(kBaseScript)},
       {".singularity.d/oci-config.json", 0644, execution_parameters.dump() + '\n'}};
   if (!entrypoint.empty() || !command.empty()) {
-    entries.push_back({".singularity.d/runscript", 0755, GenerateRunScript(entrypoint, command)});
+    files.push_back({".singularity.d/runscript", 0755, GenerateRunScript(entrypoint, command)});
   }
-  return entries;
+  return files;
 }
 
 }  // namespace zenith

@@ -7,10 +7,10 @@
 
 namespace zenith {
 
-// Returns the entries of /.singularity.d from which Apptainer takes the Env, Entrypoint and Cmd of
+// Returns the files of /.singularity.d from which Apptainer takes the Env, Entrypoint and Cmd of
 // `execution_parameters`, with a copy of that object for other runtimes. Returns none if it is
 // empty. A member of the wrong type throws nlohmann::json::exception.
-StatusOr<std::vector<GeneratedEntry>> GenerateRuntimeFiles(
+StatusOr<std::vector<GeneratedFile>> GenerateRuntimeFiles(
     const nlohmann::json& execution_parameters);
 
 }  // namespace zenith
