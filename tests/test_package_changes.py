@@ -10,6 +10,8 @@ import pytest
 from harness.processes import PROJECT_ROOT
 
 CONFIGURE = "/usr/libexec/zenith/configure-schedulers"
+PINNING_STARTER = "/usr/libexec/zenith/htcondor-starter"
+DEFAULT_STARTER = "/usr/sbin/condor_starter"
 LIST_REFERENCES = "grep -rlE '/usr/lib(exec)?/zenith/' /etc/slurm /etc/condor || true"
 SHARE_SLURM_DIRECTORY = "mkdir -p slurm; mount --bind slurm /etc/slurm"
 OLD_RPM_SPECIFICATION = """
@@ -51,6 +53,28 @@ def test_read_only_slurm_configuration_does_not_fail_the_installation(start_work
     node.run(f"{CONFIGURE} disable; {SHARE_SLURM_DIRECTORY}; mount -o remount,bind,ro /etc/slurm")
     assert "Slurm pins no job" in node.run(f"{CONFIGURE} enable")
     assert node.run(LIST_REFERENCES) == "/etc/condor/config.d/99-zenith.conf"
+
+
+def test_only_a_node_with_the_package_uses_its_htcondor_starter(start_worker_node):
+    subprocess.check_call([PROJECT_ROOT / "scripts/unpack-htcondor"])
+    htcondor_root = PROJECT_ROOT / "build/htcondor"
+    node, other_node = (start_worker_node(htcondor_root / "usr") for _ in range(2))
+    node.run(f"cp -r /etc/condor .; cp {htcondor_root}/etc/condor/condor_config condor")
+    query = "CONDOR_IDS=1.1 condor_config_val -subsystem STARTD STARTER"
+    for sharing_node in (node, other_node):
+        assert sharing_node.run(f"mount --bind condor /etc/condor; {query}") == PINNING_STARTER
+    assert node.run(f"{CONFIGURE} disable; {query}") == DEFAULT_STARTER
+    assert other_node.run(query) == PINNING_STARTER
+    assert other_node.run(f"mount -t tmpfs tmpfs /usr/libexec/zenith; {query}") == DEFAULT_STARTER
+    node.run("mount -o remount,bind,ro /etc/condor")
+    assert node.run(f"{CONFIGURE} enable; {query}") == PINNING_STARTER
+    assert node.run(f"{CONFIGURE} disable; {query}") == DEFAULT_STARTER
+
+
+def test_read_only_htcondor_configuration_does_not_fail_the_installation(start_worker_node):
+    node = start_worker_node()
+    node.run("mount -t tmpfs -o ro tmpfs /etc/condor")
+    assert "HTCondor pins no job" in node.run(f"{CONFIGURE} enable")
 
 
 def test_upgrade_reloads_each_mount_of_root_once_and_no_other(start_worker_node):
