@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import find_free_port, run_zenith, wait_until
+from harness import find_free_port, run_zenith, wait_until, write_tree
 from harness.fault_relay import FaultRelay
 from harness.replication import create_origin, publish, publish_unconfirmed, start_group
 from harness.repositories import (
@@ -75,6 +75,19 @@ def test_failed_request_leads_to_a_repair(cluster, upstream_relay):
     assert get_status(replica)["damaged_objects"] == 1
     upstream_relay.is_cut = False
     wait_until(pack.exists)
+
+
+def test_lagging_replica_relays_a_newer_object_without_storing_it(cluster, upstream_relay):
+    (replica,) = cluster.replicas
+    upstream_relay.rewrite = lambda path, *reply: (503, b"") if "manifest" in path else reply
+    source = write_tree(cluster.directory / "large", generate_release("large", 900_000))
+    cluster.run_publisher_command("publish", source, "--path", "large", "--confirm-timeout", "0.1s",
+                                  expected_exit_code=3)
+    pack = find_largest_object(cluster.origin)
+    path = pack.relative_to(cluster.origin.directory)
+    assert replica.fetch(path) == pack.read_bytes()
+    replica.stop()
+    assert not (replica.directory / path).exists()
 
 
 def test_replica_notices_a_moved_directory_of_objects(cluster, upstream_relay):

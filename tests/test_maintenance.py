@@ -10,6 +10,7 @@ import pytest
 from harness import run_zenith, wait_until, write_tree
 from harness.repositories import (
     check_directory,
+    find_largest_object,
     generate_release,
     list_objects,
     measure_stored_bytes,
@@ -66,6 +67,28 @@ def test_gc_frees_expired_revisions_after_grace_period(history):
 
     history.publish(generate_release(2, RELEASE_BYTES), "app")
     assert check_directory(history, replica)["damaged"] == 0
+
+
+def test_request_does_not_restore_a_collected_pack(cluster):
+    cluster.start_origin(replica_count=2)
+    cluster.publish(generate_release(1), "app")
+    path = find_largest_object(cluster.origin).relative_to(cluster.origin.directory)
+    cluster.run_publisher_command("rm", "app")
+    revision = run_gc(cluster, cluster.origin, *IMMEDIATELY)["revision"]
+    for replica in cluster.replicas:
+        replica.wait_for_revision(revision)
+    run_gc(cluster, cluster.replicas[0], "--grace", "0")
+    mirror = cluster.start_replica(upstreams=[cluster.replicas[1]])
+    mirror.wait_for_revision(revision)
+    assert cluster.replicas[1].fetch(path)
+    for server in (cluster.origin, cluster.replicas[0], mirror):
+        with pytest.raises(OSError, match="404"):
+            server.fetch(path)
+        server.restart()
+        with contextlib.suppress(OSError):  # It may be relayed until the startup check has ended.
+            server.fetch(path)
+        server.stop()
+        assert not (server.directory / path).exists()
 
 
 def test_replica_collects_periodically(history):

@@ -18,10 +18,12 @@ constexpr size_t kMaxAbsentObjectsPerPeriod = 32;
 }  // namespace
 
 StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Hash& hash,
+                                               std::optional<uint64_t> after_revision,
                                                bool& is_irreparable) {
   HttpClientRequest request;
   request.url = url + MakeObjectUrlPath(hash);
   request.headers.Add(kRepairHeader, "1");
+  if (after_revision) request.headers.Add(kAfterRevisionHeader, std::to_string(*after_revision));
   request.max_response_bytes = kMaxObjectBytes;
   request.connect_timeout = kConnectTimeout;
   request.stall_timeout = kStallTimeout;
@@ -35,24 +37,31 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
 }
 
 Status ObjectRepairer::Repair(const Hash& hash) {
+  return FetchObject(hash, /*should_store=*/true, std::nullopt).status();
+}
+
+StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, bool should_store,
+                                               std::optional<uint64_t> after_revision) {
   static Counter& repair_count =
       GetCounter("zenith_object_repairs_total", "Absent or corrupt objects fetched again.");
   Status error = NotFoundError("no other node has object {}", hash);
   bool is_irreparable = false;
   for (const std::string& url : list_source_urls_()) {
-    const StatusOr<std::string> bytes = Download(url, hash, is_irreparable);
+    StatusOr<std::string> bytes = Download(url, hash, after_revision, is_irreparable);
     if (!bytes.ok()) {
       if (!absl::IsNotFound(bytes.status())) error = bytes.status();
       continue;
     }
+    if (!should_store) return HttpBody::FromString(*std::move(bytes));
     const bool was_corrupt = objects_.IsCorrupt(hash);
     const uint64_t lost_object_count = objects_.GetLostObjectCount();
     ZENITH_RETURN_IF_ERROR(objects_.Put(hash, *bytes));
     ZENITH_RETURN_IF_ERROR(objects_.Sync(lost_object_count));
     repair_count.Increment();
     if (was_corrupt) LogInfo("repaired object {} from {}", hash, url);
-    return OkStatus();
+    return HttpBody::FromString(*std::move(bytes));
   }
+  if (!should_store) return error;
   objects_.SetIrreparable(hash, is_origin_ ? absl::IsNotFound(error) : is_irreparable);
   return error;
 }
@@ -66,7 +75,8 @@ bool ObjectRepairer::ShouldAskSources(const Hash& hash) {
          (absent_objects_.size() < kMaxAbsentObjectsPerPeriod || objects_.IsCorrupt(hash));
 }
 
-void ObjectRepairer::StartRepair(const Hash& hash, Callback callback) {
+void ObjectRepairer::StartDownload(const Hash& hash, std::optional<uint64_t> head_revision,
+                                   Callback callback) {
   std::unique_lock lock(mutex_);
   if (!ShouldAskSources(hash)) {
     lock.unlock();
@@ -76,18 +86,25 @@ void ObjectRepairer::StartRepair(const Hash& hash, Callback callback) {
   callbacks.push_back(std::move(callback));
   if (callbacks.size() > 1) return;
   lock.unlock();
-  if (!pool_.TrySubmit([this, hash] { FinishRepair(hash, Repair(hash)); })) {
-    FinishRepair(hash, UnavailableError("too many repairs are queued"));
+  const auto download = [this, hash, head_revision] {
+    // Read first, because the startup check may set the mark until it finishes.
+    const bool is_mark_reliable = is_startup_check_finished_;
+    const bool is_needed = objects_.IsCorrupt(hash);
+    const auto after_revision = is_mark_reliable && !is_needed ? head_revision : std::nullopt;
+    FinishDownload(hash, FetchObject(hash, /*should_store=*/is_needed, after_revision));
+  };
+  if (!pool_.TrySubmit(download)) {
+    FinishDownload(hash, UnavailableError("too many repairs are queued"));
   }
 }
 
-void ObjectRepairer::FinishRepair(const Hash& hash, const Status& status) {
-  if (!status.ok() && !objects_.IsCorrupt(hash)) has_unexplained_absence_ = true;
+void ObjectRepairer::FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body) {
+  if (!body.ok() && !objects_.IsCorrupt(hash)) has_unexplained_absence_ = true;
   std::unique_lock lock(mutex_);
-  if (absl::IsNotFound(status)) absent_objects_.insert(hash);
+  if (absl::IsNotFound(body.status())) absent_objects_.insert(hash);
   const auto waiting = callbacks_.extract(hash);
   lock.unlock();
-  for (const Callback& callback : waiting.mapped()) callback(status);
+  for (const Callback& callback : waiting.mapped()) callback(body);
 }
 
 }  // namespace zenith

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -14,6 +15,7 @@
 
 #include "base/thread_pool.h"
 #include "http/client.h"
+#include "http/message.h"
 #include "store/object_store.h"
 
 namespace zenith {
@@ -21,6 +23,9 @@ namespace zenith {
 // "1" on an object request that is itself a repair. The server answers from its own disk, so that
 // two nodes that lack an object do not ask each other in a cycle.
 inline constexpr std::string_view kRepairHeader = "Zenith-Repair";
+// A revision number on a request for an object that the sender is not known to need. A server
+// answers 404 unless it has a higher revision, since the object would otherwise be garbage.
+inline constexpr std::string_view kAfterRevisionHeader = "Zenith-After-Revision";
 // "1" on the error response for an object that the origin and all its confirming replicas lack.
 inline constexpr std::string_view kIrreparableHeader = "Zenith-Irreparable";
 
@@ -28,7 +33,7 @@ inline constexpr std::string_view kIrreparableHeader = "Zenith-Irreparable";
 class ObjectRepairer {
  public:
   using SourceLister = std::function<std::vector<std::string>()>;
-  using Callback = std::function<void(const Status&)>;
+  using Callback = std::function<void(const StatusOr<HttpBody>&)>;
 
   // With `is_origin`, the sources are all confirming replicas.
   // Request a stop through `stop_token` before destroying this.
@@ -44,19 +49,27 @@ class ObjectRepairer {
   // After a failure, the store knows whether a corrupt object is irreparable.
   Status Repair(const Hash& hash);
 
-  // Calls `callback` with the result of Repair, on another thread unless too many are queued.
-  // Concurrent calls for one hash share a download. Anybody can cause these calls, so the sources
-  // are asked for absent objects only at a limited rate.
-  void StartRepair(const Hash& hash, Callback callback);
+  // Downloads an object for a reader, and calls `callback` on another thread unless too many are
+  // queued. Concurrent calls for one hash share a download. Anybody can cause these calls, so the
+  // sources are asked for absent objects only at a limited rate, and only an object with a
+  // corruption mark is stored. Any other may have been collected. It is relayed from a source whose
+  // revision is above `head_revision` or, until FinishStartupCheck, from any source.
+  void StartDownload(const Hash& hash, std::optional<uint64_t> head_revision, Callback callback);
+  // Declares that each absent object of the stored manifest now has a corruption mark.
+  void FinishStartupCheck() { is_startup_check_finished_ = true; }
 
-  // Whether, since the previous call, StartRepair has failed for an object without a corruption
+  // Whether, since the previous call, StartDownload has failed for an object without a corruption
   // mark. Only a walk of the catalogs can tell whether this node must hold it.
   bool TakeUnexplainedAbsence() { return has_unexplained_absence_.exchange(false); }
 
  private:
-  StatusOr<std::string> Download(const std::string& url, const Hash& hash, bool& is_irreparable);
+  StatusOr<std::string> Download(const std::string& url, const Hash& hash,
+                                 std::optional<uint64_t> after_revision, bool& is_irreparable);
+  // With `should_store`, this is Repair. `after_revision` is the value of kAfterRevisionHeader.
+  StatusOr<HttpBody> FetchObject(const Hash& hash, bool should_store,
+                                 std::optional<uint64_t> after_revision);
   bool ShouldAskSources(const Hash& hash);  // Needs mutex_.
-  void FinishRepair(const Hash& hash, const Status& status);
+  void FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body);
 
   ObjectStore& objects_;
   HttpClient& http_;
@@ -64,6 +77,7 @@ class ObjectRepairer {
   const bool is_origin_;
   const std::stop_token stop_token_;
   std::atomic<bool> has_unexplained_absence_ = false;
+  std::atomic<bool> is_startup_check_finished_ = false;
 
   mutable std::mutex mutex_;  // Guards the three members below.
   absl::flat_hash_map<Hash, std::vector<Callback>> callbacks_;

@@ -176,19 +176,29 @@ StatusOr<HttpBody> RepositoryService::OpenVerifiedObject(const Hash& hash, bool 
 
 void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers,
                                     const HttpResponder& responder) {
+  const auto head = repository_.GetHead();
+  const auto head_revision = head ? std::optional(head->manifest.revision) : std::nullopt;
+  const auto after_revision = ParseUint64(headers.Get(kAfterRevisionHeader).value_or(""));
+  if (after_revision && head_revision <= after_revision) {
+    return responder.Send(
+        MakeErrorResponse(NotFoundError("no revision above {} is stored", *after_revision)));
+  }
   const StatusOr<HttpBody> body =
       OpenVerifiedObject(hash, headers.GetCacheDirective("no-cache").has_value());
   if (body.ok()) return SendObject(headers, *body, responder);
   if (headers.Contains(kRepairHeader)) {
     return responder.Send(MakeObjectErrorResponse(repository_.objects(), hash, body.status()));
   }
-  // The repair may outlive this service, but not the repository.
-  repairer_.StartRepair(hash, [&objects = repository_.objects(), hash, headers, responder,
-                               error = body.status()](const Status& repair) {
-    const StatusOr<HttpBody> repaired = repair.ok() ? OpenObjectBody(objects, hash) : repair;
-    if (repaired.ok()) return SendObject(headers, *repaired, responder);
+  // The download may outlive this service, but not the repository.
+  const auto respond = [&objects = repository_.objects(), hash, headers, responder,
+                        error = body.status()](const StatusOr<HttpBody>& download) {
+    // A sync or another repair may have stored the object meanwhile.
+    const bool is_stored = !download.ok() && !objects.IsCorrupt(hash) && objects.Verify(hash).ok();
+    const StatusOr<HttpBody> result = is_stored ? OpenObjectBody(objects, hash) : download;
+    if (result.ok()) return SendObject(headers, *result, responder);
     responder.Send(MakeObjectErrorResponse(objects, hash, error));
-  });
+  };
+  repairer_.StartDownload(hash, head_revision, respond);
 }
 
 }  // namespace zenith

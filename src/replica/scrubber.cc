@@ -183,6 +183,7 @@ void Scrubber::Run() {
   LoadCorruptionMarks();
   CheckRepository(/*verify_packs=*/false).IgnoreError();
   ClassifyCorruption();
+  repairer_.FinishStartupCheck();
   startup_check_done_.set_value();
 
   Duration retry_delay = kTickInterval;
