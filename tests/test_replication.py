@@ -17,6 +17,7 @@ from harness.replication import (
 from harness.repositories import (
     copy_live_directory,
     destroy_disk,
+    get_status,
     save_disk,
     wait_for_problem,
     wait_for_voters,
@@ -257,6 +258,19 @@ def test_dead_replica_is_replaced(cluster):
     assert replacement.get_revision() == 2
 
 
+def start_with_next_revision(origin, revision):
+    arguments = origin.arguments
+    origin.arguments = [*arguments, "--next-revision", str(revision)]
+    origin.restart()
+    origin.arguments = arguments
+
+
+def assert_next_revision_is_demanded(cluster):
+    assert "--next-revision" in get_status(cluster.origin)["problem"]
+    result = cluster.run_publisher_command("tag", "refused", expected_exit_code=1)
+    assert "--next-revision" in result.stderr
+
+
 def test_replica_directory_becomes_origin_without_replicas(cluster):
     cluster.start_origin()
     mirror = cluster.start_replica()
@@ -264,7 +278,7 @@ def test_replica_directory_becomes_origin_without_replicas(cluster):
     destroy_disk(cluster.origin)
     assert "zenith init" in run_zenith(*cluster.origin.arguments, expected_exit_code=1).stderr
     copy_live_directory(mirror.directory, cluster.origin.directory, dirs_exist_ok=True)
-    cluster.origin.start()
+    start_with_next_revision(cluster.origin, 100_001)
     assert publish(cluster, "second") == 100_001
     assert_converges(cluster, ["first", "second"])
 
@@ -276,14 +290,43 @@ def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
     restore_disk = save_disk(origin)
     mount = cluster.start_mount()
     mount.wait_for_revision(publish(cluster, "lost"))
-    restore_disk()
-    origin.start().restart()
-    assert [publish(cluster, name) for name in ("second", "third")] == [100_001, 100_002]
-    mount.wait_for_revision(100_002)
+    for revision in (100, 200):
+        restore_disk()
+        assert origin.start().restart().get_revision() == 1
+        assert_next_revision_is_demanded(cluster)
+        start_with_next_revision(origin, 1)
+        assert_next_revision_is_demanded(cluster)
+        start_with_next_revision(origin, revision)
+        origin.restart()
+        assert [publish(cluster, name) for name in ("second", "third")] == [revision, revision + 1]
+        mount.wait_for_revision(revision + 1)
+    start_with_next_revision(origin, 200)
+    assert publish(cluster, "fourth") == 202
     origin.arguments += ["--replica", mirror.url]
     origin.restart()
-    assert publish(cluster, "replicated") > 100_002
-    assert_converges(cluster, ["first", "second", "third", "replicated"])
+    assert publish(cluster, "replicated") > 202
+    assert_converges(cluster, ["first", "fourth", "second", "third", "replicated"])
+
+
+def test_backup_of_revision_zero_needs_the_next_revision_once_the_origin_has_run(cluster):
+    origin = cluster.start_origin()
+    wait_until((origin.directory / "timestamp").exists)
+    save_disk(origin)()
+    origin.start()
+    assert_next_revision_is_demanded(cluster)
+
+
+def test_restored_origin_that_abandons_its_replicas_needs_the_next_revision(cluster):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    save_disk(cluster.origin)()
+    replica.kill()
+    cluster.origin = create_origin(cluster, [])
+    cluster.origin.arguments += ["--allow-replica-removal", "--force-recovery"]
+    cluster.origin.start()
+    assert_next_revision_is_demanded(cluster)
+    start_with_next_revision(cluster.origin, 500_000)
+    assert publish(cluster, "second") >= 500_000
 
 
 def rotate_signing_key(cluster):

@@ -51,6 +51,10 @@ void DefineOriginCommand(Command& command) {
       .AddOption("--accept-recovered", server.accepted_revision,
                  "Declare the revisions recovered from the replicas genuine, up to this one")
       .SetValueName("REVISION");
+  command
+      .AddOption("--next-revision", server.next_revision,
+                 "Once after a restore without --replica: a number that no revision has had")
+      .SetValueName("REVISION");
   command.AddFlag("--allow-unlisted-key", server.allow_unlisted_key,
                   "Start with a key that the key list does not name yet, to replace a lost one");
   command.AddOption("--trace-lifetime", server.trace_lifetime,

@@ -7,6 +7,7 @@
 #include "base/log_throttle.h"
 #include "base/logging.h"
 #include "origin/loss_detector.h"
+#include "origin/next_revision.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
 #include "origin/revision_review.h"
@@ -40,29 +41,16 @@ Status CheckReplicaList(Repository& repository, const ReplicationOptions& option
   return CheckNoReplicaIsRemoved(epochs.GetReplicaUrls(), options.replica_urls);
 }
 
-// Without replicas, no node can tell a restored origin which numbers it issued after the backup.
-Status SkipRevisionsAfterRestore(Repository& repository) {
-  EpochStore epochs(&repository);
-  const uint64_t head_revision = repository.GetHead()->manifest.revision;
-  // Revision 0 is often moved or given to a service's user, which also looks like a restore.
-  if (!repository.IsRestoredCopy() || head_revision == 0 || !epochs.GetReplicaUrls().empty()) {
-    return OkStatus();
-  }
-  Epoch epoch = epochs.GetEpoch().value_or(Epoch());
-  epoch.first_revision = std::max(head_revision, epoch.limit) + kUnknownRevisionCount;
-  epoch.replaceable_limit = epoch.limit = epoch.first_revision;
-  epoch.last_revision.reset();
-  LogWarning("the directory is a copy, and lacks any publish after revision {}; the next is {}",
-             head_revision, epoch.first_revision);
-  return epochs.Store({epoch, {}});
-}
-
 class ReplicationImpl final : public Replication {
  public:
   ReplicationImpl(Repository* repository, ReplicationOptions options,
-                  std::unique_ptr<HttpClient> http)
+                  std::unique_ptr<HttpClient> http, const Status& numbering)
       : repository_(*repository), options_(std::move(options)), http_(std::move(http)) {
-    if (HasReplicas() || !epochs_.GetReplicaUrls().empty()) {
+    if (!numbering.ok()) {
+      LogWarning("not accepting publishes: {}", numbering);
+      SetReadiness(numbering);
+      service_.StartServing();
+    } else if (HasReplicas() || !epochs_.GetReplicaUrls().empty()) {
       thread_ = std::jthread([this] {
         while (Recover() && HasReplicas() && MaintainEpoch()) EndEpochAfterLoss();
       });
@@ -332,12 +320,14 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
         Quote(repository->directory()));
   }
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
-  if (sorted_urls.empty()) ZENITH_RETURN_IF_ERROR(SkipRevisionsAfterRestore(*repository));
+  ZENITH_RETURN_IF_ERROR(ApplyNextRevision(*repository, options));
+  const Status numbering = CheckNextRevisionIsKnown(*repository, options);
   if (options.accepted_revision) {
     ZENITH_RETURN_IF_ERROR(AcceptRevisions(*repository, *options.accepted_revision));
   }
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
-  return std::make_unique<ReplicationImpl>(repository, std::move(options), std::move(http));
+  return std::make_unique<ReplicationImpl>(repository, std::move(options), std::move(http),
+                                           numbering);
 }
 
 }  // namespace zenith

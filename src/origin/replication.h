@@ -18,7 +18,7 @@
 namespace zenith {
 
 struct ReplicationOptions {
-  // Normalized base URLs. With none, the origin is ready at once and numbers are consecutive.
+  // Normalized base URLs. With none, the origin needs no recovery and numbers are consecutive.
   std::vector<std::string> replica_urls;
 
   // Every signing key that the operator gave. The one that the current key list names is used.
@@ -37,6 +37,10 @@ struct ReplicationOptions {
 
   // --accept-recovered: the operator has reviewed the recovered revisions up to this one.
   std::optional<uint64_t> accepted_revision;
+
+  // --next-revision: the number of the next revision, if no such number has been issued or
+  // reserved. Without replicas, a restored directory is not ready until this applies.
+  std::optional<uint64_t> next_revision;
 
   // Commits a revision that changes nothing, under the origin's commit lock. Called on a thread of
   // Replication, to supersede unconfirmed revisions that an earlier origin may have left behind.
@@ -58,7 +62,8 @@ class Replication {
   // Answers /manifest, /objects/... and /status, and anything else with an error. Never blocks.
   virtual void HandleRequest(HttpRequest request, HttpResponder responder) = 0;
 
-  // Unavailable, with the reason, until recovery has finished. Never blocks.
+  // Unavailable, with the reason, until recovery has finished; kFailedPrecondition if the origin
+  // needs ReplicationOptions::next_revision. Never blocks.
   virtual Status CheckReady() const = 0;
 
   // Returns the number for the next manifest: the same until Commit succeeds. Unavailable while
