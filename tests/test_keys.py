@@ -105,6 +105,19 @@ def test_signing_and_root_keys_rotate_under_a_mount(running_cluster):
     assert [key["role"] for key in list_keys(cluster)].count("revoked") == 1
 
 
+def test_a_former_key_does_not_become_the_root_key(cluster):
+    cluster.start_origin()
+    for old_name, new_name in (("root", "second"), ("second", "third")):
+        new_key, _ = generate_key(cluster, new_name)
+        change_keys(cluster, "rotate", cluster.keys / f"{old_name}.pub", new_key, root=old_name)
+    change_keys(cluster, "revoke", cluster.publisher_key, root="third")
+    for name in ("root", "second", "publisher"):
+        rotation = ["rotate", cluster.keys / "third.pub", cluster.keys / f"{name}.key"]
+        result = change_keys(cluster, *rotation, root="third", expected_exit_code=1)
+        assert "was used in this repository before" in result.stderr
+    assert cluster.origin.get_revision() == 3
+
+
 def test_an_origin_that_lost_its_disk_recovers_after_a_rotation(cluster):
     cluster.start_origin(replica_count=1)
     next_key, next_public_key = generate_key(cluster, "next")

@@ -227,7 +227,9 @@ def test_overlay_keeps_the_attributes_of_existing_directories(cluster, make_sour
     source = make_source({"app/lib/new": "new"}, {".": 0o700, "app": 0o777, "app/lib": 0o700})
     cluster.publish(source, "/", "--overlay")
     after = describe_published_tree(cluster, "app")
-    assert after.pop(b"./lib/new") and after == before
+    assert after.pop(b"./lib/new")
+    assert after.pop(b"./lib")[:3] == before.pop(b"./lib")[:3]  # Its mtime follows the new name.
+    assert after == before
 
 
 @pytest.mark.sanitizers

@@ -181,7 +181,9 @@ def test_overlay_keeps_the_attributes_of_implied_directories(cluster):
     before = describe_published_tree(cluster, "sw")
     publish_archive(cluster, make_archive(make_file("lib/new")), "--overlay")
     after = describe_published_tree(cluster, "sw")
-    assert after.pop(b"./lib/new") and after == before
+    assert after.pop(b"./lib/new")
+    assert after.pop(b"./lib")[:3] == before.pop(b"./lib")[:3]  # Its mtime follows the new name.
+    assert after == before
     archive = make_archive(make_file("latest/new"))
     result = publish_archive(cluster, archive, "--overlay", expected_exit_code=1)
     assert b'through "/sw/latest", which is a symlink' in result.stderr

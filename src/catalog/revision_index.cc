@@ -4,12 +4,14 @@
 
 #include "catalog/listing_builder.h"
 #include "catalog/tree_editor.h"
+#include "format/change_set.h"
 
 namespace zenith {
 namespace {
 
 constexpr char kRevisionsDirectory[] = "revisions";
 constexpr char kTagsDirectory[] = "tags";
+constexpr char kTagOwnersDirectory[] = "tag-owners";
 constexpr char kUntaggedLink[] = "untagged";
 
 // Zero-padded, so that names sort as numbers do.
@@ -58,6 +60,16 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
 StatusOr<uint64_t> ParseTagEntry(const Entry& entry) {
   if (const std::optional<uint64_t> revision = ParseUint64(entry.symlink_target)) return *revision;
   return DataLossError("the revision index has an invalid tag {}", Quote(entry.name));
+}
+
+// Whether `record` is that of a `zenith tag` or `publish --tag` that made `name` name `revision`.
+bool SetsTag(const RevisionRecord& record, const std::string& name, uint64_t revision) {
+  const auto describe = [&](std::optional<uint64_t> operand) {
+    return DescribeChangeSet({.operations = {Operation::MakeSetTag(name, operand, true)}});
+  };
+  if (record.revision != revision) return record.description == describe(revision);
+  const std::string items = fmt::format("; {}; ", record.description);
+  return items.find(fmt::format("; {}; ", describe(std::nullopt))) != std::string::npos;
 }
 
 }  // namespace
@@ -123,6 +135,27 @@ StatusOr<std::map<std::string, uint64_t>> RevisionIndex::ListTags() const {
   return tags;
 }
 
+StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
+                                                 uint64_t last_revision) const {
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, GetTag(name));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, FindEntry({kTagOwnersDirectory, name}));
+  // An origin of an earlier release moves a tag without updating `link`.
+  const std::string prefix = fmt::format("{},", revision);
+  if (link != nullptr && link->symlink_target.starts_with(prefix)) {
+    return PercentDecode(link->symlink_target.substr(prefix.size())).value_or("");
+  }
+  std::string owner;
+  const auto visit = [&](const Entry& entry) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, ParseRevisionEntry(*reader_, entry));
+    if (record.revision <= last_revision && SetsTag(record, name, revision)) {
+      owner = record.publisher;
+    }
+    return OkStatus();
+  };
+  ZENITH_RETURN_IF_ERROR(VisitChildren(kRevisionsDirectory, last_revision - revision + 2, visit));
+  return owner;
+}
+
 Status RevisionIndex::AddRevision(const ObjectWriter& writer, const RevisionRecord& record) {
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr root_listing, reader_->LoadCatalog(record.root));
   const TreePath path = {kRevisionsDirectory, GetRevisionName(record.revision)};
@@ -153,11 +186,24 @@ Status RevisionIndex::SetTag(const ObjectWriter& writer, const std::string& name
   return OkStatus();
 }
 
+Status RevisionIndex::SetTagOwner(const ObjectWriter& writer, const std::string& name,
+                                  std::string_view owner) {
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, GetTag(name));
+  const Entry link = MakeSymlinkEntry(name, fmt::format("{},{}", revision, PercentEncode(owner)));
+  ZENITH_ASSIGN_OR_RETURN(
+      root_,
+      TreeEditor(*reader_, writer, {}).Put(root_, TreePath{kTagOwnersDirectory, name}, link));
+  return OkStatus();
+}
+
 Status RevisionIndex::RemoveTag(const ObjectWriter& writer, const std::string& name) {
-  const TreePath path = {kTagsDirectory, name};
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, FindEntry(path));
-  if (entry == nullptr) return NotFoundError("tag {} does not exist", Quote(name));
-  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Remove(root_, path));
+  ZENITH_RETURN_IF_ERROR(GetTag(name).status());
+  for (const char* directory : {kTagsDirectory, kTagOwnersDirectory}) {
+    const TreePath path = {directory, name};
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, FindEntry(path));
+    if (entry == nullptr) continue;
+    ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Remove(root_, path));
+  }
   return OkStatus();
 }
 
@@ -177,6 +223,12 @@ StatusOr<ObjectRef> RevisionIndex::Write(const ObjectWriter& writer) const {
 
 StatusOr<EntryPtr> RevisionIndex::FindEntry(const TreePath& path) const {
   return reader_->LookUpPath(std::make_shared<Entry>(root_), path);
+}
+
+StatusOr<uint64_t> RevisionIndex::GetTag(const std::string& name) const {
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, FindTag(name));
+  if (!revision) return NotFoundError("tag {} does not exist", Quote(name));
+  return *revision;
 }
 
 Status RevisionIndex::VisitChildren(std::string_view name, uint64_t max_count,

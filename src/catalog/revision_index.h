@@ -43,12 +43,17 @@ class RevisionIndex {
   StatusOr<std::vector<RevisionRecord>> ListRevisions(uint64_t max_count = UINT64_MAX) const;
   StatusOr<std::optional<uint64_t>> FindTag(std::string_view name) const;
   StatusOr<std::map<std::string, uint64_t>> ListTags() const;
+  // Returns the publisher that set the existing tag `name` last, or "" if that is unknown. Earlier
+  // releases stored no owner, so the records up to `last_revision` stand in for an absent one.
+  StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
 
   Status AddRevision(const ObjectWriter& writer, const RevisionRecord& record);
   // The caller keeps tagged revisions.
   Status RemoveRevisions(const ObjectWriter& writer, const std::vector<uint64_t>& revisions);
   // Creates or moves a tag. Returns kNotFound if `revision` is not retained.
   Status SetTag(const ObjectWriter& writer, const std::string& name, uint64_t revision);
+  // Holds until the existing tag `name` is moved or removed.
+  Status SetTagOwner(const ObjectWriter& writer, const std::string& name, std::string_view owner);
   // Returns kNotFound if there is no such tag.
   Status RemoveTag(const ObjectWriter& writer, const std::string& name);
 
@@ -63,6 +68,7 @@ class RevisionIndex {
   RevisionIndex(const TreeReader& reader, Entry root) : reader_(&reader), root_(std::move(root)) {}
 
   StatusOr<EntryPtr> FindEntry(const TreePath& path) const;
+  StatusOr<uint64_t> GetTag(const std::string& name) const;
   // Visits the last `max_count` children of the top-level directory `name`.
   Status VisitChildren(std::string_view name, uint64_t max_count,
                        absl::FunctionRef<Status(const Entry&)> visit) const;

@@ -76,5 +76,25 @@ TEST_F(RevisionIndexTest, TagsNameOnlyRetainedRevisions) {
   EXPECT_THAT(index_.RemoveTag(writer_, "v1"), HasError(StatusCode::kNotFound, "v1"));
 }
 
+TEST_F(RevisionIndexTest, TagOfAnEarlierReleaseBelongsToThePublisherInTheLog) {
+  RevisionRecord record = AddRevision(0);
+  for (const auto& [publisher, description] :
+       {std::pair("alice", "publish /a; tag own; tag moved"),
+        std::pair("bob", "tag revision 1 as b"), std::pair("bob", "tag revision 1 as moved"),
+        std::pair("eve", "publish /e; tag b"), std::pair("eve", "tag revision 1 as own")}) {
+    ++record.revision;
+    record.publisher = publisher;
+    record.description = description;
+    ASSERT_OK(index_.AddRevision(writer_, record));
+  }
+  ASSERT_OK(index_.SetTag(writer_, "moved", 0));
+  ASSERT_OK(index_.SetTagOwner(writer_, "moved", "outdated"));
+  for (const auto& [name, owner] : {std::pair("own", "alice"), std::pair("b", "bob"),
+                                    std::pair("moved", "bob"), std::pair("expired", "")}) {
+    ASSERT_OK(index_.SetTag(writer_, name, 1));
+    EXPECT_EQ(*index_.GetTagOwner(name, /*last_revision=*/4), owner) << name;
+  }
+}
+
 }  // namespace
 }  // namespace zenith

@@ -42,8 +42,9 @@ Status MakeNotDirectoryError(std::span<const std::string> path, const Entry& ent
 }
 
 // An overlay or merge uses about 2 KiB of stack per level.
+constexpr size_t kMaxMergeDepth = 1024;
+
 Status CheckMergeDepth(const Entry& directory, size_t depth) {
-  constexpr size_t kMaxMergeDepth = 1024;
   if (depth <= kMaxMergeDepth) return OkStatus();
   return InvalidArgumentError("cannot merge directory {}: it is deeper than {} levels",
                               Quote(directory.name), kMaxMergeDepth);
@@ -86,6 +87,7 @@ StatusOr<Entry> TreeEditor::Merge(const Entry& root, std::span<const std::string
 StatusOr<Entry> TreeEditor::Remove(const Entry& root, std::span<const std::string> path) {
   if (path.empty()) {
     Entry emptied = root;
+    if (root.listing->name_count() > 0) UpdateMtime(emptied);
     emptied.listing = Listing::FromEntries({});
     return emptied;
   }
@@ -109,12 +111,8 @@ StatusOr<Entry> TreeEditor::RemoveChildren(const Entry& root, std::span<const st
     if (old_entry == nullptr || !old_entry->is_directory()) {
       return FailedPreconditionError("{} is not a directory", Quote(FormatTreePath(path)));
     }
-    Entry directory = *old_entry;
-    ZENITH_ASSIGN_OR_RETURN(
-        directory.listing,
-        MergeListings(directory.listing, Listing::FromEntries(std::move(changes)),
-                      [](const Entry*, const Entry&) { return std::optional<Entry>(); }));
-    return directory;
+    return EditChildren(*old_entry, Listing::FromEntries(std::move(changes)),
+                        [](const Entry*, const Entry&) { return std::optional<Entry>(); });
   });
 }
 
@@ -125,8 +123,7 @@ StatusOr<Entry> TreeEditor::ApplyBatch(const Entry& root, const EditBatch& batch
 
 StatusOr<Entry> TreeEditor::EditDirectory(const Entry* old_entry, EditIterator begin,
                                           EditIterator end, size_t depth) {
-  Entry directory =
-      old_entry != nullptr ? *old_entry : MakeDirectoryEntry("", new_directory_mtime_);
+  Entry directory = old_entry != nullptr ? *old_entry : MakeNewDirectory();
   if (!directory.is_directory()) {
     return MakeNotDirectoryError(std::span(begin->first).first(depth), directory);
   }
@@ -146,10 +143,7 @@ StatusOr<Entry> TreeEditor::EditDirectory(const Entry* old_entry, EditIterator b
     if (child) child->name = change.name;
     return child;
   };
-  ZENITH_ASSIGN_OR_RETURN(
-      directory.listing,
-      MergeListings(directory.listing, Listing::FromEntries(std::move(changes)), edit_child));
-  return directory;
+  return EditChildren(std::move(directory), Listing::FromEntries(std::move(changes)), edit_child);
 }
 
 StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::string> path,
@@ -158,7 +152,7 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
   std::vector<EntryPtr> old_entries = {std::make_shared<Entry>(root)};
   for (size_t i = 0; i < path.size(); ++i) {
     if (old_entries[i] == nullptr) {
-      old_entries[i] = std::make_shared<Entry>(MakeDirectoryEntry("", new_directory_mtime_));
+      old_entries[i] = std::make_shared<Entry>(MakeNewDirectory());
     } else if (!old_entries[i]->is_directory()) {
       return MakeNotDirectoryError(path.first(i), *old_entries[i]);
     }
@@ -168,11 +162,9 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
   ZENITH_ASSIGN_OR_RETURN(Entry entry, update(old_entries.back().get()));
   for (size_t i = path.size(); i-- > 0;) {
     entry.name = path[i];
-    const ListingPtr changes = Listing::FromEntries({std::exchange(entry, *old_entries[i])});
-    ZENITH_ASSIGN_OR_RETURN(
-        entry.listing, MergeListings(entry.listing, changes, [](const Entry*, const Entry& change) {
-          return std::optional(change);
-        }));
+    const ListingPtr changes = Listing::FromEntries({entry});
+    const auto replace = [](const Entry*, const Entry& change) { return std::optional(change); };
+    ZENITH_ASSIGN_OR_RETURN(entry, EditChildren(*old_entries[i], changes, replace));
   }
   if (!entry.is_directory()) return FailedPreconditionError("the root must be a directory");
   entry.name = root.name;
@@ -181,16 +173,13 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
 
 StatusOr<Entry> TreeEditor::OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth) {
   if (!IsDirectory(old_entry) || !entry.is_directory()) return entry;
-  Entry merged = *old_entry;
-  if (*old_entry->listing == *entry.listing) return merged;
+  if (*old_entry->listing == *entry.listing) return *old_entry;
   ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, depth));
   const auto combine = [&](const Entry* old_child,
                            const Entry& child) -> StatusOr<std::optional<Entry>> {
     return OverlayEntry(old_child, child, depth + 1);
   };
-  ZENITH_ASSIGN_OR_RETURN(merged.listing,
-                          MergeListings(old_entry->listing, entry.listing, combine));
-  return merged;
+  return EditChildren(*old_entry, entry.listing, combine);
 }
 
 StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base,
@@ -205,11 +194,6 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
     return entry;
   }
   ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, depth));
-  Entry merged = *old_entry;
-  const auto merge_attributes = [&](auto... members) {
-    ((merged.*members = entry.*members == base->*members ? merged.*members : entry.*members), ...);
-  };
-  if (IsDirectory(base)) merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid, &Entry::mtime);
   std::vector<Entry> changes;
   ZENITH_RETURN_IF_ERROR(
       DiffTrees(reader_, base, &entry, [&](const TreePath& path, const Entry*, const Entry*) {
@@ -227,25 +211,64 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
     return MergeEntry(old_child, base_child.get(), *child, depth + 1);
   };
   ZENITH_ASSIGN_OR_RETURN(
-      merged.listing,
-      MergeListings(old_entry->listing, Listing::FromEntries(std::move(changes)), combine));
+      Entry merged, EditChildren(*old_entry, Listing::FromEntries(std::move(changes)), combine));
+  const auto merge_attributes = [&](auto... members) {
+    ((merged.*members = entry.*members == base->*members ? merged.*members : entry.*members), ...);
+  };
+  if (IsDirectory(base)) merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid, &Entry::mtime);
   return merged;
 }
 
-StatusOr<ListingPtr> TreeEditor::MergeListings(const ListingPtr& old_listing,
-                                               const ListingPtr& changes, Combine combine) {
+StatusOr<Entry> TreeEditor::FillMissingMtimes(const Entry* old_entry, const Entry& entry,
+                                              size_t depth) {
+  const auto lacks_mtime = [](const Entry* before, const Entry* after) {
+    return IsDirectory(before) && IsDirectory(after) && after->mtime == Timestamp();
+  };
+  if (!lacks_mtime(old_entry, &entry) || depth > kMaxMergeDepth) return entry;
+  std::vector<Entry> changes;
+  ZENITH_RETURN_IF_ERROR(
+      DiffTrees(reader_, old_entry, &entry,
+                [&](const TreePath& path, const Entry* before, const Entry* after) {
+                  if (!path.empty() && lacks_mtime(before, after)) changes.push_back(*after);
+                  return path.empty();
+                }));
+  const auto combine = [&](const Entry*, const Entry& child) -> StatusOr<std::optional<Entry>> {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader_.LookUp(*old_entry, child.name));
+    return FillMissingMtimes(old_child.get(), child, depth + 1);
+  };
+  ZENITH_ASSIGN_OR_RETURN(Entry directory,
+                          EditChildren(entry, Listing::FromEntries(std::move(changes)), combine));
+  directory.mtime = old_entry->mtime;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_same, HaveSameNamesAndTypes(reader_, *old_entry, entry));
+  if (!is_same) UpdateMtime(directory);
+  return directory;
+}
+
+void TreeEditor::UpdateMtime(Entry& directory) const {
+  if (edit_time_) directory.mtime = *edit_time_;
+}
+
+StatusOr<Entry> TreeEditor::EditChildren(Entry directory, const ListingPtr& changes,
+                                         Combine combine) {
+  const ListingPtr old_listing = directory.listing;
   ListingBuilder builder(writer_);
   ListingCursor old_cursor(reader_, old_listing);
   for (ListingCursor change_cursor(reader_, changes);; change_cursor.Advance()) {
     ZENITH_ASSIGN_OR_RETURN(const Entry* change, change_cursor.LoadEntry());
     ZENITH_RETURN_IF_ERROR(CopyItemsBefore(change, *old_listing, old_cursor, builder));
-    if (change == nullptr) return builder.Finish();
+    if (change == nullptr) break;
     const Entry* old_entry = old_cursor.GetEntry();
     if (old_entry != nullptr && old_entry->name != change->name) old_entry = nullptr;
     ZENITH_ASSIGN_OR_RETURN(std::optional<Entry> combined, combine(old_entry, *change));
+    if (combined ? old_entry == nullptr || old_entry->type != combined->type
+                 : old_entry != nullptr) {
+      UpdateMtime(directory);
+    }
     if (combined) ZENITH_RETURN_IF_ERROR(builder.AddEntry(*std::move(combined)));
     if (old_entry != nullptr) old_cursor.Advance();
   }
+  ZENITH_ASSIGN_OR_RETURN(directory.listing, builder.Finish());
+  return directory;
 }
 
 }  // namespace zenith

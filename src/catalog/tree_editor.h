@@ -30,19 +30,19 @@ class EditBatch {
 // returns the new root entry; WriteRootCatalog (catalog/listing_builder.h) stores it. The result
 // has the catalogs that TreeBuilder would give the same tree.
 //
-// Existing directories above a change keep their attributes. Missing ones are created with mode
-// 0755 and `new_directory_mtime`. A path through a file or symlink is kFailedPrecondition.
+// An existing directory keeps its attributes, except that its mtime becomes `edit_time`, if that is
+// set, when a child is added, is removed or changes its type. Missing directories are created with
+// mode 0755 and `edit_time`. A path through a file or symlink is kFailedPrecondition.
 // `reader` must outlive the editor, and be able to load what `writer` has received.
 class TreeEditor {
  public:
-  TreeEditor(const TreeReader& reader, ObjectWriter writer, Timestamp new_directory_mtime)
-      : reader_(reader), writer_(std::move(writer)), new_directory_mtime_(new_directory_mtime) {}
+  TreeEditor(const TreeReader& reader, ObjectWriter writer, std::optional<Timestamp> edit_time)
+      : reader_(reader), writer_(std::move(writer)), edit_time_(edit_time) {}
 
   // Replaces whatever is at `path` by `entry`, whose name is ignored. Also copies subtrees.
   StatusOr<Entry> Put(const Entry& root, std::span<const std::string> path, const Entry& entry);
-  // Like Put, but where both sides have a directory, the old one keeps its attributes and the
-  // children that only it has. A directory of `entry` that meets an old symlink or file replaces
-  // it.
+  // Like Put, but where both sides have a directory, the old one stays, with the children that
+  // only it has. A directory of `entry` that meets an old symlink or file replaces it.
   StatusOr<Entry> Overlay(const Entry& root, std::span<const std::string> path, const Entry& entry);
   // Applies to `path` the differences between `base`, which may be null, and `entry`. Where `root`
   // differs from `base` in the same entry, `entry` wins.
@@ -55,6 +55,10 @@ class TreeEditor {
                                  std::vector<std::string> names);
   // Has the result of one Put or Remove per edit, but writes each changed catalog only once.
   StatusOr<Entry> ApplyBatch(const Entry& root, const EditBatch& batch);
+  // Returns `entry`, which is to replace `old_entry`. Where it and the directories that it leads to
+  // have mtime 0, as those that an archive merely implies do, they get the mtime that editing the
+  // old directory would give.
+  StatusOr<Entry> FillMissingMtimes(const Entry* old_entry, const Entry& entry, size_t depth = 0);
   // Returns the error of Remove if `path` does not exist.
   Status CheckPathExists(const Entry& root, std::span<const std::string> path) const;
 
@@ -73,12 +77,16 @@ class TreeEditor {
   StatusOr<Entry> OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth);
   StatusOr<Entry> MergeEntry(const Entry* old_entry, const Entry* base, const Entry& entry,
                              size_t depth);
-  StatusOr<ListingPtr> MergeListings(const ListingPtr& old_listing, const ListingPtr& changes,
-                                     Combine combine);
+  // Returns `directory` with the result of `combine` for each entry of `changes`.
+  StatusOr<Entry> EditChildren(Entry directory, const ListingPtr& changes, Combine combine);
+  Entry MakeNewDirectory() const {
+    return MakeDirectoryEntry("", edit_time_.value_or(Timestamp()));
+  }
+  void UpdateMtime(Entry& directory) const;
 
   const TreeReader& reader_;
   const ObjectWriter writer_;
-  const Timestamp new_directory_mtime_;
+  const std::optional<Timestamp> edit_time_;
 };
 
 }  // namespace zenith

@@ -14,7 +14,7 @@ class OperationApplier {
   explicit OperationApplier(const TreeOperationContext& context)
       : context_(context),
         reader_(context.reader),
-        editor_(reader_, context.writer, context.new_directory_mtime) {}
+        editor_(reader_, context.writer, context.edit_time) {}
 
   StatusOr<Entry> ApplyOperations(std::span<const Operation> operations) && {
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr head_root, reader_.LoadRoot(context_.head.root));
@@ -60,8 +60,8 @@ class OperationApplier {
       ZENITH_RETURN_IF_ERROR(editor_.CheckPathExists(root_, operation.path));
       batch_.AddEdit(operation.path, std::nullopt);
     } else {
-      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadContent(operation));
-      batch_.AddEdit(operation.path, *entry);
+      ZENITH_ASSIGN_OR_RETURN(Entry entry, LoadReplacement(operation));
+      batch_.AddEdit(operation.path, std::move(entry));
     }
     return OkStatus();
   }
@@ -81,7 +81,11 @@ class OperationApplier {
       return InvalidArgumentError("the root of the repository must be a directory");
     }
     if (operation.type == Type::kOverlay) return editor_.Overlay(root_, operation.path, *entry);
-    if (operation.type != Type::kMerge) return editor_.Put(root_, operation.path, *entry);
+    if (operation.type == Type::kCopy) return editor_.Put(root_, operation.path, *entry);
+    if (operation.type == Type::kPut) {
+      ZENITH_ASSIGN_OR_RETURN(const Entry replacement, LoadReplacement(operation));
+      return editor_.Put(root_, operation.path, replacement);
+    }
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, reader_.LookUpPath(base_root_, operation.path));
     return editor_.Merge(root_, operation.path, base.get(), *entry);
   }
@@ -89,6 +93,13 @@ class OperationApplier {
   StatusOr<EntryPtr> LoadContent(const Operation& operation) const {
     if (context_.has_content) return reader_.LoadRoot(operation.root_catalog);
     return std::make_shared<const Entry>(MakeDirectoryEntry("empty"));
+  }
+
+  StatusOr<Entry> LoadReplacement(const Operation& operation) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadContent(operation));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry,
+                            reader_.LookUpPath(std::make_shared<Entry>(root_), operation.path));
+    return editor_.FillMissingMtimes(old_entry.get(), *entry);
   }
 
   StatusOr<EntryPtr> LoadCopySource(const Operation& operation) const {

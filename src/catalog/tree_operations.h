@@ -17,7 +17,7 @@ struct TreeOperationContext {
   // The revision at which the publisher began, and its root catalog.
   uint64_t base_revision = 0;
   ObjectRef base_root;
-  Timestamp new_directory_mtime;
+  Timestamp edit_time;  // See TreeEditor.
   // If false, as at the origin in a dry run, an empty directory stands in for each root catalog.
   bool has_content = true;
   bool detects_conflicts = true;  // If false, an operation overwrites a conflicting change.

@@ -22,6 +22,12 @@ inline constexpr uint32_t kMaxShardLevel = 8;
 enum class EntryType : uint8_t { kFile = 0, kDirectory = 1, kSymlink = 2 };
 
 struct Timestamp {
+  // `unix_nanoseconds` must not be negative.
+  static Timestamp FromUnixNanoseconds(int64_t unix_nanoseconds) {
+    return {unix_nanoseconds / 1'000'000'000,
+            static_cast<uint32_t>(unix_nanoseconds % 1'000'000'000)};
+  }
+
   int64_t seconds = 0;       // Since 1970, possibly negative.
   uint32_t nanoseconds = 0;  // Below 1,000,000,000.
 

@@ -104,4 +104,18 @@ Status ValidateKeyListSuccession(const KeyList& previous, const KeyList& list) {
   return OkStatus();
 }
 
+StatusOr<std::set<PublicKey>> ListCurrentAndFormerKeys(const ObjectLoader& loader,
+                                                       const ObjectRef& key_list) {
+  std::set<PublicKey> keys;
+  for (std::optional<ObjectRef> next = key_list; next;) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadVerifiedObject(loader, *next));
+    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+    keys.insert(list.root_key);
+    keys.insert(list.signing_keys.begin(), list.signing_keys.end());
+    for (const PublisherKey& publisher : list.publisher_keys) keys.insert(publisher.key);
+    next = list.previous;
+  }
+  return keys;
+}
+
 }  // namespace zenith

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -58,5 +59,9 @@ StatusOr<KeyList> DecodeKeyList(std::string_view bytes);
 
 // Returns kUnauthenticated unless `list` may directly follow `previous`.
 Status ValidateKeyListSuccession(const KeyList& previous, const KeyList& list);
+
+// Returns every root, signing and publisher key of `key_list` and of its predecessors.
+StatusOr<std::set<PublicKey>> ListCurrentAndFormerKeys(const ObjectLoader& loader,
+                                                       const ObjectRef& key_list);
 
 }  // namespace zenith

@@ -1,6 +1,7 @@
 // Change sets, concurrent publishers, retries and authorization.
 #include <set>
 
+#include "catalog/listing_builder.h"
 #include "http/client.h"
 #include "origin/initialize.h"
 #include "origin/key_list_edits.h"
@@ -165,7 +166,7 @@ TEST_F(CommitTest, ASigningKeyRotationNeedsTheNewKeyAndVoidsNoRevision) {
   EXPECT_EQ(ReadManifest().signing_key, next_key.public_key());
 }
 
-TEST_F(CommitTest, APublisherWithAPrefixMovesOnlyTagsOfItsOwnRevisions) {
+TEST_F(CommitTest, APublisherWithAPrefixMovesOnlyItsOwnTags) {
   const PrivateKey key = AddPublisher("alice", {"a"});
   ASSERT_OK(Begin()->Commit({Operation::MakeSetTag("theirs", std::nullopt, false)}));
   const auto commit = [&](const Operation& operation) {
@@ -180,6 +181,49 @@ TEST_F(CommitTest, APublisherWithAPrefixMovesOnlyTagsOfItsOwnRevisions) {
               HasError(StatusCode::kAlreadyExists, "ours"));
   EXPECT_OK(commit(Operation::MakeSetTag("ours", std::nullopt, true)));
   EXPECT_OK(commit(Operation::MakeRemoveTag("ours")));
+}
+
+TEST_F(CommitTest, ATagBelongsToItsLastSetterWhicheverRevisionItNames) {
+  const PrivateKey alice = AddPublisher("alice", {"a"});
+  const PrivateKey bob = AddPublisher("bob", {"b"});
+  const auto commit = [&](const PrivateKey* key, const Operation& operation) {
+    return Begin({}, key)->Commit({operation});
+  };
+  const auto is_denied = HasError(StatusCode::kPermissionDenied, "may not change tag");
+  ASSERT_OK(Publish(*Begin({}, &alice), {"a"}, {{"file", "1"}}));
+  const uint64_t revision = ReadManifest().revision;
+  ASSERT_OK(commit(&bob, Operation::MakeSetTag("stable", revision, false)));
+  ASSERT_OK(commit(&alice, Operation::MakeSetTag("stable", revision, true)));  // Changes nothing.
+  ASSERT_OK(commit(nullptr, Operation::MakeExpireRevisions({revision + 1})));
+  EXPECT_THAT(commit(&alice, Operation::MakeSetTag("stable", 0, true)), is_denied);
+  EXPECT_THAT(commit(&alice, Operation::MakeRemoveTag("stable")), is_denied);
+  EXPECT_OK(commit(&bob, Operation::MakeSetTag("stable", 0, true)));
+  EXPECT_OK(commit(&bob, Operation::MakeRemoveTag("stable")));
+  ASSERT_OK(commit(&alice, Operation::MakeSetTag("stable", 0, false)));
+  ASSERT_OK(commit(nullptr, Operation::MakeSetTag("stable", revision, true)));
+  EXPECT_THAT(commit(&alice, Operation::MakeRemoveTag("stable")), is_denied);
+}
+
+TEST_F(CommitTest, ALinkAndTheConcurrentRemovalOfItsTargetConflict) {
+  for (const char* name : {"v1", "v2"}) ASSERT_OK(Publish(*Begin(), {name}, {{"file", name}}));
+  const auto set_link = [&](OriginClient& client, const char* name, const char* target) {
+    TestUpload upload;
+    const auto keep_object = [&](const ObjectRef&, std::string bytes) {
+      upload.AddCatalog(std::move(bytes));
+      return OkStatus();
+    };
+    const ObjectRef link = *WriteRootCatalog(keep_object, MakeSymlinkEntry("", target));
+    return client.Commit({Operation::MakePut({name}, link)}, upload.objects());
+  };
+  const auto late_removal = Begin();
+  const auto late_link = Begin();
+  const auto forced_link = Begin();
+  ASSERT_OK(set_link(*Begin(), "latest", "v1"));
+  ASSERT_OK(Begin()->Commit({Operation::MakeRemove({"v2"})}));
+  EXPECT_THAT(late_removal->Commit({Operation::MakeRemove({"v1"})}),
+              HasError(StatusCode::kAborted, "/latest"));
+  EXPECT_THAT(set_link(*late_link, "stable", "v2"), HasError(StatusCode::kAborted, "/stable"));
+  EXPECT_OK(set_link(*forced_link, "next", "v3"));
 }
 
 TEST_F(CommitTest, ExpiryKeepsTaggedAndCurrentRevisions) {

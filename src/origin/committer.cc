@@ -78,9 +78,10 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, replication_.get()->AllocateRevision());
   ZENITH_ASSIGN_OR_RETURN(
       RevisionDraft draft,
-      BuildRevision(std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
-                    {request.change_set, principal, request.publish_id, revision, GetUnixSeconds(),
-                     request.dry_run, base_root}));
+      BuildRevision(
+          std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
+          {request.change_set, principal, request.publish_id, revision,
+           Timestamp::FromUnixNanoseconds(GetUnixNanoseconds()), request.dry_run, base_root}));
   ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> content,
                           ListNamedContent(std::bind_front(&Committer::LoadObject, this),
                                            request.change_set, draft, request.dry_run));

@@ -6,6 +6,7 @@
 
 #include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
+#include "publish/review/link_guard.h"
 
 namespace zenith {
 namespace {
@@ -32,9 +33,10 @@ class RevisionBuilder {
                                        .head = head_.manifest,
                                        .base_revision = request_.change_set.base_revision,
                                        .base_root = request_.base_root,
-                                       .new_directory_mtime = {request_.publish_unix_seconds},
+                                       .edit_time = request_.publish_time,
                                        .has_content = !request_.dry_run};
     ZENITH_ASSIGN_OR_RETURN(const Entry root, ApplyTreeOperations(context, operations));
+    ZENITH_RETURN_IF_ERROR(CheckForLinkConflict(context, root));
     ZENITH_RETURN_IF_ERROR(AddRevisionRecord(root));
     // These do not depend on the tree, and a tag may name the new revision.
     for (const Operation& operation : operations) {
@@ -56,10 +58,35 @@ class RevisionBuilder {
     return OkStatus();
   }
 
+  StatusOr<std::optional<std::string>> FindLinkBrokenBy(const ObjectRef& old_root,
+                                                        const Entry& new_root) const {
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr before, reader_.LoadRoot(old_root));
+    return FindBrokenLink({reader_, std::move(before), std::make_shared<Entry>(new_root)},
+                          request_.change_set.operations, LinkSearch::kAboveWrittenPaths);
+  }
+
+  // The publisher has checked the links of its base revision. A link that breaks there too was
+  // forced, and any other breaks because of a concurrent change.
+  Status CheckForLinkConflict(const TreeOperationContext& context, const Entry& root) const {
+    if (request_.dry_run || request_.base_root == head_.manifest.root) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const auto broken_link, FindLinkBrokenBy(head_.manifest.root, root));
+    if (!broken_link) return OkStatus();
+    Manifest base = head_.manifest;
+    base.root = request_.base_root;
+    const StatusOr<Entry> reviewed_root = ApplyTreeOperations(
+        {reader_, writer_, base, context.base_revision, base.root}, request_.change_set.operations);
+    if (!reviewed_root.ok()) return OkStatus();  // Only a forced command skips that review.
+    ZENITH_ASSIGN_OR_RETURN(const auto forced_link, FindLinkBrokenBy(base.root, *reviewed_root));
+    if (forced_link) return OkStatus();
+    return AbortedError(
+        "conflict: {}, because of a change after revision {}; nothing was committed", *broken_link,
+        context.base_revision);
+  }
+
   Status AddRevisionRecord(const Entry& root) {
     Manifest& manifest = draft_.manifest;
     manifest.revision = request_.revision;
-    manifest.publish_unix_seconds = request_.publish_unix_seconds;
+    manifest.publish_unix_seconds = request_.publish_time.seconds;
     ZENITH_ASSIGN_OR_RETURN(manifest.root, WriteRootCatalog(writer_, root));
     draft_.record = {
         manifest.revision,       manifest.root,       manifest.publish_unix_seconds,
@@ -76,33 +103,36 @@ class RevisionBuilder {
     if (operation.type == Type::kExpireRevisions) {
       return ExpireRevisions(operation.expired_revisions);
     }
-    ZENITH_RETURN_IF_ERROR(CheckTagChange(operation));
+    ZENITH_ASSIGN_OR_RETURN(const std::string owner, AuthorizeTagChange(operation));
     ZENITH_RETURN_IF_ERROR(index_.RecordTagLoss(writer_, operation.tag, request_.revision));
     if (operation.type == Type::kRemoveTag) return index_.RemoveTag(writer_, operation.tag);
     const uint64_t revision = operation.revision.value_or(request_.revision);
     ZENITH_RETURN_IF_ERROR(index_.GetRevision(revision).status());
-    return index_.SetTag(writer_, operation.tag, revision);
+    ZENITH_RETURN_IF_ERROR(index_.SetTag(writer_, operation.tag, revision));
+    return index_.SetTagOwner(writer_, operation.tag, owner);
   }
 
   // Tags share one namespace, so a publisher with a path prefix may move or remove only those that
-  // name a revision of its own.
-  Status CheckTagChange(const Operation& operation) const {
+  // it set last. Returns the tag's owner after `operation`.
+  StatusOr<std::string> AuthorizeTagChange(const Operation& operation) const {
     ZENITH_RETURN_IF_ERROR(ValidateTagName(operation.tag));
+    const Principal& principal = request_.principal;
     ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, index_.FindTag(operation.tag));
-    if (!revision || (operation.type == Type::kSetTag && revision == operation.revision)) {
-      return OkStatus();
-    }
+    if (!revision || (operation.overwrite && principal.OwnsWholeTree())) return principal.name;
+    // index_ already has the record of this change, which must not count as the tag's origin.
+    ZENITH_ASSIGN_OR_RETURN(std::string owner,
+                            index_.GetTagOwner(operation.tag, head_.manifest.revision));
+    if (operation.type == Type::kSetTag && revision == operation.revision) return owner;
     if (!operation.overwrite) {
       return AlreadyExistsError(
           "tag {} already names revision {}; `publish --move-tag` or `tag --force` moves it",
           Quote(operation.tag), *revision);
     }
-    ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index_.GetRevision(*revision));
-    const Principal& principal = request_.principal;
-    if (principal.OwnsWholeTree() || record.publisher == principal.name) return OkStatus();
-    return PermissionDeniedError("publisher {} may not change tag {}, which names a revision of {}",
-                                 Quote(principal.name), Quote(operation.tag),
-                                 Quote(record.publisher));
+    if (owner == principal.name) return owner;
+    return PermissionDeniedError(
+        "publisher {} may not change tag {}, which {} has set; that needs the prefix /",
+        Quote(principal.name), Quote(operation.tag),
+        owner.empty() ? "an unknown publisher" : Quote(owner));
   }
 
   Status ExpireRevisions(std::vector<uint64_t> revisions) {
@@ -122,6 +152,19 @@ class RevisionBuilder {
     return index_.RemoveRevisions(writer_, revisions);
   }
 
+  // After a rotation from A to B and back, a node that trusts A would still accept lists of B.
+  Status CheckRootKeyIsNew(const PublicKey& key) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const std::set<PublicKey> used_keys,
+        ListCurrentAndFormerKeys(std::bind_front(&RevisionBuilder::LoadObject, this),
+                                 draft_.manifest.key_list));
+    if (!used_keys.contains(key)) return OkStatus();
+    return AlreadyExistsError(
+        "key {} was used in this repository before, and cannot become its root key; create a new "
+        "one with `zenith key generate`",
+        key.ToHex());
+  }
+
   Status SetKeyList(const std::string& bytes) {
     ZENITH_ASSIGN_OR_RETURN(KeyList list, DecodeKeyList(bytes));
     if (list.previous != draft_.manifest.key_list) {
@@ -129,6 +172,9 @@ class RevisionBuilder {
                           list.number, draft_.key_list.number);
     }
     ZENITH_RETURN_IF_ERROR(ValidateKeyListSuccession(draft_.key_list, list));
+    if (list.root_key != draft_.key_list.root_key) {
+      ZENITH_RETURN_IF_ERROR(CheckRootKeyIsNew(list.root_key));
+    }
     // Mounts that have adopted a void manifest must be mounted again.
     for (const RevokedSigningKey& revoked : list.revoked_signing_keys) {
       if (revoked.key == head_.manifest.signing_key &&

@@ -26,7 +26,7 @@ struct RevisionRequest {
   const Principal& principal;
   std::string publish_id;
   uint64_t revision = 0;
-  int64_t publish_unix_seconds = 0;
+  Timestamp publish_time;
   // The content of a dry run was never uploaded, so an empty directory stands in for it.
   bool dry_run = false;
   ObjectRef base_root;  // The root catalog of change_set.base_revision.

@@ -1,7 +1,6 @@
 #include "publish/private_key_detector.h"
 
 #include <cstring>
-#include <optional>
 
 #include "format/key_list.h"
 
@@ -9,15 +8,7 @@ namespace zenith {
 
 StatusOr<PrivateKeyDetector> PrivateKeyDetector::Load(const ObjectLoader& loader,
                                                       const ObjectRef& key_list) {
-  std::set<PublicKey> keys;
-  for (std::optional<ObjectRef> next = key_list; next;) {
-    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadVerifiedObject(loader, *next));
-    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
-    keys.insert(list.root_key);
-    keys.insert(list.signing_keys.begin(), list.signing_keys.end());
-    for (const PublisherKey& publisher : list.publisher_keys) keys.insert(publisher.key);
-    next = list.previous;
-  }
+  ZENITH_ASSIGN_OR_RETURN(std::set<PublicKey> keys, ListCurrentAndFormerKeys(loader, key_list));
   return PrivateKeyDetector(std::move(keys));
 }
 

@@ -21,16 +21,17 @@ void AddTopLevelPath(const TreePath& path, const Entry* before, const Entry* aft
 }
 
 Status SummarizeSubtree(const TreeChange& change, const TreePath& top, ChangeSummary& summary) {
-  const auto visit = [&](const TreePath& path, const Entry* before, const Entry* after) {
-    const bool is_same = before && after && HaveSameAttributesAndContent(*before, *after);
+  const auto visit = [&](const TreePath& path, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_modified, IsEntryModified(change.reader, before, after));
     if (before == nullptr) {
       ++summary.added_count;
     } else if (after == nullptr) {
       ++summary.removed_count;
-    } else if (!is_same) {
+    } else if (is_modified) {
       ++summary.modified_count;
     }
-    if (path.size() <= 1 && (!is_same || IsDirectory(after))) {
+    if (path.size() <= 1 && (is_modified || IsDirectory(after))) {
       AddTopLevelPath(JoinTreePaths(top, path), before, after, summary);
     }
     if (path.empty() || (IsDirectory(before) && IsDirectory(after))) return true;

@@ -1,65 +1,19 @@
 #include "publish/review/loss_guard.h"
 
 #include <algorithm>
-#include <array>
 
 #include "catalog/tree_diff.h"
 #include "publish/review/rollback_scope.h"
+#include "publish/review/tree_shape.h"
 
 namespace zenith {
 namespace {
 
 using Type = Operation::Type;
 
-// True if `entry` is, or has below it, a file or symlink.
-StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry) {
-  if (entry == nullptr) return false;
-  bool has_files = GetSubtreeCounts(*entry).byte_count > 0;
-  ZENITH_RETURN_IF_ERROR(
-      DiffTrees(reader, nullptr, entry, [&](const TreePath&, const Entry*, const Entry* visited) {
-        has_files |= !visited->is_directory();
-        return !has_files;
-      }));
-  return has_files;
-}
-
 StatusOr<bool> IsEmptied(const TreeReader& reader, const Entry* before, const Entry* after) {
   ZENITH_ASSIGN_OR_RETURN(const bool keeps_files, HasFiles(reader, after));
   return keeps_files ? false : HasFiles(reader, before);
-}
-
-// The names that the FHS, the GNU Coding Standards and conda define for the parts of one
-// installation. No release or package is named like this.
-bool IsInstallationPart(std::string_view name) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"bin", "boot",  "conda-meta", "dev",     "doc", "etc",   "home", "include", "info",
-       "lib", "lib32", "lib64",      "libexec", "man", "media", "mnt",  "opt",     "proc",
-       "run", "sbin",  "share",      "src",     "srv", "sys",   "tmp",  "usr",     "var"});
-  return std::ranges::count(kNames, name) != 0;
-}
-
-struct Subdirectories {
-  bool IsOneInstallation() const { return 2 * installation_part_count > count; }
-
-  uint64_t count = 0;
-  uint64_t installation_part_count = 0;
-  uint64_t other_entry_count = 0;
-  EntryPtr first;
-};
-
-StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const EntryPtr& directory) {
-  Subdirectories result;
-  if (!IsDirectory(directory.get())) return result;
-  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& child) {
-    if (!child.is_directory()) {
-      ++result.other_entry_count;
-      return true;
-    }
-    if (IsInstallationPart(child.name)) ++result.installation_part_count;
-    if (++result.count == 1) result.first = std::make_shared<Entry>(child);
-    return true;
-  }));
-  return result;
 }
 
 // Counts the direct subdirectories that are removed, replaced by another type, or emptied.
@@ -156,6 +110,14 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
              : "";
 }
 
+// False if `operation` is acceptable whatever the trees hold.
+bool NeedsCheck(const Operation& operation, const LossGuardOptions& options) {
+  if (options.force) return false;
+  if (operation.type == Type::kRemove) return options.MayBeIncomplete(operation.path);
+  if (operation.type == Type::kCopy) return operation.overwrite;
+  return operation.type == Type::kPut || operation.type == Type::kMerge;
+}
+
 }  // namespace
 
 StatusOr<TreePath> LossGuardOptions::ParseTargetPath(std::string_view text) {
@@ -171,16 +133,9 @@ bool LossGuardOptions::MayBeIncomplete(const TreePath& path) const {
   return path.empty() || std::ranges::count(incomplete_paths, path) != 0;
 }
 
-bool LossGuardOptions::NeedsCheck(const Operation& operation) const {
-  if (force) return false;
-  if (operation.type == Type::kRemove) return MayBeIncomplete(operation.path);
-  if (operation.type == Type::kCopy) return operation.overwrite;
-  return operation.type == Type::kPut || operation.type == Type::kMerge;
-}
-
 Status CheckForLoss(const TreeChange& change, const Manifest& head, const Operation& operation,
                     const LossGuardOptions& options) {
-  if (!options.NeedsCheck(operation)) return OkStatus();
+  if (!NeedsCheck(operation, options)) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const TreeChange target, change.SelectSubtree(operation.path));
   ZENITH_ASSIGN_OR_RETURN(const std::string loss, DescribeLoss(target, head, operation, options));
   if (loss.empty()) return OkStatus();

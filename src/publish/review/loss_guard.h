@@ -17,8 +17,6 @@ struct LossGuardOptions {
   StatusOr<TreePath> ParseTargetPath(std::string_view text);
   // True for the root and for `incomplete_paths`.
   bool MayBeIncomplete(const TreePath& path) const;
-  // False if CheckForLoss accepts `operation` whatever the trees hold.
-  bool NeedsCheck(const Operation& operation) const;
 
   bool force = false;  // Accepts every change.
   std::vector<TreePath> incomplete_paths;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "catalog/revision_index.h"
 #include "catalog/tree_diff.h"
 #include "catalog/tree_operations.h"
 #include "format/key_list.h"
+#include "publish/review/link_guard.h"
 
 namespace zenith {
 namespace {
@@ -38,6 +40,7 @@ class ChangeReviewer {
       ZENITH_RETURN_IF_ERROR(CheckForLoss(change, head_, operation, guard));
       if (operation.EditsTree()) paths.push_back(operation.path);
     }
+    if (!guard.force) ZENITH_RETURN_IF_ERROR(CheckLinks(change));
     if (summary != nullptr) ZENITH_RETURN_IF_ERROR(SummarizeChange(change, paths, *summary));
     return *change.before != *change.after;
   }
@@ -94,6 +97,16 @@ class ChangeReviewer {
     return RevisionIndex::Open(reader_, head_.revision_index);
   }
 
+  Status CheckLinks(const TreeChange& change) const {
+    ZENITH_ASSIGN_OR_RETURN(const auto broken_link,
+                            FindBrokenLink(change, operations_, LinkSearch::kWholeChange));
+    if (!broken_link) return OkStatus();
+    return FailedPreconditionError(
+        "{}; nothing was changed; a relative target starts in the link's directory; correct or "
+        "remove the link in the same command or first, or use --force",
+        *broken_link);
+  }
+
   StatusOr<TreeChange> PreviewChange(const Manifest& head, std::span<const Operation> operations,
                                      bool detects_conflicts = true) const {
     const TreeOperationContext context{.reader = reader_,
@@ -101,6 +114,7 @@ class ChangeReviewer {
                                        .head = head,
                                        .base_revision = base_.revision,
                                        .base_root = base_.root,
+                                       .edit_time = {.seconds = GetUnixSeconds()},
                                        .detects_conflicts = detects_conflicts};
     ZENITH_ASSIGN_OR_RETURN(EntryPtr before, reader_.LoadRoot(head.root));
     ZENITH_ASSIGN_OR_RETURN(Entry after, ApplyTreeOperations(context, operations));
@@ -125,9 +139,8 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
     const Status status = reviewer.SelectBaseRevision(*options.base_revision);
     if (!status.ok()) return FailedPreconditionError("base revision: {}", status);
   }
-  const auto needs_check = std::bind_front(&LossGuardOptions::NeedsCheck, &options.guard);
   std::optional<bool> changes_tree;
-  if (summary != nullptr || std::ranges::any_of(operations, needs_check)) {
+  if (summary != nullptr || !options.guard.force) {
     if (const StatusOr<bool> review = reviewer.ReviewChange(options.guard, summary); review.ok()) {
       changes_tree = *review;
     } else if (!reviewer.IsPublishIdApplied().value_or(false)) {

@@ -19,9 +19,10 @@ struct ReviewOptions {
   std::string message;  // For the revision log; may be empty.
 };
 
-// Computes the tree that `operations` give, refuses it if CheckForLoss does, and commits with the
-// errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills `summary` unless it is
-// null. Returns kAlreadyExists if the publish id was applied earlier with other content.
+// Computes the tree that `operations` give, refuses it if CheckForLoss or FindBrokenLink does, and
+// commits with the errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills
+// `summary` unless it is null. Returns kAlreadyExists if the publish id was applied earlier with
+// other content.
 StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Operation> operations,
                                       std::span<const UploadObject> last_objects,
                                       const ReviewOptions& options, ChangeSummary* summary);

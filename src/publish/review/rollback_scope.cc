@@ -11,12 +11,14 @@ namespace {
 // Returns the deepest path at or below which all of `change` lies, or nullopt if it is empty.
 StatusOr<std::optional<TreePath>> FindScope(const TreeChange& change) {
   std::optional<TreePath> scope;
-  const auto visit = [&](const TreePath& path, const Entry* before, const Entry* after) {
+  const auto visit = [&](const TreePath& path, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
     if (scope) {
       scope->erase(std::ranges::mismatch(*scope, path).in1, scope->end());
-    } else if (!IsDirectory(before) || !after || !HaveSameAttributesAndContent(*before, *after)) {
-      scope = path;
+      return false;
     }
+    ZENITH_ASSIGN_OR_RETURN(const bool is_modified, IsEntryModified(change.reader, before, after));
+    if (is_modified || !IsDirectory(before)) scope = path;
     return !scope;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));

@@ -1,0 +1,184 @@
+#include "publish/review/link_guard.h"
+
+#include <algorithm>
+#include <set>
+
+#include "catalog/tree_diff.h"
+#include "publish/review/tree_shape.h"
+
+namespace zenith {
+namespace {
+
+// No directory of releases has more names, and listing a larger one would make `rm` slow.
+constexpr uint64_t kMaxSearchedNameCount = 100'000;
+constexpr int kMaxSymlinkCount = 40;  // As in Linux.
+
+enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };
+
+// Follows symlinks in one tree, as a mount would.
+class LinkResolver {
+ public:
+  LinkResolver(const TreeReader& reader, EntryPtr root) : reader_(reader), root_(std::move(root)) {}
+
+  // A directory without any file counts as kNothing.
+  StatusOr<LinkTarget> ResolvePath(const TreePath& path) {
+    return Walk({path.rbegin(), path.rend()});
+  }
+
+ private:
+  // Looks up `names`, the last one first, from the root.
+  StatusOr<LinkTarget> Walk(std::vector<std::string> names) {
+    std::vector<EntryPtr> ancestors = {root_};
+    while (!names.empty()) {
+      const std::string name = std::move(names.back());
+      names.pop_back();
+      if (!ancestors.back()->is_directory()) return LinkTarget::kNothing;
+      // Each worker expands a variant differently, so only the names before it are checked.
+      if (symlink_count_ > 0 && name.find("$(") != std::string::npos) break;
+      if (name.empty() || name == ".") continue;
+      if (name == "..") {
+        ancestors.pop_back();
+        if (ancestors.empty()) return LinkTarget::kOutsideRepository;
+        continue;
+      }
+      ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader_.LookUp(*ancestors.back(), name));
+      if (child == nullptr) return LinkTarget::kNothing;
+      if (!child->is_symlink()) {
+        ancestors.push_back(std::move(child));
+        continue;
+      }
+      if (++symlink_count_ > kMaxSymlinkCount) return LinkTarget::kNothing;
+      const std::vector<std::string_view> components = SplitText(child->symlink_target, '/');
+      names.insert(names.end(), components.rbegin(), components.rend());
+      if (child->symlink_target.starts_with('/')) {
+        return WalkAbsoluteTarget(std::move(names), components.size(),
+                                  ancestors.size() > 1 ? ancestors[1]->name : "");
+      }
+    }
+    if (!ancestors.back()->is_directory()) return LinkTarget::kFile;
+    ZENITH_ASSIGN_OR_RETURN(const bool has_files, HasFiles(reader_, ancestors.back().get()));
+    return has_files ? LinkTarget::kDirectory : LinkTarget::kNothing;
+  }
+
+  // The last `component_count` of `names` are an absolute target. The mount point is unknown, so
+  // this tries each suffix that starts with `top_name`, the link's top-level directory, if any.
+  StatusOr<LinkTarget> WalkAbsoluteTarget(std::vector<std::string> names, size_t component_count,
+                                          const std::string& top_name) {
+    for (; component_count > 0; --component_count, names.pop_back()) {
+      if (top_name.empty() ? !IsValidName(names.back()) : names.back() != top_name) continue;
+      ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, Walk(names));
+      if (target != LinkTarget::kNothing) return target;
+    }
+    return LinkTarget::kOutsideRepository;
+  }
+
+  const TreeReader& reader_;
+  const EntryPtr root_;
+  int symlink_count_ = 0;
+};
+
+class BrokenLinkFinder {
+ public:
+  BrokenLinkFinder(const TreeChange& change, LinkSearch search)
+      : change_(change), search_(search) {}
+
+  const std::optional<std::string>& description() const { return description_; }
+
+  Status CheckWrittenPath(const TreePath& written_path) {
+    ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, change_.SelectSubtree(written_path));
+    const auto visit = [&](const TreePath& suffix, const Entry* before,
+                           const Entry* after) -> StatusOr<bool> {
+      const bool are_directories = IsDirectory(before) && IsDirectory(after);
+      if (description_) return false;
+      if (are_directories && search_ == LinkSearch::kWholeChange) return true;
+      if (before != nullptr && after != nullptr && !are_directories &&
+          before->type == after->type && before->symlink_target == after->symlink_target) {
+        return false;
+      }
+      const TreePath path = JoinTreePaths(written_path, suffix);
+      if (suffix.empty() && after != nullptr && after->is_symlink()) {
+        ZENITH_RETURN_IF_ERROR(CheckLink(path, *after, Scope::kWritten));
+      }
+      if (before != nullptr) ZENITH_RETURN_IF_ERROR(SearchAncestors(path, written_path.size()));
+      return false;
+    };
+    return DiffTrees(change_.reader, subtree.before.get(), subtree.after.get(), visit);
+  }
+
+ private:
+  // Where a link is, relative to the written path.
+  enum class Scope { kAbove, kWritten, kBelow };
+
+  // Checks the links in the directories above `path`. The first `written_depth` names of `path`
+  // are the written path.
+  Status SearchAncestors(const TreePath& path, size_t written_depth) {
+    EntryPtr directory = change_.after;
+    TreePath prefix;
+    for (const std::string& name : path) {
+      if (!IsDirectory(directory.get()) || installations_.contains(prefix)) break;
+      if (directory->listing->name_count() <= kMaxSearchedNameCount &&
+          searched_paths_.insert(prefix).second) {
+        ZENITH_RETURN_IF_ERROR(SearchDirectory(prefix, directory, written_depth));
+        if (installations_.contains(prefix)) break;
+      }
+      ZENITH_ASSIGN_OR_RETURN(directory, change_.reader.LookUp(*directory, name));
+      prefix.push_back(name);
+    }
+    return OkStatus();
+  }
+
+  Status SearchDirectory(const TreePath& path, const EntryPtr& directory, size_t written_depth) {
+    // The links inside a written release or image are whatever its build made them.
+    if (path.size() >= written_depth && !path.empty()) {
+      ZENITH_ASSIGN_OR_RETURN(const auto parts, CountSubdirectories(change_.reader, directory));
+      if (parts.IsOneInstallation()) {
+        installations_.insert(path);
+        return OkStatus();
+      }
+    }
+    const Scope scope = path.size() > written_depth ? Scope::kBelow : Scope::kAbove;
+    Status status;
+    ZENITH_RETURN_IF_ERROR(change_.reader.ListDirectory(*directory, 0, [&](const Entry& child) {
+      if (child.is_symlink())
+        status = CheckLink(JoinTreePaths(path, {&child.name, 1}), child, scope);
+      return status.ok() && !description_;
+    }));
+    return status;
+  }
+
+  Status CheckLink(const TreePath& path, const Entry& link, Scope scope) {
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget after,
+                            LinkResolver(change_.reader, change_.after).ResolvePath(path));
+    if (description_ || after >= LinkTarget::kFile) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget before,
+                            LinkResolver(change_.reader, change_.before).ResolvePath(path));
+    const bool was_intact =
+        before >= (scope == Scope::kBelow ? LinkTarget::kDirectory : LinkTarget::kFile);
+    if (was_intact || (scope == Scope::kWritten && after == LinkTarget::kNothing)) {
+      description_ =
+          fmt::format("symlink {} with target {} would lead to no file of the repository",
+                      Quote(FormatTreePath(path)), Quote(link.symlink_target));
+    }
+    return OkStatus();
+  }
+
+  const TreeChange& change_;
+  const LinkSearch search_;
+  std::set<TreePath> searched_paths_;
+  std::set<TreePath> installations_;
+  std::optional<std::string> description_;
+};
+
+}  // namespace
+
+StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
+                                                    std::span<const Operation> operations,
+                                                    LinkSearch search) {
+  BrokenLinkFinder finder(change, search);
+  for (const Operation& operation : operations) {
+    if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(finder.CheckWrittenPath(operation.path));
+  }
+  return finder.description();
+}
+
+}  // namespace zenith

@@ -1,0 +1,27 @@
+// Finds symlinks such as `latest` that a change would leave without a release behind them.
+// docs/release-managers.md states the rules.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "format/change_set.h"
+#include "publish/review/change_summary.h"
+
+namespace zenith {
+
+enum class LinkSearch {
+  // The written paths, and the links in the directories above them.
+  kAboveWrittenPaths,
+  // Also links to directories below the written paths, at a cost that follows the difference.
+  kWholeChange,
+};
+
+// Returns a sentence about a link that leads to no file after `change`, the result of `operations`,
+// and that either did so before or is what an operation writes. Returns nullopt if it finds none.
+StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
+                                                    std::span<const Operation> operations,
+                                                    LinkSearch search);
+
+}  // namespace zenith

@@ -1,0 +1,49 @@
+#include "publish/review/tree_shape.h"
+
+#include <algorithm>
+#include <array>
+
+#include "catalog/tree_diff.h"
+
+namespace zenith {
+namespace {
+
+// The names that the FHS, the GNU Coding Standards and conda define for the parts of one
+// installation. No release or package is named like this.
+bool IsInstallationPart(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"bin", "boot",  "conda-meta", "dev",     "doc", "etc",   "home", "include", "info",
+       "lib", "lib32", "lib64",      "libexec", "man", "media", "mnt",  "opt",     "proc",
+       "run", "sbin",  "share",      "src",     "srv", "sys",   "tmp",  "usr",     "var"});
+  return std::ranges::count(kNames, name) != 0;
+}
+
+}  // namespace
+
+StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry) {
+  if (entry == nullptr) return false;
+  bool has_files = GetSubtreeCounts(*entry).byte_count > 0;
+  ZENITH_RETURN_IF_ERROR(
+      DiffTrees(reader, nullptr, entry, [&](const TreePath&, const Entry*, const Entry* visited) {
+        has_files |= !visited->is_directory();
+        return !has_files;
+      }));
+  return has_files;
+}
+
+StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const EntryPtr& directory) {
+  Subdirectories result;
+  if (!IsDirectory(directory.get())) return result;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& child) {
+    if (!child.is_directory()) {
+      ++result.other_entry_count;
+      return true;
+    }
+    if (IsInstallationPart(child.name)) ++result.installation_part_count;
+    if (++result.count == 1) result.first = std::make_shared<Entry>(child);
+    return true;
+  }));
+  return result;
+}
+
+}  // namespace zenith

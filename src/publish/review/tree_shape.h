@@ -1,0 +1,25 @@
+// What the guards need to know about a published directory.
+#pragma once
+
+#include <cstdint>
+
+#include "catalog/tree_reader.h"
+
+namespace zenith {
+
+// True if `entry`, which may be null, is or has below it a file or symlink.
+StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry);
+
+struct Subdirectories {
+  bool IsOneInstallation() const { return 2 * installation_part_count > count; }
+
+  uint64_t count = 0;
+  uint64_t installation_part_count = 0;
+  uint64_t other_entry_count = 0;
+  EntryPtr first;
+};
+
+// Counts nothing if `directory` is null or no directory.
+StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const EntryPtr& directory);
+
+}  // namespace zenith

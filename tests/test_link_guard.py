@@ -1,0 +1,101 @@
+"""Changes that would leave a symlink such as `latest` without a release behind it."""
+
+from pathlib import Path
+
+import pytest
+
+from harness import run_zenith
+from harness.browsing import run_reader_command
+from harness.trees import write_tree
+
+RELEASE = {"bin/tool": "tool", "lib/library": "library"}
+
+
+@pytest.fixture(autouse=True)
+def publish_releases(cluster):
+    cluster.start_origin()
+    for version in ("v1", "v2", "v3"):
+        cluster.publish(RELEASE, f"sw/app/{version}")
+
+
+def set_links(cluster, *links, options=(), **run_options):
+    arguments = [f"--symlink={link}" for link in links]
+    return cluster.run_publisher_command("publish", *arguments, *options, **run_options)
+
+
+def assert_link_is_protected(cluster, link_path, *arguments):
+    revision = cluster.origin.get_revision()
+    for options in (["--dry-run"], []):
+        message = cluster.run_publisher_command(*arguments, *options, expected_exit_code=1).stderr
+        assert f'symlink "/{link_path}"' in message and "--force" in message
+    assert cluster.origin.get_revision() == revision
+
+
+@pytest.mark.parametrize("link_path, target", [
+    ("sw/app/latest", "v1"),
+    ("sw/app/latest", "./v1/"),
+    ("sw/app/tool", "../app/v1/bin/tool"),
+    ("sw/app/latest", "/mnt/sw/sw/app/v1"),
+    ("sw/app/latest", "v1/$(ARCH)"),
+    ("sw/default", "app/v1"),
+    ("default", "/mnt/sw/app/v1"),
+])
+def test_removing_the_target_of_a_link_needs_force(cluster, link_path, target):
+    set_links(cluster, f"{link_path}={target}")
+    assert_link_is_protected(cluster, link_path, "rm", "sw/app/v1")
+    assert_link_is_protected(cluster, link_path, "publish", "--remove", "sw/app/v1")
+    cluster.run_publisher_command("rm", "sw/app/v2")
+    cluster.run_publisher_command("rm", "sw/app/v1", "--force")
+    cluster.run_publisher_command("rm", "sw/app/v3")
+
+
+def test_removing_a_link_that_another_follows_needs_force(cluster):
+    set_links(cluster, "sw/app/stable=v1", "sw/default=app/stable/bin")
+    assert_link_is_protected(cluster, "sw/default", "rm", "sw/app/stable")
+    cluster.run_publisher_command("rm", "sw/app/stable", "sw/default", "sw/app/v1")
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("target", ["v4", "sw/app/v2", "latest", "v1/bin/tool/x", "empty"])
+def test_link_to_nothing_needs_force(cluster, target):
+    cluster.publish({"bin": None}, "sw/app/empty")
+    arguments = ["publish", "--symlink", f"sw/app/latest={target}"]
+    assert_link_is_protected(cluster, "sw/app/latest", *arguments)
+    set_links(cluster, "sw/app/latest=v1")
+    assert_link_is_protected(cluster, "sw/app/latest", *arguments)
+    cluster.run_publisher_command(*arguments, "--force")
+    cluster.run_publisher_command(*arguments)
+
+
+def test_new_link_may_lead_out_of_the_repository(cluster):
+    set_links(cluster, "sw/a=/usr/lib/driver", "sw/b=../../other", "sw/c=$(ARCH:-x86_64)/bin")
+
+
+def test_other_commands_keep_a_link_intact(cluster, tmp_path):
+    set_links(cluster, "sw/app/latest=v1")
+    set_links(cluster, "sw/app/latest=v2", options=["--remove", "sw/app/v1"])
+    overlay = write_tree(tmp_path / "overlay", {"app/latest": Path("v4")})
+    replacement = write_tree(tmp_path / "replacement", {"v3/file": "3", "latest": Path("v2")})
+    for arguments in (["rollback", "4", "--path", "sw/app/latest"],
+                      ["publish", overlay, "--path", "sw", "--overlay"],
+                      ["publish", replacement, "--path", "sw/app"]):
+        assert_link_is_protected(cluster, "sw/app/latest", *arguments)
+    assert_link_is_protected(cluster, "sw/latest", "cp", "sw/app/latest", "sw/latest")
+
+
+def test_links_inside_a_replaced_release_need_no_option(cluster):
+    links = {"lib/link": Path("../share/data"), "data": Path("share/data")}
+    cluster.publish({**RELEASE, **links, "share/data/file": "1"}, "sw/app/v1")
+    cluster.publish({**RELEASE, **links, "share/other": "1"}, "sw/app/v1")
+
+
+def test_transaction_keeps_a_link_intact(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    set_links(cluster, "sw/app/latest=v1")
+    directory = cluster.start_mount().path / "sw/app"
+    for arguments in ([directory, "--", "rm", "-r", directory / "v1"],
+                      [directory / "v4", "--symlink", "sw/app/latest=v4", "--", "true"]):
+        result = run_zenith("transaction", cluster.origin.url, "--key", cluster.publisher_key,
+                            *arguments, expected_exit_code=1)
+        assert 'symlink "/sw/app/latest"' in result.stderr
+    assert run_reader_command(cluster, "cat", "sw/app/latest/bin/tool").stdout == "tool"
