@@ -1,7 +1,8 @@
 # The set-user-ID launcher, the Slurm plugin and the HTCondor wrapper. The launcher and the plugin
 # run with privileges, so they link nothing but the standard library.
 
-set(mount_sources src/pin/mount_info.cc src/pin/revision_mount.cc)
+set(mount_sources src/pin/mount_calls.cc src/pin/mount_info.cc src/pin/pins.cc
+                  src/pin/revision_mount.cc)
 add_executable(zenith-launcher src/launcher/main.cc ${mount_sources})
 target_link_options(zenith-launcher PRIVATE -static)
 file(GLOB slurm_sources CONFIGURE_DEPENDS src/slurm/*.cc)
@@ -24,4 +25,4 @@ install(TARGETS zenith-launcher DESTINATION libexec/zenith PERMISSIONS SETUID
         OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 install(TARGETS zenith-slurm DESTINATION lib/zenith)
 install(PROGRAMS packaging/schedulers/configure-schedulers packaging/schedulers/htcondor-starter
-        DESTINATION libexec/zenith)
+        packaging/schedulers/htcondor-job-wrapper DESTINATION libexec/zenith)

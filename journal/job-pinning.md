@@ -49,6 +49,27 @@ the next mount's live tree. An autofs parent cannot be private, so there a force
 The job also inherits a descriptor of its namespace. Without it, a relocated Apptainer failed to find its session directory. It was
 the only process of the namespace, so the namespace ended when Apptainer made its own, and `/proc/self/exe` no longer resolved.
 
+## Mounts that a job makes
+
+The private parent mount also stopped the job's own mounts: a Slurm step did not see the FUSE mount of its batch script, and `dockerd` did not see a
+starter's scratch volume. Propagation cannot be turned off for one name, or from the host to the job only.
+
+| Option | Verdict |
+|---|---|
+| Leave the parent shared | Changes nothing for the job, but after `umount --lazy`, `rmdir` and a new mount, it reads the live tree. A wrong result, so rejected. |
+| Leave it shared, and isolate it from a watcher process when the host unmounts | The same wrong result if the watcher is late or paused. Not built. |
+| Bind the parent's other directories onto themselves, still shared | Mounts propagate both ways, but `rename` from `/tmp` to `/home` fails on a machine with one filesystem. Used only for HTCondor with disk limits, where the scratch directory is a filesystem of its own anyway. |
+| One namespace per job and node, which each task joins | Chosen for Slurm. A bind mount of the namespace keeps it until the epilog. By itself it would hide the host's later mounts from new steps, so a joining task copies them. |
+
+## Bind mounts
+
+A pin on a bind mount of `/sw/nightly` was mounted on that live directory. When a switch removed it, the kernel detached the pin, and the job read
+the next `/sw/nightly`. The bind mount is now detached in the job's namespace, and the pin goes on the directory below. A nested job could then not
+tell it from a revision that the administrator has mounted by number, so an empty tmpfs below the pin has the live path as its source. The first version
+lost that tmpfs for a bind mount inside `/sw`, and a nested job mixed two revisions. A user namespace may not detach an inherited mount, and keeps the fault.
+
+An autofs bind entry is mounted before the job starts, and held so that it does not expire.
+
 ## Nesting
 
 A pinned tree cannot list other revisions as directories of its own: a directory inode has one dentry, so the kernel would move
@@ -79,9 +100,20 @@ not changed, and computes the release when it is loaded. `slurm_api_version()` w
 The formula that maps one to the other matches Slurm's source from 20.02 to 27.05. That failure also showed that an `optional`
 plugin leaves jobs unpinned, so it is `required`. The tests pass with 22.05, also with `job_container/tmpfs`, and with 24.11.
 
+`srun` passes the revisions in its own mount table to its step. A variable set by `zenith run` would not survive `env -i`.
+
+A node that had lost its proxy waited 72 s for the first node's revision, and then failed a job that read nothing. A pin that resolves its revision at
+the first read would be ideal, but mounting needs the attributes of the tree's root, and inventing them would break the promise on metadata. The task
+now starts on an empty directory with a warning. A fixed short timeout would also hit slow but healthy nodes, so it counts from the last answer of a
+source. A two-node test takes 2.4 s in all with a killed proxy, and 8.5 s with a stopped one.
+
 ## HTCondor
 
 Chaining `USER_JOB_WRAPPER` was the plan. But `condor_config.local` is read after any drop-in and would silently replace it, and
 `DISABLE_SETUID` would disable the launcher. The starter runs as root, once per job, so `STARTD.STARTER` wraps that instead.
+
+The starter does not know its job when it is executed, so the nodes of a parallel job agree later, in a wrapper, through `condor_chirp`. The wrapper
+is set in the starter's environment, which overrides every configuration file. The first version generated it as a script in `/run`, which Debian mounts
+`noexec`; it is now a link to an installed script.
 
 conda-forge's HTCondor has no daemons (10.1, 23.0, 24.12 and 25.7 were checked), so the test uses 23.9 from Debian 13.

@@ -47,5 +47,47 @@ def test_job_pins_an_entry_that_is_not_mounted_and_never_reads_its_replacement(c
         assert job.run(f"cat {file}").startswith("cat: ")
 
 
+@pytest.mark.parametrize("master_key, map_text", [
+    ("{directory}", "app -fstype=bind :{mount}/app"),
+    ("{directory}", "app :{mount}/app\nother -fstype=bind :/etc"),
+    ("{directory}", "* -fstype=bind :{mount}/&"),
+    ("/-", "{directory}/app -fstype=bind :{mount}/app"),
+], ids=["exclusive", "mixed", "wildcard", "direct"])
+@pytest.mark.parametrize("pins_all_mounts", [True, False], ids=["all", "single"])
+def test_bind_entry_shows_the_revision_of_the_job(cluster, master_key, map_text, pins_all_mounts):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "/app")
+    source = cluster.start_mount(sources=[cluster.origin])
+    directory = source.path.with_name("applications")
+    master, map_path = directory.with_name("auto.master"), directory.with_name("auto.bind")
+    master_key = master_key.format(directory=directory)
+    master.write_text(f"{master_key} file:{map_path} --timeout={IDLE_TIMEOUT_SECONDS}\n")
+    map_path.write_text(map_text.format(directory=directory, mount=source.path) + "\n")
+    file = directory / "app/file"
+    subprocess.check_call(["mount", "--make-rshared", "/"])  # As under systemd.
+    command = ["automount", "--foreground", "--dont-check-daemon", master]
+    with subprocess.Popen(command, process_group=0) as automounter:
+        try:
+            wait_until(lambda: is_mounted(directory) or is_mounted(file.parent), "the trigger")
+            selector = "--all" if pins_all_mounts else source.path
+            with Shell(ZENITH_BINARY, "run", selector, "--") as job:
+                time.sleep(3 * IDLE_TIMEOUT_SECONDS)
+                source.wait_for_revision(cluster.publish({"file": "changed"}, "/app")["revision"])
+                assert file.read_text() == "changed"
+                assert job.run(f"cat {file}") == "content"
+                cluster.run_publisher_command("rm", "/app")
+                source.wait_for_revision(cluster.publish({"file": "new"}, "/added")["revision"])
+                assert job.run(f"cat {file}") == "content"
+                assert job.run(f"cat {directory}/added/file").startswith("cat: ")
+                if "other" in map_text:
+                    assert job.run(f"ls {directory}/other/passwd").endswith("/other/passwd")
+        finally:
+            subprocess.check_call(["mount", "--make-rprivate", "/"])
+            # After SIGTERM, it would wait forever to expire the bind mount of a removed directory.
+            automounter.kill()
+            for path in (file.parent, directory / "added", file.parent, directory):
+                subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", path])
+
+
 def test_entry_expires_after_its_job(entry):
     subprocess.check_call([ZENITH_BINARY, "run", entry, "--", "cat", entry / "app/file"])

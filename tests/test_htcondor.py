@@ -35,6 +35,17 @@ UPDATE_INTERVAL = 1
 DISABLE_SETUID = true
 USER_JOB_WRAPPER = /mnt/shared/wrapper
 """
+PARALLEL_CONFIGURATION = """
+NUM_CPUS = 2
+SLOT_TYPE_1 = cpus=1
+SLOT_TYPE_1_PARTITIONABLE = false
+NUM_SLOTS_TYPE_1 = 2
+SCHEDD_NAME = schedd@test
+DedicatedScheduler = "DedicatedScheduler@schedd@test"
+STARTD_ATTRS = $(STARTD_ATTRS) DedicatedScheduler
+RANK = Scheduler =?= $(DedicatedScheduler)
+STARTER = /mnt/shared/starter
+"""
 
 
 @pytest.fixture(scope="module")
@@ -45,21 +56,31 @@ def htcondor_root():
     return PROJECT_ROOT / "build/htcondor"
 
 
-def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(htcondor_root, start_worker_node):
-    node = start_worker_node(htcondor_root / "usr")
-    (node.shared_directory / "condor_config.local").write_text(LOCAL_CONFIGURATION)
-    node.write_script("wrapper", 'echo wrapped; exec "$@"')
+@pytest.fixture
+def node(htcondor_root, start_worker_node):
+    created = start_worker_node(htcondor_root / "usr")
+    created.write_script("wrapper", 'echo wrapped; exec "$@"')
+    created.run(f"cp -r {htcondor_root}/etc/condor/* /etc/condor/")
+    return created
+
+
+def start_htcondor(node, settings=""):
+    (node.shared_directory / "condor_config.local").write_text(LOCAL_CONFIGURATION + settings)
+    node.run("""
+        cp condor_config.local /etc/condor/
+        install -d -o 1 -g 1 condor /run/{run,lock,spool}/condor /run/lib/condor/execute
+        condor_master
+    """)
+    wait_until(lambda: node.run("condor_q >/dev/null 2>&1 && echo ready || true"))
+
+
+def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(node):
     node.write_script("job", """
         wait_for_publish
         cat /mnt/sw/app/file; ls /mnt/sw/.zenith; id -Gn; echo $LD_LIBRARY_PATH
         zenith run /mnt/sw -- cat /mnt/sw/app/file
     """)
-    node.run(f"""
-        cp -r {htcondor_root}/etc/condor/* condor_config.local /etc/condor/
-        install -d -o 1 -g 1 condor /run/{{run,lock,spool}}/condor /run/lib/condor/execute
-        condor_master
-    """)
-    wait_until(lambda: node.run("condor_q >/dev/null 2>&1 && echo ready || true"))
+    start_htcondor(node)
 
     def submit_job():
         node.run(
@@ -78,3 +99,61 @@ def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(htcondor_root, 
     node.run("mkdir -p /etc/zenith; touch /etc/zenith/no-job-pinning")
     submit_job()
     assert wait_for_output() == "wrapped two revision revisions batch physics /mnt/sw/app two"
+
+
+def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node):
+    node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
+    node.run("echo 'url /mnt/absent zenith defaults' >/etc/fstab")
+    node.run("mkdir /run/zenith-htcondor; mount -t tmpfs -o noexec tmpfs /run/zenith-htcondor")
+    # One of the two starters gets the old revision, as on a worker that lags behind.
+    node.write_script("starter", """
+        [ "$1" != -classad ] && mkdir /run/lagging && prefix="zenith run /mnt/sw --revision 1 --"
+        exec $prefix /usr/sbin/condor_starter "$@"
+    """)
+    # The job ends with node 0.
+    node.write_script("job", """
+        cat /mnt/sw/app/file; touch /mnt/shared/done-$_CONDOR_PROCNO
+        until [ -e /mnt/shared/done-1 ]; do sleep 0.1; done
+    """)
+    start_htcondor(node, PARALLEL_CONFIGURATION)
+    wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed Unclaimed")
+    node.run("""
+        $AS_USER condor_submit universe=parallel machine_count=2 executable=job log=job.log \\
+            should_transfer_files=no 'output=$(Node).out' 'error=$(Node).err' /dev/null -queue 1
+        condor_wait job.log; test -d /run/lagging
+    """)
+    assert node.run("cat 0.out") == node.run("cat 1.out") in ("wrapped one", "wrapped two")
+    assert "/etc/fstab is not mounted" in node.run("cat 1.err")
+
+
+def run_mock_starter(node, script, prefix="", enforces_disk_limits=False):
+    node.write_script("starter", script)
+    node.write_script("condor_config_val", f"""
+        case $1 in
+          STARTER) echo /mnt/shared/starter ;;
+          STARTD_ENFORCE_DISK_LIMITS) echo {enforces_disk_limits} ;;
+          *) exit 1 ;;
+        esac
+    """)
+    return node.run(f"PATH=$PWD:$PATH {prefix} /usr/libexec/zenith/htcondor-starter -f")
+
+
+def test_host_sees_the_scratch_mount_of_a_starter_that_stays_pinned(start_worker_node):
+    node = start_worker_node()
+    node.run("mkdir /mnt/execute")
+    assert run_mock_starter(node, f"""
+        mkdir /mnt/execute/job; mount -t tmpfs tmpfs /mnt/execute/job; touch /mnt/execute/job/input
+        ls /mnt/sw/.zenith
+        nsenter --target 1 --mount sh -ec 'umount --lazy /mnt/sw; rmdir /mnt/sw; mkdir /mnt/sw
+            zenith mount {node.cluster.origin.url} /mnt/sw --cache /run/cache \\
+                --trust {node.cluster.trust_key} 2>/run/mount.log'
+        ls /mnt/sw
+    """, enforces_disk_limits=True) == "revision"
+    assert node.run("ls /mnt/execute/job") == "input"
+
+
+def test_starter_without_cap_sys_admin_is_pinned_and_changes_its_user(start_worker_node):
+    assert run_mock_starter(
+        start_worker_node(), "$AS_USER sh -c 'id -Gn; ls /mnt/sw/.zenith'",
+        prefix="setpriv --bounding-set -sys_admin",
+    ) == "batch physics revision"

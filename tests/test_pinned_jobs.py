@@ -176,6 +176,61 @@ def test_mount_of_an_ordinary_user_is_pinned_only_in_that_user_s_jobs(node):
     assert node.run(f"$AS_USER zenith run --all -- sh -c '{script}'") == "revision root"
 
 
+def test_stopped_mount_of_a_user_below_1000_does_not_block_other_jobs(node):
+    as_owner = "setpriv --reuid 600 --regid 600 --clear-groups"
+    node.run(f"""
+        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+        echo user_allow_other >>/etc/fuse.conf; echo legacy:x:600:600::/:/bin/sh >>/etc/passwd
+        {as_owner} mkdir own; install -m 644 {node.cluster.trust_key} root.pub
+        {as_owner} zenith mount {node.cluster.origin.url} own --trust root.pub --cache cache \\
+            --allow-other
+    """)
+    assert node.run("echo UID_MIN 601 >/etc/login.defs; zenith pins | wc -l") == "2"
+    daemon_pid = node.run("zenith status own --json | grep -Po '\"worker_pid\": *\\K[0-9]+'")
+    node.run(f"echo UID_MIN 500 >/etc/login.defs; kill -STOP {daemon_pid}")
+    try:
+        for caller in CALLERS.values():
+            assert node.run(f"{caller} zenith run --all -- cat /mnt/sw/app/file") == "one"
+    finally:
+        node.run(f"kill -CONT {daemon_pid}")
+
+
+@for_each_caller
+def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mount(node, caller):
+    node.run("""
+        ln -s sw /mnt/link; mkdir /run/absent
+        echo 'url /mnt/link/ zenith defaults' >/etc/fstab
+        echo 'url /mnt/own zenith user,noauto' >>/etc/fstab
+    """)
+    assert node.run(f"{caller} zenith pins") == "/mnt/sw 1"
+    node.run("echo 'url /run/absent fuse.zenith defaults' >>/etc/fstab")
+    node.write_script("job", "wait_for_publish; ls -A /run/absent; cat /mnt/sw/app/file")
+    job = node.start(f"{caller} zenith run --all -- ./job 2>errors")
+    wait_until(lambda: (node.shared_directory / "waiting").exists() or job.poll() is not None)
+    node.mount_repository("/run/absent")
+    publish_during_job(node, process=job)
+    assert job.communicate()[0] == "one\n"
+    assert "/etc/fstab is not mounted" in node.run("cat errors")
+
+
+def test_traced_job_is_pinned_without_capabilities(node):
+    publish_file(node, "two")
+    assert node.run("""
+        $AS_USER strace -f -o /dev/null zenith run /mnt/sw --tag stable -- \\
+            grep -h -e one -e CapPrm /mnt/sw/app/file /proc/self/status
+    """) == "one CapPrm: " + "0" * 16
+
+
+def test_job_changes_to_the_revisions_of_another_node(node):
+    publish_file(node, "two")
+    with start_job(node, AS_USER) as job:
+        assert job.run("zenith pins --own") == "/mnt/sw 2"
+        run = "zenith run --pins '/mnt/sw {} /elsewhere 1' --"
+        assert job.run(run.format(1) + " cat /mnt/sw/app/file") == "one"
+        assert job.run(run.format(2) + " printenv ZENITH_REVISION") == "2"
+        assert job.run(run.format("none") + " ls -A /mnt/sw").endswith("could not read it")
+
+
 def test_launcher_is_static_and_refuses_bad_arguments(node):
     assert node.run(f"stat -c '%a %U' {LAUNCHER}") == "4755 root"
     assert "INTERP" not in node.run(f"readelf --program-headers {LAUNCHER}")

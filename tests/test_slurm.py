@@ -1,5 +1,7 @@
 """Unchanged jobs of an ordinary user under Slurm, on two workers that have the package."""
 
+import signal
+
 import pytest
 
 from harness import wait_until
@@ -29,15 +31,18 @@ READ = "cat /mnt/sw/app/file"
 
 
 @pytest.fixture
-def nodes(start_worker_node):
-    """A login node without a Zenith mount, and two workers."""
+def nodes(start_worker_node, request):
+    """A login node without a Zenith mount, and two workers. The parameter extends slurm.conf."""
+    configuration = CONFIGURATION + getattr(request, "param", "")
     login, first, second = (start_worker_node() for _ in range(3))
-    (login.shared_directory / "slurm.conf").write_text(CONFIGURATION)
+    (login.shared_directory / "slurm.conf").write_text(configuration)
     login.run("umount /mnt/sw; mungekey --create --keyfile munge.key")
     daemons = {login: "slurmctld", first: "slurmd -N first", second: "slurmd -N second"}
     for node, daemon in daemons.items():
         node.run(f"""
             cp slurm.conf /etc/slurm/
+            echo BasePath=/run/containers >/etc/slurm/job_container.conf
+            mkdir -p /run/containers/first /run/containers/second
             munged --force --key-file $PWD/munge.key --socket /run/munge.socket \
                 --pid-file /run/munge.pid --log-file /run/munge.log --seed-file /run/munge.seed
             {daemon}
@@ -104,6 +109,100 @@ def test_step_waits_for_a_revision_that_its_node_cannot_fetch_yet(nodes):
     wait_until(lambda: first.run("cat /run/zenith-slurm/* || true") == "1 /mnt/sw 2")
     first.cluster.publish({"file": "two\n"}, "/app")
     assert job.communicate(timeout=TIMEOUT_SECONDS)[0] == "two\n"
+
+
+def test_tasks_get_the_revision_of_their_srun_and_later_steps_that_of_the_job(nodes):
+    login, first, second = nodes
+    revision = first.cluster.publish({"file": "two\n"}, "/app")["revision"]
+    for worker in (first, second):
+        worker.wait_for_revision(revision)
+    login.write_script("job", f"""
+        run="zenith run /mnt/sw --tag stable --"
+        $run srun {READ}
+        $run env -i /usr/bin/srun --jobid=$SLURM_JOB_ID --export=NONE -N2 /bin/{READ}
+        $run srun -N1 -w second srun --overlap -N1 -w first printenv ZENITH_REVISION
+        srun {READ}
+        sbatch --test-only --quiet --wrap true 2>&1 | grep -c 'does not inherit'
+        $run sbatch --test-only --quiet --wrap true 2>&1 | grep -c 'does not inherit'
+    """)
+    login.run("$AS_USER sbatch --wait -N2 --output job.out job")
+    assert login.run("cat job.out") == "one one one one 1 two two 0 1"
+    job = f"$AS_USER zenith run /mnt/sw --tag stable -- srun --quiet -N2 {READ}"
+    assert first.run(job) == "one one"
+    assert "its tasks are not" in first.run(f"ZENITH_PIN=no {job}")
+    second.run("mkdir -p /etc/zenith; touch /etc/zenith/no-job-pinning")
+    assert "its tasks are not" in first.run(job)
+
+
+def test_steps_see_the_mounts_of_their_job_and_the_later_ones_of_the_node(nodes):
+    login, first, _ = nodes
+    first.run(f"""
+        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+        install -d -o batch /mnt/own; mkdir /mnt/data /mnt/alias
+        install -m 644 {first.cluster.trust_key} root.pub
+    """)
+    login.write_script("job", f"""
+        zenith mount {first.cluster.origin.url} /mnt/own --trust root.pub --cache cache 2>mount.log
+        srun cat /mnt/own/app/file
+        wait_for_publish
+        srun cat /mnt/data/file /mnt/sw/app/file; srun ls -A /mnt/alias
+        zenith run /mnt/sw -- srun sh -c 'cat /mnt/sw/app/file; ls /mnt/own'
+        fusermount3 -u /mnt/own
+    """)
+    job = login.start("$AS_USER sbatch --quiet --wait -w first --output job.out job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    first.run("mount -t tmpfs tmpfs /mnt/data; echo data >/mnt/data/file")
+    first.run("mount --bind /mnt/sw /mnt/alias")
+    publish_during_job(first)
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert login.run("cat job.out") == "one data one two app"
+    wait_until(lambda: not first.run("ls /run/zenith-slurm-namespaces"))
+    assert "namespaces" not in first.run("cat /proc/self/mountinfo")
+
+
+@pytest.mark.parametrize(
+    "nodes", ["JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n"], indirect=True,
+    ids=["job_container"],
+)
+def test_step_runs_after_a_mount_that_its_job_container_lacks(nodes):
+    login, first, _ = nodes
+    login.write_script("job", f"wait_for_publish; srun {READ}")
+    job = login.start("$AS_USER sbatch --quiet --wait -w first --output job.out job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    first.mount_repository("/mnt/late")
+    publish_during_job(first)
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert login.run("cat job.out") == "one"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
+def test_node_without_its_proxy_runs_the_tasks_but_shows_no_other_revision(nodes, signal_number):
+    login, first, second = nodes
+    proxy = first.cluster.start_proxy(allowed=[first.cluster.origin])
+    second.run("umount /mnt/sw")
+    second.mount_repository(options=f"--proxy {proxy.url}")
+    assert second.run(READ) == "one"
+    proxy.send_signal(signal_number)
+    try:
+        first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
+        job = f"$AS_USER srun --quiet -N2 sh -c '{READ} || true' 2>errors"
+        assert login.run(job) == "two"
+        assert "no proxy or replica has answered" in login.run("cat errors")
+    finally:
+        proxy.kill()
+
+
+def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mount(nodes):
+    login, first, _ = nodes
+    first.run("umount /mnt/sw; echo 'url /mnt/sw zenith defaults' >/etc/fstab")
+    login.write_script("job", "wait_for_publish; ls /mnt/sw; srun ls /mnt/sw")
+    job = login.start("$AS_USER sbatch --wait -w first --output job.out --error errors job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    first.mount_repository()
+    publish_during_job(first)
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert job.returncode == 0 and login.run("cat job.out") == ""
+    assert "/etc/fstab is not mounted" in login.run("cat errors")
 
 
 def test_opting_out_and_failure_to_pin(nodes):

@@ -1,6 +1,8 @@
-"""Pinning beside a bind mount whose directory a switch has removed."""
+"""Pinning beside a bind mount whose directory a switch removes."""
 
-from test_pinned_jobs import CALLERS, for_each_caller
+import pytest
+
+from test_pinned_jobs import CALLERS, for_each_caller, publish_file, start_job
 
 
 @for_each_caller
@@ -16,3 +18,28 @@ def test_bind_mount_of_a_removed_directory_is_replaced_only_for_the_job(start_wo
     else:
         assert node.run(command) == "old"
     assert node.run("grep -c ' /mnt/nightly ' /proc/self/mountinfo") == "1"
+
+
+@pytest.mark.parametrize("caller", ["root", "launcher"])
+def test_running_job_keeps_a_bound_directory_that_a_switch_removes(start_worker_node, caller):
+    node = start_worker_node()
+    revision = node.cluster.publish({"lib/file": "old\n", "lib/site": None}, "/nightly")["revision"]
+    node.wait_for_revision(revision)
+    node.run("""
+        cd /mnt; mkdir single double
+        for path in single double double sw/app/site; do
+          mount --bind sw/nightly/lib $path; mount --make-private $path
+        done
+        mount -t tmpfs tmpfs single/site; echo local >single/site/file
+    """)
+    read = "cd /mnt; cat single/file double/file sw/app/site/file"
+    host_mounts = node.run("cut -d ' ' -f 1,5 /proc/self/mountinfo")
+    with start_job(node, CALLERS[caller]) as job:
+        assert node.run("cut -d ' ' -f 1,5 /proc/self/mountinfo") == host_mounts
+        node.cluster.run_publisher_command("rm", "/nightly")
+        node.wait_for_revision(revision + 1)
+        assert job.run(f"{read} single/site/file") == "old old old local"
+        node.cluster.publish({"lib/file": "new\n"}, "/nightly")
+        publish_file(node, "two")
+        assert job.run(read) == "old old old"
+        assert job.run(f"zenith run /mnt/sw -- sh -c '{read}'") == "new new new"

@@ -14,24 +14,32 @@ namespace {
 struct RunOptions {
   std::string mount_point;
   bool pin_all_mounts = false;
+  std::string expected_pins;
+  bool shares_mounts = false;
   RevisionSelector selector;
   std::vector<std::string> command_line;
+
+  bool has_mount_point() const { return !pin_all_mounts && expected_pins.empty(); }
 };
 
 Status ValidateRunOptions(const RunOptions& options) {
-  if (options.selector.number.has_value() + !options.selector.tag.empty() + options.pin_all_mounts >
+  if (options.selector.number.has_value() + !options.selector.tag.empty() + options.pin_all_mounts +
+          !options.expected_pins.empty() >
       1) {
-    return InvalidArgumentError("--all, --revision and --tag exclude each other");
+    return InvalidArgumentError("--pins, --all, --revision and --tag exclude each other");
   }
-  if (options.mount_point.empty() && !options.pin_all_mounts)
+  if (!options.expected_pins.empty() && ParsePins(options.expected_pins).empty())
+    return InvalidArgumentError("--pins needs the output of `zenith pins --own`");
+  if (options.mount_point.empty() && options.has_mount_point())
     return InvalidArgumentError("MOUNTPOINT is required");
-  if (options.pin_all_mounts ? options.mount_point.empty() : options.command_line.empty())
+  if (options.has_mount_point() ? options.command_line.empty() : options.mount_point.empty())
     return InvalidArgumentError("COMMAND is required");
   return OkStatus();
 }
 
 StatusOr<Pins> SelectPins(const RunOptions& options) {
   if (options.pin_all_mounts) return SelectNodeRevisions();
+  if (!options.expected_pins.empty()) return MatchPins(ParsePins(options.expected_pins));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
                           SelectRevision(options.mount_point, options.selector));
   std::error_code error;
@@ -41,14 +49,18 @@ StatusOr<Pins> SelectPins(const RunOptions& options) {
 }
 
 StatusOr<int> RunPinned(RunOptions options) {
-  // With --all, the first positional argument is the program.
-  if (options.pin_all_mounts)
+  // Without MOUNTPOINT, the first positional argument is the program.
+  if (!options.has_mount_point())
     options.command_line.insert(options.command_line.begin(), options.mount_point);
   ZENITH_ASSIGN_OR_RETURN(const Pins pins, SelectPins(options));
-  unsetenv("ZENITH_REVISION");
-  if (const Pins readable = GetReadablePins(pins); readable.size() == 1)
+  // With --pins, `pins` holds only the mounts that change.
+  const bool has_revision_variable =
+      options.expected_pins.empty() || getenv("ZENITH_REVISION") != nullptr;
+  if (options.expected_pins.empty() || !pins.empty()) unsetenv("ZENITH_REVISION");
+  if (const Pins readable = GetReadablePins(pins); has_revision_variable && readable.size() == 1)
     setenv("ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
-  ZENITH_ASSIGN_OR_RETURN(const int error_number, ExecutePinned(pins, options.command_line));
+  ZENITH_ASSIGN_OR_RETURN(const int error_number,
+                          ExecutePinned(pins, options.command_line, options.shares_mounts));
   fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(options.command_line[0])));
   return GetExecFailureExitCode(error_number);
 }
@@ -64,6 +76,14 @@ const CommandRegistration kRegistration(
           .SetValueName("NAME");
       command.AddFlag("--all", options->pin_all_mounts,
                       "Instead of MOUNTPOINT: every mount that `zenith pins` lists");
+      command
+          .AddOption("--pins", options->expected_pins,
+                     "Instead of MOUNTPOINT, in a pinned job: change to the revisions that `zenith "
+                     "pins --own` has printed on another node")
+          .SetValueName("PINS");
+      command.AddFlag("--share-mounts", options->shares_mounts,
+                      "For root: let the host see what the job mounts in the directories beside "
+                      "the mount point");
       command.AddExample("zenith run /sw -- /sw/python/3.12/bin/python analysis.py");
       command.AddExample("zenith run /sw --tag production -- ./job.sh");
       command.AddExample("zenith run --all -- ./job.sh");

@@ -19,6 +19,7 @@
 #include <cstring>
 
 #include "pin/launcher_protocol.h"
+#include "pin/mount_calls.h"
 #include "pin/revision_mount.h"
 
 namespace zenith {
@@ -33,7 +34,7 @@ constexpr size_t kMaxPinCount = 1024;
 }
 
 void CheckCall(long result, const char* operation) {
-  if (result < 0) ExitWithError(std::string(operation) + ": " + std::strerror(errno));
+  if (result < 0) ExitWithError(DescribeErrno(operation));
 }
 
 // Sets the permitted and effective capabilities to `mask`. The inheritable ones are the caller's.
@@ -55,9 +56,11 @@ uint64_t ParseNumber(std::string_view text) {
 }
 
 [[noreturn]] void LaunchJob(int argument_count, char** arguments) {
+  // The kernel ignores the set-user-ID bit in a process that an ordinary user traces.
+  const bool is_privileged = geteuid() == 0;
   CheckCall(prctl(PR_SET_KEEPCAPS, 1), "keep capabilities");
   CheckCall(setresuid(getuid(), getuid(), getuid()), "set the user ID");
-  SetCapabilities(1U << CAP_SYS_ADMIN);
+  SetCapabilities(is_privileged ? 1U << CAP_SYS_ADMIN : 0);
 
   Pins pins;
   int index = kFirstPinIndex;
@@ -67,8 +70,13 @@ uint64_t ParseNumber(std::string_view text) {
   if (pins.size() > kMaxPinCount)
     ExitWithError("cannot pin more than " + std::to_string(kMaxPinCount) + " mounts");
 
-  CheckCall(unshare(CLONE_NEWNS), "create a mount namespace");
-  const std::optional<std::string> error = MountRevisions(pins);
+  std::optional<std::string> error;
+  if (is_privileged) {
+    CheckCall(unshare(CLONE_NEWNS), "create a mount namespace");
+  } else {
+    error = EnterUserNamespace();
+  }
+  if (!error) error = MountRevisions(pins);
   SetCapabilities(0);
   if (error) ExitWithError(*error);
 

@@ -1,6 +1,7 @@
 #include "pin/mount_info.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -12,8 +13,19 @@
 namespace zenith {
 namespace {
 
-std::optional<std::string> ReadProcessFile(const std::string& name) {
-  const FileDescriptor file(open(("/proc/self/" + name).c_str(), O_RDONLY | O_CLOEXEC));
+// The parts of struct statx that are needed. The headers of glibc 2.28 lack stx_mnt_id.
+struct MountIdAttributes {
+  uint32_t mask;
+  std::array<uint32_t, 35> unused_before;
+  uint64_t mount_id;
+  std::array<uint64_t, 13> unused_after;
+};
+static_assert(sizeof(MountIdAttributes) == 256);
+constexpr uint32_t kStatxMountId = 0x1000;
+constexpr int kStatxDontSync = 0x4000;
+
+std::optional<std::string> ReadMountInfoFile() {
+  const FileDescriptor file(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
   if (!file.is_valid()) return std::nullopt;
   std::string content;
   std::array<char, 4096> buffer;
@@ -48,6 +60,7 @@ MountInfo ParseMountLine(std::string_view line) {
   mount.mount_point = UnescapeMountField(TakeField(line, " "));
   std::string_view mount_fields = TakeField(line, " - ");
   mount.mount_options = TakeField(mount_fields, " ");
+  mount.is_shared = mount_fields.find("shared:") != std::string_view::npos;
   mount.type = TakeField(line, " ");
   mount.source = UnescapeMountField(TakeField(line, " "));
   mount.file_system_options = line;
@@ -57,7 +70,7 @@ MountInfo ParseMountLine(std::string_view line) {
 }  // namespace
 
 std::optional<MountTable> ReadMountTable() {
-  const std::optional<std::string> content = ReadProcessFile("mountinfo");
+  const std::optional<std::string> content = ReadMountInfoFile();
   if (!content) return std::nullopt;
   return ParseMountTable(*content);
 }
@@ -73,11 +86,26 @@ const MountInfo* FindMountById(const MountTable& table, int id) {
   return found != table.end() ? &*found : nullptr;
 }
 
+// Before Linux 5.14, a set-user-ID program cannot read /proc/self/fdinfo. With an empty request
+// mask and kStatxDontSync, statx asks no file system daemon.
 const MountInfo* FindMountOfDescriptor(const MountTable& table, int descriptor) {
-  const std::string content = ReadProcessFile("fdinfo/" + std::to_string(descriptor)).value_or("");
-  std::string_view text = content;
-  TakeField(text, "\nmnt_id:");
-  return text.empty() ? nullptr : FindMountById(table, TakeNumber(text, "\n"));
+  MountIdAttributes attributes = {};
+  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | kStatxDontSync, 0, &attributes) != 0 ||
+      (attributes.mask & kStatxMountId) == 0) {
+    return nullptr;
+  }
+  return FindMountById(table, static_cast<int>(attributes.mount_id));
+}
+
+const MountInfo* FindTopMount(const MountTable& table, std::string_view mount_point) {
+  const MountInfo* top = nullptr;
+  for (const MountInfo& mount : table) {
+    const auto covers_mount = [&](const MountInfo& other) {
+      return &other != &mount && other.parent_id == mount.id && other.mount_point == mount_point;
+    };
+    if (mount.mount_point == mount_point && std::ranges::none_of(table, covers_mount)) top = &mount;
+  }
+  return top;
 }
 
 const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount) {
@@ -93,8 +121,19 @@ const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount
   return *bottom;
 }
 
-bool IsLiveTreeMount(const MountTable& table, const MountInfo& mount) {
-  return mount.is_zenith() && !GetRelativePath(FindBottomMount(table, mount).root, "/.zenith");
+std::optional<std::string> GetLivePath(const MountTable& table, const MountInfo& mount) {
+  if (!mount.is_zenith()) return std::nullopt;
+  const MountInfo& bottom = FindBottomMount(table, mount);
+  for (const MountInfo* layer = &mount;; layer = FindMountById(table, layer->parent_id)) {
+    if (!GetRelativePath(layer->root, "/.zenith")) return layer->root;
+    if (layer == &bottom) break;
+  }
+  const MountInfo* marker = FindMountById(table, bottom.parent_id);
+  if (marker == nullptr || marker->type != "tmpfs" ||
+      !marker->source.starts_with(kReplacedMountPrefix)) {
+    return std::nullopt;
+  }
+  return marker->source.substr(kReplacedMountPrefix.size());
 }
 
 std::optional<std::string> GetRelativePath(std::string_view path, std::string_view directory) {

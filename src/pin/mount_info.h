@@ -13,6 +13,12 @@
 
 namespace zenith {
 
+// The directory of a Zenith file system that holds the tree of each revision.
+inline constexpr std::string_view kRevisionsRoot = "/.zenith/revisions";
+// A job's pin on a bind mount replaces that mount. It lies on a tmpfs whose source is this prefix
+// and the replaced mount's `root`.
+inline constexpr std::string_view kReplacedMountPrefix = "zenith-bind:";
+
 // A line of /proc/self/mountinfo.
 struct MountInfo {
   int id = 0;
@@ -25,6 +31,7 @@ struct MountInfo {
   std::string type;
   std::string source;
   std::string file_system_options;
+  bool is_shared = false;        // Mounts on it propagate to other mounts.
   bool is_root_removed = false;  // `root` was removed or replaced after it was mounted.
 
   bool is_zenith() const { return type == "fuse.zenith"; }
@@ -40,13 +47,15 @@ MountTable ParseMountTable(std::string_view text);
 // These return null if `table` has no such mount.
 const MountInfo* FindMountById(const MountTable& table, int id);
 const MountInfo* FindMountOfDescriptor(const MountTable& table, int descriptor);
+// Returns the last mount at `mount_point` that no other mount there covers.
+const MountInfo* FindTopMount(const MountTable& table, std::string_view mount_point);
 
 // Returns the first mount of the same file system at the mount point of `mount`.
 const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount);
 
-// Returns true if `mount` shows the live tree or a part of it, or is a job's pin on such a mount.
-// That excludes a revision which the administrator has mounted by number.
-bool IsLiveTreeMount(const MountTable& table, const MountInfo& mount);
+// Returns the path in the live tree that `mount` shows, or that it pins for a job. Returns nullopt
+// for another file system, and for a revision which the administrator has mounted by number.
+std::optional<std::string> GetLivePath(const MountTable& table, const MountInfo& mount);
 
 // Returns `path` relative to `directory`, "." if they are equal, or nullopt if it is outside.
 std::optional<std::string> GetRelativePath(std::string_view path, std::string_view directory);

@@ -9,51 +9,23 @@
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <cstring>
+#include <map>
 #include <set>
 
-#include "base/file_descriptor.h"
-#include "pin/mount_info.h"
+#include "pin/mount_calls.h"
 
 namespace zenith {
 namespace {
 
-// The headers of glibc 2.28 lack these. The numbers are the same on x86-64, Arm and POWER.
-constexpr long kOpenTreeCall = 428;
-constexpr long kMoveMountCall = 429;
-constexpr long kOpenAt2Call = 437;
-constexpr unsigned kOpenTreeCloneRecursive = 0x1 | 0x8000;
-constexpr unsigned kMoveMountEmptyPaths = 0x4 | 0x40;
-constexpr uint64_t kResolveNoSymlinks = 0x4;
 constexpr unsigned long kNoSymfollowFlag = 0x100;
 constexpr long kFuseSuperMagic = 0x65735546;
 
 constexpr unsigned long kFixedFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
 constexpr const char* kRevisionsPath = ".zenith/revisions";
 
-std::string DescribeErrno(const std::string& operation) {
-  return operation + ": " + std::strerror(errno);
-}
-
-FileDescriptor OpenPath(int directory, const std::string& path) {
-  const std::array<uint64_t, 3> open_how = {O_PATH | O_CLOEXEC, 0, kResolveNoSymlinks};
-  return FileDescriptor(
-      syscall(kOpenAt2Call, directory, path.c_str(), &open_how, sizeof(open_how)));
-}
-
-// Returns no descriptor if `mount` is covered, or the user cannot reach it.
-FileDescriptor OpenMount(const MountTable& table, const MountInfo& mount) {
-  FileDescriptor root = OpenPath(AT_FDCWD, mount.mount_point);
-  if (FindMountOfDescriptor(table, root.get()) != &mount) root.Reset();
-  return root;
-}
-
-std::string GetDescriptorPath(const FileDescriptor& file) {
-  return "/proc/self/fd/" + std::to_string(file.get());
-}
-
-bool CallMount(const FileDescriptor& target, unsigned long flags, const char* type = nullptr) {
-  return mount(type, GetDescriptorPath(target).c_str(), type, flags, nullptr) == 0;
+bool MountEmptyDirectory(const FileDescriptor& target, const std::string& source) {
+  return mount(source.c_str(), GetDescriptorPath(target).c_str(), "tmpfs", kFixedFlags, nullptr) ==
+         0;
 }
 
 unsigned long GetMountFlags(const MountInfo& mount) {
@@ -64,104 +36,144 @@ unsigned long GetMountFlags(const MountInfo& mount) {
          (has_option("nosymfollow") ? kNoSymfollowFlag : 0);
 }
 
-// Returns the root of the new mount, which has the flags (ro, nosuid, nodev) of `source`.
-FileDescriptor BindMount(const FileDescriptor& source, const FileDescriptor& target) {
-  FileDescriptor root(syscall(kOpenTreeCall, source.get(), "",
-                              kOpenTreeCloneRecursive | AT_EMPTY_PATH | O_CLOEXEC));
-  if (root.is_valid() &&
-      syscall(kMoveMountCall, root.get(), "", target.get(), "", kMoveMountEmptyPaths) != 0) {
-    root.Reset();
-  }
-  return root;
-}
-
-bool IsDirectory(const FileDescriptor& file) {
-  return OpenPath(file.get(), ".").is_valid() || errno != ENOTDIR;
-}
-
 // For a path that a revision lacks, has replaced with a link, or hides from this user.
 bool IsUnreachableError() {
   return errno == ENOENT || errno == ENOTDIR || errno == ELOOP || errno == EACCES;
 }
 
-// Removing a mount point on the host detaches its mounts in every namespace. A later mount there
-// must then not propagate to the job, which would read another revision. An autofs directory has to
-// keep receiving mounts.
-bool IsolateParentMount(const MountTable& table, const MountInfo& mount) {
-  const MountInfo* parent = FindMountById(table, FindBottomMount(table, mount).parent_id);
-  if (parent == nullptr || parent->type == "autofs") return true;
-  const FileDescriptor root = OpenMount(table, *parent);
+// Stops the mounts of the host from arriving on `mount`. An autofs directory has to keep receiving
+// them.
+bool IsolateMount(const MountTable& table, const MountInfo* mount) {
+  if (mount == nullptr || mount->type == "autofs") return true;
+  const FileDescriptor root = OpenMount(table, *mount);
   return !root.is_valid() || CallMount(root, MS_PRIVATE);
 }
 
-// The kernel mounts nothing on a removed entry. So this detaches `mount` in this namespace only,
-// and returns the mount point below it, which the caller must cover. Returns no descriptor on
-// failure, with EBUSY if `mount` has mounts inside it, which the job would lose.
-FileDescriptor DetachMount(const MountTable& table, const MountInfo& mount) {
-  if (std::ranges::find(table, mount.id, &MountInfo::parent_id) != table.end()) {
-    errno = EBUSY;
-    return {};
+// Stops mount events on `mount` from propagating to the host. If no path leads to it, as with a
+// direct autofs mount, that is done to all mounts below the nearest ancestor that has a path.
+bool MakeSlave(const MountTable& table, const MountInfo* mount) {
+  for (size_t depth = 0; mount != nullptr && depth < table.size(); ++depth) {
+    const FileDescriptor root = OpenMount(table, *mount);
+    if (root.is_valid()) return CallMount(root, MS_SLAVE | (depth > 0 ? MS_REC : 0));
+    mount = FindMountById(table, mount->parent_id);
   }
-  const MountInfo* parent = FindMountById(table, mount.parent_id);
-  if (parent == nullptr || !CallMount(OpenMount(table, *parent), MS_SLAVE)) return {};
-  const size_t name_index = mount.mount_point.rfind('/') + 1;
-  const std::string name = mount.mount_point.substr(name_index);
-  const FileDescriptor directory = OpenPath(AT_FDCWD, mount.mount_point.substr(0, name_index));
-  const FileDescriptor root = OpenPath(directory.get(), name);
-  if (FindMountOfDescriptor(table, root.get()) != &mount ||
-      umount2(GetDescriptorPath(root).c_str(), MNT_DETACH) != 0) {
-    return {};
-  }
-  return OpenPath(directory.get(), name);
+  return false;
 }
 
-// Returns the path that `mount` shows, relative to the root of its revision.
-std::string GetPathInRevision(const MountInfo& mount) {
-  const std::optional<std::string> path =
-      GetRelativePath(mount.root, std::string("/") + kRevisionsPath);
-  if (!path) return "." + mount.root;
-  return "." + path->substr(std::min(path->find('/'), path->size()));
+// Detaches `top` and the mounts of its file system below it, in this namespace only. Returns the
+// mount point, which the caller must cover, or no descriptor on failure.
+FileDescriptor DetachMounts(const MountTable& table, const MountInfo& top) {
+  if (!MakeSlave(table, FindMountById(table, top.parent_id))) return {};
+  const size_t name_index = top.mount_point.rfind('/') + 1;
+  const std::string name = top.mount_point.substr(name_index);
+  const FileDescriptor directory = OpenPath(AT_FDCWD, top.mount_point.substr(0, name_index));
+  for (const MountInfo* mount = &top;; mount = FindMountById(table, mount->parent_id)) {
+    const FileDescriptor root = OpenPath(directory.get(), name);
+    if (FindMountOfDescriptor(table, root.get()) != mount ||
+        umount2(GetDescriptorPath(root).c_str(), MNT_DETACH) != 0) {
+      return {};
+    }
+    if (mount == &FindBottomMount(table, top)) return OpenPath(directory.get(), name);
+  }
+}
+
+// See kReplacedMountPrefix.
+bool MountMarker(const FileDescriptor& target, const std::string& live_path) {
+  return MountEmptyDirectory(target, std::string(kReplacedMountPrefix) + live_path);
+}
+
+struct InnerMount {
+  FileDescriptor clone;
+  std::optional<std::string> pinned_path;  // Set for a pin, whose clone needs a marker below it.
+};
+using InnerMounts = std::map<std::string, InnerMount>;  // By relative path.
+
+// Copies the mounts inside `mount` that `new_root` has a mount point for.
+std::optional<InnerMounts> CloneInnerMounts(const MountTable& table, const MountInfo& mount,
+                                            const FileDescriptor& old_root,
+                                            const FileDescriptor& new_root) {
+  std::vector<std::string> paths;
+  if (GetLivePath(table, mount).value_or("/") == "/") paths.emplace_back(kRevisionsPath);
+  for (const MountInfo& child : table) {
+    const std::optional<std::string> path = GetRelativePath(child.mount_point, mount.mount_point);
+    if (child.parent_id == mount.id && path) paths.push_back(*path);
+  }
+  InnerMounts clones;
+  for (const std::string& path : paths) {
+    const FileDescriptor inner = OpenPath(new_root.get(), path).is_valid()
+                                     ? OpenPath(old_root.get(), path)
+                                     : FileDescriptor();
+    if (!inner.is_valid() && IsUnreachableError()) continue;
+    InnerMount& copy = clones[path];
+    copy.clone = CloneMount(inner);
+    if (!copy.clone.is_valid()) return std::nullopt;
+    const MountInfo* top = FindMountOfDescriptor(table, inner.get());
+    if (top != nullptr && GetRelativePath(top->root, kRevisionsRoot) && IsDirectory(inner))
+      copy.pinned_path = GetLivePath(table, *top);
+    if (path == kRevisionsPath) copy.pinned_path.reset();
+  }
+  return clones;
 }
 
 // Covers `mount` with its counterpart in the revision whose root is `tree`, or with an empty
 // directory if there is none or `tree` is invalid. Sets errno on failure.
 bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescriptor& tree) {
-  FileDescriptor old_root = OpenMount(table, mount);
-  if (!old_root.is_valid()) return true;
-  if (!CallMount(old_root, MS_SLAVE | MS_REC) || !IsolateParentMount(table, mount)) return false;
+  FileDescriptor target = OpenMount(table, mount);
+  if (!target.is_valid()) return true;
+  // Removing a mount point on the host detaches its mounts in every namespace. A later mount there
+  // must then not propagate to the job, which would read another revision.
+  if (!CallMount(target, MS_SLAVE | MS_REC) ||
+      !IsolateMount(table, FindMountById(table, FindBottomMount(table, mount).parent_id))) {
+    return false;
+  }
+  const std::string live_path = GetLivePath(table, mount).value_or("/");
+  const bool is_directory = live_path == "/" || IsDirectory(target);
+  FileDescriptor source;
+  std::optional<InnerMounts> inner_mounts = InnerMounts();
+  if (tree.is_valid()) {
+    source = OpenPath(tree.get(), "." + live_path);
+    if (!source.is_valid() && !IsUnreachableError()) return false;
+    if (!source.is_valid() || IsDirectory(source) != is_directory) {
+      // This directory is empty in the tree of a revision.
+      source = is_directory ? OpenPath(tree.get(), kRevisionsPath) : FileDescriptor();
+    }
+  }
   // A mounted file needs no cover: like an open one, it keeps its bytes.
-  if (mount.is_root_removed) {
-    if (!IsDirectory(old_root)) return true;
-    old_root = DetachMount(table, mount);
-    if (!old_root.is_valid()) return false;
+  if (!is_directory && (!source.is_valid() || mount.is_root_removed)) return true;
+  if (source.is_valid() && !(inner_mounts = CloneInnerMounts(table, mount, target, source)))
+    return false;
+
+  // The kernel detaches what is mounted on a directory that a switch removes. So the mount of a
+  // live subdirectory is replaced, not covered. A user namespace gets EINVAL, and can only cover
+  // it.
+  if (is_directory && live_path != "/" && mount.root == live_path) {
+    if (FileDescriptor mount_point = DetachMounts(table, mount); mount_point.is_valid()) {
+      target = std::move(mount_point);
+      if (!MountMarker(target, live_path)) return false;
+    } else if (mount.is_root_removed || !OpenMount(table, mount).is_valid()) {
+      return false;
+    }
   }
-  if (!tree.is_valid()) return CallMount(old_root, kFixedFlags, "tmpfs") || errno == ENOTDIR;
-  const bool is_directory = IsDirectory(old_root);
-  FileDescriptor source = OpenPath(tree.get(), GetPathInRevision(FindBottomMount(table, mount)));
-  if (!source.is_valid() && !IsUnreachableError()) return false;
-  if (!source.is_valid() || IsDirectory(source) != is_directory) {
-    if (!is_directory) return true;
-    source = OpenPath(tree.get(), kRevisionsPath);  // It is empty in the tree of a revision.
-  }
-  const FileDescriptor new_root = BindMount(source, old_root);
-  if (!new_root.is_valid()) return false;
+  if (!tree.is_valid()) return MountEmptyDirectory(target, "tmpfs");
+  const FileDescriptor new_root = CloneMount(source);
+  if (!AttachMount(new_root, target)) return false;
   // A user namespace may add noexec, but gets EPERM if it tries to clear it.
   if (!CallMount(new_root, MS_REMOUNT | MS_BIND | GetMountFlags(mount)) && errno != EPERM)
     return false;
-  // `old_root` is then the directory that `mount` covered. No part of it may become visible.
-  if (mount.is_root_removed) return true;
+  return std::ranges::all_of(*inner_mounts, [&](const auto& inner) {
+    const auto& [path, copy] = inner;
+    const FileDescriptor mount_point = OpenPath(new_root.get(), path);
+    return (!copy.pinned_path || MountMarker(mount_point, *copy.pinned_path)) &&
+           AttachMount(copy.clone, mount_point);
+  });
+}
 
-  std::set<std::string> inner_paths = {kRevisionsPath};
-  for (const MountInfo& child : table) {
-    const std::optional<std::string> path = GetRelativePath(child.mount_point, mount.mount_point);
-    if (child.parent_id == mount.id && path) inner_paths.insert(*path);
-  }
-  for (const std::string& path : inner_paths) {
-    const FileDescriptor target = OpenPath(new_root.get(), path);
-    const FileDescriptor inner =
-        target.is_valid() ? OpenPath(old_root.get(), path) : FileDescriptor();
-    if (inner.is_valid() ? !BindMount(inner, target).is_valid() : !IsUnreachableError())
-      return false;
+// Isolates the mounts on which `path` could receive a mount. Accesses nothing below their roots.
+bool IsolatePath(const MountTable& table, const std::string& path) {
+  for (std::string directory = path; directory.starts_with('/');) {
+    const MountInfo* mount = FindTopMount(table, directory);
+    if (mount != nullptr || directory == "/") return IsolateMount(table, mount);
+    directory.resize(std::max<size_t>(directory.rfind('/'), 1));
   }
   return true;
 }
@@ -170,10 +182,17 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
                                          const std::string& working_directory) {
   const std::string number = FormatRevision(revision);
   const std::string operation = "mount revision " + number + " on ";
+  std::optional<MountTable> table = ReadMountTable();
+  if (table && revision == kNotMounted) {
+    if (!IsolatePath(*table, mount_point)) return DescribeErrno("isolate " + mount_point);
+    // A mount that has arrived since the caller looked is covered below.
+    table = ReadMountTable();
+    const MountInfo* arrived = table ? FindTopMount(*table, mount_point) : nullptr;
+    if (table && (arrived == nullptr || !arrived->is_zenith())) return std::nullopt;
+  }
+  if (!table) return DescribeErrno("read /proc/self/mountinfo");
   const FileDescriptor root = OpenPath(AT_FDCWD, mount_point);
   if (!root.is_valid()) return DescribeErrno(operation + mount_point);
-  const std::optional<MountTable> table = ReadMountTable();
-  if (!table) return DescribeErrno("read /proc/self/mountinfo");
   const MountInfo* named = FindMountOfDescriptor(*table, root.get());
   if (named != nullptr && named->type == "autofs" && revision == kNoRevision) {
     if (CallMount(root, MS_PRIVATE)) return std::nullopt;
@@ -185,7 +204,7 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   if (!CallMount(root, MS_SLAVE | MS_REC)) return DescribeErrno(operation + mount_point);
 
   FileDescriptor tree;
-  if (revision != kNoRevision) {
+  if (IsRevision(revision)) {
     const std::string tree_path = std::string(kRevisionsPath) + "/" + number;
     tree = OpenPath(root.get(), tree_path);
     if (!tree.is_valid()) return DescribeErrno("open " + mount_point + "/" + tree_path);
@@ -194,17 +213,30 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
       return "another file system covers " + mount_point + "/" + tree_path;
   }
 
+  const dev_t device_number = named->device_number;
+  std::set<std::string> paths = {mount_point};
   for (const MountInfo& mount : *table) {
-    if (mount.device_number != named->device_number) continue;
-    if (&mount != named && !IsLiveTreeMount(*table, mount)) continue;
-    if (!CoverMount(*table, mount, tree)) {
-      return DescribeErrno(operation + mount.mount_point) +
-             (mount.is_root_removed ? "; a switch has removed its directory, so unmount it" : "");
+    if (mount.device_number == device_number && GetLivePath(*table, mount))
+      paths.insert(mount.mount_point);
+  }
+  for (const std::string& path : paths) {
+    const FileDescriptor old_root = OpenPath(AT_FDCWD, path);
+    const MountInfo* mount = FindMountOfDescriptor(*table, old_root.get());
+    // A mount inside one that is already covered has been replaced with a copy.
+    if (mount == nullptr && old_root.is_valid()) {
+      if (!(table = ReadMountTable())) return DescribeErrno("read /proc/self/mountinfo");
+      mount = FindMountOfDescriptor(*table, old_root.get());
     }
-    if (GetRelativePath(working_directory, mount.mount_point) &&
-        chdir(working_directory.c_str()) != 0) {
+    if (mount == nullptr || mount->device_number != device_number || mount->mount_point != path ||
+        (path != mount_point && !GetLivePath(*table, *mount))) {
+      continue;
+    }
+    if (!CoverMount(*table, *mount, tree)) {
+      return DescribeErrno(operation + path) +
+             (mount->is_root_removed ? "; a switch has removed its directory, so unmount it" : "");
+    }
+    if (GetRelativePath(working_directory, path) && chdir(working_directory.c_str()) != 0)
       return DescribeErrno("working directory " + working_directory + " in revision " + number);
-    }
   }
   return std::nullopt;
 }

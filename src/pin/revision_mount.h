@@ -1,29 +1,12 @@
 // Mounts one revision over a Zenith mount.
 #pragma once
 
-#include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 
+#include "pin/pins.h"
+
 namespace zenith {
-
-// Revision numbers by canonical mount point.
-using Pins = std::map<std::string, uint64_t>;
-
-// In place of a revision, for a path at which the job could otherwise reach a live tree later. A
-// Zenith mount is covered with an empty directory, and an autofs mount receives no further mounts.
-inline constexpr uint64_t kNoRevision = UINT64_MAX;
-
-// As `zenith pins` prints it.
-inline std::string FormatRevision(uint64_t revision) {
-  return revision == kNoRevision ? "none" : std::to_string(revision);
-}
-
-inline Pins GetReadablePins(Pins pins) {
-  std::erase_if(pins, [](const auto& pin) { return pin.second == kNoRevision; });
-  return pins;
-}
 
 // Makes each mount point of `pins` show its revision, and likewise every other mount of that live
 // tree or of a part of it. Mounts inside them stay, and a working directory inside them moves to

@@ -4,11 +4,8 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <charconv>
 #include <fstream>
 #include <sstream>
-
-#include "pin/mount_info.h"
 
 namespace zenith {
 namespace {
@@ -20,22 +17,16 @@ std::string GetRecordPath(uint32_t job_id) { return kRecordDirectory + std::to_s
 }  // namespace
 
 std::string FormatPinRecord(const PinRecord& record) {
-  std::string text = std::to_string(record.job_id);
-  for (const auto& [mount_point, revision] : record.pins)
-    text += " " + EscapeMountField(mount_point) + " " + FormatRevision(revision);
-  return text;
+  return std::to_string(record.job_id) + (record.pins.empty() ? "" : " ") + FormatPins(record.pins);
 }
 
 PinRecord ParsePinRecord(const std::string& text) {
   PinRecord record;
   std::istringstream fields(text);
   fields >> record.job_id;
-  for (std::string mount_point, field; fields >> mount_point >> field;) {
-    uint64_t revision = kNoRevision;
-    std::from_chars(field.data(), field.data() + field.size(), revision);
-    if (field != FormatRevision(revision)) break;
-    record.pins[UnescapeMountField(mount_point)] = revision;
-  }
+  std::string pins_text;
+  std::getline(fields, pins_text);
+  record.pins = ParsePins(pins_text);
   return record;
 }
 
@@ -43,7 +34,7 @@ Pins ParsePinListing(const std::string& text) {
   Pins pins;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with('/')) pins.merge(ParsePinRecord("0 " + line).pins);
+    if (line.starts_with('/')) pins.merge(ParsePins(line));
   }
   return pins;
 }

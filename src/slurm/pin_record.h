@@ -4,20 +4,21 @@
 #include <cstdint>
 #include <string>
 
-#include "pin/revision_mount.h"
+#include "pin/pins.h"
 
 namespace zenith {
 
 // srun passes on variables that start with SLURM_ even with --export=NONE.
 inline constexpr const char* kRecordVariable = "SLURM_ZENITH_PINS";
+// The revisions that srun itself sees, which take precedence over the job's in its step.
+inline constexpr const char* kCallerPinsVariable = "SLURM_ZENITH_CALLER_PINS";
 
 struct PinRecord {
   uint32_t job_id = 0;  // 0 if there is no record.
   Pins pins;
 };
 
-// The text is "JOB_ID [MOUNTPOINT REVISION]...", with mount points escaped as in fstab. Parsing
-// stops at the first malformed field.
+// The text is the job's ID, followed by that of FormatPins.
 std::string FormatPinRecord(const PinRecord& record);
 PinRecord ParsePinRecord(const std::string& text);
 

@@ -2,22 +2,24 @@
 //
 // The first step on the job's first node selects them and stores a PinRecord there. Other nodes get
 // the record in the environment of srun, which inherits it from the batch script or else fetches it
-// from the first node.
+// from the first node. An srun that is itself pinned, as by `zenith run --tag`, gives its step the
+// revisions that it sees.
 //
 // A failure on a node ends the affected tasks instead of being returned, because Slurm may drain
 // the node for an error that one job has caused.
 
 #include <fcntl.h>
-#include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <chrono>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "slurm/job_namespace.h"
 #include "slurm/pin_record.h"
 #include "slurm/record_exchange.h"
 #include "slurm/slurm_release.h"
@@ -29,14 +31,14 @@ namespace {
 
 constexpr const char* kOptOutVariable = "ZENITH_PIN";
 constexpr const char* kOptOutPath = "/etc/zenith/no-job-pinning";
-constexpr std::chrono::seconds kRevisionTimeout{60};
 constexpr int kMaxVariableBytes = 128 << 10;
 
 // The state of one slurmstepd, which serves one step. Its tasks inherit a copy.
 struct Step {
+  uint32_t job_id = 0;
   Pins pins;
   std::optional<std::string> error;
-  std::string warning;
+  std::vector<std::string> warnings;
   std::vector<FileDescriptor> mount_roots;  // Keep the host's mounts from being unmounted.
 } step;
 
@@ -68,44 +70,79 @@ std::optional<PinRecord> GetInheritedRecord(spank_t spank) {
   return std::nullopt;
 }
 
-// This node may use a replica that lags behind the first node's. PinTask reports a timeout.
-void WaitForRevision(const std::string& mount_point, uint64_t revision,
-                     std::chrono::steady_clock::time_point deadline) {
-  const std::string path = mount_point + "/.zenith/revisions/" + std::to_string(revision);
-  while (access(path.c_str(), F_OK) != 0 && std::chrono::steady_clock::now() < deadline) sleep(1);
+bool IsBatchStep(spank_t spank) {
+  return GetNumberItem(spank, kSpankItemStepId) == kSlurmBatchStepId;
+}
+
+bool IsAuxiliaryStep(spank_t spank) {
+  return !GetJobVariable(spank, kAuxiliaryStepVariable).empty();
+}
+
+Pins ListOwnPins() { return ListMountedPins(ReadMountTable().value_or(MountTable())); }
+
+// A batch step has no srun, and may inherit the variable from the job that has submitted it.
+Pins GetCallerPins(spank_t spank) {
+  return IsBatchStep(spank) ? Pins() : ParsePins(GetJobVariable(spank, kCallerPinsVariable));
+}
+
+// Stores the job's record on this node. `node_pins` apply to the mounts that the job has no
+// revision for. Returns the record, or nullopt with errno set.
+std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
+  for (auto& [mount_point, revision] : node_pins) {
+    if (revision == kNotMounted) revision = kNoRevision;  // Version 0.1.0 parses no other word.
+  }
+  // A batch step starts the job, also when that is requeued.
+  std::optional<PinRecord> inherited =
+      IsBatchStep(spank) ? std::nullopt : GetInheritedRecord(spank);
+  PinRecord record = {step.job_id, inherited ? inherited->pins : Pins()};
+  record.pins.insert(node_pins.begin(), node_pins.end());
+  std::optional<PinRecord> stored = StoreNodeRecord(record, IsBatchStep(spank) || inherited);
+  if (!stored) return std::nullopt;
+  if (inherited) stored->job_id = inherited->job_id;
+  stored->pins.merge(node_pins);
+  return stored;
+}
+
+// Returns `revision` once this node has it. A task that does not read the mount must still run if
+// the node cannot get it, so the result is then kNoRevision.
+uint64_t AwaitRevision(const char* zenith_path, const std::string& mount_point, uint64_t revision) {
+  std::string cause;
+  const std::string pin = FormatPins({{mount_point, revision}});
+  if (RunCommand({zenith_path, "pins", "--wait", pin.c_str()}, {}, cause)) return revision;
+  step.warnings.push_back("zenith: warning: " + mount_point +
+                          " is empty for this step: " + cause.substr(0, cause.find('\n')));
+  return kNoRevision;
 }
 
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.
 std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
   std::string output;
   if (!RunCommand({zenith_path, "pins"}, {}, output)) return "zenith pins failed: " + output;
-  PinRecord record = {GetNumberItem(spank, kSpankItemJobId), ParsePinListing(output)};
-  if (output.find("warning: ") != std::string::npos)
-    step.warning = output.substr(0, output.find("\n/"));
-  step.pins = record.pins;
-  // A batch step starts the job, also when that is requeued.
-  const bool is_batch_step = GetNumberItem(spank, kSpankItemStepId) == kSlurmBatchStepId;
-  const std::optional<PinRecord> inherited =
-      is_batch_step ? std::nullopt : GetInheritedRecord(spank);
-  if (inherited) {
-    for (const auto& [mount_point, revision] : inherited->pins) record.pins[mount_point] = revision;
-  }
-  std::optional<PinRecord> stored = StoreNodeRecord(record, is_batch_step || inherited);
-  if (!stored) return std::string("cannot store the job's revisions: ") + std::strerror(errno);
-  if (inherited) stored->job_id = inherited->job_id;
-
-  const auto deadline = std::chrono::steady_clock::now() + kRevisionTimeout;
-  // The user controls the inherited record, so it selects revisions but never paths.
-  for (auto& [mount_point, revision] : step.pins) {
-    const uint64_t newest_revision = revision;
-    revision = stored->pins.emplace(mount_point, revision).first->second;
-    if (newest_revision == kNoRevision) revision = kNoRevision;
-    if (revision == kNoRevision) continue;
-    if (revision > newest_revision) WaitForRevision(mount_point, revision, deadline);
-    step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
-  }
-  if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*stored).c_str(), 1) != kSpankSuccess)
+  step.job_id = GetNumberItem(spank, kSpankItemJobId);
+  if (IsBatchStep(spank)) ReleaseJobNamespaces(step.job_id);
+  const Pins node_pins = ParsePinListing(output);
+  const std::optional<PinRecord> record = UpdateRecord(spank, node_pins);
+  if (!record) return std::string("cannot store the job's revisions: ") + std::strerror(errno);
+  if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*record).c_str(), 1) != kSpankSuccess)
     return std::string("cannot set ") + kRecordVariable;
+  if (IsAuxiliaryStep(spank)) return std::nullopt;  // It only prints the record.
+
+  if (output.find("warning: ") != std::string::npos)
+    step.warnings.push_back(output.substr(0, output.find("\n/")));
+  Pins selected = GetCallerPins(spank);
+  selected.insert(record->pins.begin(), record->pins.end());
+  // The user controls `selected`, so it provides revisions but never paths.
+  step.pins = node_pins;
+  for (auto& [mount_point, revision] : step.pins) {
+    if (IsRevision(revision) && selected[mount_point] != revision)
+      revision = AwaitRevision(zenith_path, mount_point, selected[mount_point]);
+    if (IsRevision(revision))
+      step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+  }
+  for (const std::string& path :
+       ListExpiringMounts(ReadMountTable().value_or(MountTable()), step.pins))
+    step.mount_roots.emplace_back(open(path.c_str(), O_PATH | O_CLOEXEC));
+  spank_unsetenv(spank, kCallerPinsVariable);
   spank_unsetenv(spank, "ZENITH_REVISION");
   if (const Pins readable = GetReadablePins(step.pins); readable.size() == 1)
     spank_setenv(spank, "ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
@@ -114,16 +151,46 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
 
 // Runs in a task, as root. Returns an error message, or nullopt.
 std::optional<std::string> PinTask() {
+  for (const std::string& warning : step.warnings) slurm_error("%s", warning.c_str());
   if (step.error || step.pins.empty()) return step.error;
-  if (!step.warning.empty()) slurm_error("%s", step.warning.c_str());
-  if (unshare(CLONE_NEWNS) != 0)
-    return std::string("create a mount namespace: ") + std::strerror(errno);
-  return MountRevisions(step.pins);
+  return EnterJobNamespace(step.job_id, step.pins);
+}
+
+void InitializeStep(spank_t spank, const char* zenith_path) {
+  if (!IsPinningDisabled(spank)) {
+    step.error = SelectStepPins(spank, zenith_path);
+    return;
+  }
+  // `ZENITH_PIN=no srun` in a pinned job asks for exactly this difference.
+  const bool is_intended =
+      GetJobVariable(spank, kOptOutVariable) == "no" && GetInheritedRecord(spank);
+  if (!is_intended && !GetCallerPins(spank).empty())
+    step.warnings.emplace_back(
+        "zenith: warning: srun is pinned, but its tasks are not: pinning is turned off");
+}
+
+// Runs in sbatch. The job starts later, with the revisions of that time.
+void WarnAboutSubmitterPins(spank_t spank) {
+  const Pins job_pins = ParsePinRecord(GetJobVariable(spank, kRecordVariable)).pins;
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  for (const auto& [mount_point, revision] : ListMountedPins(table)) {
+    const auto is_job_revision = [number = revision](const auto& pin) {
+      return pin.second == number;
+    };
+    if (std::ranges::any_of(job_pins, is_job_revision) ||
+        !GetLivePath(table, *FindTopMount(table, mount_point))) {
+      continue;
+    }
+    std::fprintf(stderr,
+                 "zenith: warning: the job does not inherit revision %s of %s; use `zenith run` "
+                 "inside its script\n",
+                 FormatRevision(revision).c_str(), mount_point.c_str());
+  }
 }
 
 bool IsSrunWithoutRecord(spank_t spank) {
-  return spank_context() == kSpankContextSrun && !IsAuxiliaryStep() && !IsPinningDisabled(spank) &&
-         !GetInheritedRecord(spank);
+  return spank_context() == kSpankContextSrun && !IsAuxiliaryStep(spank) &&
+         !IsPinningDisabled(spank) && !GetInheritedRecord(spank);
 }
 
 void LogFailure(const std::string& message) {
@@ -143,9 +210,12 @@ unsigned plugin_version = zenith::FindSlurmRelease();
 
 // The one argument in plugstack.conf is the path of the zenith program.
 int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** arguments) {
-  if (spank_remote(spank) == 1 && !zenith::IsPinningDisabled(spank)) {
-    zenith::step.error =
-        zenith::SelectStepPins(spank, argument_count > 0 ? arguments[0] : "/usr/bin/zenith");
+  if (spank_remote(spank) == 1) {
+    zenith::InitializeStep(spank, argument_count > 0 ? arguments[0] : "/usr/bin/zenith");
+  } else if (spank_context() == zenith::kSpankContextSrun) {
+    setenv(zenith::kCallerPinsVariable, zenith::FormatPins(zenith::ListOwnPins()).c_str(), 1);
+  } else if (std::strcmp(program_invocation_short_name, "sbatch") == 0) {
+    zenith::WarnAboutSubmitterPins(spank);
   }
   // After a failure, slurm_spank_local_user_init tries again.
   if (zenith::IsSrunWithoutRecord(spank)) zenith::FetchRecord();
@@ -170,7 +240,9 @@ int slurm_spank_local_user_init(spank_t spank, int, char**) {
 }
 
 int slurm_spank_job_epilog(spank_t spank, int, char**) {
-  zenith::RemoveNodeRecord(zenith::GetNumberItem(spank, zenith::kSpankItemJobId));
+  const uint32_t job_id = zenith::GetNumberItem(spank, zenith::kSpankItemJobId);
+  zenith::ReleaseJobNamespaces(job_id);
+  zenith::RemoveNodeRecord(job_id);
   return zenith::kSpankSuccess;
 }
 

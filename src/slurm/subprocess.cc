@@ -60,7 +60,8 @@ bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> env
 
 bool RunAuxiliaryStep(const std::string& job_id, const std::vector<const char*>& arguments,
                       std::string& output) {
-  std::vector<const char*> environment = {"ZENITH_AUXILIARY_STEP=1"};
+  const std::string marker = std::string(kAuxiliaryStepVariable) + "=1";
+  std::vector<const char*> environment = {marker.c_str()};
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (!IsStepOption(*variable)) environment.push_back(*variable);
   }
@@ -71,7 +72,5 @@ bool RunAuxiliaryStep(const std::string& job_id, const std::vector<const char*>&
   command_line.insert(command_line.end(), arguments.begin(), arguments.end());
   return RunCommand(command_line, environment, output);
 }
-
-bool IsAuxiliaryStep() { return std::getenv("ZENITH_AUXILIARY_STEP") != nullptr; }
 
 }  // namespace zenith

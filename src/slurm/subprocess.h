@@ -6,6 +6,9 @@
 
 namespace zenith {
 
+// Set in the srun that RunAuxiliaryStep starts, and in its step.
+inline constexpr const char* kAuxiliaryStepVariable = "SLURM_ZENITH_AUXILIARY_STEP";
+
 // Returns true if the command succeeds. `output` receives its standard output and standard error.
 bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
                 std::string& output);
@@ -14,8 +17,5 @@ bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> env
 // `arguments` are further options of srun and the command. The calling process must be srun.
 bool RunAuxiliaryStep(const std::string& job_id, const std::vector<const char*>& arguments,
                       std::string& output);
-
-// Returns true in the srun that RunAuxiliaryStep has started.
-bool IsAuxiliaryStep();
 
 }  // namespace zenith

@@ -2,8 +2,11 @@
 
 #include <absl/strings/str_replace.h>
 #include <glob.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -12,6 +15,8 @@
 
 namespace zenith {
 namespace {
+
+constexpr int kMaxLinkCount = 40;
 
 using MapEntry = std::vector<std::string>;
 
@@ -70,31 +75,99 @@ std::set<std::string> ListZenithKeys(const MapEntry& entry) {
   return keys.empty() ? FindKeys(GetOption(entry, "config=")) : keys;
 }
 
+// Returns the local directory that an entry of an autofs map binds, or an empty string.
+std::string GetBindSource(const MapEntry& entry) {
+  for (const std::string_view prefix : {":/", "localhost:/"}) {
+    if (entry.back().starts_with(prefix)) return entry.back().substr(prefix.size() - 1);
+  }
+  return "";
+}
+
+bool IsInAnyDirectory(const std::string& path, const std::set<std::string>& directories) {
+  return std::ranges::any_of(directories, [&](const std::string& directory) {
+    return GetRelativePath(path, directory).has_value();
+  });
+}
+
 // automount(8) gives the path of the map as the source. The keys of a direct map are absolute.
-void AddMap(const MountInfo& mount, Automounts& automounts) {
+// Binds count if their source is in one of `zenith_directories`.
+void AddMap(const MountInfo& mount, const std::set<std::string>& zenith_directories,
+            Automounts& automounts) {
+  const auto get_path = [&](const std::string& key) -> std::string {
+    return std::filesystem::path(mount.mount_point) / key;
+  };
   std::set<std::string> paths;
   bool is_exclusive = mount.file_system_options.find(",indirect") != std::string::npos;
   for (const MapEntry& entry : ReadEntries(mount.source)) {
-    const std::set<std::string> keys = ListZenithKeys(entry);
+    std::set<std::string> keys = ListZenithKeys(entry);
+    for (const std::string& key : keys) automounts.mount_points.insert(get_path(key));
+    if (const std::string source = GetBindSource(entry);
+        keys.empty() && IsInAnyDirectory(source, zenith_directories)) {
+      keys = entry[0] == "*" ? FindKeys(source) : std::set{entry[0]};
+      for (const std::string& key : keys)
+        automounts.bind_sources.emplace(get_path(key), absl::StrReplaceAll(source, {{"&", key}}));
+    }
     is_exclusive &= !keys.empty();
-    for (const std::string& key : keys)
-      paths.insert(std::filesystem::path(mount.mount_point) / key);
+    for (const std::string& key : keys) paths.insert(get_path(key));
   }
   if (is_exclusive && !paths.empty()) automounts.exclusive_directories[mount.mount_point] = paths;
-  automounts.mount_points.merge(paths);
+}
+
+// As mount(8) does, this resolves the symbolic links that lead to the mount point. It does not
+// access the mount point itself, which may be hung.
+std::string ResolveMountPoint(const std::string& field) {
+  std::filesystem::path path = std::filesystem::path(UnescapeMountField(field)).lexically_normal();
+  if (!path.has_filename()) path = path.parent_path();
+  for (int link_count = 0; link_count < kMaxLinkCount; ++link_count) {
+    std::error_code error;
+    const std::filesystem::path parent = std::filesystem::canonical(path.parent_path(), error);
+    if (error) break;
+    path = parent / path.filename();
+    std::array<char, PATH_MAX> target = {};
+    if (readlink(path.c_str(), target.data(), target.size() - 1) < 0) break;
+    path = (parent / target.data() / "").lexically_normal().parent_path();
+  }
+  return path;
+}
+
+bool HasOption(const MapEntry& entry, std::initializer_list<std::string_view> names) {
+  return entry.size() > 3 && std::ranges::any_of(SplitText(entry[3], ','), [&](auto option) {
+           return std::ranges::find(names, option) != names.end();
+         });
 }
 
 }  // namespace
 
 Automounts ListAutomounts(const MountTable& table) {
   Automounts automounts;
-  if (std::ranges::count(table, "autofs", &MountInfo::type) == 0) return automounts;
-  for (const MapEntry& entry : ReadEntries("/etc/fstab")) {
-    if (entry.size() > 2 && (entry[2] == "zenith" || entry[2] == "fuse.zenith"))
-      automounts.mount_points.insert(UnescapeMountField(entry[1]));
+  const std::vector<MapEntry> fstab_entries = ReadEntries("/etc/fstab");
+  for (const MapEntry& entry : fstab_entries) {
+    if (entry.size() < 3 || (entry[2] != "zenith" && entry[2] != "fuse.zenith")) continue;
+    const std::string mount_point = ResolveMountPoint(entry[1]);
+    if (HasOption(entry, {"user", "users", "owner", "group"}) &&
+        !HasOption(entry, {"x-systemd.automount"})) {
+      continue;
+    }
+    automounts.mount_points.insert(mount_point);
+    automounts.fstab_mount_points.insert(mount_point);
   }
+  std::map<std::pair<std::string, std::string>, const MountInfo*> maps;
+  std::set<std::string> zenith_directories;
   for (const MountInfo& mount : table) {
-    if (mount.type == "autofs" && mount.source.starts_with('/')) AddMap(mount, automounts);
+    if (mount.is_zenith()) zenith_directories.insert(mount.mount_point);
+    if (mount.type != "autofs" || !mount.source.starts_with('/')) continue;
+    // Each key of a direct map has a mount, but the map is read once.
+    const bool is_direct = mount.file_system_options.find(",direct") != std::string::npos;
+    if (maps.emplace(std::pair(mount.source, is_direct ? "" : mount.mount_point), &mount).second)
+      AddMap(mount, {}, automounts);
+  }
+  // The source of a bind entry may be in a mount of any other map.
+  zenith_directories.insert(automounts.mount_points.begin(), automounts.mount_points.end());
+  for (const auto& [key, mount] : maps) AddMap(*mount, zenith_directories, automounts);
+  for (const MapEntry& entry : fstab_entries) {
+    const std::string source = UnescapeMountField(entry[0]);
+    if (HasOption(entry, {"bind", "rbind"}) && IsInAnyDirectory(source, zenith_directories))
+      automounts.bind_sources.emplace(ResolveMountPoint(entry[1]), source);
   }
   return automounts;
 }

@@ -1,4 +1,4 @@
-// Finds the Zenith mounts that autofs or systemd makes on demand.
+// Finds the Zenith mounts and their bind mounts that /etc/fstab and the autofs maps configure.
 #pragma once
 
 #include <map>
@@ -10,13 +10,18 @@
 namespace zenith {
 
 struct Automounts {
-  std::set<std::string> mount_points;
+  std::set<std::string> mount_points;  // Of Zenith file systems.
+  // The mount point of each bind entry, with its source in a Zenith mount.
+  std::map<std::string, std::string> bind_sources;
+  // The entries of /etc/fstab that are not for ordinary users to mount.
+  std::set<std::string> fstab_mount_points;
   // The indirect autofs directories that can hold nothing else, each with its mount points.
   std::map<std::string, std::set<std::string>> exclusive_directories;
 };
 
 // Reads /etc/fstab and the map files of the autofs mounts in `table`. The keys of a wildcard entry
-// are those for which the file in its `config` or `trust` option exists.
+// are those for which the file in its `config` or `trust` option, or the source of its bind
+// mount, exists. Listing those sources mounts their file system.
 Automounts ListAutomounts(const MountTable& table);
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/testing/temporary_directory.h"
@@ -28,6 +29,28 @@ TEST(AutomountMapsTest, ListsTheKeysOfAWildcardAndTellsWhetherOtherEntriesExist)
     EXPECT_TRUE(ListAutomounts(table).mount_points.contains("/auto/sw"));
     EXPECT_TRUE(ListAutomounts(table).exclusive_directories.empty()) << entry;
   }
+}
+
+TEST(AutomountMapsTest, ListsOnlyTheBindEntriesThatLeadIntoAZenithMount) {
+  const TemporaryDirectory directory;
+  const std::string map_path = directory.GetPath("map");
+  const std::string source = directory.GetPath("sw");
+  const MountTable table = {{.mount_point = source, .type = "fuse.zenith"},
+                            {.mount_point = "/auto",
+                             .type = "autofs",
+                             .source = map_path,
+                             .file_system_options = "rw,indirect"}};
+  std::filesystem::create_directories(source + "/apps/gcc");
+  std::ofstream(map_path) << "app localhost:" << source << "/app\n* -fstype=bind :" << source
+                          << "/apps/&\n";
+  const std::map<std::string, std::string> expected = {{"/auto/app", source + "/app"},
+                                                       {"/auto/gcc", source + "/apps/gcc"}};
+  EXPECT_EQ(ListAutomounts(table).bind_sources, expected);
+  EXPECT_TRUE(ListAutomounts(table).exclusive_directories.contains("/auto"));
+
+  std::ofstream(map_path, std::ios::app) << "other -fstype=bind :" << source << "-other\n";
+  EXPECT_EQ(ListAutomounts(table).bind_sources, expected);
+  EXPECT_TRUE(ListAutomounts(table).exclusive_directories.empty());
 }
 
 }  // namespace

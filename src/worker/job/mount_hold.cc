@@ -39,10 +39,13 @@ void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_pa
   close_range(STDIN_FILENO + 1, ~0U, 0);
   const FileDescriptor job(syscall(kPidfdOpenCall, job_pid, 0));
   if (!job.is_valid()) return;
+  RaiseFileDescriptorLimit();
+  std::vector<FileDescriptor> files;
+  for (const std::string& path : ListExpiringMounts(ReadMountTable().value_or(MountTable()), pins))
+    files.emplace_back(open(path.c_str(), O_PATH));
   WaitUntilReadable(STDIN_FILENO);
   // An exiting process has left its mount namespace by the time that its pipes are released.
   if (!FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid()) return;
-  std::vector<FileDescriptor> files;
   for (const auto& [mount_point, revision] : pins) files.push_back(OpenFileInMount(mount_point));
   WaitUntilReadable(job.get());
 }

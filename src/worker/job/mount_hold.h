@@ -10,7 +10,8 @@ namespace zenith {
 // autofs does with an idle mount, and the kernel would detach the job's mount too.
 //
 // The job inherits a descriptor on each mount, so the mounts are free the moment that it ends. A
-// detached process, "zenith-hold", takes over if the job closes these descriptors.
+// detached process, "zenith-hold", takes over if the job closes these descriptors. It also holds
+// the bind mounts that autofs has made of them.
 //
 // The process must have one thread, and must not have left the host's mount namespace.
 Status HoldMounts(const Pins& pins);

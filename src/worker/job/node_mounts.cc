@@ -2,19 +2,35 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "pin/mount_info.h"
 #include "worker/job/automount_maps.h"
 #include "worker/job/pinned_mount.h"
+#include "worker/job/revision_wait.h"
 
 namespace zenith {
 namespace {
 
-constexpr uint64_t kFirstOrdinaryUserId = 1000;
+constexpr uint64_t kDefaultFirstUserId = 1000;
+
+// Returns UID_MIN of /etc/login.defs, below which the accounts are the system's.
+uint64_t ReadFirstOrdinaryUserId() {
+  std::ifstream file("/etc/login.defs");
+  uint64_t first_user_id = kDefaultFirstUserId;
+  for (std::string line; std::getline(file, line);) {
+    std::string name, value;
+    std::istringstream(line) >> name >> value;
+    if (name == "UID_MIN") first_user_id = ParseUint64(value).value_or(first_user_id);
+  }
+  return std::max<uint64_t>(first_user_id, 1);
+}
 
 bool IsOwnOrSystemMount(const MountInfo& mount) {
   constexpr std::string_view kOwnerPrefix = "user_id=";
@@ -24,45 +40,68 @@ bool IsOwnOrSystemMount(const MountInfo& mount) {
     if (option.starts_with(kOwnerPrefix)) owner = ParseUint64(option.substr(kOwnerPrefix.size()));
     allows_others |= option == "allow_other";
   }
-  return owner == geteuid() || (allows_others && owner < kFirstOrdinaryUserId);
+  return owner == geteuid() || (allows_others && owner < ReadFirstOrdinaryUserId());
+}
+
+FileDescriptor OpenPath(const std::string& path, int flags = 0) {
+  return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC | flags));
+}
+
+// Only with O_DIRECTORY does the kernel trigger an automount.
+void TriggerAutomount(const std::string& path) { OpenPath(path, O_DIRECTORY); }
+
+// Returns true if `path` is an autofs mount that nothing covers.
+bool IsAutofsMount(const MountTable& table, const std::string& path) {
+  const MountInfo* mount = FindTopMount(table, path);
+  return mount != nullptr && mount->type == "autofs" &&
+         FindMountOfDescriptor(table, OpenPath(path).get()) == mount;
+}
+
+void PrintWarning(const std::string& mount_point, std::string_view cause) {
+  fmt::print(stderr, "zenith: warning: {} is empty for new jobs: {}\n", Quote(mount_point), cause);
 }
 
 }  // namespace
 
 StatusOr<Pins> SelectNodeRevisions() {
-  // Only with O_DIRECTORY does the kernel trigger an automount.
-  const auto open_path = [](const std::string& path, int flags = 0) {
-    return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC | flags));
-  };
   const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
-  for (const std::string& path : automounts.mount_points) open_path(path, O_DIRECTORY);
+  std::set<std::string> autofs_paths = automounts.mount_points;
+  for (const std::string& path : automounts.mount_points) TriggerAutomount(path);
+  for (const auto& [path, source] : automounts.bind_sources) {
+    TriggerAutomount(path);
+    autofs_paths.insert(path);
+  }
+  for (const auto& [path, entries] : automounts.exclusive_directories) autofs_paths.insert(path);
   const std::optional<MountTable> table = ReadMountTable();
   if (!table) return ErrnoError(errno, "read /proc/self/mountinfo");
 
   Pins pins;
+  std::set<std::string> mounted_paths;
   std::set<dev_t> device_numbers;
   for (const MountInfo& mount : *table) {
+    if (!mount.is_zenith()) continue;
     const std::string& path = mount.mount_point;
-    const auto is_visible = [&] {
-      return FindMountOfDescriptor(*table, open_path(path).get()) == &mount;
-    };
-    if (mount.type == "autofs" &&
-        (automounts.exclusive_directories.contains(path) ||
-         automounts.mount_points.contains(path)) &&
-        is_visible()) {
-      pins[path] = kNoRevision;
-    }
-    if (!mount.is_zenith() || FindBottomMount(*table, mount).root != "/" ||
-        !IsOwnOrSystemMount(mount) || !is_visible() ||
+    mounted_paths.insert(path);
+    if (FindBottomMount(*table, mount).root != "/" || !IsOwnOrSystemMount(mount) ||
+        FindMountOfDescriptor(*table, OpenPath(path).get()) != &mount ||
         !device_numbers.insert(mount.device_number).second) {
       continue;
     }
     const StatusOr<uint64_t> revision = SelectRevision(path, {});
-    if (!revision.ok()) {
-      fmt::print(stderr, "zenith: warning: {} is empty for new jobs: {}\n", Quote(path),
-                 revision.status());
-    }
+    if (!revision.ok()) PrintWarning(path, GetMessage(revision.status()));
     pins[path] = revision.value_or(kNoRevision);
+  }
+  for (const std::string& path : automounts.fstab_mount_points) {
+    if (mounted_paths.contains(path)) continue;
+    PrintWarning(path, "its entry in /etc/fstab is not mounted");
+    pins[path] = kNotMounted;
+  }
+  for (const std::string& path : automounts.mount_points) {
+    if (!mounted_paths.contains(path) && !pins.contains(path))
+      PrintWarning(path, "its entry could not be mounted");
+  }
+  for (const std::string& path : autofs_paths) {
+    if (IsAutofsMount(*table, path)) pins[path] = kNoRevision;
   }
   return pins;
 }
@@ -70,8 +109,32 @@ StatusOr<Pins> SelectNodeRevisions() {
 Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
   Pins pins = {{mount_point, revision}};
   const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
+  std::set<std::string> pinned_paths = {mount_point};
+  for (const auto& [path, source] : automounts.bind_sources) {
+    if (!GetRelativePath(source, mount_point)) continue;
+    TriggerAutomount(path);
+    pinned_paths.insert(path);
+  }
   for (const auto& [directory, mount_points] : automounts.exclusive_directories) {
-    if (mount_points == std::set{mount_point}) pins[directory] = kNoRevision;
+    if (std::ranges::includes(pinned_paths, mount_points)) pins[directory] = kNoRevision;
+  }
+  return pins;
+}
+
+Pins MatchPins(const Pins& expected) {
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  Pins pins;
+  std::set<dev_t> device_numbers;
+  for (const auto& [mount_point, revision] : ListMountedPins(table)) {
+    const auto found = expected.find(mount_point);
+    const MountInfo& mount = *FindTopMount(table, mount_point);
+    if (found == expected.end() || found->second == revision || !GetLivePath(table, mount) ||
+        !device_numbers.insert(mount.device_number).second) {
+      continue;
+    }
+    const Status status = WaitForRevision(mount_point, found->second);
+    if (!status.ok()) PrintWarning(mount_point, GetMessage(status));
+    pins[mount_point] = status.ok() ? found->second : kNoRevision;
   }
   return pins;
 }

@@ -6,16 +6,21 @@
 
 namespace zenith {
 
-// Returns one mount point of each Zenith file system, with its newest revision. Entries of
-// /etc/fstab and of autofs map files that are mounted on demand are mounted first. The mounts of
-// other ordinary users are left out, so that they cannot block or fail this call.
+// Returns one mount point of each Zenith file system, with the revision that it gives to new jobs.
+// Entries of /etc/fstab and of autofs map files that are mounted on demand are mounted first. The
+// mounts of other ordinary users are left out, so that they cannot block or fail this call.
 //
-// These get kNoRevision: a mount that is dead or refuses the request, for which a warning is
-// printed on standard error, and an autofs mount through which only further Zenith mounts could
-// arrive.
+// These get kNoRevision: a mount that is dead or refuses the request, and an autofs mount through
+// which only further Zenith mounts could arrive. An entry of /etc/fstab that is not mounted gets
+// kNotMounted. A warning on standard error names each repository that the job cannot read.
 StatusOr<Pins> SelectNodeRevisions();
 
-// Returns the pin of one mount, and kNoRevision for an autofs directory that has no other entry.
+// Returns the pin of one mount, and kNoRevision for an autofs directory that has only this mount or
+// binds of it. Those binds are mounted first.
 Pins MakeSinglePin(const std::string& mount_point, uint64_t revision);
+
+// Returns the pins that give a pinned caller the revisions `expected`, which another node has
+// selected. A revision that this node cannot get becomes kNoRevision, with a warning.
+Pins MatchPins(const Pins& expected);
 
 }  // namespace zenith

@@ -9,40 +9,67 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <array>
 #include <cerrno>
 #include <filesystem>
+#include <fstream>
 
 #include "base/file_descriptor.h"
 #include "base/process.h"
 #include "base/text.h"
 #include "pin/launcher_protocol.h"
+#include "pin/mount_calls.h"
 #include "worker/job/control_client.h"
 #include "worker/job/mount_hold.h"
+#include "worker/job/shared_directories.h"
 
 namespace zenith {
 namespace {
 
 constexpr unsigned long kQueryPersonality = 0xffffffff;
 
-// These files accept one write, and no pwrite.
-Status WriteProcessFile(const std::string& name, const std::string& content) {
-  const std::string path = "/proc/self/" + name;
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (file.is_valid() && write(file.get(), content.data(), content.size()) >= 0) return OkStatus();
-  return ErrnoError(errno, "write " + path);
+// Returns an ID map that keeps every ID of the caller's map `name`, such as "uid_map".
+std::string MakeIdentityMap(const std::string& name) {
+  std::string map;
+  std::ifstream file("/proc/self/" + name);
+  for (uint64_t first = 0, outer_first = 0, count = 0; file >> first >> outer_first >> count;)
+    map += fmt::format("{0} {0} {1}\n", first, count);
+  return map;
+}
+
+// Root without CAP_SYS_ADMIN, such as a scheduler in a container, must stay able to change to the
+// job's user. Only a process outside the new namespace can map other IDs into it.
+Status EnterUserNamespaceWithAllIds() {
+  const pid_t pid = getpid();
+  std::array<int, 2> pipe_ends = {};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
+  const FileDescriptor reader(pipe_ends[0]);
+  FileDescriptor writer(pipe_ends[1]);
+  ZENITH_ASSIGN_OR_RETURN(
+      const pid_t child_pid, StartChildProcess(reader.get(), [&] {
+        char byte = 0;
+        TEMP_FAILURE_RETRY(read(reader.get(), &byte, 1));  // Returns when `writer` is closed.
+        for (const char* name : {"uid_map", "gid_map"}) {
+          if (!WriteProcessFile(fmt::format("{}/{}", pid, name), MakeIdentityMap(name)))
+            return errno;
+        }
+        return 0;
+      }));
+  const int error_number = unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0 ? 0 : errno;
+  writer.Reset();
+  if (WaitForSuccessfulExit(child_pid) && error_number == 0) return OkStatus();
+  return ErrnoError(
+      error_number != 0 ? error_number : EPERM,
+      "root lacks CAP_SYS_ADMIN, and cannot create a user namespace with all user IDs");
 }
 
 Status EnterUserAndMountNamespace() {
-  const uid_t user_id = geteuid();
-  const gid_t group_id = getegid();
-  if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) {
-    return ErrnoError(errno,
-                      "create a user namespace (a pinned mount needs root, the package's "
-                      "set-user-ID launcher, or unprivileged user namespaces)");
+  if (geteuid() == 0 && prctl(PR_CAPBSET_READ, CAP_SETUID) == 1 &&
+      prctl(PR_CAPBSET_READ, CAP_SETGID) == 1) {
+    return EnterUserNamespaceWithAllIds();
   }
-  ZENITH_RETURN_IF_ERROR(WriteProcessFile("setgroups", "deny"));
-  ZENITH_RETURN_IF_ERROR(WriteProcessFile("uid_map", fmt::format("{0} {0} 1", user_id)));
-  return WriteProcessFile("gid_map", fmt::format("{0} {0} 1", group_id));
+  const std::optional<std::string> error = EnterUserNamespace();
+  return error ? FailedPreconditionError("{}", *error) : OkStatus();
 }
 
 // Returns the launcher of this installation, if executing it would grant CAP_SYS_ADMIN.
@@ -102,13 +129,16 @@ Status EnterMountNamespace(const std::string& mount_point) {
   return ErrnoError(errno, fmt::format("{} must be a mount point", Quote(mount_point)));
 }
 
-StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line) {
+StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line,
+                            bool shares_mounts) {
   if (!pins.empty()) {
     ZENITH_RETURN_IF_ERROR(HoldMounts(GetReadablePins(pins)));
     if (unshare(CLONE_NEWNS) != 0) {
       if (const std::optional<std::string> launcher = FindLauncher())
         return ExecuteLauncher(*launcher, pins, command_line);
       ZENITH_RETURN_IF_ERROR(EnterUserAndMountNamespace());
+    } else if (shares_mounts) {
+      ZENITH_RETURN_IF_ERROR(ShareSiblingDirectories(pins));
     }
     if (const std::optional<std::string> error = MountRevisions(pins))
       return FailedPreconditionError("{}", *error);

@@ -23,12 +23,14 @@ StatusOr<uint64_t> SelectRevision(const std::string& mount_point, const Revision
 
 // Moves the process to a new mount namespace, in which what is mounted over the mount at
 // `mount_point` stays private. A caller that may not mount also gets a user namespace, in which it
-// keeps its user and group IDs.
+// keeps its user and group IDs, and root can change to any other.
 Status EnterMountNamespace(const std::string& mount_point);
 
 // Replaces the process with `command_line`, in a new mount namespace that shows `pins`. A caller
 // that may not mount goes through the set-user-ID launcher if that is usable, and else gets a user
-// namespace. Returns the errno of exec if only that fails.
-StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line);
+// namespace. Returns the errno of exec if only that fails. For `shares_mounts`, see
+// ShareSiblingDirectories.
+StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line,
+                            bool shares_mounts);
 
 }  // namespace zenith

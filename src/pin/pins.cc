@@ -1,0 +1,70 @@
+#include "pin/pins.h"
+
+#include <algorithm>
+#include <charconv>
+#include <sstream>
+
+namespace zenith {
+namespace {
+
+std::optional<uint64_t> ParseRevision(const std::string& text) {
+  uint64_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  for (const uint64_t revision : {number, kNoRevision, kNotMounted}) {
+    if (text == FormatRevision(revision)) return revision;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string FormatRevision(uint64_t revision) {
+  if (IsRevision(revision)) return std::to_string(revision);
+  return revision == kNoRevision ? "none" : "unmounted";
+}
+
+std::string FormatPins(const Pins& pins) {
+  std::string text;
+  for (const auto& [mount_point, revision] : pins)
+    text +=
+        (text.empty() ? "" : " ") + EscapeMountField(mount_point) + " " + FormatRevision(revision);
+  return text;
+}
+
+Pins ParsePins(const std::string& text) {
+  Pins pins;
+  std::istringstream fields(text);
+  for (std::string mount_point, field; fields >> mount_point >> field;) {
+    const std::optional<uint64_t> revision = ParseRevision(field);
+    if (!revision) break;
+    pins[UnescapeMountField(mount_point)] = *revision;
+  }
+  return pins;
+}
+
+Pins ListMountedPins(const MountTable& table) {
+  Pins pins;
+  for (const MountInfo& mount : table) {
+    if (!mount.is_zenith() || FindTopMount(table, mount.mount_point) != &mount) continue;
+    const std::optional<uint64_t> revision =
+        ParseRevision(GetRelativePath(mount.root, kRevisionsRoot).value_or(""));
+    if (revision) pins[mount.mount_point] = *revision;
+  }
+  return GetReadablePins(pins);
+}
+
+std::vector<std::string> ListExpiringMounts(const MountTable& table, const Pins& pins) {
+  std::vector<std::string> mount_points;
+  for (const auto& [mount_point, revision] : GetReadablePins(pins)) {
+    const MountInfo* pinned = FindTopMount(table, mount_point);
+    for (const MountInfo& mount : table) {
+      if (pinned == nullptr || mount.device_number != pinned->device_number) continue;
+      const MountInfo* parent = FindMountById(table, mount.parent_id);
+      if (parent != nullptr && parent->type == "autofs" && mount.mount_point != mount_point)
+        mount_points.push_back(mount.mount_point);
+    }
+  }
+  return mount_points;
+}
+
+}  // namespace zenith
