@@ -117,6 +117,28 @@ def test_ordinary_user_changes_a_release_of_root_in_a_transaction(run_script, cl
     assert output[-5:] == ["1", "2", "bin/tool 0", "lib64/library 0", "share/new 65534"]
 
 
+def test_ordinary_user_keeps_groups_in_a_transaction(run_script, cluster, tmp_path):
+    source = write_tree(tmp_path / "app", {"shared/config": "1\n", "other/config": "1\n"})
+    script = "chown -R 2001:3000 .; chmod 2750 shared; chmod 640 */config"
+    subprocess.run(["sh", "-ec", script], cwd=source, check=True)
+    cluster.publish(source, "/app", "--keep-modes")
+    output = run_script(f"""
+        PATH=/nonexistent $MOUNT
+        install -o 2001 -m 600 {cluster.publisher_key} key
+        install -o 2001 -g 3000 -d work source source/copy
+        run_transaction() {{
+            TMPDIR=work setpriv --reuid 2001 --regid 2001 --groups 3000 ./zenith transaction \
+                {cluster.origin.url} mount/app --key key "$@" 2>&1 && ./zenith switch mount
+        }}
+        run_transaction --keep-modes -- sed -i s/1/2/ mount/app/other/config | grep -o 'group 3000 '
+        run_transaction -- sh -c 'chgrp 3000 mount/app' | grep -o 'sg GROUP'
+        run_transaction --keep-modes -- sed -i s/1/2/ mount/app/shared/config
+        run_transaction -- rsync -a source/ mount/app/new
+        cd mount/app && stat -c '%n %g' shared/config new/copy
+    """)
+    assert output[-2:] == ["shared/config 3000", "new/copy 2001"]
+
+
 def test_ordinary_user_mount_preloads_files_that_no_job_has_opened(cluster, run_script):
     files = {f"lib/{index}": f"{index:200000}" for index in range(20)}
     profile = "zenith-profile 1\n" + "".join(f"0 200000 200000 {name}\n" for name in files)

@@ -1,96 +1,20 @@
 """`zenith transaction`, compared with the same commands on a local copy."""
 
 import contextlib
-import itertools
 import json
 import os
-import random
-import re
-import shutil
 import signal
-import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
-from harness import ZENITH_BINARY, Cluster, random_operations
+from harness import Cluster
 from harness.browsing import describe_published_tree, run_reader_command
-from harness.processes import wait_until
-from harness.trees import describe_tree, write_tree
-
-EXIT_CONFLICT = 4
-RELEASE = {
-    "bin/tool": "tool\n",
-    "lib/large": random.Random(1).randbytes(3 << 20),
-    "lib/link": Path("large"),
-    "share/doc/index": "index\n",
-    "etc/config": "config\n",
-}
-
-
-@pytest.fixture(autouse=True)
-def work_parent(tmp_path, monkeypatch):
-    """The directory in which transactions keep their work."""
-    directory = write_tree(tmp_path / "work", {})
-    monkeypatch.setenv("TMPDIR", str(directory))
-    return directory
-
-
-@pytest.fixture
-def release(cluster):
-    """The mounted path of RELEASE, which is published as revision 1."""
-    cluster.start_origin()
-    cluster.publish(RELEASE, "sw/v1")
-    return cluster.start_mount().path / "sw/v1"
-
-
-def make_command(directory, script):
-    return ["sh", "-ec", f'cd "$0"; {script}', str(directory)]
-
-
-def make_transaction(cluster, directory, *options):
-    key_option = ["--key", cluster.publisher_key]
-    return [ZENITH_BINARY, "transaction", cluster.origin.url, directory, *key_option, *options]
-
-
-def run_command(command, expected_exit_code=0, **options):
-    result = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
-    assert result.returncode == expected_exit_code, result.stderr
-    return result
-
-
-def run_transaction(cluster, directory, script, *options, expected_exit_code=0):
-    command = make_transaction(cluster, directory, *options, "--", *make_command(directory, script))
-    return run_command(command, expected_exit_code)
-
-
-@contextlib.contextmanager
-def start_transaction(cluster, directory, script, *options):
-    """Yields a transaction that has run `script`, and then runs its standard input."""
-    command = make_command(directory, f"{script}; echo ready; exec sh -e")
-    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    arguments = make_transaction(cluster, directory, *options, "--", *command)
-    with subprocess.Popen(arguments, text=True, **pipes) as process:
-        assert process.stdout.readline() == "ready\n", process.stderr.read()
-        yield process
-
-
-def get_resume_option(message):
-    return re.search(r"--resume \S+", message)[0].split()
-
-
-def remove_mtimes(tree):
-    return {path: attributes[:3] + attributes[4:] for path, attributes in tree.items()}
-
-
-def assert_published_like(cluster, path, local_directory):
-    published = describe_published_tree(cluster, path)
-    assert remove_mtimes(published) == remove_mtimes(describe_tree(local_directory))
-
-
-def read_published(cluster, *names):
-    return run_reader_command(cluster, "cat", *(f"sw/v1/{name}" for name in names)).stdout
+from harness.transactions import (  # noqa: F401 (fixtures)
+    EXIT_CONFLICT, RELEASE, assert_published_like, create_work_parent, get_resume_option,
+    make_command, make_transaction, mount_release, read_published, run_command, run_transaction,
+    start_transaction, wait_for_unlock)
+from harness.trees import write_tree
 
 
 @pytest.mark.parametrize(
@@ -102,38 +26,20 @@ def read_published(cluster, *names):
         "rm -r etc bin/tool lib/link; ln -s bin etc; mkdir bin/tool; echo file >lib/link",
         "chmod 4755 bin/tool; chmod 775 . share; truncate -s 100 lib/large",
         'cd /; rm -r "$0"; mkdir -p "$0/bin" "$0/lib"; echo new >"$0/bin/other"',
+        "fallocate -l 5000 new; fallocate -p -o 4096 -l 8192 lib/large; fallocate -l 9 bin/tool",
+        "chmod 2775 share; mkdir -p share/a/b; rsync -a lib/ share/a/; rsync -a --delete bin/ etc",
+        "touch -a -d @5 bin/tool; touch -m bin/tool; stat -c %X bin/tool >atime",
+        "(for i in 1 2 3; do sleep 0.2; echo $i >>late; done; mv late etc) >/dev/null 2>&1 & :",
         "ln bin/tool alias; echo more >>alias; cp -a lib copy; sed -i s/c/C/ etc/config",
     ],
 )
 def test_result_equals_that_on_a_local_copy(cluster, release, tmp_path, work_parent, script):
     local = write_tree(tmp_path / "local", RELEASE)
-    run_command(make_command(local, script))
+    run_command(make_command(local, f"{script}; wait"))
     run_transaction(cluster, release, script)
     assert_published_like(cluster, "sw/v1", local)
     assert cluster.origin.get_revision() == 2
     assert not list(work_parent.iterdir())
-
-
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.sanitizers
-def test_random_operations_match_a_local_copy(cluster, tmp_path, seed):
-    contents = {"/".join(names): str(names) * 999 for names in itertools.product("ab", repeat=3)}
-    local = write_tree(tmp_path / "local", contents)
-    cluster.start_origin()
-    cluster.publish(local, "tree")
-    directory = cluster.start_mount().path / "tree"
-    options = []
-    for index, exit_code in enumerate([0, 1, 1, 0, 0, 1, 0]):
-        script = f"{sys.executable} {random_operations.__file__} . {seed}{index} 150"
-        expected = run_command(make_command(local, script)).stdout
-        result = run_transaction(cluster, directory, f"{script}; exit {exit_code}", "--force",
-                                 *options, expected_exit_code=exit_code)
-        assert result.stdout[: len(expected)] == expected
-        options = get_resume_option(result.stderr) if exit_code else []
-        if exit_code == 0:
-            assert_published_like(cluster, "tree", local)
-            # Like a publish, this copy turns hard links into separate files.
-            local = shutil.copytree(local, tmp_path / f"local{index}", symlinks=True)
 
 
 def test_only_the_difference_is_read_and_published(cluster, release):
@@ -241,6 +147,11 @@ def test_conflict_keeps_the_work_for_a_rebase(cluster, release, tmp_path, ours, 
     option = get_resume_option(errors)
     run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
     assert cluster.origin.get_revision() == 2
+    if path == "share/doc/new":
+        result = run_transaction(cluster, release, "true", *option, "--rebase",
+                                 expected_exit_code=1)
+        assert f'would remove or replace "/sw/v1/{path}"' in result.stderr
+        option.append("--force")
     run_transaction(cluster, release, "true", *option, "--rebase")
     local = write_tree(tmp_path / "local", RELEASE)
     run_command(make_command(local, f"{theirs}; {ours} || true"))
@@ -277,8 +188,7 @@ def test_signal_publishes_nothing_and_keeps_the_work(
         os.kill(view_pid if is_view_process else process.pid, signal_number)
         assert process.wait(600) != 0
     assert cluster.origin.get_revision() == 1
-    lock_command = ["flock", "--nonblock", work_directory / "lock", "true"]
-    wait_until(lambda: subprocess.run(lock_command).returncode == 0, "the view process to exit")
+    wait_for_unlock(work_directory)
     run_transaction(cluster, release, "true", *option)
     assert read_published(cluster, "moved/tool") == "tool\nnew\n"
 

@@ -1,11 +1,60 @@
 #include "catalog/tree_conflicts.h"
 
+#include <sys/stat.h>
+
 #include "catalog/tree_diff.h"
 
 namespace zenith {
 namespace {
 
 using Conflict = std::optional<TreePath>;
+
+bool HaveSameOwner(const Entry& left, const Entry& right) {
+  return left.uid == right.uid && left.gid == right.gid;
+}
+
+// Returns the first path at which `head_top` has changed since `base_top`. Either may be null.
+StatusOr<Conflict> FindChange(const TreeReader& reader, const Entry* base_top,
+                              const Entry* head_top, bool includes_mtimes) {
+  Conflict change;
+  const auto visit = [&](const TreePath& path, const Entry* base, const Entry* head) {
+    if (change) return false;
+    if (base != nullptr && head != nullptr) {
+      Entry compared = *head;
+      if (!includes_mtimes || head->is_directory()) compared.mtime = base->mtime;
+      if (HaveSameAttributesAndContent(*base, compared)) return true;
+    }
+    change = path;
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, base_top, head_top, visit));
+  return change;
+}
+
+// True if merging the directories `head` and `edited` would undo an attribute of one of them.
+bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry& edited) {
+  if (!IsDirectory(base)) {  // Both sides have created it. Its owner matters only if it is private.
+    return head.mode != edited.mode || ((head.mode & S_IXOTH) == 0 && !HaveSameOwner(head, edited));
+  }
+  const auto differs = [&](uint32_t Entry::*member) {
+    return edited.*member != base->*member && head.*member != base->*member;
+  };
+  return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid);
+}
+
+// True if the directories `base` and `current` both have children, but no common name. Catalogs do
+// not identify directories, so this is how one that another commit has replaced is recognized.
+StatusOr<bool> HaveDisjointChildren(const TreeReader& reader, const Entry& base,
+                                    const Entry& current) {
+  uint64_t lost_count = 0;
+  const auto visit = [&](const TreePath& path, const Entry*, const Entry* child) {
+    lost_count += child == nullptr ? 1 : 0;
+    return path.empty();
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &base, &current, visit));
+  return lost_count > 0 && lost_count == base.listing->name_count() &&
+         current.listing->name_count() > 0;
+}
 
 // An overlay does not depend on what it replaces, so writing the same content twice is no conflict.
 StatusOr<Conflict> FindOverlayConflict(const TreeReader& reader, const EntryPtr& base_top,
@@ -19,7 +68,9 @@ StatusOr<Conflict> FindOverlayConflict(const TreeReader& reader, const EntryPtr&
     if (written->is_directory() && IsDirectory(head)) return true;
     ZENITH_ASSIGN_OR_RETURN(const auto change, FindContentDifference(reader, base, head));
     ZENITH_ASSIGN_OR_RETURN(const auto loss, FindContentDifference(reader, head, written.get()));
-    if (change && loss) conflict = path;
+    const bool undoes_owner = base != nullptr && head != nullptr && !change &&
+                              !HaveSameOwner(*base, *head) && !HaveSameOwner(*head, *written);
+    if ((change && loss) || undoes_owner) conflict = path;
     return false;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, base_top.get(), head_top.get(), visit));
@@ -35,19 +86,17 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr head, reader.LookUpPath(head_top, path));
     if (AreEntriesEqual(base, head.get())) return false;
     if (IsDirectory(edited) && IsDirectory(head.get())) {
-      if (IsDirectory(base) && edited->mode != base->mode && head->mode != base->mode) {
-        conflict = path;
+      if (HaveConflictingAttributes(base, *head, *edited)) conflict = path;
+      if (IsDirectory(base) && !(*base->listing == *edited->listing)) {
+        ZENITH_ASSIGN_OR_RETURN(const bool is_replaced, HaveDisjointChildren(reader, *base, *head));
+        if (is_replaced) conflict = path;
       }
       return true;
     }
-    ZENITH_ASSIGN_OR_RETURN(const auto change, FindContentDifference(reader, base, head.get()));
+    // The edited or renamed entry carries the attributes of `base`, and would restore them.
+    ZENITH_ASSIGN_OR_RETURN(const Conflict change,
+                            FindChange(reader, base, head.get(), /*includes_mtimes=*/true));
     if (change) conflict = JoinTreePaths(path, *change);
-    // Merely relocating content, as a repack does, must not restore an earlier mtime or owner.
-    if (base != nullptr && edited != nullptr && head != nullptr &&
-        HaveSameAttributesAndContent(*base, *edited) &&
-        !HaveSameAttributesAndContent(*base, *head)) {
-      conflict = path;
-    }
     return false;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, base_top.get(), edited_top.get(), visit));
@@ -71,7 +120,8 @@ StatusOr<Conflict> FindConflict(const TreeReader& reader, const EntryPtr& base_r
   const bool is_overlay = operation.type == Operation::Type::kOverlay;
   Conflict conflict;
   if (!is_overlay && operation.type != Operation::Type::kMerge) {
-    ZENITH_ASSIGN_OR_RETURN(conflict, FindContentDifference(reader, base.get(), head.get()));
+    ZENITH_ASSIGN_OR_RETURN(conflict,
+                            FindChange(reader, base.get(), head.get(), /*includes_mtimes=*/false));
   } else if (content != nullptr) {
     ZENITH_ASSIGN_OR_RETURN(conflict, is_overlay ? FindOverlayConflict(reader, base, head, content)
                                                  : FindMergeConflict(reader, base, head, content));

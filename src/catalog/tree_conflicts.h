@@ -1,5 +1,6 @@
 // Decides whether an operation conflicts with the changes that were committed since its base
-// revision. Entries count as changed if FindContentDifference tells them apart.
+// revision. A new type, mode, owner or content is a change. A new mtime is one only for a merge,
+// and never for a directory, which gets one whenever it gains or loses an entry.
 #pragma once
 
 #include <optional>

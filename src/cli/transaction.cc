@@ -1,12 +1,13 @@
+#include <algorithm>
 #include <cstdlib>
 #include <memory>
 
 #include "catalog/tree_conflicts.h"
 #include "cli/publish_runner.h"
-#include "transaction/rebase_check.h"
+#include "transaction/rebase.h"
 #include "transaction/transaction_target.h"
 #include "transaction/view_process.h"
-#include "transaction/work_source.h"
+#include "transaction/work_changes.h"
 
 namespace zenith {
 namespace {
@@ -16,48 +17,91 @@ struct TransactionOptions : PublishRunOptions {
   std::vector<std::string> command_line;
   std::optional<std::string> resumed_path;
   bool rebase = false;
+  bool accepts_old_work = false;
+  Duration background_timeout = std::chrono::seconds(10);
 };
 
-// Also checks the key and the tags, so that a long installation is not refused afterwards.
-StatusOr<WorkDirectory> PrepareWork(const TransactionOptions& options, const MountedPath& target) {
-  std::vector<TreePath> paths = {target.path};
-  for (const PathChange& change : options.further_changes) paths.push_back(change.path);
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
-  ZENITH_RETURN_IF_ERROR(CheckSameRepository(*origin, target));
-  DraftStore store(*origin);
-  if (!options.resumed_path) {
-    if (!options.publish.move_tags && options.commit.client.publish_id.empty()) {
-      ZENITH_RETURN_IF_ERROR(CheckTagsAreNew(store, options.publish.tags));
-    }
-    ZENITH_ASSIGN_OR_RETURN(TransactionBase base, SelectBase(store, target));
-    return WorkDirectory::Create(std::move(base));
+Status RebaseWork(const DraftStore& store, const MountedPath& target, bool force,
+                  WorkDirectory& work) {
+  if (work.state().began_in_format_1) {
+    return FailedPreconditionError(
+        "{} was left by an earlier version, and cannot be rebased; resume it with --dry-run, and "
+        "copy its changes out for a new transaction",
+        Quote(work.path()));
   }
-  ZENITH_ASSIGN_OR_RETURN(WorkDirectory work, WorkDirectory::Open(*options.resumed_path));
+  ZENITH_ASSIGN_OR_RETURN(TransactionBase base,
+                          SelectBase(store, target, work.base().writable_paths));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_root, LoadBaseRoot(store, base));
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
+  ZENITH_RETURN_IF_ERROR(RebaseLog(*log, store.reader(), new_root, force));
+  return work.SetBase(std::move(base), *log);
+}
+
+// Sets the publish id in `options`, so that the origin applies the work at most once.
+StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore& store,
+                                   const MountedPath& target) {
+  ZENITH_ASSIGN_OR_RETURN(WorkDirectory work,
+                          WorkDirectory::Open(*options.resumed_path, options.accepts_old_work));
   if (work.base().path != target.path) {
     return InvalidArgumentError("{} holds a transaction on {}, not on {}", Quote(work.path()),
                                 Quote(FormatTreePath(work.base().path)),
                                 Quote(FormatTreePath(target.path)));
   }
-  if (options.rebase) {
-    ZENITH_ASSIGN_OR_RETURN(TransactionBase base, SelectBase(store, target));
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_root, LoadBaseRoot(store, base));
-    ZENITH_RETURN_IF_ERROR(CheckRebase(work, store.reader(), new_root));
-    ZENITH_RETURN_IF_ERROR(work.SetBase(std::move(base)));
+  const bool force = options.publish.review.guard.force;
+  const auto commit = FindCommittedRevision(store, work.state());
+  if (!commit.ok() && !(force && absl::IsFailedPrecondition(commit.status())))
+    return commit.status();
+  std::string& publish_id = options.commit.client.publish_id;
+  if (const std::optional<RevisionRecord> record = commit.value_or(std::nullopt)) {
+    if (options.command_line != std::vector<std::string>{"true"} ||
+        !LoadBaseRoot(store, work.base()).ok()) {
+      return FailedPreconditionError(
+          "{0} is committed already, as revision {1}; make further changes in a new transaction, "
+          "and wait for the confirmation with `-- true` or discard the work with rm -r {0}",
+          work.path(), record->revision);
+    }
+    publish_id = record->publish_id;
+    return work;
   }
+  const std::vector<std::string>& earlier_ids = work.state().publish_ids;
+  if (publish_id.empty() && !earlier_ids.empty()) publish_id = earlier_ids.back();
+  if (options.rebase) ZENITH_RETURN_IF_ERROR(RebaseWork(store, target, force, work));
   ZENITH_RETURN_IF_ERROR(LoadBaseRoot(store, work.base()).status());
   return work;
 }
 
+// Also checks the key and the tags, so that a long installation is not refused afterwards.
+StatusOr<WorkDirectory> PrepareWork(TransactionOptions& options, const MountedPath& target) {
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  ZENITH_RETURN_IF_ERROR(CheckSameRepository(*origin, target));
+  const DraftStore store(*origin);
+  ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> writable_paths,
+                          SelectWritablePaths(store, target.path));
+  std::vector<TreePath> paths = writable_paths;
+  for (const PathChange& change : options.further_changes) paths.push_back(change.path);
+  ZENITH_RETURN_IF_ERROR(BeginSession(options.commit, std::move(paths)).status());
+  if (options.resumed_path) return ResumeWork(options, store, target);
+  if (!options.publish.move_tags && options.commit.client.publish_id.empty()) {
+    ZENITH_RETURN_IF_ERROR(CheckTagsAreNew(store, options.publish.tags));
+  }
+  ZENITH_ASSIGN_OR_RETURN(TransactionBase base,
+                          SelectBase(store, target, std::move(writable_paths)));
+  return WorkDirectory::Create(std::move(base));
+}
+
 Status RunCommand(const TransactionOptions& options, const MountedPath& target,
                   const WorkDirectory& work) {
-  ViewCommand command{target, options.command_line, options.commit.json};
+  ViewCommand command{target, options.command_line, options.commit.json,
+                      options.background_timeout};
+  command.depends_on_groups = options.publish.filter.keeps_modes;
   if (command.command_line.empty()) {
     const char* shell = std::getenv("SHELL");
     command.command_line = {shell != nullptr && *shell != 0 ? shell : "/bin/sh"};
+    command.is_interactive = isatty(STDIN_FILENO) != 0;
     fmt::print(stderr,
-               "{} of revision {} is writable in this shell; `exit 0` publishes it, and `exit 1` "
-               "does not\n",
-               Quote(options.directory), work.base().revision);
+               "{} of revision {} is writable in this shell; to publish it, type `exit 0`{}\n",
+               Quote(options.directory), work.base().revision,
+               command.is_interactive ? " and then `commit`" : "");
   }
   ZENITH_ASSIGN_OR_RETURN(const int exit_code, RunInWritableView(work, command));
   if (exit_code == 0) return OkStatus();
@@ -65,14 +109,27 @@ Status RunCommand(const TransactionOptions& options, const MountedPath& target,
                                  Quote(command.command_line.front()), exit_code);
 }
 
-StatusOr<int> PublishWork(TransactionOptions& options, const WorkDirectory& work) {
-  PathChange change{.type = PathChange::Type::kMerge, .path = work.base().path};
-  change.open_source = [&work](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
-    ZENITH_ASSIGN_OR_RETURN(EntryPtr base_root, LoadBaseRoot(store, work.base()));
-    return OpenWorkSource(work, store.reader(), std::move(base_root));
-  };
+StatusOr<int> PublishWork(TransactionOptions& options, WorkDirectory& work) {
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<PathChange> changes,
+                          ListWorkChanges(work.base(), *log));
+  options.further_changes.insert(options.further_changes.begin(), changes.begin() + 1,
+                                 changes.end());
   options.publish.review.base_revision = std::to_string(work.base().revision);
-  return RunPublish(options, change);
+  if (options.commit.client.dry_run) return RunPublish(options, changes.front());
+
+  std::string& publish_id = options.commit.client.publish_id;
+  if (publish_id.empty()) publish_id = EncodeHex(GenerateRandomBytes(16));
+  const std::vector<std::string> earlier_ids = work.state().publish_ids;
+  std::vector<std::string> publish_ids = earlier_ids;
+  if (std::ranges::count(publish_ids, publish_id) == 0) publish_ids.push_back(publish_id);
+  ZENITH_RETURN_IF_ERROR(work.SetPublishIds(std::move(publish_ids)));
+  StatusOr<int> exit_code = RunPublish(options, changes.front());
+  // Any other error proves that this attempt has committed nothing.
+  if (!exit_code.ok() && !absl::IsUnknown(exit_code.status())) {
+    work.SetPublishIds(earlier_ids).IgnoreError();
+  }
+  return exit_code;
 }
 
 std::string DescribeKeptWork(const WorkDirectory& work, bool is_conflict) {
@@ -89,7 +146,7 @@ StatusOr<int> RunTransaction(TransactionOptions& options) {
     change.path = RemoveMountPoint(target, change.path);
   for (TreePath& path : options.publish.review.guard.incomplete_paths)
     path = RemoveMountPoint(target, path);
-  ZENITH_ASSIGN_OR_RETURN(const WorkDirectory work, PrepareWork(options, target));
+  ZENITH_ASSIGN_OR_RETURN(WorkDirectory work, PrepareWork(options, target));
   const Status status = RunCommand(options, target, work);
   StatusOr<int> exit_code = status.ok() ? PublishWork(options, work) : status;
   const bool is_published = exit_code.ok() && *exit_code == 0 && !options.commit.client.dry_run;
@@ -99,7 +156,13 @@ StatusOr<int> RunTransaction(TransactionOptions& options) {
     }
     return exit_code;
   }
-  const std::string advice = DescribeKeptWork(work, IsConflict(exit_code.status()));
+  const std::string advice =
+      exit_code.value_or(0) == 0
+          ? DescribeKeptWork(work, IsConflict(exit_code.status()))
+          : fmt::format(
+                "the work is kept: to wait again, repeat the transaction with --resume {} "
+                "and the command `true`",
+                work.path());
   if (!exit_code.ok()) {
     return Status(exit_code.status().code(), fmt::format("{}; {}", exit_code.status(), advice));
   }
@@ -124,6 +187,10 @@ void DefineTransactionCommand(Command& command) {
                           });
   command.AddFlag("--rebase", options->rebase,
                   "With --resume: move the work to the current revision, overwriting conflicts");
+  command.AddFlag("--accept-old-work", options->accepts_old_work,
+                  "With --resume: accept a work directory that does not record lost writes");
+  command.AddOption("--background-timeout", options->background_timeout,
+                    "How long to wait for the command's background processes");
   AddPublishOptions(command, *options);
   command.AddExample(
       "zenith transaction http://origin:8000 /sw/app/v2 --key publisher.key -- make install");

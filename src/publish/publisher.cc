@@ -132,6 +132,9 @@ class ChangePreparer {
   // The result lacks its root catalog if `change` has a source.
   StatusOr<Operation> MakeOperation(const PathChange& change) {
     if (change.type == PathChange::Type::kRemove) return Operation::MakeRemove(change.path);
+    if (change.type == PathChange::Type::kGuard) {
+      return Operation::MakeCopy(change.path, change.path, std::nullopt, /*overwrite=*/true);
+    }
     ObjectRef root_catalog;
     if (!change.HasSource()) {
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));

@@ -33,9 +33,12 @@ struct PathChange {
     kRemove,
     kMerge,   // Applies the differences between the base revision and the tree of `open_source`.
     kRepack,  // Builds start packs for the published tree at `path`, and changes nothing else.
+    kGuard,   // Changes nothing, but conflicts with any change at `path` since the base revision.
   };
 
-  bool HasSource() const { return type != Type::kSymlink && type != Type::kRemove; }
+  bool HasSource() const {
+    return type != Type::kSymlink && type != Type::kRemove && type != Type::kGuard;
+  }
 
   Type type = Type::kPut;
   TreePath path;

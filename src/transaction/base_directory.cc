@@ -4,10 +4,13 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
-#include <set>
+
+#include "base/clock.h"
 
 namespace zenith {
 namespace {
@@ -18,7 +21,32 @@ std::string GetRelativeBasePath(const WorkNode& node) {
   return "." + FormatTreePath(GetBasePath(node));
 }
 
+// True unless /proc shows that the thread is blocked in a system call other than readlink.
+bool MayBeReadingLink(pid_t thread_id) {
+  std::string text;
+  const auto is_blocked = [&] {
+    const std::string path = fmt::format("/proc/{}/syscall", thread_id);
+    text = ReadFile(GetRealFileSystem(), path, kKiB).value_or("");
+    return !text.starts_with("running");
+  };
+  PollUntil(is_blocked, std::chrono::seconds(5), std::chrono::microseconds(50));
+  const std::optional<uint64_t> number = ParseUint64(SplitText(text, ' ')[0]);
+#ifdef __x86_64__
+  // The last two are readlink and readlinkat of i386.
+  if (std::ranges::count(std::array<uint64_t, 3>{SYS_readlink, 85, 305}, number) > 0) return true;
+#endif
+  return !number || number == SYS_readlinkat;
+}
+
 }  // namespace
+
+bool ShowsRealOwners() {
+  static const bool kMapsOtherUsers = [] {
+    const auto map = ReadFile(GetRealFileSystem(), "/proc/self/uid_map", kMiB);
+    return !map.ok() || std::ranges::count(*map, '\n') > 1 || !map->ends_with(" 1\n");
+  }();
+  return kMapsOtherUsers;
+}
 
 Status MakeFileSystemError(int error_number) {
   Status status = ErrnoError(error_number, "the view of the transaction");
@@ -42,17 +70,17 @@ StatusOr<bool> BaseDirectory::LoadAttributes(const std::string& path, WorkNode& 
   }
   if (node.mode != 0 && (node.mode & S_IFMT) != (attributes.st_mode & S_IFMT)) return false;
   if (!node.has_own_mode) node.mode = attributes.st_mode;
-  if (!node.has_own_owner) {
-    node.uid = attributes.st_uid;
-    node.gid = attributes.st_gid;
-  }
-  if (!node.has_own_mtime) {
-    node.mtime = {attributes.st_mtim.tv_sec, static_cast<uint32_t>(attributes.st_mtim.tv_nsec)};
-  }
+  if (!node.has_own_uid) node.uid = ShowsRealOwners() ? attributes.st_uid : geteuid();
+  if (!node.has_own_gid) node.gid = ShowsRealOwners() ? attributes.st_gid : getegid();
+  const Timestamp mtime{attributes.st_mtim.tv_sec,
+                        static_cast<uint32_t>(attributes.st_mtim.tv_nsec)};
+  if (!node.has_own_mtime) node.mtime = mtime;
+  if (node.ctime == Timestamp()) node.ctime = node.atime = mtime;
   if (!node.has_own_content) node.size = attributes.st_size;
   if (!S_ISLNK(node.mode)) return true;
-  if (links_.variants().is_enabled && GetBasePath(node).front() != kReservedRootName) {
-    ZENITH_ASSIGN_OR_RETURN(node.symlink_target, links_.ReadTarget(GetBasePath(node)));
+  if (published_.variants().is_enabled && GetBasePath(node).front() != kReservedRootName) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, published_.LoadEntry(GetBasePath(node)));
+    node.symlink_target = link->symlink_target;
     node.size = node.symlink_target.size();
     return true;
   }
@@ -64,31 +92,21 @@ StatusOr<bool> BaseDirectory::LoadAttributes(const std::string& path, WorkNode& 
 }
 
 Status BaseDirectory::RefreshNodes() {
-  std::set<const WorkNode*> lost_nodes;
-  std::vector<WorkNode*> detached_nodes;
   for (auto& [id, node] : log_.nodes()) {
+    if (node.link_count == 0) continue;
     node.size = node.symlink_target.size();
-    if (node.has_own_content && node.link_count > 0) {
+    if (node.has_own_content) {
       ZENITH_ASSIGN_OR_RETURN(const FileInfo info,
                               GetRealFileSystem().GetFileInfo(log_.GetContentPath(node)));
       node.size = info.size;
     }
     if (!log_.HasBaseEntry(node)) continue;
-    if (node.base_parent == nullptr || log_.HasBaseEntry(*node.base_parent)) {
-      ZENITH_ASSIGN_OR_RETURN(const bool exists, LoadAttributes(GetRelativeBasePath(node), node));
-      if (exists) continue;
-    }
-    node.base_parent = nullptr;
-    detached_nodes.push_back(&node);
-    if (!S_ISDIR(node.mode) && !node.has_own_content) lost_nodes.insert(&node);
-  }
-  for (auto& [id, node] : log_.nodes()) {
-    for (const auto& [name, child] : node.children) {
-      if (lost_nodes.contains(child))
-        ZENITH_RETURN_IF_ERROR(log_.SetLinks({{{node, name}, nullptr}}));
+    ZENITH_ASSIGN_OR_RETURN(const bool exists, LoadAttributes(GetRelativeBasePath(node), node));
+    if (!exists) {
+      return DataLossError("the base revision has no entry {} of the logged type",
+                           Quote(FormatTreePath(GetBasePath(node))));
     }
   }
-  for (WorkNode* node : detached_nodes) ZENITH_RETURN_IF_ERROR(log_.SaveNode(*node));
   return OkStatus();
 }
 
@@ -112,7 +130,7 @@ StatusOr<WorkNode*> BaseDirectory::FindChild(WorkNode& directory, const std::str
 StatusOr<WorkNode*> BaseDirectory::LookUpName(WorkNode& directory, const std::string& name) {
   ZENITH_ASSIGN_OR_RETURN(WorkNode * child, FindChild(directory, name));
   if (child != nullptr) return child;
-  std::string target = links_.variants().ExpandTarget(name);
+  std::string target = published_.variants().ExpandTarget(name);
   if (target == name) return nullptr;
   WorkNode*& link = expansions_[name];
   if (link == nullptr) {
@@ -142,6 +160,18 @@ Status BaseDirectory::LoadChildren(WorkNode& directory) {
   if (errno != 0) return MakeFileSystemError(errno);
   directory.is_listed = true;
   return OkStatus();
+}
+
+std::string BaseDirectory::GetLinkTarget(const WorkNode& link, pid_t thread_id) const {
+  std::string expansion = published_.variants().ExpandTarget(link.symlink_target);
+  if (expansion == link.symlink_target || MayBeReadingLink(thread_id)) return link.symlink_target;
+  return expansion;
+}
+
+StatusOr<uint32_t> BaseDirectory::LoadGroup(const WorkNode& node) {
+  if (ShowsRealOwners() || node.has_own_gid || !log_.HasBaseEntry(node)) return node.gid;
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, published_.LoadEntry(GetBasePath(node)));
+  return entry->gid;
 }
 
 StatusOr<FileDescriptor> BaseDirectory::OpenEntry(const WorkNode& node) const {

@@ -5,7 +5,6 @@
 #include <filesystem>
 #include <thread>
 
-#include "catalog/revision_index.h"
 #include "format/key_list.h"
 #include "worker/job/pinned_mount.h"
 
@@ -90,13 +89,56 @@ Status CheckSameRepository(OriginClient& origin, const MountedPath& target) {
                                  Quote(target.mount_point), origin.base_manifest().repository_name);
 }
 
-StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath& target) {
+StatusOr<std::vector<TreePath>> SelectWritablePaths(const DraftStore& store, const TreePath& path) {
+  OriginClient& origin = store.origin();
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                          origin.GetObject(origin.base_manifest().key_list));
+  ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+  const PublisherKey* publisher = list.FindPublisher(origin.GetSigner());
+  std::vector<TreePath> prefixes =
+      publisher == nullptr ? std::vector<TreePath>() : publisher->prefixes;
+  std::ranges::sort(prefixes);
+  std::vector<TreePath> paths;
+  for (const TreePath& prefix : prefixes) {
+    if (HasPathPrefix(path, prefix)) return std::vector<TreePath>(1, path);
+    if (!HasPathPrefix(prefix, path) || (!paths.empty() && HasPathPrefix(prefix, paths.back()))) {
+      continue;
+    }
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, store.LookUpBase(prefix));
+    if (entry == nullptr || entry->is_directory()) paths.push_back(prefix);
+  }
+  if (paths.empty()) paths.push_back(path);
+  return paths;
+}
+
+StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath& target,
+                                     std::vector<TreePath> writable_paths) {
   ZENITH_ASSIGN_OR_RETURN(
       const uint64_t revision,
       WaitForRevision(target.mount_point, store.origin().base_manifest().revision));
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
   ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(revision));
-  return TransactionBase{target.path, revision, record.root.hash.ToHex()};
+  return TransactionBase{target.path, revision, record.root.hash.ToHex(),
+                         std::move(writable_paths)};
+}
+
+StatusOr<std::optional<RevisionRecord>> FindCommittedRevision(const DraftStore& store,
+                                                              const WorkState& state) {
+  if (state.publish_ids.empty()) return std::nullopt;
+  const uint64_t base_revision = state.base.revision;
+  const uint64_t head_revision = store.origin().base_manifest().revision;
+  const uint64_t later_count = head_revision - std::min(head_revision, base_revision);
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
+  ZENITH_ASSIGN_OR_RETURN(std::vector<RevisionRecord> records, index.ListRevisions(later_count));
+  std::erase_if(records, [&](const auto& record) { return record.revision <= base_revision; });
+  for (const RevisionRecord& record : records) {
+    if (std::ranges::count(state.publish_ids, record.publish_id) != 0) return record;
+  }
+  if (records.size() == later_count || LoadBaseRoot(store, state.base).ok()) return std::nullopt;
+  return FailedPreconditionError(
+      "this work may be committed already, as publish id {}, and the revisions after {} that would "
+      "tell have expired; if the repository lacks its changes, add --force",
+      state.publish_ids.back(), base_revision);
 }
 
 StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& base) {

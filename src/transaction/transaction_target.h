@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "catalog/revision_index.h"
 #include "publish/review/draft_store.h"
 #include "transaction/work_directory.h"
 #include "worker/job/mounted_path.h"
@@ -16,9 +17,19 @@ StatusOr<MountedPath> LocateTarget(const std::string& directory);
 // repository.
 Status CheckSameRepository(OriginClient& origin, const MountedPath& target);
 
+// Returns `path` if the session's key may write it. Otherwise returns the key's outermost prefixes
+// below `path` that are directories or absent; if there are none, `path`, which the origin refuses.
+StatusOr<std::vector<TreePath>> SelectWritablePaths(const DraftStore& store, const TreePath& path);
+
 // Selects the origin's current revision. If that does not reach the mount within a few seconds, it
 // selects the mount's newest one.
-StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath& target);
+StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath& target,
+                                     std::vector<TreePath> writable_paths);
+
+// Returns the revision after the base of `state` that has one of its publish ids, if any. Fails if
+// such a revision may have expired together with the base.
+StatusOr<std::optional<RevisionRecord>> FindCommittedRevision(const DraftStore& store,
+                                                              const WorkState& state);
 
 // Returns the root directory of `base`. Fails if the origin no longer has that revision.
 StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& base);

@@ -3,17 +3,19 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
-#include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
 #include <climits>
 #include <filesystem>
 #include <future>
+#include <thread>
 
 #include "base/process.h"
 #include "pin/mount_info.h"
+#include "transaction/command_control.h"
 #include "transaction/view_server.h"
 #include "worker/inode/tree_view.h"
 #include "worker/job/pinned_mount.h"
@@ -21,42 +23,15 @@
 namespace zenith {
 namespace {
 
-constexpr int kSignalExitBase = 128;
-constexpr std::array kForwardedSignals = {SIGHUP, SIGINT, SIGQUIT, SIGTERM};
-
-std::atomic<pid_t> signal_target_pid = 0;
-std::atomic<int> forwarded_signal_number = 0;
-
-void ForwardSignal(int signal_number, siginfo_t* details, void* /*context*/) {
-  // The terminal sends these to the command too, which decides whether they end it.
-  if (details->si_code == SI_KERNEL && (signal_number == SIGINT || signal_number == SIGQUIT))
-    return;
-  const int saved_errno = errno;
-  forwarded_signal_number = signal_number;
-  kill(signal_target_pid, signal_number);
-  errno = saved_errno;
-}
-
-// Waits for the child `pid`, and meanwhile passes on the signals that would end this process.
-StatusOr<int> WaitForExitCode(pid_t pid) {
-  signal_target_pid = pid;
-  struct sigaction action = {};
-  action.sa_sigaction = ForwardSignal;
-  action.sa_flags = SA_SIGINFO | SA_RESTART;
-  std::map<int, struct sigaction> previous_actions;
-  for (const int signal_number : kForwardedSignals) {
-    struct sigaction& previous = previous_actions[signal_number];
-    sigaction(signal_number, nullptr, &previous);
-    if (previous.sa_handler != SIG_IGN) sigaction(signal_number, &action, nullptr);
-  }
-  const StatusOr<int> status = WaitForProcess(pid);
-  for (const auto& [number, previous] : previous_actions) sigaction(number, &previous, nullptr);
-  ZENITH_RETURN_IF_ERROR(status.status());
-  if (forwarded_signal_number != 0) return kSignalExitBase + forwarded_signal_number;
-  return WIFEXITED(*status) ? WEXITSTATUS(*status) : kSignalExitBase + WTERMSIG(*status);
-}
+constexpr Duration kTerminalPollInterval = std::chrono::milliseconds(20);
 
 Status MakeStartError(const Status& cause) { return CancelledError("{}", cause); }
+
+bool HasSupplementaryGroups() {
+  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
+  return getgroups(static_cast<int>(groups.size()), groups.data()) > 0 &&
+         std::ranges::count(groups, getegid()) < std::ssize(groups);
+}
 
 class WritableView {
  public:
@@ -75,9 +50,9 @@ class WritableView {
     if (const auto message = MountRevisions({{mount_point, base.revision}})) {
       return FailedPreconditionError("{}", *message);
     }
-    ZENITH_ASSIGN_OR_RETURN(log_, WorkLog::Open(work.path()));
-    links_ = std::make_unique<PublishedLinks>(mount, base.revision);
-    ZENITH_ASSIGN_OR_RETURN(tree_, WorkTree::Open(std::move(base_root), *log_, *links_, base.path));
+    ZENITH_ASSIGN_OR_RETURN(log_, work.OpenLog());
+    published_ = std::make_unique<PublishedEntries>(mount, base.revision);
+    ZENITH_ASSIGN_OR_RETURN(tree_, WorkTree::Open(std::move(base_root), *log_, *published_, base));
     const std::string directory = mount_point + FormatTreePath(GetBasePath(tree_->mount_node()));
     ZENITH_ASSIGN_OR_RETURN(server_, ViewServer::Mount(*tree_, directory));
     // The new mount may have covered the working directory.
@@ -89,27 +64,89 @@ class WritableView {
     return OkStatus();
   }
 
-  StatusOr<int> RunCommand(const std::vector<std::string>& command_line) {
+  StatusOr<int> RunCommand(const ViewCommand& command) {
     const FileDescriptor exit_event(eventfd(0, EFD_CLOEXEC));
     if (!exit_event.is_valid()) return MakeStartError(ErrnoError(errno, "create an eventfd"));
     // Even starting the command may need the view.
-    auto exit_code = std::async(std::launch::async, [&] {
-      const StatusOr<pid_t> pid = SpawnProcess(command_line, spawn_options_);
-      RaiseFileDescriptorLimit();  // One descriptor is open for each file that is open in the view.
-      StatusOr<int> result = pid.ok() ? WaitForExitCode(*pid) : MakeStartError(pid.status());
+    auto result = std::async(std::launch::async, [&] {
+      StatusOr<int> exit_code = ExecuteCommand(command);
+      if (exit_code.ok()) WaitForWriters(command.background_timeout, *exit_code == 0);
       eventfd_write(exit_event.get(), 1);
-      return result;
+      return exit_code;
     });
     const Status status = server_->ServeRequests(exit_event.get());
+    const Status storage_error = server_->storage_error();
     server_.reset();  // Any process that still uses the view gets errors.
-    ZENITH_RETURN_IF_ERROR(tree_->SaveMtimes());
     ZENITH_RETURN_IF_ERROR(status);
-    return exit_code.get();
+    ZENITH_ASSIGN_OR_RETURN(const int exit_code, result.get());
+    if (!storage_error.ok()) {
+      return FailedPreconditionError("{}; nothing was published", storage_error);
+    }
+    if (exit_code != 0) return exit_code;
+    ZENITH_RETURN_IF_ERROR(CheckWritersHaveEnded(command.background_timeout));
+    if (command.is_interactive || has_job_control_) ZENITH_RETURN_IF_ERROR(RequestCommitWord());
+    return 0;
   }
 
  private:
+  StatusOr<int> ExecuteCommand(const ViewCommand& command) {
+    const bool has_unmapped_groups = !ShowsRealOwners() && HasSupplementaryGroups();
+    if (has_unmapped_groups && !command.depends_on_groups) HideSupplementaryGroups().IgnoreError();
+    prctl(PR_SET_CHILD_SUBREAPER, 1);  // Background processes remain descendants.
+    const StatusOr<pid_t> pid = SpawnProcess(command.command_line, spawn_options_);
+    if (!pid.ok()) return MakeStartError(pid.status());
+    RaiseFileDescriptorLimit();  // One descriptor is open for each file that is open in the view.
+    const std::jthread terminal_watcher([this](const std::stop_token& stop_token) {
+      while (isatty(STDIN_FILENO) != 0 && !has_job_control_) {
+        has_job_control_ = IsTerminalOwnedByDescendant();
+        if (!SleepUnlessStopped(kTerminalPollInterval, stop_token)) return;
+      }
+    });
+    ZENITH_ASSIGN_OR_RETURN(const int exit_code, WaitForExitCode(*pid));
+    if (exit_code != 0 && has_unmapped_groups) {
+      fmt::print(
+          stderr,
+          "note: in an ordinary user's transaction, chgrp to a supplementary group fails with "
+          "\"Invalid argument\"; run the transaction under `sg GROUP`, or write to a "
+          "set-group-ID directory\n");
+    }
+    return exit_code;
+  }
+
+  // The kernel may write mapped pages after the exit of their process, and releases the handle only
+  // then. That writeback is finite, so `timeout` applies only while it makes no progress.
+  void WaitForWriters(Duration timeout, bool includes_processes) {
+    const WriteActivity& activity = tree_->activity();
+    change_count_at_exit_ = activity.change_count;
+    const auto have_ended = [&] {
+      return !(includes_processes && HasRunningChildren()) && activity.writer_count == 0;
+    };
+    for (uint64_t write_count = activity.write_count;
+         !PollUntil(have_ended, timeout, std::chrono::milliseconds(1));) {
+      if (HasRunningChildren() || write_count == activity.write_count) return;
+      write_count = activity.write_count;
+    }
+  }
+
+  // A process that has left the view alone since the command ended counts as an idle daemon.
+  Status CheckWritersHaveEnded(Duration timeout) const {
+    const WriteActivity& activity = tree_->activity();
+    const bool has_processes = HasRunningChildren();
+    if (activity.writer_count > 0 ||
+        (has_processes && activity.change_count != change_count_at_exit_)) {
+      return FailedPreconditionError(
+          "a background process was still writing {} s after the command ended "
+          "(--background-timeout); nothing was published",
+          ToSeconds(timeout));
+    }
+    if (has_processes) fmt::print(stderr, "warning: idle background processes lose the view\n");
+    return OkStatus();
+  }
+
+  std::atomic<bool> has_job_control_ = false;  // The command has run an interactive shell.
+  uint64_t change_count_at_exit_ = 0;
   std::unique_ptr<WorkLog> log_;
-  std::unique_ptr<PublishedLinks> links_;
+  std::unique_ptr<PublishedEntries> published_;
   std::unique_ptr<WorkTree> tree_;
   std::unique_ptr<ViewServer> server_;
   SpawnOptions spawn_options_;
@@ -122,8 +159,7 @@ class WritableView {
   prctl(PR_SET_PDEATHSIG, SIGHUP);
   WritableView view;
   const Status status = view.Mount(work, command.mount);
-  const StatusOr<int> exit_code =
-      status.ok() ? view.RunCommand(command.command_line) : MakeStartError(status);
+  const StatusOr<int> exit_code = status.ok() ? view.RunCommand(command) : MakeStartError(status);
   if (!exit_code.ok()) {
     const std::string report =
         fmt::format("{}{}", static_cast<char>(exit_code.status().code()), exit_code.status());

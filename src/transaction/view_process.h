@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "transaction/work_directory.h"
 #include "worker/job/mounted_path.h"
 
@@ -12,6 +13,13 @@ struct ViewCommand {
   MountedPath mount;
   std::vector<std::string> command_line;
   bool writes_output_to_standard_error = false;
+  // How long to wait, after the command has ended, for its descendants and their open files.
+  Duration background_timeout;
+  // Whether success needs the word "commit". A command that uses job control needs it too.
+  bool is_interactive = false;
+  // Whether access to published entries may depend on their group, so that an attempt to preserve
+  // an unmapped group must fail.
+  bool depends_on_groups = false;
 };
 
 // Runs a command in a new mount namespace, in which the mount shows the base revision of `work`
@@ -19,7 +27,8 @@ struct ViewCommand {
 // caller, which must have one thread, keeps its namespaces.
 //
 // Returns the exit code as a shell reports it. It is not 0 if the caller received a signal to
-// terminate, which it passes on. kCancelled means that the command did not start.
+// terminate, which it passes on. It is 0 only if the log holds every write of the command.
+// kCancelled means that the command did not start.
 StatusOr<int> RunInWritableView(const WorkDirectory& work, const ViewCommand& command);
 
 }  // namespace zenith

@@ -3,8 +3,10 @@
 #define FUSE_USE_VERSION 34
 #include <absl/cleanup/cleanup.h>
 #include <fuse_lowlevel.h>
+#include <linux/fuse.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdio>
@@ -14,6 +16,11 @@ namespace {
 
 // Every change passes through the kernel, so its caches never become stale.
 constexpr double kCacheSeconds = 86400;
+// The errors that a command gets in a plain directory too. Any other is a storage error.
+constexpr std::array kOrdinaryErrors = {0,     EACCES,       EINVAL,     ENOENT, ENOTEMPTY,
+                                        EROFS, ENAMETOOLONG, EOPNOTSUPP, EXDEV,  EFBIG};
+constexpr uint32_t kTemporaryFileOpcode = 51;  // FUSE_TMPFILE, since Linux 6.1.
+constexpr std::string_view kTemporaryFileName = "/";
 
 ViewServer::Context& GetContext(fuse_req_t request) {
   return *static_cast<ViewServer::Context*>(fuse_req_userdata(request));
@@ -36,12 +43,22 @@ struct stat GetAttributes(const WorkNode& node) {
   attributes.st_size = static_cast<off_t>(node.size);
   attributes.st_blocks = static_cast<blkcnt_t>((node.size + S_BLKSIZE - 1) / S_BLKSIZE);
   attributes.st_mtim = {node.mtime.seconds, node.mtime.nanoseconds};
-  attributes.st_atim = attributes.st_ctim = attributes.st_mtim;
+  attributes.st_ctim = {node.ctime.seconds, node.ctime.nanoseconds};
+  attributes.st_atim = {node.atime.seconds, node.atime.nanoseconds};
   return attributes;
 }
 
 void ReplyStatus(fuse_req_t request, const Status& status) {
-  fuse_reply_err(request, GetErrorNumber(status));
+  const int error_number = GetErrorNumber(status);
+  if (std::ranges::count(kOrdinaryErrors, error_number) == 0) {
+    GetContext(request).storage_error.Update(ErrnoError(error_number, "a file operation failed"));
+  }
+  fuse_reply_err(request, error_number);
+}
+
+Timestamp ConvertTime(const timespec& time, bool is_now) {
+  return is_now ? GetCurrentTimestamp()
+                : Timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
 
 // A null `node` is an absent name.
@@ -82,10 +99,11 @@ void HandleSetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* valu
   if ((fields & FUSE_SET_ATTR_UID) != 0 && ShowsRealOwners()) changes.uid = values->st_uid;
   if ((fields & FUSE_SET_ATTR_GID) != 0 && ShowsRealOwners()) changes.gid = values->st_gid;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) changes.size = values->st_size;
-  if ((fields & FUSE_SET_ATTR_MTIME_NOW) != 0) {
-    changes.mtime = GetCurrentTimestamp();
-  } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
-    changes.mtime = {values->st_mtim.tv_sec, static_cast<uint32_t>(values->st_mtim.tv_nsec)};
+  if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    changes.mtime = ConvertTime(values->st_mtim, (fields & FUSE_SET_ATTR_MTIME_NOW) != 0);
+  }
+  if ((fields & FUSE_SET_ATTR_ATIME) != 0) {
+    changes.atime = ConvertTime(values->st_atim, (fields & FUSE_SET_ATTR_ATIME_NOW) != 0);
   }
   const Status status = GetTree(request).SetAttributes(GetNode(request, inode), changes);
   if (!status.ok()) return ReplyStatus(request, status);
@@ -93,7 +111,9 @@ void HandleSetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* valu
 }
 
 void HandleReadLink(fuse_req_t request, fuse_ino_t inode) {
-  fuse_reply_readlink(request, GetNode(request, inode).symlink_target.c_str());
+  const std::string target =
+      GetTree(request).base().GetLinkTarget(GetNode(request, inode), fuse_req_ctx(request)->pid);
+  fuse_reply_readlink(request, target.c_str());
 }
 
 StatusOr<WorkNode*> AddChild(fuse_req_t request, fuse_ino_t parent, const char* name,
@@ -109,11 +129,12 @@ void CreateNode(fuse_req_t request, fuse_ino_t parent, const char* name, WorkNod
 
 void HandleCreate(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                   fuse_file_info* file) {
-  const StatusOr<WorkNode*> node = AddChild(request, parent, name, {.mode = mode});
-  const Status status =
-      node.ok() ? WorkTree::OpenFile(**node, /*is_for_writing=*/true) : node.status();
-  if (!status.ok()) return ReplyStatus(request, status);
-  const fuse_entry_param entry = MakeEntry(*node);
+  const StatusOr<WorkNode*> node = AddChild(request, parent, name == kTemporaryFileName ? "" : name,
+                                            {.mode = mode, .writer_count = 1});
+  if (!node.ok()) return ReplyStatus(request, node.status());
+  fuse_entry_param entry = MakeEntry(*node);
+  entry.attr.st_nlink = 1;  // The kernel decrements it for a temporary file.
+  file->fh = 1;
   file->keep_cache = 1;
   fuse_reply_create(request, &entry, file);
 }
@@ -152,9 +173,10 @@ void HandleRename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_
                                                     (flags & RENAME_EXCHANGE) != 0));
 }
 
+// The handle of a file is 1 if it counts as a writer, and else 0.
 void HandleOpen(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  const Status status =
-      WorkTree::OpenFile(GetNode(request, inode), (file->flags & O_ACCMODE) != O_RDONLY);
+  file->fh = (file->flags & O_ACCMODE) == O_RDONLY ? 0 : 1;
+  const Status status = GetTree(request).OpenFile(GetNode(request, inode), file->fh == 1);
   if (!status.ok()) return ReplyStatus(request, status);
   file->keep_cache = 1;
   fuse_reply_open(request, file);
@@ -169,15 +191,22 @@ void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
 }
 
 void HandleWrite(fuse_req_t request, fuse_ino_t inode, const char* bytes, size_t size, off_t offset,
-                 fuse_file_info* /*file*/) {
-  const auto count = GetTree(request).WriteContent(GetNode(request, inode), offset, {bytes, size});
-  if (!count.ok()) return ReplyStatus(request, count.status());
-  fuse_reply_write(request, *count);
+                 fuse_file_info* file) {
+  const Status status = GetTree(request).WriteContent(GetNode(request, inode), offset,
+                                                      {bytes, size}, file->writepage != 0);
+  if (!status.ok()) return ReplyStatus(request, status);
+  fuse_reply_write(request, size);
 }
 
-void HandleRelease(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  GetTree(request).CloseFile(GetNode(request, inode));
-  ReplyStatus(request, OkStatus());
+void HandleAllocate(fuse_req_t request, fuse_ino_t inode, int mode, off_t offset, off_t length,
+                    fuse_file_info* /*file*/) {
+  ReplyStatus(request,
+              GetTree(request).AllocateContent(GetNode(request, inode), mode, offset, length));
+}
+
+// The kernel sends this after the last writeback through the handle.
+void HandleRelease(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  ReplyStatus(request, GetTree(request).CloseFile(GetNode(request, inode), file->fh == 1));
 }
 
 void HandleOpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
@@ -244,7 +273,8 @@ constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
                                            .readdir = HandleReadDirectory,
                                            .releasedir = HandleReleaseDirectory,
                                            .statfs = HandleStatFileSystem,
-                                           .create = HandleCreate};
+                                           .create = HandleCreate,
+                                           .fallocate = HandleAllocate};
 
 }  // namespace
 
@@ -283,6 +313,9 @@ Status ViewServer::ServeRequests(int stop_descriptor) {
     const int size = fuse_session_receive_buf(session_.get(), &buffer);
     if (size == -EAGAIN || size == -EINTR) continue;
     if (size <= 0) return ErrnoError(size == 0 ? ENODEV : -size, "read /dev/fuse");
+    // libfuse has a handler for FUSE_TMPFILE only since 3.17. It has the layout of FUSE_CREATE.
+    uint32_t& opcode = static_cast<fuse_in_header*>(buffer.mem)->opcode;
+    if (opcode == kTemporaryFileOpcode) opcode = FUSE_CREATE;
     fuse_session_process_buf(session_.get(), &buffer);
   }
   return ErrnoError(errno, "poll /dev/fuse");

@@ -23,6 +23,7 @@ class ViewServer {
     // The entries of each open directory, by handle, as they were when reading it began.
     std::map<uint64_t, std::vector<std::pair<std::string, const WorkNode*>>> listings;
     uint64_t next_handle = 0;
+    Status storage_error;
   };
 
   // Mounts tree.mount_node() on `directory`. `tree` must outlive the server.
@@ -30,6 +31,9 @@ class ViewServer {
 
   // Answers requests until `stop_descriptor` is readable.
   Status ServeRequests(int stop_descriptor);
+  // The first failure of the work directory or the base revision. The kernel reports none that
+  // occurs in writeback to the process, and a process may ignore any other.
+  const Status& storage_error() const { return context_.storage_error; }
 
  private:
   explicit ViewServer(WorkTree& tree);

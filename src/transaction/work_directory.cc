@@ -1,5 +1,7 @@
 #include "transaction/work_directory.h"
 
+#include <fcntl.h>
+
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -11,9 +13,33 @@
 namespace zenith {
 namespace {
 
-constexpr std::string_view kMagic = "zenith-transaction 1\n";
-constexpr char kBaseFileName[] = "/base";
-constexpr uint64_t kMaxBaseFileBytes = 2 * kMiB;
+constexpr std::string_view kFormat1Magic = "zenith-transaction 1\n";
+constexpr std::string_view kMagic = "zenith-transaction 2\n";
+constexpr char kStateFileName[] = "/base";
+constexpr char kLockFileName[] = "/lock";
+constexpr uint64_t kMaxStateFileBytes = 4 * kMiB;
+
+std::string GetLogName(uint64_t rebase_count) {
+  return rebase_count == 0 ? "log" : fmt::format("log.{}", rebase_count);
+}
+
+std::optional<WorkState> DecodeState(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const std::string_view magic = reader.ReadBytes(kMagic.size());
+  WorkState state{{ReadTreePath(reader), reader.ReadVarint(), std::string(reader.ReadString())}};
+  if (magic == kFormat1Magic) {
+    state.base.writable_paths = {state.base.path};
+    state.began_in_format_1 = true;
+  } else if (magic == kMagic) {
+    state.base.writable_paths = ReadList(reader, bytes.size(), ReadTreePath);
+    state.rebase_count = reader.ReadVarint();
+    state.publish_ids = ReadList(reader, bytes.size(),
+                                 [](ByteReader& list) { return std::string(list.ReadString()); });
+    state.began_in_format_1 = ReadBool(reader);
+  }
+  if (!reader.IsFullyConsumed() || state.base.writable_paths.empty()) return std::nullopt;
+  return state;
+}
 
 }  // namespace
 
@@ -22,44 +48,122 @@ StatusOr<WorkDirectory> WorkDirectory::Create(TransactionBase base) {
   if (mkdtemp(path.data()) == nullptr) {
     return ErrnoError(errno, fmt::format("cannot create {} (set TMPDIR)", Quote(path)));
   }
-  WorkDirectory directory;
-  ZENITH_RETURN_IF_ERROR(directory.Lock(path));
-  ZENITH_RETURN_IF_ERROR(directory.SetBase(std::move(base)));
-  return directory;
+  WorkDirectory work;
+  ZENITH_RETURN_IF_ERROR(work.OpenDirectory(path));
+  ZENITH_ASSIGN_OR_RETURN(work.lock_, LockFile(work.GetDescriptorPath() + kLockFileName));
+  ZENITH_RETURN_IF_ERROR(work.SaveState({std::move(base)}));
+  return work;
 }
 
-StatusOr<WorkDirectory> WorkDirectory::Open(const std::string& path) {
-  const auto bytes = ReadFile(GetRealFileSystem(), path + kBaseFileName, kMaxBaseFileBytes);
+StatusOr<WorkDirectory> WorkDirectory::Open(const std::string& path, bool accepts_format_1) {
+  WorkDirectory work;
   const std::string error_context = Quote(path) + " is not the work directory of a transaction";
-  if (!bytes.ok()) return AddContext(bytes.status(), error_context);
-  ByteReader reader(*bytes);
-  if (reader.ReadBytes(kMagic.size()) != kMagic) reader.Fail();
-  WorkDirectory directory;
-  directory.base_ = {ReadTreePath(reader), reader.ReadVarint(), std::string(reader.ReadString())};
-  if (!reader.IsFullyConsumed()) return InvalidArgumentError("{}", error_context);
-  ZENITH_RETURN_IF_ERROR(directory.Lock(path));
-  return directory;
+  ZENITH_RETURN_IF_ERROR(AddContext(work.OpenDirectory(path), error_context));
+  const std::string directory = work.GetDescriptorPath();
+  if (access((directory + kStateFileName).c_str(), F_OK) != 0) {
+    return ErrnoError(errno, error_context);
+  }
+  ZENITH_RETURN_IF_ERROR(work.CheckOwnership());
+  StatusOr<FileDescriptor> lock = LockFile(directory + kLockFileName);
+  ZENITH_RETURN_IF_ERROR(AddContext(lock.status(), Quote(path)));
+  work.lock_ = *std::move(lock);
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::string bytes,
+      ReadFile(GetRealFileSystem(), directory + kStateFileName, kMaxStateFileBytes));
+  std::optional<WorkState> state = DecodeState(bytes);
+  if (!state) return InvalidArgumentError("{}", error_context);
+  work.state_ = *std::move(state);
+  if (bytes.starts_with(kMagic)) return work;
+  if (!accepts_format_1) {
+    return FailedPreconditionError(
+        "{} was left by an earlier version, which recorded neither lost writes nor whether the "
+        "work "
+        "was committed; it is unchanged: inspect its files with --accept-old-work --dry-run, check "
+        "`zenith log`, and then publish it with --accept-old-work",
+        Quote(path));
+  }
+  ZENITH_RETURN_IF_ERROR(work.SaveState(work.state_));
+  return work;
 }
 
-Status WorkDirectory::Lock(const std::string& path) {
+Status WorkDirectory::OpenDirectory(const std::string& path) {
   std::error_code error;
   path_ = std::filesystem::canonical(path, error);
   if (error) return ErrnoError(error.value(), Quote(path));
-  ZENITH_ASSIGN_OR_RETURN(lock_, LockFile(path_ + "/lock"));
+  ZENITH_ASSIGN_OR_RETURN(directory_,
+                          GetRealFileSystem().OpenDescriptor(path_, O_RDONLY | O_DIRECTORY, 0));
   return OkStatus();
 }
 
-Status WorkDirectory::SetBase(TransactionBase base) {
+std::string WorkDirectory::GetDescriptorPath() const {
+  return fmt::format("/proc/self/fd/{}", directory_.get());
+}
+
+Status WorkDirectory::CheckOwnership() const {
+  struct stat attributes {};
+  if (fstat(directory_.get(), &attributes) != 0) return PathError("stat", path_);
+  if (attributes.st_uid != geteuid() || (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return PermissionDeniedError("{} has owner {} and mode {:o}; expected owner {} and mode 700",
+                                 Quote(path_), attributes.st_uid, attributes.st_mode & ALLPERMS,
+                                 geteuid());
+  }
+  const std::string directory = GetDescriptorPath();
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    // A running transaction may remove the entry.
+    if (lstat(entry->path().c_str(), &attributes) != 0 && errno == ENOENT) continue;
+    if (attributes.st_uid != geteuid() ||
+        !(S_ISREG(attributes.st_mode) || S_ISDIR(attributes.st_mode))) {
+      return PermissionDeniedError("{} is not a regular file or directory of user {}",
+                                   Quote(path_ + entry->path().native().substr(directory.size())),
+                                   geteuid());
+    }
+  }
+  return error ? PathError("list", path_, error.value()) : OkStatus();
+}
+
+StatusOr<std::unique_ptr<WorkLog>> WorkDirectory::OpenLog() const {
+  auto log = WorkLog::Open(GetDescriptorPath(), GetLogName(state_.rebase_count));
+  ZENITH_RETURN_IF_ERROR(AddContext(log.status(), Quote(path_)));
+  return log;
+}
+
+Status WorkDirectory::SetBase(TransactionBase base, const WorkLog& log) {
+  WorkState state = state_;
+  state.base = std::move(base);
+  ZENITH_RETURN_IF_ERROR(log.WriteSnapshot(GetLogName(++state.rebase_count)));
+  return SaveState(std::move(state));
+}
+
+Status WorkDirectory::SetPublishIds(std::vector<std::string> publish_ids) {
+  WorkState state = state_;
+  state.publish_ids = std::move(publish_ids);
+  return SaveState(std::move(state));
+}
+
+Status WorkDirectory::SaveState(WorkState state) {
   ByteWriter writer;
   writer.WriteBytes(kMagic);
-  WriteTreePath(writer, base.path);
-  writer.WriteVarint(base.revision);
-  writer.WriteString(base.root_hash);
-  base_ = std::move(base);
-  return WriteFileDurably(GetRealFileSystem(), path_ + kBaseFileName, writer.bytes());
+  WriteTreePath(writer, state.base.path);
+  writer.WriteVarint(state.base.revision);
+  writer.WriteString(state.base.root_hash);
+  writer.WriteVarint(state.base.writable_paths.size());
+  for (const TreePath& path : state.base.writable_paths) WriteTreePath(writer, path);
+  writer.WriteVarint(state.rebase_count);
+  writer.WriteVarint(state.publish_ids.size());
+  for (const std::string& publish_id : state.publish_ids) writer.WriteString(publish_id);
+  writer.WriteVarint(state.began_in_format_1 ? 1 : 0);
+  ZENITH_RETURN_IF_ERROR(AddContext(
+      WriteFileDurably(GetRealFileSystem(), GetDescriptorPath() + kStateFileName, writer.bytes()),
+      Quote(path_)));
+  state_ = std::move(state);
+  return OkStatus();
 }
 
 Status WorkDirectory::Remove() const {
+  // Without its state, a partly removed directory cannot be resumed.
+  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().RemoveFile(GetDescriptorPath() + kStateFileName));
   std::error_code error;
   std::filesystem::remove_all(path_, error);
   return error ? ErrnoError(error.value(), "cannot remove " + Quote(path_)) : OkStatus();

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "format/path.h"
+#include "transaction/work_log.h"
 
 namespace zenith {
 
@@ -13,28 +16,51 @@ struct TransactionBase {
   TreePath path;
   uint64_t revision = 0;
   std::string root_hash;  // Of that revision's root catalog, in hexadecimal.
+  // Either `path`, or the disjoint prefixes of the publisher's key below it.
+  std::vector<TreePath> writable_paths;
 };
 
-// Holds the work of one transaction until it is published: its TransactionBase and its WorkLog. It
-// is locked as long as this object, or its copy in a forked process, exists.
+struct WorkState {
+  TransactionBase base;
+  uint64_t rebase_count = 0;  // Selects the log, so that it changes atomically with `base`.
+  // The ids of the commits that the origin has applied or may apply, oldest first.
+  std::vector<std::string> publish_ids;
+  // The work began in format 1, which recorded no publish ids, incomplete files or displaced nodes.
+  bool began_in_format_1 = false;
+};
+
+// Holds the work of one transaction until it is published: its WorkState and its WorkLog. It is
+// locked as long as this object, or its copy in a forked process, exists.
 class WorkDirectory {
  public:
   // Creates one in $TMPDIR, by default /var/tmp.
   static StatusOr<WorkDirectory> Create(TransactionBase base);
-  static StatusOr<WorkDirectory> Open(const std::string& path);
+  // Refuses a directory that another user can have changed, and one of format 1 unless
+  // `accepts_format_1`, which converts it.
+  static StatusOr<WorkDirectory> Open(const std::string& path, bool accepts_format_1);
 
   const std::string& path() const { return path_; }  // Absolute.
-  const TransactionBase& base() const { return base_; }
+  const WorkState& state() const { return state_; }
+  const TransactionBase& base() const { return state_.base; }
 
-  Status SetBase(TransactionBase base);
+  // The result must not outlive this object.
+  StatusOr<std::unique_ptr<WorkLog>> OpenLog() const;
+  // Replaces the base and the log, or neither.
+  Status SetBase(TransactionBase base, const WorkLog& log);
+  Status SetPublishIds(std::vector<std::string> publish_ids);
   Status Remove() const;
 
  private:
-  Status Lock(const std::string& path);
+  Status OpenDirectory(const std::string& path);
+  // Returns a path that names the open directory even if another user renames one of its ancestors.
+  std::string GetDescriptorPath() const;
+  Status CheckOwnership() const;
+  Status SaveState(WorkState state);
 
   std::string path_;
+  FileDescriptor directory_;
   FileDescriptor lock_;
-  TransactionBase base_;
+  WorkState state_;
 };
 
 }  // namespace zenith

@@ -11,14 +11,31 @@
 namespace zenith {
 namespace {
 
-enum class RecordType : uint8_t { kNode = 1, kLinks = 2 };
+enum class RecordType : uint8_t { kNode = 1, kLinks = 2, kTimedLinks = 3 };
 
 constexpr uint64_t kRootId = 2;
 constexpr uint64_t kMaxLogBytes = 4 * kGiB;
-constexpr std::array kPersistentFlags = {&WorkNode::has_own_mode, &WorkNode::has_own_owner,
+constexpr std::array kPersistentFlags = {&WorkNode::has_own_mode, &WorkNode::has_own_uid,
                                          &WorkNode::has_own_mtime, &WorkNode::has_own_content};
 
 uint64_t GetId(const WorkNode* node) { return node == nullptr ? 0 : node->id; }
+
+void WriteTimestamp(ByteWriter& record, Timestamp time) {
+  record.WriteVarint(time.nanoseconds);
+  record.WriteSignedVarint(time.seconds);
+}
+
+Timestamp ReadTimestamp(ByteReader& record) {
+  const auto nanoseconds = static_cast<uint32_t>(record.ReadVarint(UINT32_MAX));
+  return {record.ReadSignedVarint(), nanoseconds};
+}
+
+void WriteLink(ByteWriter& record, const WorkNode& directory, const std::string& name,
+               const WorkNode* child) {
+  record.WriteVarint(directory.id);
+  record.WriteVarint(GetId(child));
+  record.WriteString(name);
+}
 
 std::string EncodeNode(const WorkNode& node) {
   ByteWriter record;
@@ -26,31 +43,54 @@ std::string EncodeNode(const WorkNode& node) {
   record.WriteVarint(node.id);
   record.WriteVarint(GetId(node.base_parent));
   record.WriteString(node.base_name);
-  for (const uint32_t field : {node.mode, node.uid, node.gid, node.mtime.nanoseconds}) {
-    record.WriteVarint(field);
-  }
-  record.WriteSignedVarint(node.mtime.seconds);
+  for (const uint32_t field : {node.mode, node.uid, node.gid}) record.WriteVarint(field);
+  WriteTimestamp(record, node.mtime);
   record.WriteString(node.symlink_target);
   for (const auto flag : kPersistentFlags) record.WriteVarint(node.*flag ? 1 : 0);
+  for (const bool flag :
+       {node.has_own_gid, node.is_incomplete || node.writer_count > 0, node.has_default_group}) {
+    record.WriteVarint(flag ? 1 : 0);
+  }
+  for (const Timestamp time : {node.ctime, node.atime}) WriteTimestamp(record, time);
   return record.TakeBytes();
 }
 
-void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child) {
+void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child,
+               std::optional<Timestamp> time = std::nullopt) {
+  if (WorkNode* base_child = directory.FindBaseChild(name)) {
+    directory.displaced_children[name] = base_child;
+  }
   WorkNode* previous = std::exchange(directory.children[name], child);
   if (previous != nullptr) --previous->link_count;
   if (child != nullptr) ++child->link_count;
+  if (!time) return;
+  directory.mtime = *time;
+  directory.has_own_mtime = true;
+  for (WorkNode* node : {&directory, previous, child}) {
+    if (node != nullptr) node->ctime = *time;
+  }
 }
 
 }  // namespace
+
+WorkNode* WorkNode::FindBaseChild(const std::string& name) const {
+  for (const auto* candidates : {&displaced_children, &children}) {
+    const auto found = candidates->find(name);
+    WorkNode* child = found == candidates->end() ? nullptr : found->second;
+    if (child != nullptr && child->base_parent == this && child->base_name == name) return child;
+  }
+  return nullptr;
+}
 
 WorkLog::WorkLog(std::string directory, std::unique_ptr<File> file)
     : directory_(std::move(directory)), file_(std::move(file)) {
   nodes_[kRootId] = {.id = kRootId, .mode = S_IFDIR, .link_count = 1};
 }
 
-StatusOr<std::unique_ptr<WorkLog>> WorkLog::Open(const std::string& directory) {
+StatusOr<std::unique_ptr<WorkLog>> WorkLog::Open(const std::string& directory,
+                                                 const std::string& file_name) {
   FileSystem& file_system = GetRealFileSystem();
-  const std::string path = directory + "/log";
+  const std::string path = directory + '/' + file_name;
   ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(directory + "/content"));
   ZENITH_ASSIGN_OR_RETURN(auto file, file_system.OpenFile(path, OpenMode::kReadWrite));
   ZENITH_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(file_system, path, kMaxLogBytes));
@@ -94,19 +134,32 @@ Status WorkLog::SaveNode(WorkNode& node) {
   return OkStatus();
 }
 
-Status WorkLog::SetLinks(std::initializer_list<Link> links) {
+Status WorkLog::SetLinks(std::initializer_list<Link> links, Timestamp time) {
   ByteWriter record;
-  record.WriteVarint(static_cast<uint8_t>(RecordType::kLinks));
+  record.WriteVarint(static_cast<uint8_t>(RecordType::kTimedLinks));
+  WriteTimestamp(record, time);
   for (const auto& [name, child] : links) {
-    for (WorkNode* node : {&name.directory, child}) {
+    // The displaced base child tells a rebase which entries the transaction has seen.
+    for (WorkNode* node : {&name.directory, child, name.directory.FindBaseChild(name.name)}) {
       if (node != nullptr && !node->is_logged) ZENITH_RETURN_IF_ERROR(SaveNode(*node));
-      record.WriteVarint(GetId(node));
     }
-    record.WriteString(name.name);
+    WriteLink(record, name.directory, name.name, child);
   }
   ZENITH_RETURN_IF_ERROR(AppendRecord(record.bytes()));
-  for (const auto& [name, child] : links) LinkChild(name.directory, name.name, child);
+  for (const auto& [name, child] : links) LinkChild(name.directory, name.name, child, time);
   return OkStatus();
+}
+
+Status WorkLog::WriteSnapshot(const std::string& file_name) const {
+  ByteWriter frames;
+  ByteWriter links;
+  links.WriteVarint(static_cast<uint8_t>(RecordType::kLinks));
+  for (const auto& [id, node] : nodes_) {
+    frames.WriteString(EncodeNode(node));
+    for (const auto& [name, child] : node.children) WriteLink(links, node, name, child);
+  }
+  frames.WriteString(links.bytes());
+  return WriteFileDurably(GetRealFileSystem(), directory_ + '/' + file_name, frames.bytes());
 }
 
 Status WorkLog::AppendRecord(std::string_view record) {
@@ -133,13 +186,15 @@ WorkNode* WorkLog::ReadNodeReference(ByteReader& record) {
 }
 
 bool WorkLog::ReplayRecord(ByteReader record) {
-  if (ReadEnum(record, RecordType::kLinks) == RecordType::kLinks) {
+  if (const RecordType type = ReadEnum(record, RecordType::kTimedLinks); type > RecordType::kNode) {
+    std::optional<Timestamp> time;
+    if (type == RecordType::kTimedLinks) time = ReadTimestamp(record);
     while (!record.IsFullyConsumed()) {
       WorkNode* directory = ReadNodeReference(record);
       WorkNode* child = ReadNodeReference(record);
       const std::string name(record.ReadString());
       if (directory == nullptr || !IsValidName(name)) return false;
-      LinkChild(*directory, name, child);
+      LinkChild(*directory, name, child, time);
     }
     return true;
   }
@@ -150,14 +205,19 @@ bool WorkLog::ReplayRecord(ByteReader record) {
   node.id = id;
   node.base_parent = base_parent;
   node.base_name = record.ReadString();
-  for (uint32_t* field : {&node.mode, &node.uid, &node.gid, &node.mtime.nanoseconds}) {
-    *field = record.ReadVarint(UINT32_MAX);
-  }
-  node.mtime.seconds = record.ReadSignedVarint();
+  for (uint32_t* field : {&node.mode, &node.uid, &node.gid}) *field = record.ReadVarint(UINT32_MAX);
+  node.mtime = ReadTimestamp(record);
   node.symlink_target = record.ReadString();
   for (const auto flag : kPersistentFlags) node.*flag = ReadBool(record);
+  node.has_own_gid = node.has_own_uid;
+  if (record.remaining_size() > 0) {  // A record of format 1 ends here.
+    for (bool* flag : {&node.has_own_gid, &node.is_incomplete, &node.has_default_group}) {
+      *flag = ReadBool(record);
+    }
+    for (Timestamp* time : {&node.ctime, &node.atime}) *time = ReadTimestamp(record);
+  }
   node.is_logged = true;
-  // A base entry stays at its name until a kLinks record says otherwise.
+  // A base entry stays at its name until a link record says otherwise.
   if (base_parent != nullptr && !base_parent->children.contains(node.base_name)) {
     LinkChild(*base_parent, node.base_name, &node);
   }

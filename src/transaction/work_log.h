@@ -14,6 +14,10 @@ namespace zenith {
 
 // An inode of the writable view.
 struct WorkNode {
+  // Returns the node of the base entry's child `name`, wherever it is now. Returns null if there is
+  // no such child, or if it is not loaded.
+  WorkNode* FindBaseChild(const std::string& name) const;
+
   uint64_t id = 0;
   // The entry of the base revision that the node stems from, wherever it has moved since. Null for
   // a new node and for the root.
@@ -23,23 +27,35 @@ struct WorkNode {
   uint32_t uid = 0;
   uint32_t gid = 0;
   Timestamp mtime;
+  Timestamp ctime;  // Neither ctime nor atime is published.
+  Timestamp atime;
   std::string symlink_target;
   // What the transaction has set. The rest is that of the base entry.
   bool has_own_mode = false;
-  bool has_own_owner = false;
+  bool has_own_uid = false;
+  bool has_own_gid = false;
   bool has_own_mtime = false;
   bool has_own_content = false;  // It is in the file WorkLog::GetContentPath.
+  // A write to the file failed, or the view ended while it was open for writing. The log has this
+  // flag whenever writer_count is positive, so it needs no record after a kill or on a full disk.
+  bool is_incomplete = false;
+  // The node was created in a view that hides groups, so its creator could not preserve one.
+  bool has_default_group = false;
   // These take precedence over the children of the base entry. Null hides one of them.
   std::map<std::string, WorkNode*> children;
 
   // The remaining members are not persistent.
+  // The children of the base entry that were removed, replaced or renamed, by their base_name.
+  std::map<std::string, WorkNode*> displaced_children;
   uint64_t size = 0;
   uint32_t link_count = 0;
   bool is_logged = false;
   bool is_writable = false;
-  bool is_listed = false;  // `children` includes every child of the base entry.
+  bool is_listed = false;           // `children` includes every child of the base entry.
+  bool has_explicit_mtime = false;  // It was set since the file was last opened for writing.
   uint32_t open_count = 0;
-  FileDescriptor content;  // May be valid while open_count is positive.
+  uint32_t writer_count = 0;  // The part of open_count that may write.
+  FileDescriptor content;     // May be valid while open_count is positive.
 };
 
 // A name in a directory.
@@ -49,7 +65,7 @@ struct ChildName {
 };
 
 // The log holds only changed nodes and their ancestors, so its size follows the change. It survives
-// a kill of the process at any point. Memory is about 400 bytes per node. Not thread-safe.
+// a kill of the process at any point. Memory is about 500 bytes per node. Not thread-safe.
 class WorkLog {
  public:
   struct Link {
@@ -57,8 +73,9 @@ class WorkLog {
     WorkNode* child = nullptr;  // Null removes the name.
   };
 
-  // Creates or replays the log in the existing `directory`.
-  static StatusOr<std::unique_ptr<WorkLog>> Open(const std::string& directory);
+  // Creates or replays the log `file_name` in the existing `directory`.
+  static StatusOr<std::unique_ptr<WorkLog>> Open(const std::string& directory,
+                                                 const std::string& file_name = "log");
 
   const std::string& directory() const { return directory_; }
   WorkNode& root() { return nodes_.begin()->second; }  // That of the repository.
@@ -71,8 +88,11 @@ class WorkLog {
   WorkNode& AddNode();
   // Records the current attributes of `node`.
   Status SaveNode(WorkNode& node);
-  // Applies and records all of `links`, or none.
-  Status SetLinks(std::initializer_list<Link> links);
+  // Applies and records all of `links`, or none. `time` becomes the mtime of their directories, and
+  // the ctime of every node involved.
+  Status SetLinks(std::initializer_list<Link> links, Timestamp time = {});
+  // Writes the nodes as they are in memory to a new log `file_name` in the same directory.
+  Status WriteSnapshot(const std::string& file_name) const;
 
  private:
   WorkLog(std::string directory, std::unique_ptr<File> file);

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "catalog/listing_cursor.h"
-#include "transaction/work_log.h"
 
 namespace zenith {
 namespace {
@@ -32,14 +31,23 @@ SourceItem MakePublishedItem(const Entry& entry) {
   return {.has_published_mode = true, .is_published = true, .is_excludable = false, .entry = entry};
 }
 
+// Programs such as `sed -i` replace a file, and give the new one the group that they saw.
+Status CheckGroupIsKept(const Entry& replaced, const Entry& entry, const std::string& path) {
+  const bool depends_on_group = (replaced.mode & (S_IRGRP | S_IROTH)) == S_IRGRP &&
+                                (entry.mode & (S_IRGRP | S_IROTH)) == S_IRGRP;
+  if (!depends_on_group || replaced.gid == entry.gid) return OkStatus();
+  return FailedPreconditionError(
+      "{0} would change from group {1} to group {2}, whose members alone can read it; an ordinary "
+      "user's transaction can assign only the primary group, so run it under `sg` for group {1} "
+      "and "
+      "write the entry again",
+      Quote(path), replaced.gid, entry.gid);
+}
+
 class WorkSource : public Source {
  public:
-  WorkSource(std::unique_ptr<WorkLog> log, const TreeReader& reader, EntryPtr base_root,
-             TreePath path)
-      : log_(std::move(log)),
-        reader_(reader),
-        base_root_(std::move(base_root)),
-        path_(std::move(path)) {}
+  WorkSource(WorkLog& log, const TreeReader& reader, EntryPtr base_root, TreePath path)
+      : log_(log), reader_(reader), base_root_(std::move(base_root)), path_(std::move(path)) {}
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
     if (!std::exchange(has_started_, true)) return ReadTopItem();
@@ -58,6 +66,10 @@ class WorkSource : public Source {
       }
       const auto& [name, child] = *level.next_change++;
       const bool is_new_name = published == nullptr || published->name != name;
+      if (!is_new_name && child != nullptr && child->has_default_group) {
+        ZENITH_RETURN_IF_ERROR(CheckGroupIsKept(
+            *published, {.mode = child->mode, .gid = child->gid}, level.path + '/' + name));
+      }
       if (!is_new_name) level.base_children.Advance();
       if (child == nullptr) continue;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
@@ -90,7 +102,7 @@ class WorkSource : public Source {
   }
 
   StatusOr<SourceItem> ReadTopItem() {
-    const WorkNode* node = &log_->root();
+    const WorkNode* node = &log_.root();
     for (const std::string& name : path_) {
       const auto child = node->children.find(name);
       if (child == node->children.end()) {
@@ -110,7 +122,7 @@ class WorkSource : public Source {
   StatusOr<SourceItem> MakeItem(const WorkNode& node, std::string path) {
     SourceItem item;
     Entry& entry = item.entry;
-    const bool is_new = !log_->HasBaseEntry(node);
+    const bool is_new = !log_.HasBaseEntry(node);
     if (!is_new) {
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBaseEntry(GetBasePath(node)));
       item = MakePublishedItem(*base);
@@ -125,13 +137,11 @@ class WorkSource : public Source {
       entry.mode = node.mode & ALLPERMS;
       item.has_published_mode = false;
     }
-    if (is_new || node.has_own_owner) {
-      entry.uid = node.uid;
-      entry.gid = node.gid;
-    }
+    if (is_new || node.has_own_uid) entry.uid = node.uid;
+    if (is_new || node.has_own_gid) entry.gid = node.gid;
     if (is_new || node.has_own_mtime) entry.mtime = node.mtime;
     if (node.has_own_content) {
-      const std::string content_path = log_->GetContentPath(node);
+      const std::string content_path = log_.GetContentPath(node);
       ZENITH_ASSIGN_OR_RETURN(const FileInfo info, GetRealFileSystem().GetFileInfo(content_path));
       entry.size = info.size;
       entry.extents.clear();
@@ -149,7 +159,7 @@ class WorkSource : public Source {
     return item;
   }
 
-  const std::unique_ptr<WorkLog> log_;
+  WorkLog& log_;
   const TreeReader& reader_;
   const EntryPtr base_root_;
   const TreePath path_;
@@ -159,11 +169,9 @@ class WorkSource : public Source {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Source>> OpenWorkSource(const WorkDirectory& work,
-                                                 const TreeReader& reader, EntryPtr base_root) {
-  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<WorkLog> log, WorkLog::Open(work.path()));
-  return std::make_unique<WorkSource>(std::move(log), reader, std::move(base_root),
-                                      work.base().path);
+std::unique_ptr<Source> OpenWorkSource(WorkLog& log, TreePath path, const TreeReader& reader,
+                                       EntryPtr base_root) {
+  return std::make_unique<WorkSource>(log, reader, std::move(base_root), std::move(path));
 }
 
 }  // namespace zenith

@@ -12,13 +12,24 @@ namespace {
 
 constexpr uint64_t kCopyBufferBytes = kMiB;
 
-void SetMtime(WorkNode& node, Timestamp mtime = GetCurrentTimestamp()) {
-  node.mtime = mtime;
+void RecordModification(WorkNode& node) {
+  node.mtime = node.ctime = GetCurrentTimestamp();
   node.has_own_mtime = true;
 }
 
+Status WriteBytes(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count <= 0) return MakeFileSystemError(count < 0 ? errno : EIO);
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+  return OkStatus();
+}
+
 // Leaves holes for runs of zeros.
-Status CopyBytes(const FileDescriptor& source, File& destination, uint64_t size) {
+Status CopyBytes(const FileDescriptor& source, const FileDescriptor& destination, uint64_t size) {
   std::string buffer(std::min(size, kCopyBufferBytes), '\0');
   for (uint64_t offset = 0; offset < size;) {
     const ssize_t count = pread(source.get(), buffer.data(), std::min(buffer.size(), size - offset),
@@ -26,11 +37,11 @@ Status CopyBytes(const FileDescriptor& source, File& destination, uint64_t size)
     if (count <= 0) return MakeFileSystemError(count < 0 ? errno : EIO);
     const std::string_view bytes(buffer.data(), count);
     if (bytes.find_first_not_of('\0') != std::string_view::npos) {
-      ZENITH_RETURN_IF_ERROR(destination.WriteAt(offset, bytes));
+      ZENITH_RETURN_IF_ERROR(WriteBytes(destination, offset, bytes));
     }
     offset += count;
   }
-  if (size == 0 || ftruncate(destination.descriptor(), static_cast<off_t>(size)) == 0) {
+  if (size == 0 || ftruncate(destination.get(), static_cast<off_t>(size)) == 0) {
     return OkStatus();
   }
   return MakeFileSystemError(errno);
@@ -45,36 +56,32 @@ Timestamp GetCurrentTimestamp() {
   return {now.tv_sec, static_cast<uint32_t>(now.tv_nsec)};
 }
 
-bool ShowsRealOwners() {
-  static const bool kMapsOtherUsers = [] {
-    const auto map = ReadFile(GetRealFileSystem(), "/proc/self/uid_map", kMiB);
-    return !map.ok() || std::ranges::count(*map, '\n') > 1 || !map->ends_with(" 1\n");
-  }();
-  return kMapsOtherUsers;
-}
-
 StatusOr<std::unique_ptr<WorkTree>> WorkTree::Open(FileDescriptor base_root, WorkLog& log,
-                                                   PublishedLinks& links,
-                                                   const TreePath& target_path) {
-  std::unique_ptr<WorkTree> tree(new WorkTree(std::move(base_root), log, links));
+                                                   PublishedEntries& published,
+                                                   const TransactionBase& base) {
+  std::unique_ptr<WorkTree> tree(new WorkTree(std::move(base_root), log, published));
   ZENITH_RETURN_IF_ERROR(tree->base_.RefreshNodes());
-  ZENITH_RETURN_IF_ERROR(tree->PrepareTarget(target_path));
-  if (links.variants().is_enabled) tree->mount_node_ = &log.root();
+  const size_t mount_depth = published.variants().is_enabled ? 0 : base.path.size();
+  for (const TreePath& path : base.writable_paths) {
+    ZENITH_RETURN_IF_ERROR(tree->PrepareTarget(path, mount_depth));
+  }
   return tree;
 }
 
-Status WorkTree::PrepareTarget(const TreePath& target_path) {
+Status WorkTree::PrepareTarget(const TreePath& target_path, size_t mount_depth) {
   WorkNode* node = mount_node_ = &log_.root();
-  for (const std::string& name : target_path) {
-    if (log_.HasBaseEntry(*node)) mount_node_ = node;
-    target_parent_ = node;
-    target_name_ = name;
-    ZENITH_ASSIGN_OR_RETURN(node, base_.FindChild(*target_parent_, name));
+  for (size_t depth = 0; depth < target_path.size(); ++depth) {
+    const std::string& name = target_path[depth];
+    WorkNode& parent = *node;
+    if (depth < mount_depth && log_.HasBaseEntry(parent)) mount_node_ = &parent;
+    target_names_.emplace(&parent, name);
+    ZENITH_ASSIGN_OR_RETURN(node, base_.FindChild(parent, name));
     if (node == nullptr) {
       WorkNode directory{.mode = S_IFDIR | 0755, .uid = geteuid(), .gid = getegid()};
-      ZENITH_ASSIGN_OR_RETURN(node, CreateNode({*target_parent_, name}, std::move(directory)));
+      ZENITH_ASSIGN_OR_RETURN(node, CreateNode({parent, name}, std::move(directory)));
       node->is_writable = false;  // Only the target is published, and not its new ancestors.
     }
+    if (depth + 1 < target_path.size()) target_names_.erase({&parent, name});
     if (!S_ISDIR(node->mode)) {
       return FailedPreconditionError("{} in {} is not a directory", Quote(name),
                                      Quote(FormatTreePath(target_path)));
@@ -90,38 +97,44 @@ Status WorkTree::PrepareTarget(const TreePath& target_path) {
 }
 
 Status WorkTree::CheckWritable(const ChildName& name) const {
-  const bool is_target = &name.directory == target_parent_ && name.name == target_name_;
+  const bool is_target = target_names_.contains({&name.directory, name.name});
   const bool is_reserved = &name.directory == &log_.root() && name.name == kReservedRootName;
   if ((name.directory.is_writable || is_target) && !is_reserved) return OkStatus();
   return MakeFileSystemError(EROFS);
 }
 
 Status WorkTree::SetLinks(std::initializer_list<WorkLog::Link> links) {
-  for (const auto& [name, child] : links) {
-    if (name.directory.is_writable) SetMtime(name.directory);
-  }
-  return log_.SetLinks(links);
+  ++activity_.change_count;
+  return log_.SetLinks(links, GetCurrentTimestamp());
 }
 
 StatusOr<WorkNode*> WorkTree::CreateNode(const ChildName& name, WorkNode initial) {
   ZENITH_RETURN_IF_ERROR(CheckWritable(name));
+  if ((name.directory.mode & S_ISGID) != 0) {
+    ZENITH_ASSIGN_OR_RETURN(initial.gid, base_.LoadGroup(name.directory));
+    if (S_ISDIR(initial.mode)) initial.mode |= S_ISGID;
+  }
   WorkNode& node = log_.AddNode();
   initial.id = node.id;
   node = std::move(initial);
   node.size = node.symlink_target.size();
-  node.is_writable = node.has_own_mode = node.has_own_owner = true;
-  SetMtime(node);
-  if ((name.directory.mode & S_ISGID) != 0) {
-    if (ShowsRealOwners()) node.gid = name.directory.gid;
-    if (S_ISDIR(node.mode)) node.mode |= S_ISGID;
-  }
-  if (S_ISREG(node.mode)) ZENITH_RETURN_IF_ERROR(CopyContent(node, 0));
-  ZENITH_RETURN_IF_ERROR(SetLinks({{name, &node}}));
+  node.is_writable = node.has_own_mode = node.has_own_uid = node.has_own_gid = true;
+  node.has_default_group = !ShowsRealOwners();
+  RecordModification(node);
+  node.atime = node.mtime;
+  node.open_count = node.writer_count;
+  Status status = S_ISREG(node.mode) ? CopyContent(node, 0) : OkStatus();
+  if (status.ok() && !name.name.empty()) status = SetLinks({{name, &node}});
+  if (!status.ok() || node.open_count == 0) node.content.Reset();
+  ZENITH_RETURN_IF_ERROR(status);
+  activity_.writer_count += node.writer_count;
   return &node;
 }
 
 Status WorkTree::LinkNode(WorkNode& node, const ChildName& name) {
   ZENITH_RETURN_IF_ERROR(CheckWritable(name));
+  // RemoveUnusedContent has removed the content of such a node.
+  if (node.link_count == 0 && node.open_count == 0) return MakeFileSystemError(ENOENT);
   return node.is_writable ? SetLinks({{name, &node}}) : MakeFileSystemError(EXDEV);
 }
 
@@ -156,29 +169,55 @@ Status WorkTree::RenameChild(const ChildName& from, const ChildName& to, bool is
 
 Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) {
   if (!node.is_writable) return MakeFileSystemError(EROFS);
+  ++activity_.change_count;
   if (changes.size) ZENITH_RETURN_IF_ERROR(TruncateContent(node, *changes.size));
   if (changes.permissions) {
     node.mode = (node.mode & S_IFMT) | (*changes.permissions & ALLPERMS);
     node.has_own_mode = true;
   }
-  if (changes.uid || changes.gid) {
-    node.uid = changes.uid.value_or(node.uid);
-    node.gid = changes.gid.value_or(node.gid);
-    node.has_own_owner = true;
+  node.uid = changes.uid.value_or(node.uid);
+  node.has_own_uid |= changes.uid.has_value();
+  node.gid = changes.gid.value_or(node.gid);
+  node.has_own_gid |= changes.gid.has_value();
+  if (changes.mtime) {
+    node.mtime = *changes.mtime;
+    node.has_own_mtime = true;
+    node.has_explicit_mtime = !changes.size;
   }
-  if (changes.mtime) SetMtime(node, *changes.mtime);
+  node.atime = changes.atime.value_or(node.atime);
+  node.ctime = GetCurrentTimestamp();
   return log_.SaveNode(node);
 }
 
 Status WorkTree::OpenFile(WorkNode& node, bool is_for_writing) {
-  if (is_for_writing && !node.is_writable) return MakeFileSystemError(EROFS);
+  if (is_for_writing) {
+    if (!node.is_writable) return MakeFileSystemError(EROFS);
+    if (Status status = ++node.writer_count == 1 ? log_.SaveNode(node) : OkStatus(); !status.ok()) {
+      --node.writer_count;
+      return status;
+    }
+    node.has_explicit_mtime = false;
+    ++activity_.change_count;
+    ++activity_.writer_count;
+  }
   ++node.open_count;
   return OkStatus();
 }
 
-void WorkTree::CloseFile(WorkNode& node) {
-  if (--node.open_count == 0) node.content.Reset();
+Status WorkTree::CloseFile(WorkNode& node, bool is_for_writing) {
+  const bool is_last_writer = is_for_writing && --node.writer_count == 0;
+  Status status;
+  if (--node.open_count == 0 || is_last_writer) {
+    // NFS reports a failed write only here.
+    if (node.content.is_valid() && close(node.content.Release()) != 0 && is_last_writer) {
+      status = MakeFileSystemError(errno);
+      node.is_incomplete = true;
+    }
+  }
+  if (is_last_writer) status.Update(log_.SaveNode(node));
+  if (is_for_writing) --activity_.writer_count;
   RemoveUnusedContent(&node);
+  return status;
 }
 
 void WorkTree::RemoveUnusedContent(const WorkNode* node) const {
@@ -198,31 +237,35 @@ Status WorkTree::OpenContent(WorkNode& node) {
 }
 
 Status WorkTree::CopyContent(WorkNode& node, uint64_t kept_bytes) {
-  if (node.has_own_content) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(const auto copy, GetRealFileSystem().OpenFile(log_.GetContentPath(node),
-                                                                        OpenMode::kTruncate));
+  if (node.has_own_content) return OpenContent(node);
+  const std::string path = log_.GetContentPath(node);
+  FileDescriptor copy(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!copy.is_valid()) return MakeFileSystemError(errno);
+  absl::Cleanup remove_copy = [&path] { unlink(path.c_str()); };
   if (kept_bytes > 0) {
     ZENITH_RETURN_IF_ERROR(OpenContent(node));
-    ZENITH_RETURN_IF_ERROR(CopyBytes(node.content, *copy, kept_bytes));
+    ZENITH_RETURN_IF_ERROR(CopyBytes(node.content, copy, kept_bytes));
   }
-  node.content.Reset();
   node.has_own_content = true;
-  SetMtime(node);
-  Status status = log_.SaveNode(node);
+  const Status status = log_.SaveNode(node);
   node.has_own_content = status.ok();  // A write must not succeed in a copy that the log omits.
-  return status;
+  ZENITH_RETURN_IF_ERROR(status);
+  std::move(remove_copy).Cancel();
+  node.content = std::move(copy);
+  return OkStatus();
 }
 
 Status WorkTree::TruncateContent(WorkNode& node, uint64_t size) {
-  ZENITH_RETURN_IF_ERROR(OpenFile(node, /*is_for_writing=*/true));
-  const absl::Cleanup close_file = [&] { CloseFile(node); };
+  const absl::Cleanup close_content = [&node] {
+    if (node.open_count == 0) node.content.Reset();
+  };
   ZENITH_RETURN_IF_ERROR(CopyContent(node, std::min(size, node.size)));
-  ZENITH_RETURN_IF_ERROR(OpenContent(node));
   if (ftruncate(node.content.get(), static_cast<off_t>(size)) != 0) {
     return MakeFileSystemError(errno);
   }
   node.size = size;
-  SetMtime(node);
+  node.is_incomplete &= size > 0;
+  RecordModification(node);
   return OkStatus();
 }
 
@@ -240,22 +283,28 @@ StatusOr<size_t> WorkTree::ReadContent(WorkNode& node, uint64_t offset, std::spa
   return size;
 }
 
-StatusOr<size_t> WorkTree::WriteContent(WorkNode& node, uint64_t offset, std::string_view bytes) {
-  ZENITH_RETURN_IF_ERROR(CopyContent(node, node.size));
-  ZENITH_RETURN_IF_ERROR(OpenContent(node));
-  const ssize_t count =
-      pwrite(node.content.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-  if (count < 0) return MakeFileSystemError(errno);
-  node.size = std::max(node.size, offset + count);
-  SetMtime(node);
-  return count;
+Status WorkTree::WriteContent(WorkNode& node, uint64_t offset, std::string_view bytes,
+                              bool is_writeback) {
+  ++activity_.write_count;
+  Status status = CopyContent(node, node.size);
+  if (status.ok()) status = WriteBytes(node.content, offset, bytes);
+  node.is_incomplete |= !status.ok();
+  ZENITH_RETURN_IF_ERROR(status);
+  node.size = std::max(node.size, offset + bytes.size());
+  // The writeback may arrive after the process has set the final mtime.
+  if (!is_writeback || !node.has_explicit_mtime) RecordModification(node);
+  return OkStatus();
 }
 
-Status WorkTree::SaveMtimes() {
-  for (auto& [id, node] : log_.nodes()) {
-    if (node.has_own_mtime && node.link_count > 0) ZENITH_RETURN_IF_ERROR(log_.SaveNode(node));
-  }
-  return OkStatus();
+Status WorkTree::AllocateContent(WorkNode& node, int mode, off_t offset, off_t length) {
+  ZENITH_RETURN_IF_ERROR(CopyContent(node, node.size));
+  Status status;
+  if (fallocate(node.content.get(), mode, offset, length) != 0) status = MakeFileSystemError(errno);
+  struct stat attributes {};  // Even a failed call may have extended the file.
+  if (fstat(node.content.get(), &attributes) != 0) return MakeFileSystemError(errno);
+  node.size = attributes.st_size;
+  if (status.ok()) RecordModification(node);
+  return status;
 }
 
 }  // namespace zenith

@@ -114,7 +114,9 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
 bool NeedsCheck(const Operation& operation, const LossGuardOptions& options) {
   if (options.force) return false;
   if (operation.type == Type::kRemove) return options.MayBeIncomplete(operation.path);
-  if (operation.type == Type::kCopy) return operation.overwrite;
+  if (operation.type == Type::kCopy) {
+    return operation.overwrite && (operation.revision || operation.source_path != operation.path);
+  }
   return operation.type == Type::kPut || operation.type == Type::kMerge;
 }
 

@@ -5,16 +5,18 @@
 
 namespace zenith {
 
-// Reads the symlink targets of one revision from a mount's sources, because a mount with variant
-// symlinks shows only their expansions. It connects at the first use. Not thread-safe.
-class PublishedLinks {
+// Reads entries of one revision from a mount's sources, because a mount with variant symlinks shows
+// only their expansions, and a user namespace hides groups. It connects at the first use. Not
+// thread-safe.
+class PublishedEntries {
  public:
   // `mount` must outlive this object.
-  PublishedLinks(const MountedPath& mount, uint64_t revision)
+  PublishedEntries(const MountedPath& mount, uint64_t revision)
       : mount_(mount), revision_(revision) {}
 
   const VariantLinks& variants() const { return mount_.variants; }
-  StatusOr<std::string> ReadTarget(const TreePath& path);
+  // Never returns null.
+  StatusOr<EntryPtr> LoadEntry(const TreePath& path);
 
  private:
   const MountedPath& mount_;

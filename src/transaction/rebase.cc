@@ -1,0 +1,162 @@
+#include "transaction/rebase.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "publish/path_sample.h"
+#include "worker/vfs/attributes.h"
+
+namespace zenith {
+namespace {
+
+class LogRebaser {
+ public:
+  LogRebaser(WorkLog& log, const TreeReader& reader) : log_(log), reader_(reader) {}
+
+  Status Rebase(const EntryPtr& new_root, bool force) {
+    entries_[&log_.root()] = new_root;
+    for (const auto& [id, node] : log_.nodes()) {
+      if (node.base_parent == nullptr) continue;
+      ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, LookUpChild(*node.base_parent, node.base_name));
+      if (entry != nullptr && GetFileType(*entry) == (node.mode & S_IFMT)) entries_[&node] = entry;
+    }
+    directories_ = {{&log_.root(), nullptr, ""}};
+    for (size_t index = 0; index < directories_.size(); ++index) {
+      ZENITH_RETURN_IF_ERROR(RebaseChildren(*directories_[index].node));
+    }
+    // Children come first, so that a directory loses its empty subdirectories before its own turn.
+    std::ranges::reverse(directories_);
+    for (const Directory& directory : directories_) {
+      if (directory.parent != nullptr) ZENITH_RETURN_IF_ERROR(RebaseDirectoryName(directory));
+    }
+    ZENITH_RETURN_IF_ERROR(FindUnseenChildren());
+    for (auto& [id, node] : log_.nodes()) {
+      if (!entries_.contains(&node)) node.base_parent = nullptr;
+    }
+    return GetRefusal(force);
+  }
+
+ private:
+  struct Directory {
+    WorkNode* node;
+    WorkNode* parent;
+    std::string name;
+  };
+
+  // Returns the child `name` that `directory` has in the new base, or null.
+  StatusOr<EntryPtr> LookUpChild(const WorkNode& directory, const std::string& name) const {
+    const auto found = entries_.find(&directory);
+    return found == entries_.end() ? nullptr : reader_.LookUpPath(found->second, {&name, 1});
+  }
+
+  bool HasLostBaseEntry(const WorkNode& node) const {
+    return node.base_parent != nullptr && !entries_.contains(&node);
+  }
+
+  WorkNode& AddBaseNode(WorkNode& directory, const EntryPtr& entry) {
+    WorkNode& node = log_.AddNode();
+    node.base_parent = &directory;
+    node.base_name = entry->name;
+    node.mode = GetFileType(*entry) | entry->mode;
+    entries_[&node] = entry;
+    directory.displaced_children[entry->name] = &node;
+    return node;
+  }
+
+  Status RebaseChildren(WorkNode& directory) {
+    for (const auto& [name, child] : std::map(directory.children)) {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LookUpChild(directory, name));
+      const WorkNode* base_child = directory.FindBaseChild(name);
+      const bool is_gone = child != nullptr && HasLostBaseEntry(*child) && !child->has_own_content;
+      if (is_gone && child != base_child) lost_paths_.AddPath(FormatTreePath(GetBasePath(*child)));
+      if (child != nullptr && S_ISDIR(child->mode)) {
+        const bool is_new_on_both_sides = child->base_parent == nullptr &&
+                                          IsDirectory(entry.get()) &&
+                                          !entries_.contains(base_child);
+        if (is_new_on_both_sides)
+          directory.children[name] = &MergeDirectory(directory, *child, entry);
+        directories_.push_back({directory.children[name], &directory, name});
+      } else if (is_gone || (child == nullptr && (base_child == nullptr || entry == nullptr))) {
+        directory.children.erase(name);  // The transaction has no content for this name.
+      } else if (entry != nullptr && !entries_.contains(base_child)) {
+        AddBaseNode(directory, entry);
+      }
+    }
+    return OkStatus();
+  }
+
+  // Returns a node for `entry` that takes over the children of the new directory `created`.
+  WorkNode& MergeDirectory(WorkNode& parent, WorkNode& created, const EntryPtr& entry) {
+    WorkNode& merged = AddBaseNode(parent, entry);
+    merged.children = std::exchange(created.children, {});
+    merged.link_count = 1;
+    merged.mtime = std::max(created.mtime, entry->mtime);
+    merged.has_own_mtime = true;
+    if (merged.mode != created.mode) {
+      unseen_paths_.AddPath(FormatTreePath(GetBasePath(merged)));
+      merged.mode = created.mode;
+      merged.has_own_mode = true;
+    }
+    return merged;
+  }
+
+  Status RebaseDirectoryName(const Directory& directory) {
+    const auto& [node, parent, name] = directory;
+    if (HasLostBaseEntry(*node) && node->children.empty()) {
+      parent->children.erase(name);
+      return OkStatus();
+    }
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LookUpChild(*parent, name));
+    if (entry != nullptr && !entries_.contains(parent->FindBaseChild(name))) {
+      unseen_paths_.AddPath(FormatTreePath(GetBasePath(AddBaseNode(*parent, entry))));
+    }
+    return OkStatus();
+  }
+
+  // To remove a directory, the transaction has displaced every child that it had then.
+  Status FindUnseenChildren() {
+    for (const auto& [node, entry] : entries_) {
+      if (node->link_count > 0 || !entry->is_directory()) continue;
+      ZENITH_RETURN_IF_ERROR(
+          reader_.ListDirectory(*entry, 0, [this, directory = node](const Entry& child) {
+            if (!entries_.contains(directory->FindBaseChild(child.name))) {
+              unseen_paths_.AddPath(FormatTreePath(GetBasePath(*directory)) + '/' + child.name);
+            }
+            return true;
+          }));
+    }
+    return OkStatus();
+  }
+
+  Status GetRefusal(bool force) const {
+    if (lost_paths_.GetCount() > 0) {
+      return FailedPreconditionError(
+          "--rebase would lose {}, which the transaction renamed or linked and another publish has "
+          "removed; the work is kept: resume it without --rebase, and remove them or replace them "
+          "with copies (cp -a)",
+          lost_paths_.FormatPaths());
+    }
+    if (unseen_paths_.GetCount() == 0 || force) return OkStatus();
+    return FailedPreconditionError(
+        "--rebase would remove or replace {}, which another publish has created; the work is kept: "
+        "resume it without --rebase and avoid these paths, or add --force to overwrite them",
+        unseen_paths_.FormatPaths());
+  }
+
+  WorkLog& log_;
+  const TreeReader& reader_;
+  // For each node whose base path has the same type in the new base, the entry there.
+  std::map<const WorkNode*, EntryPtr> entries_;
+  std::vector<Directory> directories_;  // Those of the view, parents first.
+  PathSample lost_paths_;
+  PathSample unseen_paths_;
+};
+
+}  // namespace
+
+Status RebaseLog(WorkLog& log, const TreeReader& reader, const EntryPtr& new_root, bool force) {
+  return LogRebaser(log, reader).Rebase(new_root, force);
+}
+
+}  // namespace zenith

@@ -1,0 +1,103 @@
+#include "transaction/work_changes.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+
+#include "publish/path_sample.h"
+#include "transaction/transaction_target.h"
+#include "transaction/work_source.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxGuardCount = 256;  // For each writable path.
+
+// True if the transaction has logged `path`, other than by creating it as an empty directory.
+bool IsChanged(WorkLog& log, const TreePath& path) {
+  const WorkNode* node = &log.root();
+  bool is_new_name = false;
+  for (const std::string& name : path) {
+    const auto child = node->children.find(name);
+    if (child == node->children.end()) return false;
+    is_new_name = node->FindBaseChild(name) == nullptr;
+    node = child->second;
+    if (node == nullptr) return !is_new_name;
+  }
+  return !is_new_name || !S_ISDIR(node->mode) || !node->children.empty();
+}
+
+// Returns the paths at which the base has one directory and the view another.
+StatusOr<std::set<TreePath>> SurveyLog(WorkLog& log) {
+  struct Directory {
+    const WorkNode* node;
+    TreePath path;
+    bool is_at_base_path;
+  };
+  std::set<TreePath> replaced_paths;
+  PathSample incomplete_paths;
+  for (std::vector<Directory> pending = {{&log.root(), {}, true}}; !pending.empty();) {
+    const Directory directory = std::move(pending.back());
+    pending.pop_back();
+    for (const auto& [name, child] : directory.node->children) {
+      if (child == nullptr || (!S_ISDIR(child->mode) && !child->is_incomplete)) continue;
+      TreePath path = JoinTreePaths(directory.path, {&name, 1});
+      if (child->is_incomplete) incomplete_paths.AddPath(FormatTreePath(path));
+      const WorkNode* base =
+          directory.is_at_base_path ? directory.node->FindBaseChild(name) : nullptr;
+      if (base != nullptr && base != child && S_ISDIR(base->mode)) replaced_paths.insert(path);
+      // The publisher refuses a deeper path.
+      if (path.size() <= kMaxPathDepth) pending.push_back({child, std::move(path), base == child});
+    }
+  }
+  if (incomplete_paths.GetCount() == 0) return replaced_paths;
+  return FailedPreconditionError(
+      "{} may be incomplete, because a write failed or the view ended during it; nothing was "
+      "published; resume the transaction, and write these files again or remove them",
+      incomplete_paths.FormatPaths());
+}
+
+// Returns at most kMaxGuardCount paths that cover those of `replaced_paths` below `top`.
+std::set<TreePath> SelectGuardedPaths(const std::set<TreePath>& replaced_paths,
+                                      const TreePath& top) {
+  std::set<TreePath> paths;
+  for (size_t depth = kMaxPathDepth + 1; paths.empty() || paths.size() > kMaxGuardCount;) {
+    paths.clear();
+    size_t max_depth = 0;
+    for (TreePath path : replaced_paths) {
+      if (!HasPathPrefix(path, top)) continue;
+      path.resize(std::min(path.size(), depth));
+      max_depth = std::max(max_depth, path.size());
+      paths.insert(std::move(path));
+    }
+    if (paths.empty()) break;
+    depth = max_depth - 1;
+  }
+  return paths;
+}
+
+}  // namespace
+
+StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log) {
+  ZENITH_ASSIGN_OR_RETURN(const std::set<TreePath> replaced_paths, SurveyLog(log));
+  std::vector<TreePath> paths = base.writable_paths;
+  std::erase_if(paths, [&log](const TreePath& path) { return !IsChanged(log, path); });
+  if (paths.empty()) paths = {base.writable_paths.front()};
+  std::vector<PathChange> changes;
+  for (const TreePath& path : paths) {
+    const auto open_source = [&,
+                              path](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
+      ZENITH_ASSIGN_OR_RETURN(EntryPtr base_root, LoadBaseRoot(store, base));
+      return OpenWorkSource(log, path, store.reader(), std::move(base_root));
+    };
+    changes.push_back({.type = PathChange::Type::kMerge, .path = path, .open_source = open_source});
+    // A merge compares paths, so it would keep what others have added to the replaced directory.
+    for (const TreePath& guarded_path : SelectGuardedPaths(replaced_paths, path)) {
+      changes.push_back({.type = PathChange::Type::kGuard, .path = guarded_path});
+    }
+  }
+  return changes;
+}
+
+}  // namespace zenith

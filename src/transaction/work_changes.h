@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "publish/publisher.h"
+#include "transaction/work_directory.h"
+
+namespace zenith {
+
+// Returns the changes that publish `log`, at least one: a merge for each changed path of
+// base.writable_paths, and a guard for each directory that the transaction has replaced. Fails if
+// a file is incomplete. Both arguments must outlive the result.
+StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log);
+
+}  // namespace zenith
