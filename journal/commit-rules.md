@@ -17,7 +17,8 @@ changes got the wrong authorization, now 0. The owner is now the last setter, st
 
 3 of 3 `latest` links resolved to nothing after an ordinary mistake, now 0. No index says which links lead to a path, and building
 one would put a write for each link into every publish. The guard reads the directories above each removed or retargeted entry,
-which are on the changed path anyway. It misses a link in a sibling directory, such as `views/default -> ../gcc/12`.
+which are on the changed path anyway. That missed `views/default -> ../gcc/12`, so it also enters their subdirectories
+that hold no file content, which the parent's catalog reveals without a fetch.
 
 Links inside a replaced release or image are exempt: one such as `var/run` may lead to an empty directory in any build.
 The protocol has no force flag, so the origin cannot simply repeat the check. It reports a conflict if a link breaks on the

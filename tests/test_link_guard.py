@@ -38,6 +38,7 @@ def assert_link_is_protected(cluster, link_path, *arguments):
     ("sw/app/latest", "/mnt/sw/sw/app/v1"),
     ("sw/app/latest", "v1/$(ARCH)"),
     ("sw/default", "app/v1"),
+    ("views/default/app", "../../sw/app/v1"),
     ("default", "/mnt/sw/app/v1"),
 ])
 def test_removing_the_target_of_a_link_needs_force(cluster, link_path, target):

@@ -11,6 +11,8 @@ namespace {
 
 // No directory of releases has more names, and listing a larger one would make `rm` slow.
 constexpr uint64_t kMaxSearchedNameCount = 100'000;
+// For all directories that SearchChild enters. Resolving each link may load a catalog.
+constexpr uint64_t kMaxViewEntryCount = 1'000;
 constexpr int kMaxSymlinkCount = 40;  // As in Linux.
 
 enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };
@@ -139,11 +141,28 @@ class BrokenLinkFinder {
     const Scope scope = path.size() > written_depth ? Scope::kBelow : Scope::kAbove;
     Status status;
     ZENITH_RETURN_IF_ERROR(change_.reader.ListDirectory(*directory, 0, [&](const Entry& child) {
-      if (child.is_symlink())
-        status = CheckLink(JoinTreePaths(path, {&child.name, 1}), child, scope);
+      status = SearchChild(JoinTreePaths(path, {&child.name, 1}), child, scope);
       return status.ok() && !description_;
     }));
     return status;
+  }
+
+  // Checks a link, or those in a directory without file content, such as a view of releases.
+  Status SearchChild(const TreePath& path, const Entry& child, Scope scope) {
+    if (child.is_symlink()) return CheckLink(path, child, scope);
+    const SubtreeCounts counts = GetSubtreeCounts(child);
+    if (!child.is_directory() || counts.byte_count > 0 ||
+        counts.entry_count > remaining_view_entry_count_) {
+      return OkStatus();
+    }
+    remaining_view_entry_count_ -= counts.entry_count;
+    const auto visit = [&](const TreePath& suffix, const Entry*,
+                           const Entry* entry) -> StatusOr<bool> {
+      if (entry->is_symlink())
+        ZENITH_RETURN_IF_ERROR(CheckLink(JoinTreePaths(path, suffix), *entry, scope));
+      return entry->is_directory();
+    };
+    return DiffTrees(change_.reader, nullptr, &child, visit);
   }
 
   Status CheckLink(const TreePath& path, const Entry& link, Scope scope) {
@@ -164,6 +183,7 @@ class BrokenLinkFinder {
 
   const TreeChange& change_;
   const LinkSearch search_;
+  uint64_t remaining_view_entry_count_ = kMaxViewEntryCount;
   std::set<TreePath> searched_paths_;
   std::set<TreePath> installations_;
   std::optional<std::string> description_;
