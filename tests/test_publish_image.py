@@ -273,6 +273,13 @@ def test_other_architecture_needs_the_platform_option(cluster, tmp_path):
     assert "linux/s390x" in get_refusal(cluster, mislabeled)
 
 
+@pytest.mark.parametrize("members", [{"variant": None}, {"architecture": "", "os": ""}])
+def test_null_or_empty_platform_members_are_ignored(cluster, tmp_path, members):
+    layout = tmp_path / "layout"
+    write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], **members)})
+    assert publish_and_list(cluster, layout) == ["file"]
+
+
 def test_baseline_variant_is_the_default(cluster, tmp_path):
     layout = tmp_path / "layout"
     write_platform_index(layout, ["amd64-v2", "amd64", "arm64-v9", "arm64-v8", "arm-v6", "arm-v7"])

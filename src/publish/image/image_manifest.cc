@@ -74,11 +74,17 @@ bool IsArtifact(const Json& manifest) {
          (!layers.empty() && std::none_of(layers.begin(), layers.end(), is_archive));
 }
 
+// As for Docker, a member that is null equals an absent one.
+std::string ReadOptionalString(const Json& object, const char* key, const char* default_value) {
+  return object.contains(key) && !object[key].is_null() ? object[key].get<std::string>()
+                                                        : default_value;
+}
+
 Platform ReadPlatform(const Json& object) {
-  if (!object.contains("architecture")) return {};
-  return Platform::Parse(fmt::format("{}/{}/{}", object.value("os", "linux"),
-                                     object.value("architecture", ""),
-                                     object.value("variant", "")));
+  const std::string architecture = ReadOptionalString(object, "architecture", "");
+  if (architecture.empty()) return {};
+  return Platform::Parse(fmt::format("{}/{}/{}", ReadOptionalString(object, "os", "linux"),
+                                     architecture, ReadOptionalString(object, "variant", "")));
 }
 
 // Returns `parent` with the names and the platform of `descriptor`.
