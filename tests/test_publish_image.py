@@ -280,6 +280,13 @@ def test_null_or_empty_platform_members_are_ignored(cluster, tmp_path, members):
     assert publish_and_list(cluster, layout) == ["file"]
 
 
+def test_default_platform_does_not_select_among_names(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    foreign = write_manifest(layout, [{"tool": "1"}], architecture="s390x")
+    write_index(layout, {"tool": foreign, "base": write_manifest(layout, [{"base": "1"}])})
+    assert "exactly one" in get_refusal(cluster, layout)
+
+
 def test_baseline_variant_is_the_default(cluster, tmp_path):
     layout = tmp_path / "layout"
     write_platform_index(layout, ["amd64-v2", "amd64", "arm64-v9", "arm64-v8", "arm-v6", "arm-v7"])
@@ -321,21 +328,25 @@ def test_artifacts_and_unselected_incomplete_images_are_ignored(cluster, tmp_pat
     }
     assert publish_and_list(cluster, write_index(layout, descriptors)) == ["file"]
     write_index(layout, {**descriptors, "absent": {"digest": "sha256:" + "0" * 64}})
-    assert publish_and_list(cluster, layout, "--image=v1") == ["file"]
+    for name in ("v1", "latest"):
+        assert publish_and_list(cluster, layout, f"--image={name}") == ["file"]
 
 
-@pytest.mark.parametrize("defect", ["untagged", "no-layers", "misordered-layers"])
+@pytest.mark.parametrize("defect", ["untagged", "unnamed", "no-layers", "misordered-layers"])
 def test_docker_manifest_corrects_the_layout_of_docker_25(cluster, tmp_path, defect):
     layout = tmp_path / "layout"
     manifest = read_blob(layout, write_manifest(layout, [{"a": "1"}, {".wh.a": "", "b": "2"}], ""))
     layer_paths = [get_blob_path(layer) for layer in manifest["layers"]]
-    entry = {"Config": get_blob_path(manifest["config"]), "RepoTags": None, "Layers": layer_paths}
+    tags, options = (["app:1"], ["--image=app:1"]) if defect == "unnamed" else (None, [])
+    entry = {"Config": get_blob_path(manifest["config"]), "RepoTags": tags, "Layers": layer_paths}
     write_tree(layout, {"manifest.json": json.dumps([entry])})
     manifest["layers"] = [] if defect == "no-layers" else manifest["layers"][::-1]
-    write_index(layout, {"v1": write_blob(layout, "manifest.v1+json", manifest)})
-    if defect == "untagged":
-        (layout / "index.json").write_text('{"schemaVersion":2,"manifests":null}')
-    assert publish_and_list(cluster, layout) == ["b"]
+    descriptor = write_blob(layout, "manifest.v1+json", manifest)
+    write_index(layout, {"v1": descriptor})
+    if defect in ("untagged", "unnamed"):
+        index = {"schemaVersion": 2, "manifests": [descriptor] if defect == "unnamed" else None}
+        (layout / "index.json").write_text(json.dumps(index))
+    assert publish_and_list(cluster, layout, *options) == ["b"]
 
 
 def test_scripts_for_apptainer_reproduce_the_configuration_literally(cluster, tmp_path):
@@ -358,6 +369,17 @@ def test_scripts_for_apptainer_reproduce_the_configuration_literally(cluster, tm
     for arguments, expected in (([], "default argument||"), (["$a b"], "$a b|")):
         output = subprocess.check_output([directory / "runscript", *arguments])
         assert output.decode() == f"{text}|{expected}"
+
+
+@pytest.mark.parametrize("entrypoint", [None, [""]])
+def test_arguments_replace_the_command_without_an_entrypoint(cluster, tmp_path, entrypoint):
+    layout = tmp_path / "layout"
+    config = {"Entrypoint": entrypoint, "Cmd": ["printf", "default"]}
+    write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})
+    cluster.publish(layout, "image")
+    runscript = cluster.start_mount().path / "image/.singularity.d/runscript"
+    assert subprocess.check_output([runscript]) == b"default"
+    assert subprocess.check_output([runscript, "printf", "given"]) == b"given"
 
 
 @pytest.mark.skipif(not shutil.which("micromamba"), reason="installing Apptainer needs micromamba")
