@@ -99,6 +99,40 @@ A directory that a switch has replaced with a link needs no drain. Operations in
 
 The kernel keeps a pinned tree after its last job ends, so memory would grow with every revision.
 Invalidating a tree that is in use detaches what is mounted inside it and breaks `getcwd` at its root.
-The daemon therefore keeps the 16 most recently used trees, and drops the others once
-`/proc/*/mountinfo` and `/proc/*/cwd` show no user. After 1,100 revisions, each read live and pinned,
-fewer than 160 nodes remain.
+The first release looked for users in `/proc`, which misses other PID namespaces. Now a reconfiguration
+of the mount makes the kernel prune all unused dentries, once more than 32 trees have been looked up.
+
+That also emptied the page cache, and any user could cause it with `stat` on 34 revisions: another
+user's file lost 32 of 32 MiB.
+
+| Option | Result |
+|---|---|
+| Drop only at the limit of the inode table | Not built. Unused trees would grow to 800 MB on a worker with ample memory, and `find` would still empty the page cache. |
+| `FUSE_NOTIFY_PRUNE` of single inodes | Not built. It needs Linux 6.18, so it would be a second mechanism. |
+| At most one drop for 32 published revisions | Chosen. A user can cause no drop that ordinary jobs would not. Alone, it leaves the loss of the page cache at each of those. |
+| Hold the files that have cached pages open during a drop | Chosen, also for the drop at the table's limit. 0 of 6 MB were read again, against all. |
+| Hold them by file handle instead of by path | Not built. It sends no lookup, but needs root, so the list would have to pass through the broker. |
+
+The kernel reports no use of its pages, so "cached" means sent since the inode was created. A held file
+keeps its tree, which is why a pinned tree with less than 64 KiB is not held. A drop still costs
+everybody the names of files that nobody has read, and the absent names.
+
+## Which revision a shared inode is read from
+
+Revisions share the inode of an unchanged file, and a `READ` names only the inode. It used to be read from
+the revision of its last lookup. After a repack, one `stat` on the live tree therefore made 20 of a pinned
+job's 20 cached files fail in an outage. And if that revision expired, only the 64 newest others were
+tried, which missed an old tag.
+
+| Option | Result |
+|---|---|
+| One inode per layout | Not built. A repack would cost the page cache and change inode numbers. |
+| Stay with the first lookup | Not built. It fails in the opposite order, and when two jobs have cached different ranges. |
+| Find the caller's revision in `/proc/TID/mountinfo` | Not built. It costs a file read per request, and misses `.zenith/revisions/N` and other PID namespaces. |
+| Try others only after a failure | Alone, a cached read would wait for the network's timeout. Kept as the last step, since a proxy may have the job's blocks. |
+| Prefer any revision whose blocks are cached | Chosen. |
+
+Searching on every miss would slow down cold reads by the number of known revisions. So each inode keeps a
+digest of its blocks' locations, which is cleared when two lookups disagree. Only a read whose entry does
+not match it searches. The candidates follow from the inode table, and so survive a restart: the pinned
+trees in which the kernel knows the file's directory, and the last 64 live revisions.

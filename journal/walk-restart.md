@@ -81,6 +81,11 @@ after an `ESTALE` *during* its walk, but only some after one in the permission c
 
 `fgetxattr` also checks permissions without a walk, and now counts as a descriptor call.
 
+The stress test then gave no `ESTALE` and no wrong `statx` in 1,478 switches. Its calls without content
+found the added directory far more often, 196 times in 518 switches against 5 beside it before. The first
+guess was machine load. The cause is that a successful watch keeps the inode, so the directory counts as
+known whenever it is added again. With each watch removed at once, it was 8 in 603.
+
 ## What remains inexact
 
 - **Anonymous callers.** The kernel sends thread ID 0 for a caller outside the daemon's PID namespace, so

@@ -68,6 +68,12 @@ class ClientImpl final : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name) override { return finder_.FindTag(name); }
   TagFollower* GetTagFollower() override { return options_.tag.empty() ? nullptr : &tag_follower_; }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
+  TreeReader MakeCacheReader(LoadContext& loads) override {
+    return catalogs_.MakeCacheReader(loads);
+  }
+  bool IsCached(const BlockRef& block) const override {
+    return blocks_.Locate(block) == BlockStore::Location::kLocal;
+  }
   const TreeReader& GetBlockingReader() const override { return catalogs_.blocking_reader(); }
   const TreeReader& GetLocalReader() const override { return catalogs_.local_reader(); }
   const TreeReader& GetMemoryReader() const override { return catalogs_.memory_reader(); }

@@ -63,9 +63,14 @@ class Client {
 
   // The readers share one cache. See CatalogStore.
   virtual TreeReader MakeReader(LoadContext& loads) = 0;
+  // Like MakeReader, but what neither the memory nor the disk cache holds is kUnavailable.
+  virtual TreeReader MakeCacheReader(LoadContext& loads) = 0;
   virtual const TreeReader& GetBlockingReader() const = 0;
   virtual const TreeReader& GetLocalReader() const = 0;
   virtual const TreeReader& GetMemoryReader() const = 0;
+
+  // True if the memory or the disk cache holds `block`. Never blocks.
+  virtual bool IsCached(const BlockRef& block) const = 0;
 
   // Copies the range of `read` to `output`, which has its length.
   virtual Status Read(const Access& read, std::span<char> output, LoadContext& loads) = 0;

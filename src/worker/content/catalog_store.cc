@@ -67,6 +67,15 @@ TreeReader CatalogStore::MakeReader(LoadContext& loads) {
       cache_);
 }
 
+TreeReader CatalogStore::MakeCacheReader(LoadContext& loads) {
+  const auto load = [this, &loads](const ObjectRef& object) -> StatusOr<std::string> {
+    if (blocks_.Locate(MakeWholeObjectBlock(object)) != BlockStore::Location::kLocal)
+      return UnavailableError("catalog {} is not cached", object.hash);
+    return CopyBytes(LoadObject(object, loads));
+  };
+  return TreeReader(load, cache_);
+}
+
 void CatalogStore::RunOperation(FetchPriority priority,
                                 std::function<Status(const TreeReader&, LoadContext&)> attempt,
                                 std::function<void(const Status&)> on_done) {

@@ -25,6 +25,8 @@ class CatalogStore {
 
   // Returns a reader that returns pending errors. It must not outlive `loads`.
   TreeReader MakeReader(LoadContext& loads);
+  // Like MakeReader, but what is not in memory or in the disk cache is kUnavailable.
+  TreeReader MakeCacheReader(LoadContext& loads);
   // Runs an operation as RunAsynchronously does. One attempt may start many loads, and the next
   // follows when all have ended.
   void RunOperation(FetchPriority priority,

@@ -7,12 +7,15 @@
 #include "worker/fuse/mount_point.h"
 #include "worker/preload/mount_clone.h"
 #include "worker/vfs/link_invalidation.h"
+#include "worker/vfs/page_cache_hold.h"
 
 namespace zenith {
 namespace {
 
 // The inodes may be in use, or their FORGET requests still queued.
 constexpr Duration kMinInodeDropInterval = std::chrono::seconds(30);
+// Each held file costs a descriptor and its path for the duration of a drop.
+constexpr size_t kMaxHeldFileCount = 500'000;
 // No settings have this digest, so a daemon that is killed in ApplyVariants leaves it to the next.
 constexpr uint32_t kMixedVariantsDigest = 2;
 
@@ -34,6 +37,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       walk_monitor_(&context_.walks, MakePendingRequestLister()),
       switcher_(&context_, &walk_monitor_),
       policy_(&context_, &switcher_, options_.switch_automatically),
+      reaper_(client->GetAdoptedRevision().number),
       control_(&context_, &switcher_, &policy_, options_.hooks),
       dispatcher_(&context_, &reaper_, &control_, device_number_),
       loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling, *client,
@@ -61,10 +65,14 @@ PendingRequestLister MountServer::MakePendingRequestLister() {
   return [this] { return loop_.ListPendingRequests(); };
 }
 
+StatusOr<FileDescriptor> MountServer::OpenMount() const {
+  return options_.preload.open_mount ? options_.preload.open_mount()
+                                     : CloneMountAsAnyUser(options_.mount_point, device_number_);
+}
+
 void MountServer::StartPreloading() {
   PreloadOptions preload = options_.preload;
-  if (!preload.open_mount)
-    preload.open_mount = std::bind_front(CloneMountAsAnyUser, options_.mount_point, device_number_);
+  preload.open_mount = [this] { return OpenMount(); };
   context_.preloader.Start(std::move(preload), context_.table, context_.client.GetMemoryReader());
   context_.client.SetPreloadTarget(&context_.preloader);
 }
@@ -93,17 +101,24 @@ void MountServer::RunMaintenance() {
 }
 
 bool MountServer::HasExcessInodes() const {
-  return (context_.table.GetNodeCount() > options_.max_inode_count || reaper_.HasExcessTrees()) &&
+  return (context_.table.GetNodeCount() > options_.max_inode_count ||
+          reaper_.HasExcessTrees(context_.client.GetAdoptedRevision().number)) &&
          GetMonotonicTime() >= next_inode_drop_time_.load();
 }
 
 void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The task was queued during the previous drop.
   const size_t inode_count = context_.table.GetNodeCount();
-  reaper_.RecordDrop();
-  const Status status = options_.drop_unused_inodes
-                            ? options_.drop_unused_inodes()
-                            : DropUnusedInodes(options_.mount_point, device_number_);
+  reaper_.RecordDrop(context_.client.GetAdoptedRevision().number);
+  // The held files and their directories must leave the inode count well below its limit.
+  const size_t max_held_count = std::min(kMaxHeldFileCount, options_.max_inode_count / 4);
+  const std::vector<std::string> paths = ListFilesToHold(context_.table, max_held_count);
+  const auto drop_inodes = [this] {
+    return options_.drop_unused_inodes ? options_.drop_unused_inodes()
+                                       : DropUnusedInodes(options_.mount_point, device_number_);
+  };
+  const StatusOr<FileDescriptor> root = OpenMount();
+  const Status status = root.ok() ? RunWithFilesHeld(*root, paths, drop_inodes) : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   next_inode_drop_time_ = GetMonotonicTime() + kMinInodeDropInterval;
 }

@@ -49,6 +49,7 @@ class MountServer {
 
  private:
   PendingRequestLister MakePendingRequestLister();
+  StatusOr<FileDescriptor> OpenMount() const;
   void StartPreloading();
   void ApplyVariants();
   void ScheduleBackgroundWork();

@@ -167,6 +167,27 @@ TEST_F(MountServerTest, UnusedInodesAreDroppedBeyondTheLimit) {
   EXPECT_EQ(errno, EROFS);
 }
 
+TEST_F(MountServerTest, DropOfUnusedInodesKeepsCachedContent) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  const FakeTree pinned_files = MakeFiles("pinned/", 20);
+  FakeTree tree = MakeFiles("many/", 2000);
+  tree["live"] = "live";
+  Mount(pinned_files, {.max_inode_count = 1000});
+  SwitchTo(tree);
+  const auto count_reads = [&] {
+    const uint64_t read_count = GetRequestCount("read");
+    EXPECT_EQ(ReadPath("live"), "live");
+    for (const auto& [path, content] : pinned_files)
+      EXPECT_EQ(ReadPath(".zenith/revisions/1/" + path), content);
+    return GetRequestCount("read") - read_count;
+  };
+  EXPECT_EQ(count_reads(), 21);
+  for (const std::string& name : ListPath("many")) ASSERT_TRUE(OpenPath("many/" + name).is_valid());
+  mount_->server().RunMaintenance();
+  EXPECT_TRUE(WaitUntil([&] { return mount_->server().table().GetNodeCount() < 100; }));
+  EXPECT_LE(count_reads(), 2) << "proactive reclaim may evict a few pages";
+}
+
 TEST_F(MountServerTest, ControlChannelCarriesLongRepliesAndRefusesBadRequests) {
   Mount({{"file", "content"}});
   const std::string long_path(20000, 'p');

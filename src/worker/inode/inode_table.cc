@@ -16,9 +16,10 @@ namespace {
 // the old revision, so the third is the first that is safe.
 constexpr int kSettlingRequestCount = 3;
 constexpr size_t kMaxAttributeRequestCounts = 65536;
-// After this many frees, which take a few milliseconds, waiting requests get the mutex.
-constexpr size_t kFreesPerLock = 16384;
-constexpr std::chrono::microseconds kFreePause{200};
+constexpr uint64_t kPageBytes = 4096;
+// After this many nodes, which take a few milliseconds, waiting requests get the mutex.
+constexpr size_t kNodesPerLock = 16384;
+constexpr std::chrono::microseconds kLockPause{200};
 
 }  // namespace
 
@@ -29,6 +30,16 @@ InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision)
 
 Node InodeTable::GetNode(NodeId id) const {
   const MutexLock lock(mutex_);
+  return MakeNode(id);
+}
+
+std::optional<Node> InodeTable::GetNodeByKey(const NodeKey& key) const {
+  const MutexLock lock(mutex_);
+  const NodeId id = graph_.FindNode(key);
+  return id == 0 ? std::nullopt : std::optional(MakeNode(id));
+}
+
+Node InodeTable::MakeNode(NodeId id) const {
   const NodeRecord& record = graph_.GetRecord(id);
   Node node;
   node.id = id;
@@ -41,9 +52,13 @@ Node InodeTable::GetNode(NodeId id) const {
   node.sequence = storage_.sequence;
   node.revision =
       node.is_live() ? GetHistoryEntry(node.sequence) : GetStoredRevision(node.revision_id);
-  node.listing_version = record.listing_version > node.sequence ? record.previous_listing_version
-                                                                : record.listing_version;
-  node.previous_listing_version = record.previous_listing_version;
+  if (record.kind == NodeKind::kFile) {
+    node.layout_digest = record.layout_digest;
+  } else {
+    node.listing_version = record.listing_version > node.sequence ? record.previous_listing_version
+                                                                  : record.listing_version;
+    node.previous_listing_version = record.previous_listing_version;
+  }
   node.is_switching = is_caching_suspended_;
   return node;
 }
@@ -86,7 +101,8 @@ size_t InodeTable::GetNegativeCount() const {
 }
 
 LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind,
-                                   const NodeKey& key, bool is_regular_file) {
+                                   const NodeKey& key, bool is_regular_file,
+                                   uint32_t layout_digest) {
   const MutexLock lock(mutex_);
   const bool is_cacheable = IsCacheable(parent);
   NodeRecord initial = {};
@@ -94,7 +110,12 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   initial.key = key;
   initial.parent_id = parent.id;
   initial.revision_id = parent.revision_id;
-  initial.listing_version = parent.is_live() ? storage_.sequence : 0;
+  if (kind == NodeKind::kFile) {
+    initial.layout_digest = layout_digest;
+    initial.sent_page_count = 0;
+  } else {
+    initial.listing_version = parent.is_live() ? storage_.sequence : 0;
+  }
   const NodeId id = graph_.FindOrAddNode(initial, name);
   if (id == 0) return {};
   NodeRecord& record = graph_.GetRecord(id);
@@ -106,6 +127,7 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
     record.is_cached = true;
   }
   if (kind == NodeKind::kFile) {
+    if (record.layout_digest != layout_digest) record.layout_digest = 0;
     // A switch may not learn of an uncached file, so such a file cannot follow the live revision.
     graph_.SetRevision(id, is_cacheable ? parent.revision_id : FindOrAddRevision(parent.revision));
     return {id, is_cacheable, true, graph_.GetInodeNumber(id)};
@@ -196,14 +218,38 @@ std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t vers
 std::vector<Revision> InodeTable::ListRevisions() const {
   const MutexLock lock(mutex_);
   std::vector<Revision> revisions;
-  for (const NodeId id : graph_.ListNodes(NodeKind::kRevision))
-    revisions.push_back(GetStoredRevision(id));
+  for (const NodeId id : graph_.revision_ids()) revisions.push_back(GetStoredRevision(id));
   return revisions;
 }
 
 void InodeTable::SetFileRevision(NodeId id, const Revision& revision) {
   const MutexLock lock(mutex_);
   if (const NodeId revision_id = FindOrAddRevision(revision)) graph_.SetRevision(id, revision_id);
+}
+
+void InodeTable::RecordSentContent(NodeId id, uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  uint32_t& page_count = graph_.GetRecord(id).sent_page_count;
+  page_count =
+      std::min<uint64_t>(page_count + (byte_count + kPageBytes - 1) / kPageBytes, UINT32_MAX);
+}
+
+std::vector<CachedFile> InodeTable::ListCachedFiles() const {
+  std::vector<CachedFile> files;
+  NodeId id = kRootNodeId;
+  for (MutexLock lock(mutex_); id < storage_.end_id;) {
+    for (size_t count = 0; count < kNodesPerLock && id < storage_.end_id; ++count) {
+      const NodeRecord& record = graph_.GetRecord(id);
+      if (record.kind == NodeKind::kFile && record.sent_page_count > 0)
+        files.push_back(
+            {record.key, record.is_cached ? 0 : record.revision_id, record.sent_page_count});
+      id += record.word_count;
+    }
+    lock.unlock();
+    std::this_thread::sleep_for(kLockPause);
+    lock.lock();
+  }
+  return files;
 }
 
 void InodeTable::SetVariable(uint32_t variable_id, uint64_t value) {
@@ -290,9 +336,9 @@ void InodeTable::EndSwitch() {
   MutexLock lock(mutex_);
   is_caching_suspended_ = false;
   graph_.SetFreesDeferred(false);
-  while (!graph_.FreeDeferredNodes(kFreesPerLock)) {
+  while (!graph_.FreeDeferredNodes(kNodesPerLock)) {
     lock.unlock();
-    std::this_thread::sleep_for(kFreePause);
+    std::this_thread::sleep_for(kLockPause);
     lock.lock();
   }
 }

@@ -27,6 +27,7 @@ struct Node {
   uint32_t sequence = 0;   // The number of switches so far.
   uint32_t listing_version = 0;
   uint32_t previous_listing_version = 0;
+  uint32_t layout_digest = 0;  // Of a file. See NodeRecord.
   bool is_switching = false;
 
   bool is_live() const { return revision_id == 0; }
@@ -41,6 +42,13 @@ struct KnownChild {
   std::string name;
   bool is_cached;
   bool is_regular_file;
+};
+
+// A file of which the kernel may cache content.
+struct CachedFile {
+  NodeKey key;
+  NodeId revision_id;  // 0 if the live tree has a dentry for it.
+  uint32_t page_count;
 };
 
 // The outcome of a lookup: its node, and which parts of the reply the kernel may keep for good.
@@ -70,6 +78,8 @@ class InodeTable {
   std::optional<Revision> FindLiveRevision(uint32_t sequence) const;
   // Returns 0 if there is no such node.
   NodeId FindNode(const NodeKey& key) const;
+  // Like GetNode, for a node that may have been freed.
+  std::optional<Node> GetNodeByKey(const NodeKey& key) const;
   // Returns the inode number of the node with `key`, or the one that it will most likely get.
   uint64_t FindInodeNumber(const NodeKey& key) const;
   size_t GetNodeCount() const;
@@ -77,7 +87,8 @@ class InodeTable {
 
   // Counts one lookup of the child `name`. The ID is 0 if the table is full.
   LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
-                         const NodeKey& key, bool is_regular_file = false);
+                         const NodeKey& key, bool is_regular_file = false,
+                         uint32_t layout_digest = 0);
   // Counts one lookup of the root of a pinned tree.
   NodeId AddRevisionLookup(const Revision& revision);
   // Returns true if the kernel may cache the absence of the child `name`.
@@ -98,6 +109,10 @@ class InodeTable {
   std::vector<Revision> ListRevisions() const;
   // Makes file `id` read from `revision`, which must hold the same file.
   void SetFileRevision(NodeId id, const Revision& revision);
+
+  // Call when `byte_count` bytes of file `id` are sent to the kernel.
+  void RecordSentContent(NodeId id, uint64_t byte_count);
+  std::vector<CachedFile> ListCachedFiles() const;
 
   // Numbers that survive the process. A variable whose value is 0 is not listed and uses no memory.
   void SetVariable(uint32_t variable_id, uint64_t value);
@@ -124,6 +139,7 @@ class InodeTable {
   void EndSwitch();
 
  private:
+  Node MakeNode(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const Revision& GetHistoryEntry(uint32_t sequence) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Revision GetStoredRevision(NodeId revision_id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   NodeId FindOrAddRevision(const Revision& revision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

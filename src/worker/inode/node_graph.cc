@@ -111,6 +111,7 @@ void NodeGraph::FreeIfUnused(NodeId id) {
       const NodeRecord& parent = GetRecord(record.parent_id);
       has_freed_path_node_ |= parent.kind == NodeKind::kDirectory && parent.revision_id == 0;
     }
+    if (record.kind == NodeKind::kRevision) revision_ids_.erase(id);
     ids_by_key_.erase(id);
     DetachFromParent(id);
     if (record.revision_id != 0) --GetRecord(record.revision_id).reference_count;
@@ -136,6 +137,7 @@ void NodeGraph::IndexNode(NodeId id) {
   AttachToParent(id);
   if (record.revision_id != 0) ++GetRecord(record.revision_id).reference_count;
   if (record.kind == NodeKind::kNegative) ++negative_count_;
+  if (record.kind == NodeKind::kRevision) revision_ids_.insert(id);
 }
 
 void NodeGraph::AttachToParent(NodeId id) {

@@ -44,6 +44,7 @@ class NodeGraph {
   // Returns true if a directory or link of the live tree was freed since the last call.
   bool TakeFreedPathNodeFlag() { return std::exchange(has_freed_path_node_, false); }
 
+  const absl::flat_hash_set<NodeId>& revision_ids() const { return revision_ids_; }
   size_t node_count() const { return ids_by_key_.size(); }
   size_t negative_count() const { return negative_count_; }
 
@@ -74,6 +75,7 @@ class NodeGraph {
 
   NodeAllocator allocator_;
   absl::flat_hash_set<NodeId, KeyTraits, KeyTraits> ids_by_key_;
+  absl::flat_hash_set<NodeId> revision_ids_;
   size_t negative_count_ = 0;
   bool frees_deferred_ = false;
   bool has_freed_path_node_ = false;

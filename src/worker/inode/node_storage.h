@@ -54,9 +54,16 @@ struct NodeRecord {
   InodeNumbering numbering;
   NodeId parent_id;
   NodeId revision_id;  // The kRevision node that it is read from, or 0 for the live revision.
-  // The switch sequence numbers since which a live directory has had its last two listings.
-  uint32_t listing_version;
-  uint32_t previous_listing_version;
+  // A live directory has the switch sequence numbers since which it has had its last two listings.
+  // A file has two hints instead, for which any value is valid.
+  union {
+    uint32_t listing_version;
+    uint32_t layout_digest;  // The ComputeLayoutDigest of all its lookups, or 0 if they differed.
+  };
+  union {
+    uint32_t previous_listing_version;
+    uint32_t sent_page_count;  // Pages of content that were sent to the kernel. Saturates.
+  };
   // Derived from the fields above, and rebuilt by each mount daemon.
   uint32_t reference_count;
   NodeId first_child_id;

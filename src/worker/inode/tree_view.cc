@@ -113,4 +113,15 @@ NodeKey ComputeNegativeKey(std::string_view path) {
   return FinishKey(StartKey(NodeKind::kNegative, path));
 }
 
+uint32_t ComputeLayoutDigest(const Entry& entry) {
+  uint64_t digest = 0;
+  for (const Extent& extent : entry.extents) {
+    if (extent.block)
+      digest = MixBits(digest + extent.block->pack.hash.GetPrefix()) + extent.block->pack_offset;
+  }
+  for (const ExtentPageRef& page : entry.extent_pages)
+    digest = MixBits(digest + page.object.hash.GetPrefix());
+  return static_cast<uint32_t>(MixBits(digest)) | 1;
+}
+
 }  // namespace zenith

@@ -62,4 +62,8 @@ NodeKey ComputeFileKey(std::string_view path, const Entry& entry);
 NodeKey ComputeDirectoryKey(std::string_view path, const Revision& revision, bool is_live);
 NodeKey ComputeNegativeKey(std::string_view path);
 
+// Returns a digest, never 0, of where the content of `entry` is stored. The revisions that share an
+// inode can differ in that, for example after a repack.
+uint32_t ComputeLayoutDigest(const Entry& entry);
+
 }  // namespace zenith

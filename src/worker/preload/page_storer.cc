@@ -80,6 +80,8 @@ bool PageStorer::BeginTask(Task& task, PreloadSlot& slot) {
   for (size_t index = 0; index < task.pieces.size(); ++index) {
     const bool is_queued = slot.piece_states[index] == PieceState::kQueued;
     task.node_ids.push_back(is_queued ? RetainFile(task.pieces[index].file->node_key) : 0);
+    if (const auto id = static_cast<NodeId>(task.node_ids.back()))
+      table_.RecordSentContent(id, task.pieces[index].end_offset - task.pieces[index].begin_offset);
   }
   return EncodeStoreTask(task.pieces, task.node_ids, *task.blocks, slot);
 }

@@ -45,6 +45,8 @@ class FakeClient : public Client {
     return NotFoundError("no tag {}", name);
   }
   TreeReader MakeReader(LoadContext& loads) override;
+  TreeReader MakeCacheReader(LoadContext& /*loads*/) override { return local_reader_; }
+  bool IsCached(const BlockRef& /*block*/) const override { return false; }
   const TreeReader& GetBlockingReader() const override { return blocking_reader_; }
   const TreeReader& GetLocalReader() const override { return local_reader_; }
   const TreeReader& GetMemoryReader() const override { return local_reader_; }

@@ -2,23 +2,79 @@
 
 #include <memory>
 
+#include "worker/content/file_reader.h"
 #include "worker/preload/content_counters.h"
 
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxFallbackRevisionCount = 64;
+// A file that is open on the live tree may be in only the revisions that were live this recently.
+constexpr uint32_t kMaxPastLiveRevisionCount = 64;
+// The revisions for which one request loads catalogs or blocks at the same time.
+constexpr size_t kMaxPendingRevisionCount = 64;
 
 // The key covers the content hash, so an inode never yields the bytes of another version.
 StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
-                                 const Revision& revision, RequestContext& call) {
+                                 const Revision& revision, const TreeReader& reader) {
   ZENITH_ASSIGN_OR_RETURN(
       EntryPtr entry,
-      TreeView(call.reader(), revision, /*is_live=*/false, &context.variants).FindEntry(node.path));
+      TreeView(reader, revision, /*is_live=*/false, &context.variants).FindEntry(node.path));
   if (entry == nullptr || entry->is_directory() || ComputeFileKey(node.path, *entry) != node.key) {
     return NotFoundError("revision {} does not hold the open version of the file", revision.number);
   }
   return entry;
+}
+
+// Like FindFileEntry with `cache_reader`, but also fails unless the blocks of `range` are cached.
+StatusOr<EntryPtr> FindCachedFileEntry(const MountContext& context, const Node& node,
+                                       const Revision& revision, const TreeReader& cache_reader,
+                                       FileRange range) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, FindFileEntry(context, node, revision, cache_reader));
+  if (range.length == 0 || IsReservedPath(node.path)) return entry;
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
+                          cache_reader.GetExtents(*entry, range.offset, range.length));
+  for (const BlockRef& block : ListBlocks(extents)) {
+    if (!context.client.IsCached(block))
+      return UnavailableError("block {} is not cached", block.hash);
+  }
+  return entry;
+}
+
+// Returns the revisions, other than its own, through which a process may have reached `node`: the
+// pinned trees in which the kernel knows its directory, and the recent live revisions. Newest
+// first.
+std::vector<Revision> ListOtherRevisions(const InodeTable& table, const Node& node) {
+  const size_t separator = node.path.rfind('/');
+  std::vector<Revision> revisions = table.ListRevisions();
+  if (separator != std::string::npos) {
+    const std::string_view directory_path = std::string_view(node.path).substr(0, separator);
+    std::erase_if(revisions, [&](const Revision& revision) {
+      return table.FindNode(ComputeDirectoryKey(directory_path, revision, /*is_live=*/false)) == 0;
+    });
+  }
+  for (uint32_t age = 0; age <= std::min(node.sequence, kMaxPastLiveRevisionCount); ++age) {
+    if (const auto revision = table.FindLiveRevision(node.sequence - age))
+      revisions.push_back(*revision);
+  }
+  std::ranges::sort(revisions, std::greater(), &Revision::number);
+  revisions.erase(std::unique(revisions.begin(), revisions.end()), revisions.end());
+  std::erase(revisions, node.revision);
+  return revisions;
+}
+
+// Calls `attempt` with the ListOtherRevisions of `node`, and returns true once it succeeds. Their
+// loads overlap, so that unavailable revisions cost one timeout in all. The only error is a pending
+// one.
+StatusOr<bool> TryOtherRevisions(const InodeTable& table, const Node& node,
+                                 absl::FunctionRef<Status(const Revision&)> attempt) {
+  size_t pending_count = 0;
+  for (const Revision& revision : ListOtherRevisions(table, node)) {
+    const Status status = attempt(revision);
+    if (status.ok()) return true;
+    if (IsPending(status) && ++pending_count == kMaxPendingRevisionCount) break;
+  }
+  if (pending_count > 0) return MakePendingError();
+  return false;
 }
 
 // The only error is a pending one.
@@ -64,6 +120,7 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
   }
   const auto buffer = std::make_unique_for_overwrite<char[]>(read.length);  // NOLINT(*-c-arrays)
   ZENITH_RETURN_IF_ERROR(context.client.Read(read, {buffer.get(), read.length}, call.loads()));
+  context.table.RecordSentContent(node.id, read.length);
   context.channel.SendReply(request, {buffer.get(), read.length});
   CountContentBytes(read.length, is_preload);
   return OkStatus();
@@ -72,26 +129,52 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
 }  // namespace
 
 Status UseFileEntry(MountContext& context, const Node& node, RequestContext& call,
-                    absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use) {
-  StatusOr<EntryPtr> entry = FindFileEntry(context, node, node.revision, call);
+                    absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use,
+                    FileRange range) {
+  const TreeReader cache_reader = context.client.MakeCacheReader(call.loads());
+  StatusOr<EntryPtr> entry = FindFileEntry(context, node, node.revision, cache_reader);
+  if (IsPending(entry.status())) return entry.status();
+  // If all lookups have found the same blocks, another revision has nothing else to offer.
+  const bool may_differ = !entry.ok() || ComputeLayoutDigest(**entry) != node.layout_digest;
+  if (may_differ) {
+    Status use_status = UnavailableError("no revision has cached the range");
+    const auto use_if_cached = [&](const Revision& revision) -> Status {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr cached,
+                              FindCachedFileEntry(context, node, revision, cache_reader, range));
+      use_status = use(cached, revision);
+      return OkStatus();
+    };
+    const Status status = use_if_cached(node.revision);
+    if (IsPending(status)) return status;
+    if (!status.ok())
+      ZENITH_RETURN_IF_ERROR(TryOtherRevisions(context.table, node, use_if_cached).status());
+    if (use_status.ok() || IsPending(use_status)) return use_status;
+  }
+
+  if (!entry.ok()) entry = FindFileEntry(context, node, node.revision, call.reader());
   Status status = entry.ok() ? use(*entry, node.revision) : entry.status();
   if (status.ok() || IsPending(status)) return status;
-  ZENITH_ASSIGN_OR_RETURN(bool is_expired, IsRevisionExpired(context, node.revision, call));
-  if (!is_expired) return status;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_expired, IsRevisionExpired(context, node.revision, call));
+  if (!is_expired && !may_differ) return status;
 
-  std::vector<Revision> revisions = context.table.ListRevisions();
-  revisions.push_back(context.table.GetLiveRevision());
-  std::ranges::sort(revisions, std::greater(), &Revision::number);
-  revisions.resize(std::min(revisions.size(), kMaxFallbackRevisionCount));
-  for (const Revision& revision : revisions) {
-    ZENITH_ASSIGN_OR_RETURN(is_expired, IsRevisionExpired(context, revision, call));
-    if (is_expired) continue;
-    entry = FindFileEntry(context, node, revision, call);
-    if (absl::IsNotFound(entry.status())) continue;
-    ZENITH_RETURN_IF_ERROR(entry.status());
-    context.table.SetFileRevision(node.id, revision);
-    return use(*entry, revision);
-  }
+  const auto use_and_move = [&](const Revision& revision) -> Status {
+    if (is_expired) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_also_expired,
+                              IsRevisionExpired(context, revision, call));
+      if (is_also_expired) return NotFoundError("revision {} has expired", revision.number);
+    }
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr other,
+                            FindFileEntry(context, node, revision, call.reader()));
+    // The reply may end the kernel's last reference to `node`.
+    const bool is_retained = context.table.RetainNode(node.id);
+    Status use_status = use(other, revision);
+    if (is_retained && use_status.ok()) context.table.SetFileRevision(node.id, revision);
+    if (is_retained) context.table.ForgetLookups(node.id, 1);
+    return use_status;
+  };
+  ZENITH_ASSIGN_OR_RETURN(const bool is_used, TryOtherRevisions(context.table, node, use_and_move));
+  if (is_used) return OkStatus();
+  if (!is_expired) return status;
   return AddContext(status,
                     fmt::format("revision {} has been garbage-collected", node.revision.number));
 }
@@ -100,7 +183,7 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
                        RequestContext& call) {
   const auto argument = request.GetArgument<fuse_read_in>();
   constexpr uint32_t kExecOpenFlag = 0x20;  // __FMODE_EXEC, which no user-space header defines.
-  return UseFileEntry(context, node, call, [&](const EntryPtr& file, const Revision& revision) {
+  const auto read_file = [&](const EntryPtr& file, const Revision& revision) {
     Access read = MakeAccess(Access::Kind::kRead, request, node, file);
     read.tree = {revision, node.is_live() && revision == node.revision};
     read.offset = std::min<uint64_t>(argument.offset, file->size);
@@ -109,7 +192,8 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
     if (!IsReservedPath(node.path)) return ReadPublishedFile(context, request, node, call, read);
     ReadReservedFile(context, request, read);
     return OkStatus();
-  });
+  };
+  return UseFileEntry(context, node, call, read_file, {argument.offset, argument.size});
 }
 
 }  // namespace zenith

@@ -7,11 +7,18 @@
 
 namespace zenith {
 
-// Calls `use` with the entry of the file `node` and the revision that holds it. An inode is shared
-// by all revisions that hold the same file, so if the revision that `node` is read from has been
-// garbage-collected, `node` moves to another one that is in use and `use` is called again.
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// Calls `use` with the entry of the file `node` and the revision that holds it, until a call
+// succeeds. All revisions that hold the same file share its inode, and a request does not name the
+// caller's revision. So `use` gets, in this order: a revision in which `range` is cached, the
+// revision of the last lookup, and the other revisions.
 Status UseFileEntry(MountContext& context, const Node& node, RequestContext& call,
-                    absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use);
+                    absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use,
+                    FileRange range = {});
 
 // Answers READ. Sends the reply unless it returns an error.
 Status ReadFileContent(MountContext& context, const Request& request, const Node& node,

@@ -67,7 +67,8 @@ EntryChanges FindChildChanges(const MountContext& context, const Node& parent,
 fuse_entry_out AddLookup(MountContext& context, const Node& parent, const Entry& entry,
                          const NodeKey& key, const EntryChanges& changes) {
   const NodeKind kind = entry.is_directory() ? NodeKind::kDirectory : NodeKind::kFile;
-  LookupResult result = context.table.AddLookup(parent, entry.name, kind, key, entry.is_file());
+  LookupResult result = context.table.AddLookup(parent, entry.name, kind, key, entry.is_file(),
+                                                ComputeLayoutDigest(entry));
   if (!entry.is_directory()) {
     result.may_cache_entry &= changes.inode_sequence == 0;
   } else if (changes.attribute_sequence != 0 || context.walks.IsRestartDirectory(result.id)) {
