@@ -2,13 +2,10 @@
 
 #include <algorithm>
 #include <future>
-#include <list>
-#include <mutex>
 #include <set>
 #include <utility>
 
 #include "base/signing.h"
-#include "fetch/hedged_request.h"
 #include "fetch/latency_prober.h"
 #include "fetch/pending_fetches.h"
 #include "fetch/site_shard.h"
@@ -53,8 +50,6 @@ bool HasWaitedForWan(const HttpClientResponse& response, const SourceSelector& s
   return replica.latency.value_or(kMinWanLatency) >= kMinWanLatency;
 }
 
-Status MakeStoppedError() { return CancelledError("the fetcher has stopped"); }
-
 class FetcherImpl final : public Fetcher {
  public:
   FetcherImpl(FetcherOptions options, std::unique_ptr<HttpClient> http)
@@ -63,7 +58,7 @@ class FetcherImpl final : public Fetcher {
 
   std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
                                          BytesCallback callback) override {
-    return fetches_.StartCall(object, {}, policy, std::move(callback));
+    return FetchBytes(object, {}, policy, std::move(callback));
   }
   std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                                          FetchPolicy policy, BytesCallback callback) override;
@@ -78,13 +73,16 @@ class FetcherImpl final : public Fetcher {
   void Stop() override;
   SourceSelector& sources() override { return selector_; }
   MonotonicTime GetLastMissTime() const override { return last_miss_time_; }
-  bool IsLinkSlow() const override { return context_.scheduler.estimator().IsSlow(); }
+  bool IsLinkSlow() const override { return fetches_.IsLinkSlow(); }
   FetchStatistics GetStatistics() const override;
 
  private:
-  void RecordDelivery(const Hash& object, const HttpClientResponse& response);
-  StatusOr<FetchedManifest> ConvertManifestResult(const ManifestRequest& request,
-                                                  StatusOr<TransferResult> result);
+  // Empty `blocks` mean the whole object.
+  std::shared_ptr<FetchCall> FetchBytes(const ObjectRef& object, std::span<const BlockRange> blocks,
+                                        FetchPolicy policy, BytesCallback callback);
+  void RecordDelivery(const Hash& object, const TransferResult& result);
+  FetchedManifest ConvertManifestResult(const ManifestRequest& request,
+                                        const TransferResult& result);
 
   const FetcherOptions options_;
   const std::shared_ptr<HttpClient> http_;
@@ -92,18 +90,14 @@ class FetcherImpl final : public Fetcher {
   FetchCounters counters_;
   std::atomic<MonotonicTime> last_miss_time_;
   std::atomic<bool> has_sent_request_ = false;
-  ResponseVerifier verifier_{*http_, 8};
+  std::atomic<size_t> manifest_request_count_ = 0;
   HintSender hint_sender_{*http_, selector_, counters_};
-  TransferContext context_{options_, *http_, selector_, verifier_, counters_, hint_sender_};
-  PendingFetches fetches_{context_, http_, std::bind_front(&FetcherImpl::RecordDelivery, this)};
+  PendingFetches fetches_{http_,        options_,
+                          selector_,    counters_,
+                          hint_sender_, std::bind_front(&FetcherImpl::RecordDelivery, this)};
   LatencyProber latency_prober_{*http_, selector_};
   // Differs between workers, so that their polls spread over the proxies.
   const Hash manifest_key_ = Hash::FromBytes(GenerateRandomBytes(Hash::kSize));
-
-  std::mutex mutex_;  // Guards every member below.
-  std::list<ManifestCallback> manifest_callbacks_;
-  size_t manifest_request_count_ = 0;
-  bool is_stopped_ = false;
 };
 
 std::shared_ptr<FetchCall> FetcherImpl::FetchBlocks(const ObjectRef& pack,
@@ -111,11 +105,29 @@ std::shared_ptr<FetchCall> FetcherImpl::FetchBlocks(const ObjectRef& pack,
                                                     FetchPolicy policy, BytesCallback callback) {
   ZENITH_CHECK(!blocks.empty());
   if (!selector_.IsZenithProxy(selector_.RankProxies(pack.hash).front())) blocks.clear();
-  return fetches_.StartCall(pack, std::move(blocks), policy, std::move(callback));
+  return FetchBytes(pack, blocks, policy, std::move(callback));
 }
 
-void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& response) {
-  counters_.fetched_bytes.Add(response.body.size());
+std::shared_ptr<FetchCall> FetcherImpl::FetchBytes(const ObjectRef& object,
+                                                   std::span<const BlockRange> blocks,
+                                                   FetchPolicy policy, BytesCallback callback) {
+  auto finish = [callback = std::move(callback)](const StatusOr<TransferResult>& result) {
+    if (!result.ok()) return callback(result.status());
+    callback(FetchedBytes{result->body, result->range ? result->range->offset : 0, !result->range});
+  };
+  return fetches_.StartCall(
+      {.url_path = MakeObjectUrlPath(object.hash),
+       .key = object.hash,
+       .max_bytes = object.size,
+       .range = blocks.empty() ? std::nullopt : std::optional(GetCoveredRange(blocks)),
+       .range_blocks = ListBlockReferences(blocks),
+       .timeout = options_.timeout},
+      policy, std::move(finish));
+}
+
+void FetcherImpl::RecordDelivery(const Hash& object, const TransferResult& result) {
+  const HttpClientResponse& response = result.response;
+  counters_.fetched_bytes.Add(result.body->size());
   if (response.headers.Get(kCacheHeader) == kCacheMiss) counters_.proxy_misses.Add();
   if (HasWaitedForWan(response, selector_)) last_miss_time_ = GetMonotonicTime();
   if (response.headers.Contains(kHotHeader)) selector_.ReportHotObject(object);
@@ -123,12 +135,13 @@ void FetcherImpl::RecordDelivery(const Hash& object, const HttpClientResponse& r
 
 void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback callback) {
   const std::vector<int> proxies = selector_.RankProxies(manifest_key_);
-  const auto address_request = [&, replica = selector_.RankReplicas().front()](int proxy) {
-    HttpClientRequest target = MakeRouteRequest(selector_, {proxy, replica}, request.url);
+  const int replica = selector_.RankReplicas().front();
+  const auto address_request = [this, request](Route route) {
+    HttpClientRequest target = MakeRouteRequest(selector_, route, request.url);
     HttpClientRequest addressed = request;
     addressed.url = std::move(target.url);
     addressed.proxy_url = std::move(target.proxy_url);
-    AddShardHeader(options_.proxy_urls, proxy, addressed.headers);
+    AddShardHeader(options_.proxy_urls, route.proxy, addressed.headers);
     return addressed;
   };
   // Every proxy of the site must learn its shard, and which releases the site runs.
@@ -136,28 +149,32 @@ void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback ca
   for (const int proxy : std::span(proxies).subspan(1)) {
     if (proxy == kDirect || !selector_.IsProxyHealthy(proxy)) continue;
     if (request.method == "POST" ? !selector_.IsZenithProxy(proxy) : !is_first_request) continue;
-    HttpClientRequest copy = address_request(proxy);
+    HttpClientRequest copy = address_request({proxy, replica});
     if (copy.method == "GET") copy.method = "HEAD";
     copy.headers.Add(kCopyHeader, "1");
     http_->Start(std::move(copy), [this, proxy](const StatusOr<HttpClientResponse>& response) {
       if (response.ok()) selector_.ReportProxyKind(proxy, IsFromZenithProxy(response->headers));
     });
   }
-  std::vector<HttpClientRequest> requests{address_request(proxies.front())};
-  for (const int proxy : std::span(proxies).subspan(1)) {
-    if (request.method == "GET" && proxy != kDirect) requests.push_back(address_request(proxy));
+  if (request.method != "GET") {
+    http_->Start(address_request({proxies.front(), replica}), std::move(callback));
+    return;
   }
-  SendHedgedRequest(*http_, std::move(requests), std::move(callback));
+  auto finish = [callback = std::move(callback)](StatusOr<TransferResult> result) {
+    if (!result.ok()) return callback(result.status());
+    result->response.body = *result->body;
+    callback(std::move(result->response));
+  };
+  fetches_.StartCall({.kind = TransferKind::kAuxiliary,
+                      .key = manifest_key_,
+                      .only_replica = replica,
+                      .make_auxiliary_request = address_request},
+                     FetchPriority::kDemand, std::move(finish));
 }
 
 void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback callback) {
-  std::unique_lock lock(mutex_);
-  if (is_stopped_) {
-    lock.unlock();
-    return callback(MakeStoppedError());
-  }
-  const auto stored = manifest_callbacks_.insert(manifest_callbacks_.end(), std::move(callback));
   TransferRequest transfer_request{
+      .kind = TransferKind::kManifest,
       .url_path = request.long_poll ? MakeLongPollUrlPath(*request.long_poll)
                                     : std::string(kManifestUrlPath),
       .key = manifest_key_,
@@ -169,55 +186,41 @@ void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback
       .max_age = request.max_age,
       .proxy_rotation = manifest_request_count_++,
       .server_wait = request.long_poll ? request.long_poll->wait : Duration(0)};
-  lock.unlock();
-  const auto finish = [this, request, stored](StatusOr<TransferResult> result) {
-    std::unique_lock lock(mutex_);
-    const ManifestCallback callback = std::move(*stored);
-    manifest_callbacks_.erase(stored);
-    lock.unlock();
-    callback(ConvertManifestResult(request, std::move(result)));
-  };
-  const auto measure_and_finish = [this, finish](const StatusOr<TransferResult>& result) {
-    if (!result.ok() || selector_.replica_count() == 1 || result->route.proxy == kDirect ||
-        selector_.IsZenithProxy(result->route.proxy)) {
-      return finish(result);
-    }
-    latency_prober_.RunAfterProbing(result->route, std::bind_front(finish, result));
-  };
-  http_->Post([transfer = std::make_shared<Transfer>(context_, std::move(transfer_request),
-                                                     measure_and_finish)] { transfer->Start(); });
+  auto measure_and_finish =
+      [this, request, callback = std::move(callback)](const StatusOr<TransferResult>& result) {
+        if (!result.ok()) return callback(result.status());
+        const auto finish = [=, this] { callback(ConvertManifestResult(request, *result)); };
+        const int proxy = result->route.proxy;
+        if (selector_.replica_count() == 1 || proxy == kDirect || selector_.IsZenithProxy(proxy))
+          return finish();
+        latency_prober_.RunAfterProbing(result->route, finish);
+      };
+  fetches_.StartCall(std::move(transfer_request), FetchPriority::kDemand,
+                     std::move(measure_and_finish));
 }
 
-StatusOr<FetchedManifest> FetcherImpl::ConvertManifestResult(const ManifestRequest& request,
-                                                             StatusOr<TransferResult> result) {
-  if (!result.ok()) return result.status();
-  const HttpHeaders& headers = result->response.headers;
+FetchedManifest FetcherImpl::ConvertManifestResult(const ManifestRequest& request,
+                                                   const TransferResult& result) {
+  const HttpHeaders& headers = result.response.headers;
   const bool is_from_zenith_proxy = IsFromZenithProxy(headers);
   const std::optional<uint64_t> age_seconds = headers.GetNumber("Age");
   if (const auto latency_ms = headers.GetNumber(kUpstreamLatencyHeader)) {
     selector_.ReportReplicaLatency(
         request.replica, std::chrono::milliseconds(std::min<uint64_t>(*latency_ms, 60'000)));
-  } else if (!request.long_poll && result->route.proxy == kDirect) {
-    selector_.ReportReplicaLatency(request.replica, result->response.time_to_first_byte);
+  } else if (!request.long_poll && result.route.proxy == kDirect) {
+    selector_.ReportReplicaLatency(request.replica, result.response.time_to_first_byte);
   }
   return FetchedManifest{
-      .text = std::move(result->response.body),
+      .text = *result.body,
       .age = std::chrono::seconds(std::min(age_seconds.value_or(0), kMaxLifetimeSeconds)),
       .is_from_zenith_proxy = is_from_zenith_proxy,
       .evidence = ParseManifestEvidence(headers)};
 }
 
 void FetcherImpl::Stop() {
-  std::unique_lock lock(mutex_);
-  is_stopped_ = true;
-  lock.unlock();
   http_->Stop();
-  verifier_.WaitUntilIdle();
-  lock.lock();
-  const auto manifest_callbacks = std::exchange(manifest_callbacks_, {});
-  lock.unlock();
   fetches_.CancelAll();
-  for (const ManifestCallback& callback : manifest_callbacks) callback(MakeStoppedError());
+  latency_prober_.Flush();
 }
 
 FetchStatistics FetcherImpl::GetStatistics() const {
@@ -270,12 +273,6 @@ StatusOr<std::string> Fetcher::GetObject(const ObjectRef& object) {
                             FetchObject(object, FetchPriority::kDemand, std::move(done));
                           }));
   return *fetched.bytes;
-}
-
-StatusOr<FetchedBytes> Fetcher::GetBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks) {
-  return WaitForResult<FetchedBytes>([&](auto done) {
-    FetchBlocks(pack, std::move(blocks), FetchPriority::kDemand, std::move(done));
-  });
 }
 
 StatusOr<FetchedManifest> Fetcher::GetManifest(const ManifestRequest& request) {

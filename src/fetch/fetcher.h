@@ -126,7 +126,6 @@ class Fetcher {
 
   // Blocking forms. Not for use in a callback.
   StatusOr<std::string> GetObject(const ObjectRef& object);
-  StatusOr<FetchedBytes> GetBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks);
   StatusOr<FetchedManifest> GetManifest(const ManifestRequest& request);
 };
 

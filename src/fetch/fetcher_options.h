@@ -25,15 +25,15 @@ struct FetcherOptions {
 
   // How long a fetch keeps trying while no source sends data.
   Duration timeout = std::chrono::seconds(20);
-  // The same for the reads of a pinned job, which has hours of work at stake. The reader passes it
-  // in FetchPolicy::timeout.
+  // The same for the reads of a pinned job, which has hours of work at stake. The fetcher does not
+  // use it: the mount repeats such a read for this long.
   Duration pinned_timeout = std::chrono::minutes(10);
   // An upper bound; the number follows the link's rate.
   size_t max_concurrent_fetches = 256;
 
   // Told of every failed request, also if a later one succeeds. Runs on the network thread.
   std::function<void(const Status&)> on_request_error;
-  // Told of an object whose fetch has failed for good, before the callbacks of that fetch.
+  // Told of an object that the sources have not delivered, before each callback with that error.
   std::function<void(const ObjectRef&, const Status&)> on_fetch_failed;
   // How long the network thread may poll for the response to demand while a core is idle.
   Duration max_poll_time = Duration::zero();

@@ -5,6 +5,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "fetch/testing/fake_server.h"
+#include "fetch/testing/get_blocks.h"
 
 namespace zenith {
 namespace {
@@ -62,7 +63,7 @@ TEST_F(FetcherTest, RefusesMalformedOptions) {
 TEST_F(FetcherTest, RequestsRangesOnlyFromAZenithProxy) {
   CreateFetcher({&replica_}, {&proxy_});
   ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
-                       fetcher_->GetBlocks(object_, {MakeRange(100, 50), MakeRange(150, 70)}));
+                       GetBlocks(*fetcher_, object_, {MakeRange(100, 50), MakeRange(150, 70)}));
   EXPECT_FALSE(fetched.is_whole_object);
   EXPECT_EQ(fetched.offset, 100);
   EXPECT_EQ(*fetched.bytes, content_.substr(100, 120));
@@ -85,7 +86,8 @@ TEST_F(FetcherTest, SendsAGetThroughAnotherProxyIfOneIsPausedOrStopped) {
 
 TEST_F(FetcherTest, FetchesWholePacksThroughOtherProxies) {
   CreateFetcher({&replica_}, {&other_replica_});
-  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched, fetcher_->GetBlocks(object_, {MakeRange(9, 5)}));
+  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
+                       GetBlocks(*fetcher_, object_, {MakeRange(9, 5)}));
   EXPECT_TRUE(fetched.is_whole_object);
   EXPECT_EQ(*fetched.bytes, content_);
   EXPECT_FALSE(other_replica_.GetObjectRequests().at(0).headers.Contains("Range"));
@@ -122,7 +124,8 @@ TEST_F(FetcherTest, RepeatsBadDataWithCachesBypassed) {
     return request.headers.GetCacheDirective("no-cache") ||
            FakeServer::MakeCorruptingFault()(request, response);
   });
-  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched, fetcher_->GetBlocks(object_, {MakeRange(0, 9)}));
+  ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
+                       GetBlocks(*fetcher_, object_, {MakeRange(0, 9)}));
   EXPECT_EQ(*fetched.bytes, content_.substr(0, 9));
   EXPECT_EQ(fetcher_->GetStatistics().verification_failure_count, 1);
 }
@@ -289,24 +292,38 @@ TEST_F(FetcherTest, LeavesASlowReplicaForAFasterOne) {
   EXPECT_EQ(fetcher_->sources().RankReplicas().front(), 1);
 }
 
-TEST_F(FetcherTest, EachCallOfASharedFetchHasItsOwnTimeout) {
-  options_.timeout = 300ms;
+TEST_F(FetcherTest, ASharedFetchOutlastsTheCancellationOfOneCall) {
   CreateFetcher({&replica_});
   replica_.Stop();
-  auto pinned = StartFetch(object_, {FetchPriority::kDemand, options_.pinned_timeout});
-  auto cancelled = StartFetch(object_, {FetchPriority::kDemand, 1h});
-  last_call_->Cancel();
+  auto cancelled = StartFetch(object_);
+  const std::shared_ptr<FetchCall> first_call = last_call_;
+  auto remaining = StartFetch(object_);
+  first_call->Cancel();
   EXPECT_THAT(cancelled.get(), HasError(StatusCode::kCancelled, "cancelled"));
-  EXPECT_THAT(StartFetch(object_).get(), HasError(StatusCode::kUnavailable, replica_.url()));
   replica_.Restart();
-  EXPECT_OK(pinned.get());
+  EXPECT_OK(remaining.get());
+}
+
+TEST_F(FetcherTest, ACallThatJoinsAFailingFetchGetsItsOwnResult) {
+  CreateFetcher({&replica_});
+  std::future<Status> late;
+  int request_count = 0;
+  // The second 404 is definite for the first call.
+  replica_.SetFault([&](const HttpRequest&, HttpResponse& response) {
+    if (++request_count <= 2) response = MakeTextResponse(404, "absent");
+    if (request_count == 2) late = StartFetch(object_);
+    return true;
+  });
+  EXPECT_THAT(fetcher_->GetObject(object_), HasError(StatusCode::kNotFound, "404"));
+  replica_.SetFault(nullptr);
+  EXPECT_OK(late.get());
 }
 
 TEST_F(FetcherTest, AnAbsentObjectFailsAtOnceEvenIfAProxyIsDown) {
+  options_.timeout = 1h;
   CreateFetcher({&replica_, &other_replica_}, {&proxy_, &other_proxy_});
   proxy_.Stop();
-  EXPECT_THAT(StartFetch(MakeObjectRef("absent"), {FetchPriority::kDemand, 1h}).get(),
-              HasError(StatusCode::kNotFound, "404"));
+  EXPECT_THAT(StartFetch(MakeObjectRef("absent")).get(), HasError(StatusCode::kNotFound, "404"));
 }
 
 TEST_F(FetcherTest, TellsTheProxyWhenAWaitingSpeculativeRequestBecomesDemand) {
@@ -336,7 +353,7 @@ TEST_F(FetcherTest, FetchesWholePacksThroughACacheWithAZenithParent) {
     return true;
   });
   CreateFetcher({&replica_}, {&proxy_});
-  EXPECT_TRUE(fetcher_->GetBlocks(object_, {MakeRange(9, 5)}).value().is_whole_object);
+  EXPECT_TRUE(GetBlocks(*fetcher_, object_, {MakeRange(9, 5)}).value().is_whole_object);
 }
 
 TEST_F(FetcherTest, RanksReplicasBehindACacheByRequestsThatItCannotAnswer) {

@@ -48,7 +48,7 @@ void HintSender::StartRequest(Route route, std::span<const PrefetchHint> hints,
   request.headers = std::move(headers);
   request.body = EncodePrefetchHints(hints);
   request.max_response_bytes = 4 << 10;
-  request.total_timeout = kAuxiliaryRequestTimeout;
+  request.total_timeout = fetch_tuning::kProbeTimeout;
   http_.Start(std::move(request),
               [this](const StatusOr<HttpClientResponse>&) { --pending_request_count_; });
 }

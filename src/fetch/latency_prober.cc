@@ -30,7 +30,7 @@ void LatencyProber::RunAfterProbing(Route route, std::function<void()> task) {
 void LatencyProber::SendProbe(Route route, int remaining_count, Duration lowest_latency) {
   HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
   request.max_response_bytes = kMaxManifestBytes;
-  request.total_timeout = kAuxiliaryRequestTimeout;
+  request.total_timeout = fetch_tuning::kProbeTimeout;
   ApplyCacheBypass(CacheBypass::kUniqueUrl, request);
   request.headers.Set("Cache-Control", "no-cache, no-store");
   http_.Start(std::move(request), [=, this](const StatusOr<HttpClientResponse>& response) {

@@ -19,6 +19,9 @@ class LatencyProber {
   // as soon as the nearest replica is known, but within a second.
   void RunAfterProbing(Route route, std::function<void()> task);
 
+  // Runs the tasks that still wait. Call after the HTTP client has stopped.
+  void Flush() { RunWaitingTasks(0); }
+
  private:
   void SendProbe(Route route, int remaining_count, Duration lowest_latency);
   void RunWaitingTasks(int nearest_replica);

@@ -73,7 +73,7 @@ struct PeerScheduler::Fetch final : FetchCall, std::enable_shared_from_this<Fetc
 
   void Promote(FetchPolicy new_policy) override {
     PostIfPending([this, new_policy] {
-      policy.Merge(new_policy);
+      policy.priority = std::min(policy.priority, new_policy.priority);
       for (const RequestPointer& request : requests) {
         if (const auto call = request->proxy_call.lock()) call->Promote(policy);
       }

@@ -1,201 +1,223 @@
 #include "fetch/pending_fetches.h"
 
+#include "fetch/route_policy.h"
+
 namespace zenith {
-namespace {
 
 constexpr size_t kMaxPendingFetches = 1 << 18;
-constexpr std::chrono::seconds kOutageTimeout{3};
-constexpr std::chrono::seconds kOutageLifetime{60};
+constexpr uint64_t kInitialWindowBytes = 256 * kKiB;
 
-}  // namespace
+// May outlive the Fetcher, whose transfers it uses only in tasks of the HTTP client.
+struct PendingFetches::Call final : FetchCall, std::enable_shared_from_this<Call> {
+  void Promote(FetchPolicy policy) override;
+  void Cancel() override { FailLater(CancelledError("the fetch was cancelled")); }
+  void FailLater(const Status& error);
+  void Finish(const StatusOr<TransferResult>& result) { std::exchange(callback, nullptr)(result); }
 
-// May outlive its owner, which it uses only in tasks of the HTTP client.
-class PendingFetches::Call final : public FetchCall, public std::enable_shared_from_this<Call> {
- public:
-  Call(PendingFetches& owner, const ObjectRef& object, std::vector<BlockRange> blocks,
-       FetchPolicy policy, Fetcher::BytesCallback callback)
-      : owner_(owner),
-        http_(owner.http_),
-        object_(object),
-        blocks_(std::move(blocks)),
-        policy_(policy),
-        callback_(std::move(callback)) {}
-
-  void Promote(FetchPolicy policy) override {
-    PostIfPending([this, policy] {
-      policy_.Merge(policy);
-      owner_.PromoteFetch(*this);
+  void PostIfPending(std::function<void(Transfer&)> task) {
+    const std::shared_ptr<HttpClient> client = http.lock();
+    if (client == nullptr) return;
+    client->Post([self = shared_from_this(), task = std::move(task)] {
+      if (self->callback) task(*self->transfer.lock());
     });
   }
 
-  void Cancel() override { FailLater(CancelledError("the fetch was cancelled")); }
+  const MonotonicTime start_time = GetMonotonicTime();
+  Callback callback;  // Empty once it has run.
+  std::weak_ptr<HttpClient> http;
+  std::weak_ptr<Transfer> transfer;  // Exists while `callback` is set.
+};
 
-  void FailLater(const Status& error) {
-    PostIfPending([this, error] { owner_.FailCall(shared_from_this(), error); });
+// Connects a RoutePolicy to the HTTP client, the verifier and the calls. It decides nothing itself.
+class PendingFetches::Transfer final : public LinkTransfer,
+                                       RouteDriver,
+                                       public std::enable_shared_from_this<Transfer> {
+ public:
+  Transfer(PendingFetches& owner, Key key, TransferRequest request)
+      : owner_(owner), key_(std::move(key)), policy_(owner.context_, *this, std::move(request)) {}
+
+  // The first call starts or queues the transfer.
+  void AddCall(CallPointer call, FetchPriority priority) {
+    calls_.push_back(std::move(call));
+    Promote(priority);
+    if (calls_.size() > 1 || is_stopped_) return;
+    if (!request_.IsObject()) return Start();
+    const uint64_t expected_bytes = request_.range ? request_.range->size : request_.max_bytes;
+    owner_.scheduler_.Add(*this, priority, 0, expected_bytes);
   }
 
-  void Finish(const StatusOr<FetchedBytes>& result) { std::exchange(callback_, nullptr)(result); }
-
-  Key GetKey() const {
-    const ByteRange range = blocks_.empty() ? ByteRange() : GetCoveredRange(blocks_);
-    return {object_, range.offset, range.size};
+  void Promote(FetchPriority priority) {
+    if (priority == FetchPriority::kDemand) policy_.PromoteToDemand();
+    owner_.scheduler_.Promote(*this, priority, 0);
   }
 
-  TransferRequest MakeRequest(Duration timeout) const {
-    return {.url_path = MakeObjectUrlPath(object_.hash),
-            .key = object_.hash,
-            .max_bytes = object_.size,
-            .range = blocks_.empty() ? std::nullopt : std::optional(GetCoveredRange(blocks_)),
-            .range_blocks = ListBlockReferences(blocks_),
-            .timeout = timeout};
+  // Ends the transfer too if no other call waits for it.
+  void FailCall(const CallPointer& call, const Status& error) {
+    std::erase(calls_, call);
+    if (calls_.empty() && !is_stopped_) {
+      Stop();
+      owner_.transfers_.erase(key_);
+    }
+    call->Finish(error);
   }
 
-  const ObjectRef& object() const { return object_; }
-  const FetchPolicy& policy() const { return policy_; }
-  MonotonicTime start_time() const { return start_time_; }
+  void FinishCalls(const StatusOr<TransferResult>& result) {
+    for (const CallPointer& call : std::exchange(calls_, {})) call->Finish(result);
+  }
+
+  void HandleTimer() {
+    policy_.HandleTimer();
+    CheckCalls();
+  }
 
  private:
-  void PostIfPending(std::function<void()> task) {
-    const std::shared_ptr<HttpClient> http = http_.lock();
-    if (http == nullptr) return;
-    http->Post([self = shared_from_this(), task = std::move(task)] {
-      if (self->callback_) task();
+  void Start() override {
+    policy_.Start();
+    owner_.proxy_monitor_.ProbeFailedProxies();
+  }
+  void SetSuspended(bool is_suspended) override { policy_.SetSuspended(is_suspended); }
+  HttpCall* GetLeadingCall() const override { return policy_.GetLeadingCall(); }
+
+  std::shared_ptr<HttpCall> StartRequest(const AttemptPointer& attempt,
+                                         HttpClientRequest request) override {
+    request.on_interim_response = [this, attempt](const HttpHeaders& headers) {
+      if (!attempt->has_ended) policy_.HandleProgressReport(*attempt, headers);
+    };
+    return owner_.http_->Start(std::move(request), std::bind_front(&Transfer::HandleResponse,
+                                                                   shared_from_this(), attempt));
+  }
+
+  void SendPromotion(Route route) override {
+    owner_.hint_sender_.SendPromotion(route, std::get<ObjectRef>(key_), owner_.context_.worker_id);
+  }
+
+  void ScheduleTimer(Duration delay) override {
+    owner_.http_->Schedule(std::chrono::ceil<std::chrono::milliseconds>(delay),
+                           std::bind_front(&Transfer::HandleTimer, shared_from_this()));
+  }
+
+  void HandleResponse(const AttemptPointer& attempt, StatusOr<HttpClientResponse> response) {
+    // Unless the attempt has ended, kCancelled means that the HTTP client has stopped.
+    if (attempt->has_ended || absl::IsCancelled(response.status())) return;
+    if (!policy_.HandleResponse(attempt, response)) return CheckCalls();
+    if (!request_.IsObject()) return DeliverResponse(*attempt, *std::move(response));
+    owner_.verifier_.Verify(
+        *std::move(response), request_.GetExpectedParts(attempt->is_range),
+        /*is_thread_idle=*/owner_.scheduler_.active_count() == 1,
+        std::bind_front(&Transfer::HandleVerification, shared_from_this(), attempt));
+  }
+
+  void HandleVerification(const AttemptPointer& attempt, StatusOr<HttpClientResponse> response) {
+    if (attempt->has_ended) return;
+    if (response.ok()) return DeliverResponse(*attempt, *std::move(response));
+    policy_.HandleInvalidBody(attempt, response.status());
+    CheckCalls();
+  }
+
+  void DeliverResponse(const RouteAttempt& attempt, HttpClientResponse response) {
+    policy_.HandleSuccess(attempt, response);
+    Stop();
+    auto body = std::make_shared<const std::string>(std::exchange(response.body, {}));
+    StatusOr<TransferResult> result =
+        TransferResult{std::move(body), std::move(response), attempt.route,
+                       attempt.is_range ? request_.range : std::nullopt};
+    if (request_.IsObject()) owner_.on_delivery_(request_.key, *result);
+    FinishCalls(result);
+    // Calls that were made before these callbacks had cached the bytes are still on their way here.
+    owner_.http_->Post([self = shared_from_this(), result = std::move(result)] {
+      self->owner_.transfers_.erase(self->key_);
+      self->FinishCalls(result);
     });
+  }
+
+  void CheckCalls() {
+    if (is_stopped_) return;
+    const auto& on_fetch_failed = owner_.context_.options.on_fetch_failed;
+    for (const CallPointer& call : std::vector(calls_)) {
+      const Status error = policy_.CheckCaller(call->start_time);
+      if (error.ok()) continue;
+      if (on_fetch_failed && request_.IsObject()) on_fetch_failed(std::get<ObjectRef>(key_), error);
+      FailCall(call, error);
+    }
+  }
+
+  void Stop() {
+    is_stopped_ = true;
+    owner_.scheduler_.Remove(*this);  // Measures the leading call, so it comes first.
+    policy_.Stop();
   }
 
   PendingFetches& owner_;
-  const std::weak_ptr<HttpClient> http_;
-  const ObjectRef object_;
-  const std::vector<BlockRange> blocks_;
-  const MonotonicTime start_time_ = GetMonotonicTime();
-  FetchPolicy policy_;
-  Fetcher::BytesCallback callback_;  // Empty once it has run.
+  const Key key_;
+  RoutePolicy policy_;
+  const TransferRequest& request_ = policy_.request();
+  std::vector<CallPointer> calls_;
+  bool is_stopped_ = false;
 };
 
-PendingFetches::PendingFetches(
-    TransferContext& context, std::shared_ptr<HttpClient> http,
-    std::function<void(const Hash&, const HttpClientResponse&)> on_delivery)
-    : context_(context),
-      http_(std::move(http)),
-      on_delivery_(std::move(on_delivery)),
-      timeout_timer_(*http_, [this] { CheckTimeouts(); }) {}
+void PendingFetches::Call::Promote(FetchPolicy policy) {
+  PostIfPending([policy](Transfer& pending) { pending.Promote(policy.priority); });
+}
 
-std::shared_ptr<FetchCall> PendingFetches::StartCall(const ObjectRef& object,
-                                                     std::vector<BlockRange> blocks,
-                                                     FetchPolicy policy,
-                                                     Fetcher::BytesCallback callback) {
-  auto call = std::make_shared<Call>(*this, object, std::move(blocks), policy, std::move(callback));
-  const auto add_call = [this, call] { AddCall(call); };
-  const bool is_accepted =
-      policy.priority == FetchPriority::kDemand ? http_->Dispatch(add_call) : http_->Post(add_call);
-  if (!is_accepted) call->Finish(MakeFetcherStoppedError());
+void PendingFetches::Call::FailLater(const Status& error) {
+  PostIfPending([this, error](Transfer& pending) { pending.FailCall(shared_from_this(), error); });
+}
+
+PendingFetches::PendingFetches(std::shared_ptr<HttpClient> http, const FetcherOptions& options,
+                               SourceSelector& selector, FetchCounters& counters,
+                               HintSender& hint_sender, DeliveryObserver on_delivery)
+    : http_(std::move(http)),
+      hint_sender_(hint_sender),
+      on_delivery_(std::move(on_delivery)),
+      context_{options, selector, counters, GetMonotonicTime, [this] { return GetLinkState(); }},
+      scheduler_(*http_, kInitialWindowBytes, options.max_concurrent_fetches) {}
+
+std::shared_ptr<FetchCall> PendingFetches::StartCall(TransferRequest request, FetchPolicy policy,
+                                                     Callback callback) {
+  auto call = std::make_shared<Call>();
+  call->callback = std::move(callback);
+  call->http = http_;
+  const bool is_urgent = request.IsObject() && policy.priority == FetchPriority::kDemand;
+  auto add_call = [this, call, request = std::move(request), policy]() mutable {
+    AddCall(call, std::move(request), policy.priority);
+  };
+  if (!(is_urgent ? http_->Dispatch(std::move(add_call)) : http_->Post(std::move(add_call)))) {
+    call->Finish(MakeFetcherStoppedError());
+  }
   return call;
 }
 
 // May run inside StartCall, so it runs no callback.
-void PendingFetches::AddCall(const CallPointer& call) {
-  const Key key = call->GetKey();
-  Fetch& fetch = fetches_[key];
-  fetch.calls.push_back(call);
-  if (fetch.transfer != nullptr) return PromoteFetch(*call);
-  TransferRequest request = call->MakeRequest(context_.options.timeout);
-  const uint64_t expected_bytes = request.range ? request.range->size : request.max_bytes;
-  fetch.transfer = std::make_shared<Transfer>(
-      context_, std::move(request), std::bind_front(&PendingFetches::FinishFetch, this, key));
-  if (fetches_.size() > kMaxPendingFetches) {
-    return call->FailLater(ResourceExhaustedError("{} fetches are pending", kMaxPendingFetches));
+void PendingFetches::AddCall(const CallPointer& call, TransferRequest request,
+                             FetchPriority priority) {
+  ByteRange range = request.range.value_or(ByteRange());
+  if (!request.IsObject()) range.offset = ++serial_number_;
+  const Key key{{request.key, request.max_bytes}, range.offset, range.size};
+  std::shared_ptr<Transfer>& transfer = transfers_[key];
+  if (transfer == nullptr && request.IsObject() && transfers_.size() > kMaxPendingFetches) {
+    call->FailLater(ResourceExhaustedError("{} fetches are pending", kMaxPendingFetches));
   }
-  context_.scheduler.Add(*fetch.transfer, call->policy().priority, 0, expected_bytes);
-  timeout_timer_.RunAfter(kProgressCheckInterval);
+  if (transfer == nullptr) transfer = std::make_shared<Transfer>(*this, key, std::move(request));
+  call->transfer = transfer;
+  transfer->AddCall(call, priority);
+  check_timer_.RunAfter(fetch_tuning::kCheckInterval);
 }
 
-void PendingFetches::PromoteFetch(const Call& call) {
-  Transfer& transfer = *fetches_.at(call.GetKey()).transfer;
-  const FetchPriority priority = call.policy().priority;
-  if (context_.scheduler.Promote(transfer, priority, 0) && priority == FetchPriority::kDemand) {
-    transfer.AnnouncePromotion();
-  }
+void PendingFetches::CheckTransfers() {
+  // A copy, because callbacks add and remove transfers.
+  for (const auto& [key, transfer] : decltype(transfers_)(transfers_)) transfer->HandleTimer();
+  if (!transfers_.empty()) check_timer_.RunAfter(fetch_tuning::kCheckInterval);
 }
 
-void PendingFetches::FailCall(const CallPointer& call, const Status& error) {
-  const auto found = fetches_.find(call->GetKey());
-  Fetch& fetch = found->second;
-  std::erase(fetch.calls, call);
-  if (fetch.calls.empty()) {
-    context_.scheduler.Remove(*fetch.transfer);
-    fetch.transfer->Cancel();
-    fetches_.erase(found);
-  }
-  call->Finish(error);
-}
-
-void PendingFetches::FinishFetch(const Key& key, StatusOr<TransferResult> result) {
-  const Fetch fetch = std::move(fetches_.extract(key).mapped());
-  context_.scheduler.Remove(*fetch.transfer);
-  if (!result.ok()) {
-    if (context_.options.on_fetch_failed) {
-      context_.options.on_fetch_failed(std::get<0>(key), result.status());
-    }
-    for (const CallPointer& call : fetch.calls) {
-      // The failure may be older than a call that has joined late.
-      call->start_time() > fetch.transfer->round_start_time() ? AddCall(call)
-                                                              : call->Finish(result.status());
-    }
-    return;
-  }
-  outage_start_time_.reset();
-  on_delivery_(std::get<0>(key).hash, result->response);
-  const StatusOr<FetchedBytes> fetched =
-      FetchedBytes{.bytes = std::make_shared<const std::string>(std::move(result->response.body)),
-                   .offset = result->is_range ? std::get<1>(key) : 0,
-                   .is_whole_object = !result->is_range};
-  for (const CallPointer& call : fetch.calls) call->Finish(fetched);
-  // Calls that were made before these callbacks had cached the bytes are still on their way here.
-  fetches_[key].transfer = fetch.transfer;
-  http_->Post([this, key, fetched, transfer = fetch.transfer] {
-    const auto found = fetches_.find(key);
-    if (found == fetches_.end() || found->second.transfer != transfer) return;
-    const auto node = fetches_.extract(found);
-    for (const CallPointer& call : node.mapped().calls) call->Finish(fetched);
-  });
-}
-
-void PendingFetches::CheckTimeouts() {
-  const MonotonicTime now = GetMonotonicTime();
-  std::vector<std::pair<CallPointer, Status>> failures;
-  for (const auto& [key, fetch] : fetches_) {
-    for (const CallPointer& call : fetch.calls) {
-      if (HasTimedOut(*call, *fetch.transfer, now)) {
-        failures.emplace_back(call, fetch.transfer->ReportTimeout());
-      }
-    }
-  }
-  for (const auto& [call, error] : failures) {
-    if (context_.options.on_fetch_failed) context_.options.on_fetch_failed(call->object(), error);
-    FailCall(call, error);
-  }
-  if (!fetches_.empty()) timeout_timer_.RunAfter(kProgressCheckInterval);
-}
-
-bool PendingFetches::HasTimedOut(const Call& call, const Transfer& transfer, MonotonicTime now) {
-  const MonotonicTime progress_time = transfer.GetProgressTime();
-  const Duration idle_time = now - std::max(call.start_time(), progress_time);
-  if (idle_time >= call.policy().timeout.value_or(context_.options.timeout)) {
-    outage_start_time_ = now;
-    return true;
-  }
-  const bool started_in_outage = outage_start_time_ && call.start_time() >= *outage_start_time_ &&
-                                 call.start_time() < *outage_start_time_ + kOutageLifetime;
-  if (!started_in_outage || call.policy().timeout || progress_time >= call.start_time())
-    return false;
-  return idle_time >= kOutageTimeout ||
-         (transfer.IsBetweenRounds() && call.start_time() <= transfer.round_start_time());
+LinkState PendingFetches::GetLinkState() const {
+  return {scheduler_.active_count() == 0, scheduler_.estimator().last_receive_time(),
+          scheduler_.estimator().GetRecentBytesPerSecond(), scheduler_.GetMaxConnectionPause()};
 }
 
 void PendingFetches::CancelAll() {
-  context_.transfers.clear();
-  for (const auto& [key, fetch] : std::exchange(fetches_, {})) {
-    for (const CallPointer& call : fetch.calls) call->Finish(MakeFetcherStoppedError());
+  verifier_.WaitUntilIdle();
+  for (const auto& [key, transfer] : std::exchange(transfers_, {})) {
+    transfer->FinishCalls(MakeFetcherStoppedError());
   }
 }
 

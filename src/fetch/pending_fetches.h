@@ -1,56 +1,64 @@
-// The object fetches of one Fetcher and the calls that wait for them. Internal to the fetch
-// library.
+// The transfers of one Fetcher and the calls that wait for them. Internal to the fetch library.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fetch/fetcher.h"
-#include "fetch/transfer.h"
+#include "fetch/hint_sender.h"
+#include "fetch/link_scheduler.h"
+#include "fetch/proxy_monitor.h"
 
 namespace zenith {
 
-// Calls for the same bytes share one transfer, and each has its own timeout. Except where noted,
-// for use on the network thread only.
+struct TransferResult {
+  std::shared_ptr<const std::string> body;  // Verified, if the transfer is of an object.
+  HttpClientResponse response;              // Without its body.
+  Route route;
+  std::optional<ByteRange> range;  // Unset if `body` is the whole object.
+};
+
+// Does the I/O that each transfer's RoutePolicy decides on. Calls for the same bytes of an object
+// share one transfer. The public methods are thread-safe; the state belongs to the network thread.
 class PendingFetches {
  public:
-  // `on_delivery` runs for each verified response. `http` is that of `context`.
-  PendingFetches(TransferContext& context, std::shared_ptr<HttpClient> http,
-                 std::function<void(const Hash&, const HttpClientResponse&)> on_delivery);
+  using Callback = std::function<void(const StatusOr<TransferResult>&)>;
+  using DeliveryObserver = std::function<void(const Hash&, const TransferResult&)>;
 
-  // Empty `blocks` mean the whole object. Thread-safe.
-  std::shared_ptr<FetchCall> StartCall(const ObjectRef& object, std::vector<BlockRange> blocks,
-                                       FetchPolicy policy, Fetcher::BytesCallback callback);
+  // `on_delivery` runs once for each verified result. The references must outlive this object.
+  PendingFetches(std::shared_ptr<HttpClient> http, const FetcherOptions& options,
+                 SourceSelector& selector, FetchCounters& counters, HintSender& hint_sender,
+                 DeliveryObserver on_delivery);
+
+  // `callback` runs exactly once: on the network thread, or else with kCancelled.
+  std::shared_ptr<FetchCall> StartCall(TransferRequest request, FetchPolicy policy,
+                                       Callback callback);
 
   // Runs the remaining callbacks with kCancelled. Call after the HTTP client has stopped.
   void CancelAll();
 
+  bool IsLinkSlow() const { return scheduler_.estimator().IsSlow(); }
+
  private:
-  class Call;
+  struct Call;
+  class Transfer;
   using CallPointer = std::shared_ptr<Call>;
-  // The object, and the offset and size of the range; both are 0 for the whole object.
+  // The object, and the offset and size of the range, which are 0 for the whole object. A transfer
+  // of another kind is not shared: its offset is a serial number.
   using Key = std::tuple<ObjectRef, uint64_t, uint64_t>;
 
-  struct Fetch {
-    std::shared_ptr<Transfer> transfer;
-    std::vector<CallPointer> calls;
-  };
+  void AddCall(const CallPointer& call, TransferRequest request, FetchPriority priority);
+  void CheckTransfers();
+  LinkState GetLinkState() const;
 
-  void AddCall(const CallPointer& call);
-  void PromoteFetch(const Call& call);
-  // Ends the fetch too if no other call waits for it.
-  void FailCall(const CallPointer& call, const Status& error);
-  void FinishFetch(const Key& key, StatusOr<TransferResult> result);
-  void CheckTimeouts();
-  bool HasTimedOut(const Call& call, const Transfer& transfer, MonotonicTime now);
-
-  TransferContext& context_;
   const std::shared_ptr<HttpClient> http_;
-  const std::function<void(const Hash&, const HttpClientResponse&)> on_delivery_;
-  LoopTimer timeout_timer_;
-  absl::flat_hash_map<Key, Fetch> fetches_;
-  // When a call has timed out, unless an object has arrived since. Calls that start soon after fail
-  // sooner, because the kernel repeats a failed read and a program often tries further files.
-  std::optional<MonotonicTime> outage_start_time_;
+  HintSender& hint_sender_;
+  const DeliveryObserver on_delivery_;
+  RouteContext context_;
+  LinkScheduler scheduler_;
+  ResponseVerifier verifier_{*http_, 8};
+  ProxyMonitor proxy_monitor_{*http_, context_, verifier_};
+  LoopTimer check_timer_{*http_, [this] { CheckTransfers(); }};
+  absl::flat_hash_map<Key, std::shared_ptr<Transfer>> transfers_;
+  uint64_t serial_number_ = 0;
 };
 
 inline Status MakeFetcherStoppedError() { return CancelledError("the fetcher has stopped"); }

@@ -5,20 +5,13 @@
 
 namespace zenith {
 
-ProxyMonitor::ProxyMonitor(HttpClient& http, SourceSelector& selector, ResponseVerifier& verifier)
-    : http_(http), selector_(selector), verifier_(verifier), proxies_(selector.proxy_count()) {}
-
-void ProxyMonitor::RecordFailedRequest(int proxy, const TransferRequest& request) {
-  if (!request.IsManifest()) proxies_[proxy].failed_request = request;
-}
-
 void ProxyMonitor::ProbeFailedProxies() {
   for (const int proxy : selector_.ListProxiesToProbe(GetMonotonicTime())) {
-    if (std::exchange(proxies_[proxy].is_probe_in_flight, true)) continue;
+    if (!probed_proxies_.insert(proxy).second) continue;
     const Route route{proxy, selector_.RankReplicas().front()};
     HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
     request.max_response_bytes = kMaxManifestBytes;
-    request.total_timeout = kAuxiliaryRequestTimeout;
+    request.total_timeout = fetch_tuning::kProbeTimeout;
     ApplyCacheBypass(CacheBypass::kRevalidate, request);
     http_.Start(std::move(request), [this, route](const StatusOr<HttpClientResponse>& response) {
       if (!response.ok()) return FinishProbe(route.proxy, response.status());
@@ -31,9 +24,10 @@ void ProxyMonitor::ProbeFailedProxies() {
 }
 
 void ProxyMonitor::ProbeObject(Route route) {
-  const std::optional<TransferRequest>& request = proxies_[route.proxy].failed_request;
-  if (!request) return FinishProbe(route.proxy, OkStatus());
-  const auto verify = [this, route, request = *request](StatusOr<HttpClientResponse> response) {
+  const auto found = routes_.failed_requests.find(route.proxy);
+  if (found == routes_.failed_requests.end()) return FinishProbe(route.proxy, OkStatus());
+  const auto verify = [this, route,
+                       request = found->second](StatusOr<HttpClientResponse> response) {
     const Status status = response.ok() ? response->ToStatus() : response.status();
     if (!status.ok())
       return FinishProbe(route.proxy, absl::IsNotFound(status) ? OkStatus() : status);
@@ -42,13 +36,13 @@ void ProxyMonitor::ProbeObject(Route route) {
         *std::move(response), request.GetExpectedParts(is_range), /*is_thread_idle=*/false,
         [this, route](const auto& result) { FinishProbe(route.proxy, result.status()); });
   };
-  http_.Start(MakeHttpRequest(selector_, route, *request), verify);
+  http_.Start(MakeHttpRequest(selector_, route, found->second), verify);
 }
 
 void ProxyMonitor::FinishProbe(int proxy, const Status& result) {
-  proxies_[proxy].is_probe_in_flight = false;
+  probed_proxies_.erase(proxy);
   if (!result.ok()) return selector_.ReportProxyFailure(proxy, result, GetMonotonicTime());
-  proxies_[proxy].failed_request.reset();
+  routes_.failed_requests.erase(proxy);
   selector_.ReportProxyAlive(proxy, GetMonotonicTime());
 }
 

@@ -1,11 +1,10 @@
 // Returns failed proxies to their rank without making a reader wait for them.
 #pragma once
 
-#include <optional>
-#include <vector>
+#include <set>
 
 #include "fetch/response_verifier.h"
-#include "fetch/transfer_request.h"
+#include "fetch/route_planner.h"
 
 namespace zenith {
 
@@ -15,26 +14,21 @@ namespace zenith {
 // For use on the HTTP client's thread only.
 class ProxyMonitor {
  public:
-  ProxyMonitor(HttpClient& http, SourceSelector& selector, ResponseVerifier& verifier);
-
-  void RecordFailedRequest(int proxy, const TransferRequest& request);
+  ProxyMonitor(HttpClient& http, RouteContext& routes, ResponseVerifier& verifier)
+      : http_(http), routes_(routes), verifier_(verifier) {}
 
   // Probes the failed proxies whose backoff has expired.
   void ProbeFailedProxies();
 
  private:
-  struct ProxyState {
-    std::optional<TransferRequest> failed_request;
-    bool is_probe_in_flight = false;
-  };
-
   void ProbeObject(Route route);
   void FinishProbe(int proxy, const Status& result);
 
   HttpClient& http_;
-  SourceSelector& selector_;
+  RouteContext& routes_;
+  SourceSelector& selector_ = routes_.selector;
   ResponseVerifier& verifier_;
-  std::vector<ProxyState> proxies_;
+  std::set<int> probed_proxies_;  // With a probe in flight.
 };
 
 }  // namespace zenith

@@ -14,6 +14,37 @@ int GetCount(const std::map<Key, int>& counts, const Key& key) {
 
 }  // namespace
 
+std::vector<int> RoutePlanner::RankProxies() const {
+  std::vector<int> proxies = selector_.RankProxies(request_.key);
+  // A mere delay of an auxiliary request does not justify bypassing the proxies.
+  if (request_.IsAuxiliary() && proxies.front() != kDirect) std::erase(proxies, kDirect);
+  const bool is_hot = selector_.IsHotObject(request_.key);
+  if (!is_hot && request_.proxy_rotation == 0) return proxies;
+  const size_t healthy_count = std::ranges::count_if(
+      proxies, [&](int proxy) { return proxy != kDirect && selector_.IsProxyHealthy(proxy); });
+  if (healthy_count < 2) return proxies;
+  const size_t first = (is_hot ? context_.worker_id : request_.proxy_rotation) % healthy_count;
+  std::swap(proxies[0], proxies[first]);
+  return proxies;
+}
+
+std::vector<int> RoutePlanner::RankReplicas() const {
+  return request_.only_replica ? std::vector{*request_.only_replica} : selector_.RankReplicas();
+}
+
+std::optional<Route> RoutePlanner::FindHealthierRoute(Route route) const {
+  Route result = route;
+  const Route best{RankProxies().front(), RankReplicas().front()};
+  if (!selector_.IsProxyHealthy(route.proxy) && selector_.IsProxyHealthy(best.proxy)) {
+    result.proxy = best.proxy;
+  }
+  if (!selector_.IsReplicaHealthy(route.replica) && selector_.IsReplicaHealthy(best.replica)) {
+    result.replica = best.replica;
+  }
+  if (result == route || attempt_counts_.contains(result)) return std::nullopt;
+  return result;
+}
+
 std::optional<Route> RoutePlanner::TakeNextRoute(std::span<const int> proxies,
                                                  std::span<const int> replicas,
                                                  std::span<const Route> busy_routes) {
@@ -33,6 +64,57 @@ std::optional<Route> RoutePlanner::TakeNextRoute(std::span<const int> proxies,
   }
   if (best_route) ++attempt_counts_[*best_route];
   return best_route;
+}
+
+void RoutePlanner::DemoteProxy(int proxy, const Status& error) {
+  PenalizeProxy(proxy);
+  selector_.ReportProxyFailure(proxy, error, context_.get_time());
+}
+
+void RoutePlanner::RecordRouteFailure(Route route, const Status& error) {
+  PenalizeReplica(route.replica);
+  route.proxy == kDirect ? DemoteReplica(route, error) : AddSuspectRoute(route, error);
+}
+
+void RoutePlanner::DemoteFailedHop(Route failed_route, Route working_route, const Status& error,
+                                   FailureKind kind) {
+  const bool has_same_proxy = failed_route.proxy == working_route.proxy;
+  const bool has_same_replica = failed_route.replica == working_route.replica;
+  if (has_same_proxy && !has_same_replica) {
+    selector_.ReportReplicaFailure(failed_route.replica, error, context_.get_time(), kind);
+  } else if (has_same_replica && !has_same_proxy && failed_route.proxy != kDirect) {
+    if (request_.IsObject()) context_.failed_requests[failed_route.proxy] = request_;
+    selector_.ReportProxyFailure(failed_route.proxy, error, context_.get_time(), kind);
+    selector_.RetractManifestFailures(failed_route.proxy);
+  }
+}
+
+void RoutePlanner::RecordWorkingRoute(Route route, bool is_replica_known) {
+  if (request_.IsObject()) {
+    if (route.proxy != kDirect) selector_.ReportProxyDelivery(route.proxy);
+    if (is_replica_known) selector_.ReportReplicaDelivery(route.replica);
+  } else {
+    if (route.proxy != kDirect) selector_.ReportProxyAlive(route.proxy, context_.get_time());
+    selector_.ReportReplicaAlive(route.replica, context_.get_time());
+    // Another proxy's cached manifest says little, so a proxy is judged by the replica in use only.
+    if (route.replica != selector_.RankReplicas().front()) return;
+  }
+  for (const auto& [failed_route, error] : suspect_routes_) {
+    DemoteFailedHop(failed_route, route, error, FailureKind::kError);
+  }
+}
+
+void RoutePlanner::DemoteSuspectReplicas() {
+  for (const auto& [route, error] : std::exchange(suspect_routes_, {})) DemoteReplica(route, error);
+}
+
+void RoutePlanner::DemoteReplica(Route route, const Status& error) {
+  // A proxy that is known to be worse than another is the likelier cause.
+  if (!selector_.IsProxyHealthy(route.proxy) && selector_.IsProxyHealthy(RankProxies().front()))
+    return;
+  if (!request_.IsObject())
+    return selector_.ReportManifestFailure(route.replica, route.proxy, error);
+  selector_.ReportReplicaFailure(route.replica, error, context_.get_time());
 }
 
 }  // namespace zenith

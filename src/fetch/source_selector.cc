@@ -6,18 +6,14 @@
 #include <utility>
 
 #include "fetch/site_shard.h"
+#include "fetch/tuning.h"
 
 namespace zenith {
 namespace {
 
-// A probe shows that a proxy works again. A manifest shows less about a replica, which may still
-// stall on objects, and any other replica is a good substitute.
-constexpr std::chrono::milliseconds kFirstProxyBackoff{500};
-constexpr std::chrono::milliseconds kFirstReplicaBackoff{10'000};
-constexpr int kMaxBackoffDoublings = 5;
-constexpr size_t kMaxHotObjects = 4096;
+using namespace fetch_tuning;
 
-constexpr Duration kFirstSlowSourceBackoff = std::chrono::minutes(1);
+constexpr size_t kMaxHotObjects = 4096;
 constexpr Duration kMaxPathLatency = std::chrono::milliseconds(400);
 
 // Latencies up to 1.5 times the lowest plus this margin count as equal.

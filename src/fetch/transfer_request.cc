@@ -12,6 +12,7 @@ HttpClientRequest MakeRouteRequest(const SourceSelector& selector, Route route,
 
 HttpClientRequest MakeHttpRequest(const SourceSelector& selector, Route route,
                                   const TransferRequest& transfer) {
+  if (transfer.IsAuxiliary()) return transfer.make_auxiliary_request(route);
   const bool is_zenith_proxy = selector.IsZenithProxy(route.proxy);
   HttpClientRequest request = MakeRouteRequest(selector, route, transfer.url_path);
   request.max_response_bytes = transfer.max_bytes;
@@ -25,7 +26,7 @@ HttpClientRequest MakeHttpRequest(const SourceSelector& selector, Route route,
   } else if (transfer.max_age && !is_zenith_proxy) {
     request.headers.Add("Cache-Control", fmt::format("max-age={}", transfer.max_age->count()));
   }
-  if (transfer.IsManifest()) return request;
+  if (!transfer.IsObject()) return request;
   request.reconnect_delay = kReconnectDelay;
   if (!is_zenith_proxy) return request;
   request.range = transfer.range;

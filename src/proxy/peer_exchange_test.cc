@@ -6,6 +6,7 @@
 #include "fetch/peer_fetcher.h"
 #include "fetch/peer_server.h"
 #include "fetch/peer_transfer.h"
+#include "fetch/testing/get_blocks.h"
 #include "proxy/metrics.h"
 #include "proxy/testing/proxy_fixture.h"
 
@@ -65,7 +66,7 @@ class PeerExchangeTest : public ProxyFixture {
 
   void FetchBlocks(Worker& worker, uint64_t first, uint64_t count) const {
     ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
-                         worker.fetcher->GetBlocks(pack_, ListBlocks(first, count)));
+                         GetBlocks(*worker.fetcher, pack_, ListBlocks(first, count)));
     EXPECT_EQ(fetched.offset, first * kBlockSize);
     EXPECT_TRUE(*fetched.bytes == content_.substr(first * kBlockSize, count * kBlockSize));
     CacheBlocks(*worker.cache, ListBlocks(first, count));
@@ -114,7 +115,7 @@ TEST_F(PeerExchangeTest, CombinesSeveralPeersEvenAfterTheProxyHasFailed) {
     // The holder gains upload budget. The worker caches nothing, and so serves nothing.
     ASSERT_TRUE(WaitUntil([&] {
       FetchBlocks(first == 0 ? first_holder : second_holder, first, 8);
-      EXPECT_OK(worker.fetcher->GetBlocks(pack_, ListBlocks(first, 1)));
+      EXPECT_OK(GetBlocks(*worker.fetcher, pack_, ListBlocks(first, 1)));
       return GetPeerCounter("downloaded_bytes") > initial_bytes;
     }));
   }

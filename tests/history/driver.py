@@ -24,7 +24,7 @@ from .injector import FaultInjector
 from .nodes import Node
 from .publisher import AreaPublisher
 from .reader import ReaderOptions, record_job
-from .schedule import generate_rounds
+from .schedule import PlannedFault, generate_rounds
 from .upgrade import Programs, upgrade_all_programs
 
 PUBLISH_INTERVAL_S = 0.1
@@ -167,6 +167,10 @@ class Driver:
         options = self._options
         generator = random.Random(options.seed)
         roles = {node.name: node.role for node in self._deployment.nodes.values()}
+        # Mounts verify through different code, by their sources. A random round hits only one.
+        self._injector.run_round([
+            PlannedFault(mount.name, "corrupt_large_reply", 0, 0, options.seed + index)
+            for index, mount in enumerate(self._deployment.list_nodes("mount"))])
         fault_count = 0
         for plans in generate_rounds(options.seed, roles, options.long_fault_probability):
             time.sleep(generator.uniform(*ROUND_GAP_RANGE_S))

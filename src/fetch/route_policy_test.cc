@@ -1,0 +1,324 @@
+#include "fetch/route_policy.h"
+
+#include "base/testing/status_matchers.h"
+#include "fetch/testing/route_policy_fixture.h"
+
+namespace zenith {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+using RouteTimeoutTest = RoutePolicyFixture;
+using RouteRetryTest = RoutePolicyFixture;
+using RouteHedgeTest = RoutePolicyFixture;
+using RouteDemotionTest = RoutePolicyFixture;
+
+TEST_F(RouteTimeoutTest, EachCallerHasItsOwnTimeout) {
+  StartTransfer();
+  const MonotonicTime late_start_time = now_ + 5s;
+  EXPECT_EQ(RunUntilFailure(), kTimeout);
+  EXPECT_THAT(error_, HasError(StatusCode::kDeadlineExceeded, "replica0 via proxy0: no response"));
+  AdvanceTime(4900ms);
+  EXPECT_OK(policy_->CheckCaller(late_start_time));
+  AdvanceTime(100ms);
+  EXPECT_FALSE(policy_->CheckCaller(late_start_time).ok());
+}
+
+TEST_F(RouteTimeoutTest, BytesAndProgressReportsPostponeTheTimeout) {
+  StartTransfer();
+  AdvanceTime(1min, [&] { ReportProgress(0, kGiB); });
+  EXPECT_OK(policy_->CheckCaller(start_time_));
+  AdvanceTime(1min, [&] { ReceiveBytes(0, 1); });
+  EXPECT_EQ(RunUntilFailure([&] { ReportProgress(0, 0); }), 2min + kTimeout);
+}
+
+TEST_F(RouteTimeoutTest, SourcesThatAlwaysFailAfterSomeBytesCannotPostponeTheTimeout) {
+  StartTransfer();
+  const Duration wait_time = RunUntilFailure([&] {
+    if (attempts_.back()->has_ended) return;
+    ReceiveBytes(attempts_.size() - 1, 1000);
+    Respond(attempts_.size() - 1, UnavailableError("truncated"));
+  });
+  EXPECT_GT(wait_time, kTimeout);
+  EXPECT_LT(wait_time, kTimeout + 2s);
+  EXPECT_THAT(error_, HasError(StatusCode::kUnavailable, "truncated"));
+}
+
+TEST_F(RouteTimeoutTest, AQueuedTransferTimesOutOnlyIfTheTransfersAheadOfItStall) {
+  QueueTransfer();
+  link_.is_idle = true;
+  AdvanceTime(1min);
+  EXPECT_OK(policy_->CheckCaller(start_time_));
+  link_.is_idle = false;
+  link_.receive_time = now_;
+  EXPECT_EQ(RunUntilFailure(), 1min + kTimeout);
+}
+
+TEST_F(RouteTimeoutTest, CallsFailWithin3SecondsForAMinuteAfterATimeout) {
+  StartTransfer();
+  RunUntilFailure();
+  const MonotonicTime outage_time = now_;
+  for (const Duration delay : {0s, 59s}) {
+    now_ = outage_time + delay;
+    StartTransfer();
+    EXPECT_EQ(RunUntilFailure(), 3s);
+  }
+  StartTransfer();
+  EXPECT_EQ(RunUntilFailure(), kTimeout);
+}
+
+TEST_F(RouteTimeoutTest, TheTimeoutOfAnOlderCallerDoesNotLengthenThatOfACallInTheOutage) {
+  StartTransfer();
+  RunUntilFailure();
+  const MonotonicTime retry_time = now_;
+  AdvanceTime(1s);
+  ASSERT_FALSE(policy_->CheckCaller(start_time_ + 1s).ok());
+  AdvanceTime(2s);
+  EXPECT_FALSE(policy_->CheckCaller(retry_time).ok());
+}
+
+TEST_F(RouteTimeoutTest, ACallInAnOutageFailsAfterOneRoundOfErrors) {
+  StartTransfer();
+  RunUntilFailure();
+  StartTransfer();
+  RespondToAll(502);
+  EXPECT_EQ(RunUntilFailure(), 0s);
+  EXPECT_OK(policy_->CheckCaller(now_ + 1ms));
+}
+
+TEST_F(RouteTimeoutTest, ACallInAnOutageGetsTheFullTimeoutOnceBytesArrive) {
+  StartTransfer();
+  RunUntilFailure();
+  StartTransfer();
+  AdvanceTime(100ms, [&] { ReceiveBytes(0, 1); });
+  EXPECT_EQ(RunUntilFailure(), 100ms + kTimeout);
+}
+
+TEST_F(RouteTimeoutTest, ADeliveredObjectEndsTheOutage) {
+  StartTransfer();
+  RunUntilFailure();
+  StartTransfer();
+  Respond(0, 200);
+  StartTransfer();
+  EXPECT_EQ(RunUntilFailure(), kTimeout);
+}
+
+TEST_F(RouteTimeoutTest, AManifestHasATotalTimeoutThatExcludesItsLongPoll) {
+  StartTransfer({.kind = TransferKind::kManifest, .only_replica = 1, .server_wait = 5s});
+  AdvanceTime(6s);
+  EXPECT_EQ(attempts_.size(), 1);
+  EXPECT_EQ(RunUntilFailure([&] { ReceiveBytes(0, 1); }), 5s + kTimeout);
+}
+
+TEST_F(RouteRetryTest, ACallerThatJoinsDuringTheLastRoundDoesNotInheritItsFailure) {
+  for (const int status : {404, 403}) {
+    StartTransfer();
+    RespondToAll(status);
+    EXPECT_OK(policy_->CheckCaller(start_time_));
+    AdvanceTime(300ms);
+    const MonotonicTime late_start_time = now_;
+    RespondToAll(status);
+    EXPECT_THAT(policy_->CheckCaller(start_time_).message(),
+                ::testing::HasSubstr(std::to_string(status)));
+    EXPECT_OK(policy_->CheckCaller(late_start_time));
+    start_time_ = late_start_time;
+    EXPECT_LE(RunUntilFailure([&] { RespondToAll(status); }), 500ms);
+  }
+}
+
+TEST_F(RouteRetryTest, TriesEveryRouteAboutOncePerSecondAfterTransientErrors) {
+  StartTransfer();
+  RespondToAll(502);
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{0, 1}, Route{1, 0}, Route{1, 1}));
+  EXPECT_EQ(RunUntilFailure([&] { RespondToAll(502); }), kTimeout);
+  EXPECT_GE(attempts_.size(), 4 * 16);
+  EXPECT_LE(attempts_.size(), 4 * 50);
+}
+
+TEST_F(RouteRetryTest, RepeatsCorruptDataWithNoCacheThenWithAUniqueUrlThenOnAnotherRoute) {
+  StartTransfer();
+  for (size_t index = 0; index < 3; ++index) {
+    const AttemptPointer attempt = attempts_.at(index);
+    ASSERT_TRUE(policy_->HandleResponse(attempt, HttpClientResponse{.status = 200}));
+    policy_->HandleInvalidBody(attempt, DataLossError("corrupt"));
+    EXPECT_EQ(GetCall(index).request.headers.Contains("Cache-Control"), index > 0);
+    EXPECT_EQ(GetCall(index).request.url != "replica0", index == 2);
+  }
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{0, 0}, Route{0, 0}, Route{0, 1}));
+}
+
+TEST_F(RouteRetryTest, AnnouncesAPromotionOnceTheProxyHasReportedAMiss) {
+  selector_.ReportProxyKind(0, true);
+  QueueTransfer();
+  policy_->Start();
+  policy_->PromoteToDemand();
+  EXPECT_THAT(promoted_routes_, IsEmpty());
+  AdvanceTime(300ms, [&] { ReportProgress(0, kGiB); });
+  EXPECT_THAT(promoted_routes_, ElementsAre(Route{0, 0}));
+}
+
+TEST_F(RouteHedgeTest, HedgesEachHopAfterTheStallTimeAndThreeRoundTrips) {
+  selector_.ReportReplicaLatency(0, 100ms);
+  StartTransfer();
+  AdvanceTime(1400ms);
+  EXPECT_EQ(attempts_.size(), 1);
+  AdvanceTime(100ms);
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{0, 1}, Route{1, 0}));
+}
+
+TEST_F(RouteHedgeTest, WaitsLongerWhileOtherConnectionsReceive) {
+  StartTransfer();
+  const auto receive_elsewhere = [&] { link_.receive_time = now_; };
+  AdvanceTime(link_.max_connection_pause - 100ms, receive_elsewhere);
+  EXPECT_EQ(attempts_.size(), 1);
+  AdvanceTime(100ms, receive_elsewhere);
+  EXPECT_EQ(attempts_.size(), 3);
+}
+
+TEST_F(RouteHedgeTest, DoesNotWaitLongerIfTheProxyReportsThatItsUpstreamHasStalled) {
+  StartTransfer();
+  AdvanceTime(kStallTime, [&] {
+    link_.receive_time = now_;
+    ReportProgress(0, 0);
+  });
+  EXPECT_EQ(attempts_.size(), 3);
+}
+
+TEST_F(RouteHedgeTest, CancelsTheHedgesOfARequestThatHadOnlyPaused) {
+  StartTransfer();
+  AdvanceTime(kStallTime);
+  ASSERT_EQ(attempts_.size(), 3);
+  link_.bytes_per_second = 3e7;
+  AdvanceTime(100ms + fetch_tuning::kComparisonTime, [&] {
+    for (size_t index = 0; index < 3; ++index) ReceiveBytes(index, 1'000'000);
+  });
+  EXPECT_FALSE(GetCall(0).is_cancelled);
+  EXPECT_TRUE(GetCall(1).is_cancelled);
+  EXPECT_TRUE(GetCall(2).is_cancelled);
+  EXPECT_THAT(ListDemotedSources(), IsEmpty());
+}
+
+TEST_F(RouteHedgeTest, LeavesASourceThatAnotherTransferHasDemotedBeforeItStalls) {
+  StartTransfer();
+  selector_.ReportProxyFailure(0, UnavailableError("refused"), now_);
+  AdvanceTime(300ms);
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{1, 0}));
+  selector_.ReportReplicaFailure(0, UnavailableError("refused"), now_);
+  AdvanceTime(300ms);
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{1, 0}, Route{1, 1}));
+}
+
+TEST_F(RouteHedgeTest, NeitherHedgesNorTimesOutDuringVerification) {
+  StartTransfer();
+  ASSERT_TRUE(policy_->HandleResponse(attempts_[0], HttpClientResponse{.status = 200}));
+  AdvanceTime(1min);
+  EXPECT_EQ(attempts_.size(), 1);
+  EXPECT_OK(policy_->CheckCaller(start_time_));
+}
+
+TEST_F(RouteHedgeTest, DoesNotHedgeASuspendedTransfer) {
+  StartTransfer();
+  policy_->SetSuspended(true);
+  AdvanceTime(10s);
+  policy_->SetSuspended(false);
+  AdvanceTime(kStallTime - 100ms);
+  EXPECT_EQ(attempts_.size(), 1);
+}
+
+TEST_F(RouteHedgeTest, ComparisonsThatFindNoFasterRouteBecomeRare) {
+  StartTransfer();
+  std::vector<int64_t> comparison_seconds;
+  size_t attempt_count = 1;
+  AdvanceTime(1min, [&] {
+    for (size_t index = 0; index < attempts_.size(); ++index) {
+      if (!attempts_[index]->has_ended) ReportProgress(index, 1000);
+    }
+    if (std::exchange(attempt_count, attempts_.size()) == attempts_.size()) return;
+    comparison_seconds.push_back((now_ - start_time_) / 1s);
+  });
+  EXPECT_THAT(comparison_seconds, ElementsAre(1, 6, 32));
+  EXPECT_THAT(ListDemotedSources(), IsEmpty());
+}
+
+TEST_F(RouteHedgeTest, AnAuxiliaryRequestTriesEachProxyOnceAndDemotesNone) {
+  StartTransfer({.kind = TransferKind::kAuxiliary,
+                 .only_replica = 0,
+                 .make_auxiliary_request = [](Route) { return HttpClientRequest(); }});
+  AdvanceTime(100ms);
+  EXPECT_EQ(attempts_.size(), 1);
+  AdvanceTime(100ms);
+  EXPECT_EQ(attempts_.size(), 2);
+  Respond(1, UnavailableError("refused"));
+  AdvanceTime(1min);
+  EXPECT_OK(policy_->CheckCaller(start_time_));
+  Respond(0, DeadlineExceededError("no data"));
+  EXPECT_THAT(policy_->CheckCaller(start_time_),
+              HasError(StatusCode::kDeadlineExceeded, "no data"));
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{1, 0}));
+  EXPECT_THAT(ListDemotedSources(), IsEmpty());
+}
+
+TEST_F(RouteDemotionTest, DemotesAStalledReplicaIfAnotherWorksThroughTheSameProxy) {
+  StartTransfer();
+  AdvanceTime(kStallTime);
+  Respond(1, 200);
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("replica0"));
+}
+
+TEST_F(RouteDemotionTest, DemotesAStalledProxyAndRestoresTheReplicasWhoseManifestsFailedThroughIt) {
+  StartTransfer();
+  selector_.ReportManifestFailure(1, 0, UnavailableError("502"));
+  AdvanceTime(kStallTime);
+  Respond(2, 200);
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy0"));
+  EXPECT_TRUE(HasObjectToProbe(0));
+}
+
+TEST_F(RouteDemotionTest, DemotesTheReplicasIfNoProxyWorks) {
+  StartTransfer();
+  RespondToAll(502);
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("replica0", "replica1"));
+}
+
+TEST_F(RouteDemotionTest, DoesNotDemoteAReplicaForAFailureThroughADemotedProxy) {
+  selector_.ReportProxyFailure(1, UnavailableError("refused"), now_);
+  StartTransfer({.kind = TransferKind::kManifest, .only_replica = 0});
+  Respond(0, 404);
+  Respond(1, 502);
+  EXPECT_FALSE(policy_->CheckCaller(start_time_).ok());
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy1"));
+}
+
+TEST_F(RouteDemotionTest, ATimeoutDemotesAZenithProxyOnlyIfItSendsNoReports) {
+  selector_.ReportProxyKind(0, true);
+  StartTransfer();
+  RunUntilFailure([&] {
+    for (size_t index = 0; index < attempts_.size(); ++index) {
+      if (attempts_[index]->route.proxy == 0) ReportProgress(index, 0);
+    }
+  });
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy1", "replica0", "replica1"));
+}
+
+TEST_F(RouteDemotionTest, DemotesASlowReplicaOnlyIfAnotherIsTwiceAsFastAsItsHighestRate) {
+  for (const uint64_t other_rate : {1999, 2000}) {
+    now_ += 1h;
+    StartTransfer();
+    AdvanceTime(1s, [&] { ReportProgress(0, 10); });
+    ASSERT_EQ(attempts_.size(), 3);
+    AdvanceTime(100ms, [&] { ReportProgress(0, 1000); });
+    AdvanceTime(fetch_tuning::kComparisonTime - 100ms, [&] {
+      for (const size_t index : {0, 2}) ReportProgress(index, 10);
+      ReportProgress(1, other_rate);
+    });
+    const bool is_faster = other_rate == 2000;
+    EXPECT_EQ(GetCall(0).is_cancelled, is_faster);
+    EXPECT_NE(GetCall(1).is_cancelled, is_faster);
+    EXPECT_NE(selector_.IsReplicaHealthy(0), is_faster);
+  }
+}
+
+}  // namespace
+}  // namespace zenith
