@@ -130,7 +130,8 @@ def test_ordinary_user_keeps_groups_in_a_transaction(run_script, cluster, tmp_pa
             TMPDIR=work setpriv --reuid 2001 --regid 2001 --groups 3000 ./zenith transaction \
                 {cluster.origin.url} mount/app --key key "$@" 2>&1 && ./zenith switch mount
         }}
-        run_transaction --keep-modes -- sed -i s/1/2/ mount/app/other/config | grep -o 'group 3000 '
+        run_transaction --keep-modes -- sed -i s/1/2/ mount/app/other/config | grep 'another group'
+        run_transaction --keep-modes -- cp -a mount/app/shared mount/app/2 | grep 'another group'
         run_transaction -- sh -c 'chgrp 3000 mount/app' | grep -o 'sg GROUP'
         run_transaction --keep-modes -- sed -i s/1/2/ mount/app/shared/config
         run_transaction -- rsync -a source/ mount/app/new

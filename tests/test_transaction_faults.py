@@ -11,6 +11,7 @@ import pytest
 
 from harness import run_zenith
 from harness.browsing import describe_published_tree, run_reader_command
+from harness.processes import wait_until
 from harness.transactions import (  # noqa: F401 (fixtures)
     EXIT_CONFLICT, RELEASE, assert_published_like, create_work_parent, get_resume_option, keep_work,
     make_command, make_transaction, mount_release, mount_small_work_parent, read_published,
@@ -41,22 +42,27 @@ def test_ignored_error_on_a_full_disk_publishes_nothing(cluster, release, small_
     assert_refused(cluster, release, script, "No space left on device")
 
 
-@pytest.mark.parametrize("writer", ["sleep 600 >new", "while touch etc; do sleep 0.05; done"])
+@pytest.mark.parametrize(
+    "writer",
+    [
+        "exec 3>new; setsid sleep 600",
+        "setsid sh -c 'while touch etc; do sleep 0.05; done'",
+        "timeout 600 sh -c 'sleep 500; echo 1 >late'",
+    ],
+)
 def test_background_writer_that_outlasts_the_timeout_is_refused(cluster, release, tmp_path, writer):
-    pid_path = tmp_path / "pid"
-    script = f"exec >/dev/null 2>&1; ({writer}) & echo $! >{pid_path}"
-    errors = assert_refused(cluster, release, script, "still writing", "--background-timeout=2s")
-    subprocess.run(["pkill", "--parent", pid_path.read_text().strip()])
-    subprocess.run(["kill", pid_path.read_text().strip()])
+    script = f"{writer} >/dev/null 2>&1 & echo $! >{tmp_path}/pid"
+    errors = assert_refused(cluster, release, script, "still running", "--background-timeout=2s")
+    subprocess.run(["kill", (tmp_path / "pid").read_text().strip()])
     if "new" in writer:
         assert_refused(cluster, release, "true", "may be incomplete", *get_resume_option(errors))
 
 
 def test_idle_daemon_does_not_prevent_the_commit(cluster, release, tmp_path):
-    script = f"echo 1 >new; sleep 600 >/dev/null 2>&1 & echo $! >{tmp_path}/pid"
+    script = f"echo 1 >new; setsid sleep 600 >/dev/null 2>&1 & echo $! >{tmp_path}/pid"
     result = run_transaction(cluster, release, script, "--background-timeout=1s")
     run_command(["kill", (tmp_path / "pid").read_text().strip()])
-    assert "idle background" in result.stderr and read_published(cluster, "new") == "1\n"
+    assert "lose the view" in result.stderr and read_published(cluster, "new") == "1\n"
 
 
 @pytest.mark.parametrize("command", [[], ["--", "env", "bash", "--norc"]])
@@ -162,15 +168,21 @@ def test_rebase_refuses_to_remove_unseen_entries(cluster, release, ours, theirs,
     run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
 
 
-def test_committed_work_is_not_applied_again(cluster):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_committed_work_is_not_applied_again(cluster, work_parent, is_killed):
     cluster.start_origin(replica_count=1)
     cluster.publish(RELEASE, "sw/v1")
     release = cluster.start_mount().path / "sw/v1"
     script = "mv etc previous; mkdir etc; echo new >etc/config"
-    with start_transaction(cluster, release, script, "--confirm-timeout=1s") as process:
+    timeout_option = f"--confirm-timeout={600 if is_killed else 1}s"
+    with start_transaction(cluster, release, script, timeout_option) as process:
         cluster.replicas[0].stop()
-        option = get_resume_option(process.communicate("")[1])
-    assert process.returncode == 3
+        process.stdin.close()
+        if is_killed:
+            wait_until(lambda: cluster.origin.get_revision() == 2, "the commit")
+            process.kill()
+        assert process.wait(600) == (-9 if is_killed else 3)
+    option = ["--resume", *work_parent.iterdir()]
     cluster.replicas[0].start()
     assert_refused(cluster, release, script, "committed already, as revision 2", *option)
     run_command(make_transaction(cluster, release, *option, "--rebase", "--", "true"))
@@ -204,10 +216,29 @@ def test_work_directory_of_format_1_needs_an_option(cluster, release, work_paren
     write_tree(Path(option[1]), contents).chmod(0o700)
     assert_refused(cluster, release, "true", "earlier version", *option)
     assert (Path(option[1]) / "base").read_bytes() == contents["base"]
-    option.append("--accept-old-work")
+    option.append("--accept-unverified-work")
     assert_refused(cluster, release, "true", "cannot be rebased", *option, "--rebase")
     run_transaction(cluster, release, "true", *option)
     assert read_published(cluster, "moved/config", "moved/new") == "config\nnew\n"
+
+
+def test_work_from_before_a_reboot_needs_an_option(cluster, release):
+    option = keep_work(cluster, release, "echo 1 >new")
+    state_path = Path(option[1]) / "base"
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
+    state_path.write_bytes(state_path.read_bytes().replace(boot_id, b"0" * len(boot_id)))
+    assert_refused(cluster, release, "true", "before a reboot", *option)
+    run_transaction(cluster, release, "true", *option, "--accept-unverified-work")
+    assert read_published(cluster, "new") == "1\n"
+
+
+@needs_root
+def test_new_ancestors_inherit_the_group(cluster, release, tmp_path):
+    local, script = write_tree(tmp_path / "local", RELEASE), "chgrp 100 share; chmod 2755 share"
+    run_command(make_command(local, f"{script}; mkdir -p share/a/b/c; touch share/a/b/c/new"))
+    run_transaction(cluster, release, script)
+    run_transaction(cluster, release / "share/a/b/c", "touch new")
+    assert_published_like(cluster, "sw/v1", local)
 
 
 def test_team_writes_its_prefixes_in_one_revision(cluster, release, tmp_path):

@@ -17,7 +17,7 @@ struct TransactionOptions : PublishRunOptions {
   std::vector<std::string> command_line;
   std::optional<std::string> resumed_path;
   bool rebase = false;
-  bool accepts_old_work = false;
+  bool accepts_unverified_work = false;
   Duration background_timeout = std::chrono::seconds(10);
 };
 
@@ -40,8 +40,8 @@ Status RebaseWork(const DraftStore& store, const MountedPath& target, bool force
 // Sets the publish id in `options`, so that the origin applies the work at most once.
 StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore& store,
                                    const MountedPath& target) {
-  ZENITH_ASSIGN_OR_RETURN(WorkDirectory work,
-                          WorkDirectory::Open(*options.resumed_path, options.accepts_old_work));
+  ZENITH_ASSIGN_OR_RETURN(WorkDirectory work, WorkDirectory::Open(*options.resumed_path,
+                                                                  options.accepts_unverified_work));
   if (work.base().path != target.path) {
     return InvalidArgumentError("{} holds a transaction on {}, not on {}", Quote(work.path()),
                                 Quote(FormatTreePath(work.base().path)),
@@ -112,7 +112,7 @@ Status RunCommand(const TransactionOptions& options, const MountedPath& target,
 StatusOr<int> PublishWork(TransactionOptions& options, WorkDirectory& work) {
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
   ZENITH_ASSIGN_OR_RETURN(const std::vector<PathChange> changes,
-                          ListWorkChanges(work.base(), *log));
+                          ListWorkChanges(work.base(), *log, options.publish.filter.keeps_modes));
   options.further_changes.insert(options.further_changes.begin(), changes.begin() + 1,
                                  changes.end());
   options.publish.review.base_revision = std::to_string(work.base().revision);
@@ -187,8 +187,8 @@ void DefineTransactionCommand(Command& command) {
                           });
   command.AddFlag("--rebase", options->rebase,
                   "With --resume: move the work to the current revision, overwriting conflicts");
-  command.AddFlag("--accept-old-work", options->accepts_old_work,
-                  "With --resume: accept a work directory that does not record lost writes");
+  command.AddFlag("--accept-unverified-work", options->accepts_unverified_work,
+                  "With --resume: accept work of an earlier version, or from before a reboot");
   command.AddOption("--background-timeout", options->background_timeout,
                     "How long to wait for the command's background processes");
   AddPublishOptions(command, *options);

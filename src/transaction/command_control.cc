@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -36,6 +37,13 @@ void ForwardSignal(int signal_number, siginfo_t* details, void* /*context*/) {
   forwarded_signal_number = signal_number;
   kill(signal_target_pid, signal_number);
   errno = saved_errno;
+}
+
+// Returns 0 if `pid` has exited.
+pid_t ReadParentPid(pid_t pid) {
+  const std::string status =
+      ReadFile(GetRealFileSystem(), fmt::format("/proc/{}/status", pid), kMiB).value_or("");
+  return static_cast<pid_t>(ParseUint64(GetProcessStatusField(status, "PPid")).value_or(0));
 }
 
 // Returns the wait status of `pid`.
@@ -74,13 +82,19 @@ bool HasRunningChildren() {
   }
 }
 
+bool HasChildInSession() {
+  const auto names = GetRealFileSystem().ListDirectory("/proc");
+  return !names.ok() || std::ranges::any_of(*names, [](const std::string& name) {
+    const auto pid = static_cast<pid_t>(ParseUint64(name).value_or(0));
+    return pid > 0 && getsid(pid) == getsid(0) && ReadParentPid(pid) == getpid();
+  });
+}
+
 bool IsTerminalOwnedByDescendant() {
   pid_t pid = tcgetpgrp(STDIN_FILENO);
   if (pid == getpgrp()) return false;
   for (int depth = 0; depth < kMaxProcessDepth && pid > 1 && pid != getpid(); ++depth) {
-    const std::string status =
-        ReadFile(GetRealFileSystem(), fmt::format("/proc/{}/status", pid), kMiB).value_or("");
-    pid = static_cast<pid_t>(ParseUint64(GetProcessStatusField(status, "PPid")).value_or(0));
+    pid = ReadParentPid(pid);
   }
   return pid == getpid();
 }

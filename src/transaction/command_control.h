@@ -15,6 +15,9 @@ StatusOr<int> WaitForExitCode(pid_t pid);
 // Reaps the children that have ended, and returns whether one is left.
 bool HasRunningChildren();
 
+// True if a child is in this process's session, which a daemon would have left.
+bool HasChildInSession();
+
 // True if a descendant leads the foreground process group of the terminal on standard input, as an
 // interactive shell or its job does.
 bool IsTerminalOwnedByDescendant();

@@ -91,7 +91,7 @@ class LogRebaser {
     WorkNode& merged = AddBaseNode(parent, entry);
     merged.children = std::exchange(created.children, {});
     merged.link_count = 1;
-    merged.mtime = std::max(created.mtime, entry->mtime);
+    merged.mtime = created.mtime;
     merged.has_own_mtime = true;
     if (merged.mode != created.mode) {
       unseen_paths_.AddPath(FormatTreePath(GetBasePath(merged)));

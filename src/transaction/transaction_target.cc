@@ -1,5 +1,7 @@
 #include "transaction/transaction_target.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <filesystem>
@@ -25,6 +27,21 @@ StatusOr<uint64_t> WaitForRevision(const std::string& mount_point, uint64_t revi
     std::this_thread::sleep_for(kAdoptionPollInterval);
   }
   return revision;
+}
+
+// Returns the outermost absent ancestor of `path` with at least `min_depth` names if the nearest
+// existing one is set-group-ID, and otherwise `path`.
+StatusOr<TreePath> IncludeInheritingAncestors(const DraftStore& store, const TreePath& path,
+                                              size_t min_depth) {
+  for (TreePath parent = path; !parent.empty();) {
+    parent.pop_back();
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, store.LookUpBase(parent));
+    if (entry == nullptr) continue;
+    if ((entry->mode & S_ISGID) == 0) break;
+    const size_t depth = std::max(parent.size() + 1, min_depth);
+    return TreePath(path.begin(), path.begin() + static_cast<ptrdiff_t>(depth));
+  }
+  return path;
 }
 
 }  // namespace
@@ -100,7 +117,11 @@ StatusOr<std::vector<TreePath>> SelectWritablePaths(const DraftStore& store, con
   std::ranges::sort(prefixes);
   std::vector<TreePath> paths;
   for (const TreePath& prefix : prefixes) {
-    if (HasPathPrefix(path, prefix)) return std::vector<TreePath>(1, path);
+    if (HasPathPrefix(path, prefix)) {
+      ZENITH_ASSIGN_OR_RETURN(const TreePath top,
+                              IncludeInheritingAncestors(store, path, prefix.size()));
+      return std::vector<TreePath>(1, top);
+    }
     if (!HasPathPrefix(prefix, path) || (!paths.empty() && HasPathPrefix(prefix, paths.back()))) {
       continue;
     }

@@ -17,8 +17,9 @@ StatusOr<MountedPath> LocateTarget(const std::string& directory);
 // repository.
 Status CheckSameRepository(OriginClient& origin, const MountedPath& target);
 
-// Returns `path` if the session's key may write it. Otherwise returns the key's outermost prefixes
-// below `path` that are directories or absent; if there are none, `path`, which the origin refuses.
+// Returns `path` if the session's key may write it, or its first missing ancestor if that inherits
+// a group, which the origin would not give it. Otherwise returns the key's outermost prefixes below
+// `path` that are directories or absent; if there are none, `path`, which the origin refuses.
 StatusOr<std::vector<TreePath>> SelectWritablePaths(const DraftStore& store, const TreePath& path);
 
 // Selects the origin's current revision. If that does not reach the mount within a few seconds, it

@@ -128,18 +128,21 @@ class WritableView {
     }
   }
 
-  // A process that has left the view alone since the command ended counts as an idle daemon.
+  // Only idle daemons may remain: processes in other sessions that have changed nothing since the
+  // command ended.
   Status CheckWritersHaveEnded(Duration timeout) const {
     const WriteActivity& activity = tree_->activity();
     const bool has_processes = HasRunningChildren();
     if (activity.writer_count > 0 ||
-        (has_processes && activity.change_count != change_count_at_exit_)) {
+        (has_processes &&
+         (activity.change_count != change_count_at_exit_ || HasChildInSession()))) {
       return FailedPreconditionError(
-          "a background process was still writing {} s after the command ended "
+          "a background process was still running or writing {} s after the command ended "
           "(--background-timeout); nothing was published",
           ToSeconds(timeout));
     }
-    if (has_processes) fmt::print(stderr, "warning: idle background processes lose the view\n");
+    if (has_processes)
+      fmt::print(stderr, "warning: the daemons that the command started lose the view\n");
     return OkStatus();
   }
 

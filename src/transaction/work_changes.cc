@@ -29,7 +29,7 @@ bool IsChanged(WorkLog& log, const TreePath& path) {
 }
 
 // Returns the paths at which the base has one directory and the view another.
-StatusOr<std::set<TreePath>> SurveyLog(WorkLog& log) {
+StatusOr<std::set<TreePath>> SurveyLog(WorkLog& log, bool keeps_modes) {
   struct Directory {
     const WorkNode* node;
     TreePath path;
@@ -37,19 +37,31 @@ StatusOr<std::set<TreePath>> SurveyLog(WorkLog& log) {
   };
   std::set<TreePath> replaced_paths;
   PathSample incomplete_paths;
+  PathSample regrouped_paths;
   for (std::vector<Directory> pending = {{&log.root(), {}, true}}; !pending.empty();) {
     const Directory directory = std::move(pending.back());
     pending.pop_back();
     for (const auto& [name, child] : directory.node->children) {
-      if (child == nullptr || (!S_ISDIR(child->mode) && !child->is_incomplete)) continue;
+      if (child == nullptr) continue;
       TreePath path = JoinTreePaths(directory.path, {&name, 1});
       if (child->is_incomplete) incomplete_paths.AddPath(FormatTreePath(path));
+      if (keeps_modes && child->may_have_lost_group && IsPrivateToGroup(*child)) {
+        regrouped_paths.AddPath(FormatTreePath(path));
+      }
+      if (!S_ISDIR(child->mode)) continue;
       const WorkNode* base =
           directory.is_at_base_path ? directory.node->FindBaseChild(name) : nullptr;
       if (base != nullptr && base != child && S_ISDIR(base->mode)) replaced_paths.insert(path);
       // The publisher refuses a deeper path.
       if (path.size() <= kMaxPathDepth) pending.push_back({child, std::move(path), base == child});
     }
+  }
+  if (regrouped_paths.GetCount() > 0) {
+    return FailedPreconditionError(
+        "{} would be private to another group than the files that the command read, because an "
+        "ordinary user's transaction cannot preserve a group; nothing was published; run it under "
+        "`sg GROUP`, and create these entries again",
+        regrouped_paths.FormatPaths());
   }
   if (incomplete_paths.GetCount() == 0) return replaced_paths;
   return FailedPreconditionError(
@@ -79,8 +91,9 @@ std::set<TreePath> SelectGuardedPaths(const std::set<TreePath>& replaced_paths,
 
 }  // namespace
 
-StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log) {
-  ZENITH_ASSIGN_OR_RETURN(const std::set<TreePath> replaced_paths, SurveyLog(log));
+StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log,
+                                                  bool keeps_modes) {
+  ZENITH_ASSIGN_OR_RETURN(const std::set<TreePath> replaced_paths, SurveyLog(log, keeps_modes));
   std::vector<TreePath> paths = base.writable_paths;
   std::erase_if(paths, [&log](const TreePath& path) { return !IsChanged(log, path); });
   if (paths.empty()) paths = {base.writable_paths.front()};

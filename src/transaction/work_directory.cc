@@ -23,6 +23,10 @@ std::string GetLogName(uint64_t rebase_count) {
   return rebase_count == 0 ? "log" : fmt::format("log.{}", rebase_count);
 }
 
+std::string ReadBootId() {
+  return ReadFile(GetRealFileSystem(), "/proc/sys/kernel/random/boot_id", kKiB).value_or("");
+}
+
 std::optional<WorkState> DecodeState(std::string_view bytes) {
   ByteReader reader(bytes);
   const std::string_view magic = reader.ReadBytes(kMagic.size());
@@ -36,6 +40,7 @@ std::optional<WorkState> DecodeState(std::string_view bytes) {
     state.publish_ids = ReadList(reader, bytes.size(),
                                  [](ByteReader& list) { return std::string(list.ReadString()); });
     state.began_in_format_1 = ReadBool(reader);
+    state.boot_id = reader.ReadString();
   }
   if (!reader.IsFullyConsumed() || state.base.writable_paths.empty()) return std::nullopt;
   return state;
@@ -51,11 +56,11 @@ StatusOr<WorkDirectory> WorkDirectory::Create(TransactionBase base) {
   WorkDirectory work;
   ZENITH_RETURN_IF_ERROR(work.OpenDirectory(path));
   ZENITH_ASSIGN_OR_RETURN(work.lock_, LockFile(work.GetDescriptorPath() + kLockFileName));
-  ZENITH_RETURN_IF_ERROR(work.SaveState({std::move(base)}));
+  ZENITH_RETURN_IF_ERROR(work.SaveState({.base = std::move(base), .boot_id = ReadBootId()}));
   return work;
 }
 
-StatusOr<WorkDirectory> WorkDirectory::Open(const std::string& path, bool accepts_format_1) {
+StatusOr<WorkDirectory> WorkDirectory::Open(const std::string& path, bool accepts_unverified_work) {
   WorkDirectory work;
   const std::string error_context = Quote(path) + " is not the work directory of a transaction";
   ZENITH_RETURN_IF_ERROR(AddContext(work.OpenDirectory(path), error_context));
@@ -73,14 +78,19 @@ StatusOr<WorkDirectory> WorkDirectory::Open(const std::string& path, bool accept
   std::optional<WorkState> state = DecodeState(bytes);
   if (!state) return InvalidArgumentError("{}", error_context);
   work.state_ = *std::move(state);
-  if (bytes.starts_with(kMagic)) return work;
-  if (!accepts_format_1) {
+  const bool is_format_1 = bytes.starts_with(kFormat1Magic);
+  const std::string previous_boot_id = std::exchange(work.state_.boot_id, ReadBootId());
+  if (!is_format_1 && previous_boot_id == work.state_.boot_id) return work;
+  if (!accepts_unverified_work) {
     return FailedPreconditionError(
-        "{} was left by an earlier version, which recorded neither lost writes nor whether the "
-        "work "
-        "was committed; it is unchanged: inspect its files with --accept-old-work --dry-run, check "
-        "`zenith log`, and then publish it with --accept-old-work",
-        Quote(path));
+        "{} {}; it is unchanged: add --accept-unverified-work to resume it, with --dry-run to "
+        "inspect its files first",
+        Quote(path),
+        is_format_1
+            ? "was left by an earlier version, which recorded neither lost writes nor "
+              "whether the work was committed (see `zenith log`)"
+            : "was written before a reboot, and may lack writes unless the machine was shut "
+              "down cleanly");
   }
   ZENITH_RETURN_IF_ERROR(work.SaveState(work.state_));
   return work;
@@ -154,6 +164,7 @@ Status WorkDirectory::SaveState(WorkState state) {
   writer.WriteVarint(state.publish_ids.size());
   for (const std::string& publish_id : state.publish_ids) writer.WriteString(publish_id);
   writer.WriteVarint(state.began_in_format_1 ? 1 : 0);
+  writer.WriteString(state.boot_id);
   ZENITH_RETURN_IF_ERROR(AddContext(
       WriteFileDurably(GetRealFileSystem(), GetDescriptorPath() + kStateFileName, writer.bytes()),
       Quote(path_)));

@@ -16,7 +16,7 @@ struct TransactionBase {
   TreePath path;
   uint64_t revision = 0;
   std::string root_hash;  // Of that revision's root catalog, in hexadecimal.
-  // Either `path`, or the disjoint prefixes of the publisher's key below it.
+  // Disjoint; see SelectWritablePaths.
   std::vector<TreePath> writable_paths;
 };
 
@@ -27,6 +27,8 @@ struct WorkState {
   std::vector<std::string> publish_ids;
   // The work began in format 1, which recorded no publish ids, incomplete files or displaced nodes.
   bool began_in_format_1 = false;
+  std::string
+      boot_id;  // Of the kernel that last wrote the log and the content, which are not synced.
 };
 
 // Holds the work of one transaction until it is published: its WorkState and its WorkLog. It is
@@ -35,9 +37,9 @@ class WorkDirectory {
  public:
   // Creates one in $TMPDIR, by default /var/tmp.
   static StatusOr<WorkDirectory> Create(TransactionBase base);
-  // Refuses a directory that another user can have changed, and one of format 1 unless
-  // `accepts_format_1`, which converts it.
-  static StatusOr<WorkDirectory> Open(const std::string& path, bool accepts_format_1);
+  // Refuses a directory that another user can have changed. Unless `accepts_unverified_work`, also
+  // refuses one that may lack writes: one of format 1, or from before a reboot.
+  static StatusOr<WorkDirectory> Open(const std::string& path, bool accepts_unverified_work);
 
   const std::string& path() const { return path_; }  // Absolute.
   const WorkState& state() const { return state_; }

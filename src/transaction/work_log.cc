@@ -48,7 +48,7 @@ std::string EncodeNode(const WorkNode& node) {
   record.WriteString(node.symlink_target);
   for (const auto flag : kPersistentFlags) record.WriteVarint(node.*flag ? 1 : 0);
   for (const bool flag :
-       {node.has_own_gid, node.is_incomplete || node.writer_count > 0, node.has_default_group}) {
+       {node.has_own_gid, node.is_incomplete || node.writer_count > 0, node.may_have_lost_group}) {
     record.WriteVarint(flag ? 1 : 0);
   }
   for (const Timestamp time : {node.ctime, node.atime}) WriteTimestamp(record, time);
@@ -211,7 +211,7 @@ bool WorkLog::ReplayRecord(ByteReader record) {
   for (const auto flag : kPersistentFlags) node.*flag = ReadBool(record);
   node.has_own_gid = node.has_own_uid;
   if (record.remaining_size() > 0) {  // A record of format 1 ends here.
-    for (bool* flag : {&node.has_own_gid, &node.is_incomplete, &node.has_default_group}) {
+    for (bool* flag : {&node.has_own_gid, &node.is_incomplete, &node.may_have_lost_group}) {
       *flag = ReadBool(record);
     }
     for (Timestamp* time : {&node.ctime, &node.atime}) *time = ReadTimestamp(record);
@@ -223,6 +223,8 @@ bool WorkLog::ReplayRecord(ByteReader record) {
   }
   return record.IsFullyConsumed() && (base_parent == nullptr || IsValidName(node.base_name));
 }
+
+bool IsPrivateToGroup(const WorkNode& node) { return (node.mode & (S_IRGRP | S_IROTH)) == S_IRGRP; }
 
 TreePath GetBasePath(const WorkNode& node) {
   TreePath path;

@@ -39,8 +39,9 @@ struct WorkNode {
   // A write to the file failed, or the view ended while it was open for writing. The log has this
   // flag whenever writer_count is positive, so it needs no record after a kill or on a full disk.
   bool is_incomplete = false;
-  // The node was created in a view that hides groups, so its creator could not preserve one.
-  bool has_default_group = false;
+  // The node was created after the command had read a file that is private to another group, which
+  // the view hid. In a plain directory, `cp -a` or `sed -i` would have preserved that group.
+  bool may_have_lost_group = false;
   // These take precedence over the children of the base entry. Null hides one of them.
   std::map<std::string, WorkNode*> children;
 
@@ -108,6 +109,9 @@ class WorkLog {
   uint64_t file_bytes_ = 0;
   std::map<uint64_t, WorkNode> nodes_;
 };
+
+// True if members of the group of `node` can read it, and other users cannot.
+bool IsPrivateToGroup(const WorkNode& node);
 
 // Returns the path of the base entry of `node`, which must have one.
 TreePath GetBasePath(const WorkNode& node);

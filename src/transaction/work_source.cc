@@ -31,19 +31,6 @@ SourceItem MakePublishedItem(const Entry& entry) {
   return {.has_published_mode = true, .is_published = true, .is_excludable = false, .entry = entry};
 }
 
-// Programs such as `sed -i` replace a file, and give the new one the group that they saw.
-Status CheckGroupIsKept(const Entry& replaced, const Entry& entry, const std::string& path) {
-  const bool depends_on_group = (replaced.mode & (S_IRGRP | S_IROTH)) == S_IRGRP &&
-                                (entry.mode & (S_IRGRP | S_IROTH)) == S_IRGRP;
-  if (!depends_on_group || replaced.gid == entry.gid) return OkStatus();
-  return FailedPreconditionError(
-      "{0} would change from group {1} to group {2}, whose members alone can read it; an ordinary "
-      "user's transaction can assign only the primary group, so run it under `sg` for group {1} "
-      "and "
-      "write the entry again",
-      Quote(path), replaced.gid, entry.gid);
-}
-
 class WorkSource : public Source {
  public:
   WorkSource(WorkLog& log, const TreeReader& reader, EntryPtr base_root, TreePath path)
@@ -66,10 +53,6 @@ class WorkSource : public Source {
       }
       const auto& [name, child] = *level.next_change++;
       const bool is_new_name = published == nullptr || published->name != name;
-      if (!is_new_name && child != nullptr && child->has_default_group) {
-        ZENITH_RETURN_IF_ERROR(CheckGroupIsKept(
-            *published, {.mode = child->mode, .gid = child->gid}, level.path + '/' + name));
-      }
       if (!is_new_name) level.base_children.Advance();
       if (child == nullptr) continue;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));

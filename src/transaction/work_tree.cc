@@ -65,6 +65,9 @@ StatusOr<std::unique_ptr<WorkTree>> WorkTree::Open(FileDescriptor base_root, Wor
   for (const TreePath& path : base.writable_paths) {
     ZENITH_RETURN_IF_ERROR(tree->PrepareTarget(path, mount_depth));
   }
+  if (base.writable_paths.front().size() < base.path.size()) {
+    ZENITH_RETURN_IF_ERROR(tree->PrepareTarget(base.path, mount_depth));
+  }
   return tree;
 }
 
@@ -119,7 +122,7 @@ StatusOr<WorkNode*> WorkTree::CreateNode(const ChildName& name, WorkNode initial
   node = std::move(initial);
   node.size = node.symlink_target.size();
   node.is_writable = node.has_own_mode = node.has_own_uid = node.has_own_gid = true;
-  node.has_default_group = !ShowsRealOwners();
+  node.may_have_lost_group = !hidden_groups_.empty() && !hidden_groups_.contains(node.gid);
   RecordModification(node);
   node.atime = node.mtime;
   node.open_count = node.writer_count;
@@ -190,6 +193,10 @@ Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) 
 }
 
 Status WorkTree::OpenFile(WorkNode& node, bool is_for_writing) {
+  if (!ShowsRealOwners() && IsPrivateToGroup(node) && !node.has_own_gid) {
+    ZENITH_ASSIGN_OR_RETURN(const uint32_t group, base_.LoadGroup(node));
+    hidden_groups_.insert(group);
+  }
   if (is_for_writing) {
     if (!node.is_writable) return MakeFileSystemError(EROFS);
     if (Status status = ++node.writer_count == 1 ? log_.SaveNode(node) : OkStatus(); !status.ok()) {

@@ -90,6 +90,7 @@ class WorkTree {
   BaseDirectory base_;
   WorkNode* mount_node_ = nullptr;
   std::set<std::pair<const WorkNode*, std::string>> target_names_;  // Each with its directory.
+  std::set<uint32_t> hidden_groups_;  // Of the opened files that are private to their group.
   WriteActivity activity_;
 };
 
