@@ -18,7 +18,7 @@ two-file change read 2.3 GiB. Five of six parallel overlays of different files f
 The price is FUSE's overhead on the installer's writes, served by one thread, and that a user needs `/dev/fuse`.
 
 The view reads metadata and content from the existing mount rather than from catalogs. It so shares the mount's cache, and
-needs no origin while the command runs. Changes go to an append-only log of two record types. A child process serves the view
+needs no origin while the command runs. Changes go to an append-only log of nodes and links. A child process serves the view
 and the parent publishes from the replayed log, so every transaction exercises the code that resumes one. A snapshot at exit
 would have lost the work at a kill.
 
@@ -33,6 +33,56 @@ shares unchanged catalogs, and the origin merges three ways. One operation per c
   because each may have computed its result from the old content.
 - `--base-revision` on a replacement is a compare-and-swap, not a merge. A copy's mtimes do not say what its user edited.
 - Without `--rebase`, work that once conflicted could never be published.
+
+## Exactly a plain directory, or nothing
+
+A model's review of commit 514d599 reproduced 14 faults. They fell into five classes.
+
+**Lost writes.** A mapped write reaches the server in writeback, where no process receives an error. Linux 5.10 and 6.1 even return from
+`munmap` before it: 6 of 10 files were corrupt on 6.1.
+
+| Option | Verdict |
+|---|---|
+| Refuse after an error, and wait for the handles | Needed, but insufficient: `--resume -- true` would publish the same file. |
+| Log the error when it happens | Not built. The disk is full then, and a kill logs nothing. |
+| Direct I/O | Not built. These kernels then refuse shared mappings, which linkers need. |
+| **Log a file as incomplete when it is opened for writing, and clear that at its last release** | Chosen. A kill, a full disk and a late writer need no record of their own. It replaces the pass that saved mtimes at exit. |
+
+A loop such as `while ...; do echo >>file; done &` holds no handle between its writes, so the view process is a subreaper and waits for
+all descendants. The first rule ignored any process that changed nothing for 10 s; by that rule it would publish without the file of
+`(sleep 15; echo >file) &`. Refusing every remaining process would refuse each build that starts `gpg-agent`. The session now tells a
+daemon from a job. A daemon that first writes after the timeout still loses the view.
+
+The work is not synced, since `syncfs` waits for everybody's writes and `fsync` costs a flush per file. A changed boot id refuses the resume instead.
+
+**Consent.** An exit code cannot tell `exit 0` from an idle logout. A `commit` command inside the shell could be followed by more half-done
+work, so the question comes after the shell. `-- bash` is recognized by taking the terminal's foreground group, not by its name. A shell on another
+terminal, as in `-- tmux`, is not recognized.
+
+**Rebase.** It used to swap the base under the log, which did not say what a new node or a removal had displaced. The log now holds every
+displaced base entry, and a rebase is a checked rewrite into a new log. Comparing with the old base's catalogs was rejected, because
+a rebase must work after they have expired. The publish id is saved before the commit, and a resume searches the revision index for it.
+
+**Conflicts.** Catalogs give a directory no identity, so `rm -r lib; mkdir lib` looked like edits of files. The transaction now adds a copy of
+each replaced directory onto itself, which changes nothing, conflicts with any change below, and needs no new operation at the origin. A removal before the merge
+would lose a directory that was reinstalled identically. In the other order, where the replacement commits first, only a heuristic
+is possible: no name of the directory has survived. It first also matched an emptied directory, which mixes nothing.
+
+**What the view hides.** An ordinary user's namespace maps one group.
+
+- A set-group-ID parent's group comes from the catalogs.
+- `rsync -a` saw each unmapped group as 65534, found that in its own groups, and failed in `chown`. A seccomp filter now empties
+  `getgroups`. Making that `chown` succeed would hide explicit failures too.
+- `chgrp` to an unmapped group fails in the kernel before FUSE sees it. Emulating it through seccomp notifications was not built; `sg` does the job.
+- Comparing a replaced file's group caught `sed -i`, but not `cp -a v1 v2`. The view now remembers the private groups whose files were read.
+
+A variant's default with a slash is several components of a path walk, which the lookup of `$(NAME)` cannot join. `READLINK` now returns the
+expansion unless `/proc` shows the caller in `readlink`.
+
+The differential test mixes commits, failed commands, kills with a dirty mapping, full disks and concurrent commits, which it checks against a
+three-way merge by path. Every one of its six seeds fails with 514d599, and they take 21 s on two cores. One mismatch on Linux 6.1 came from the plain
+directory: tmpfs keeps the mtime if a mapped page is read before it is written. Extracting 20,000 files took 19.8, 19.2 and 12.6 s before
+and 22.1, 13.8 and 8.3 s after, alternately at a load average of 80 to 110, which shows no more than the absence of a large slowdown.
 
 ## Measurements
 
