@@ -103,3 +103,12 @@ def test_jobs_that_wait_for_a_tag_delay_no_other_job_start(cluster, mount):
             job.kill()
     for job in jobs:
         job.wait(TIMEOUT_SECONDS)
+
+
+def test_probe_fails_while_a_job_waits_within_a_long_timeout(cluster, mount):
+    job = subprocess.Popen([ZENITH_BINARY, "run", mount.path, "--", "cat", mount.path / "app/data"])
+    wait_until(lambda: "reads wait" in mount.get_status()["problem"])
+    run_zenith("probe", mount.path, expected_exit_code=1)
+    cluster.origin.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_SECONDS) == 0
+    run_zenith("probe", mount.path)

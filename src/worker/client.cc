@@ -60,12 +60,14 @@ class ClientImpl final : public Client {
     return tracker_.GetRevision();
   }
   StatusOr<Revision> FindRevision(uint64_t number) override {
-    return finder_.FindRevision(number, ThrottlePolicy::kUseLastResult);
+    return finder_.FindRevision(number, std::nullopt);
   }
-  StatusOr<Revision> FindRevisionForJob(uint64_t number) override {
-    return finder_.FindRevision(number, ThrottlePolicy::kWait);
+  StatusOr<Revision> FindRevisionForJob(uint64_t number, uint32_t user_id) override {
+    return finder_.FindRevision(number, user_id);
   }
-  StatusOr<ResolvedTag> FindTag(std::string_view name) override { return finder_.FindTag(name); }
+  StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) override {
+    return finder_.FindTag(name, user_id);
+  }
   TagFollower* GetTagFollower() override { return options_.tag.empty() ? nullptr : &tag_follower_; }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
   TreeReader MakeCacheReader(LoadContext& loads) override {
@@ -92,6 +94,9 @@ class ClientImpl final : public Client {
     io_errors_.Add();
     read_health_->RecordIoError();
     errors_->AddError(fmt::format("I/O error on {}: {}", Quote(path), error), user_id);
+  }
+  void ReportStall(bool has_failed) override {
+    has_failed ? read_health_->RecordIoError() : read_health_->RecordLongWait();
   }
   Status CheckHealth() override {
     ZENITH_RETURN_IF_ERROR(read_health_->CheckReads(*fetcher_));

@@ -53,10 +53,12 @@ class Client {
 
   // These block, and return kNotFound if there is no such revision or tag. They ask the replicas,
   // at a bounded rate, for a number above the adopted one and for every tag. Beyond that rate,
-  // FindRevision uses the last answer, and the others wait.
+  // FindRevision uses the last answer, and the others wait. Their rate is per `user_id`.
   virtual StatusOr<Revision> FindRevision(uint64_t number) = 0;
-  virtual StatusOr<Revision> FindRevisionForJob(uint64_t number) { return FindRevision(number); }
-  virtual StatusOr<ResolvedTag> FindTag(std::string_view name) = 0;
+  virtual StatusOr<Revision> FindRevisionForJob(uint64_t number, uint32_t /*user_id*/) {
+    return FindRevision(number);
+  }
+  virtual StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) = 0;
 
   // Null unless ClientOptions::tag is set.
   virtual TagFollower* GetTagFollower() { return nullptr; }
@@ -87,6 +89,10 @@ class Client {
   // Call for every error that is returned to a program. Logs it, counts it, and keeps it for
   // GetStatus.
   virtual void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) = 0;
+
+  // Call for CheckHealth if a request has failed and will be repeated, or regularly while one has
+  // waited for long.
+  virtual void ReportStall(bool /*has_failed*/) {}
 
   // An error while reads fail or a newer revision cannot be adopted. It names no path. Call it
   // regularly, since it also retries the failed fetches. Never blocks.

@@ -175,10 +175,10 @@ TEST_F(ClientRevisionTest, FindsRevisionsByNumberAndTag) {
   ASSERT_OK(OpenClient());
   const Revision first = client_->GetAdoptedRevision();
   Publish({{"file", "two"}}, "testing");
-  EXPECT_EQ(client_->FindTag("testing").value().revision.number, 2);
-  EXPECT_EQ(client_->FindTag("stable").value().revision, first);
+  EXPECT_EQ(client_->FindTag("testing", /*user_id=*/0).value().revision.number, 2);
+  EXPECT_EQ(client_->FindTag("stable", /*user_id=*/0).value().revision, first);
   EXPECT_EQ(client_->FindRevision(1).value(), first);
-  EXPECT_THAT(client_->FindTag("other"), HasError(StatusCode::kNotFound, "other"));
+  EXPECT_THAT(client_->FindTag("other", /*user_id=*/0), HasError(StatusCode::kNotFound, "other"));
   EXPECT_THAT(client_->FindRevision(9), HasError(StatusCode::kNotFound, "9"));
 }
 

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxFailureCount = 8;
 constexpr std::chrono::seconds kMaxReportDelay{5};  // From a failed fetch to its I/O error.
 constexpr std::chrono::seconds kRetryInterval{2};
+constexpr std::chrono::seconds kLongWaitLifetime{1};
+constexpr std::chrono::seconds kMaxTimeWithoutProgress{20};
 constexpr std::chrono::minutes kFailureLifetime{5};
 constexpr std::chrono::minutes kUnexplainedFailureLifetime{1};
 
@@ -30,14 +32,26 @@ void ReadHealth::RecordIoError() {
   if (failures_.size() > kMaxFailureCount) failures_.pop_front();
 }
 
+void ReadHealth::RecordLongWait() {
+  const MutexLock lock(mutex_);
+  long_wait_expiry_time_ = GetMonotonicTime() + kLongWaitLifetime;
+}
+
 Status ReadHealth::CheckReads(Fetcher& fetcher) {
   RetryOldestFetch(fetcher);
+  const uint64_t fetched_bytes = fetcher.GetStatistics().fetched_bytes;
+  const MonotonicTime now = GetMonotonicTime();
   const MutexLock lock(mutex_);
-  std::erase_if(failures_, [now = GetMonotonicTime()](const Failure& failure) {
+  if (std::exchange(fetched_bytes_, fetched_bytes) != fetched_bytes) progress_time_ = now;
+  std::erase_if(failures_, [now](const Failure& failure) {
     return now - failure.time > (failure.object ? kFailureLifetime : kUnexplainedFailureLifetime);
   });
-  if (failures_.empty()) return OkStatus();
-  return UnavailableError("reads fail with an I/O error: {}", failures_.back().error);
+  if (!failures_.empty())
+    return UnavailableError("reads fail or are being retried: {}", failures_.back().error);
+  if (now >= long_wait_expiry_time_ || now - progress_time_ < kMaxTimeWithoutProgress)
+    return OkStatus();
+  return UnavailableError("reads wait, and no source has sent data for {} s",
+                          kMaxTimeWithoutProgress.count());
 }
 
 void ReadHealth::RetryOldestFetch(Fetcher& fetcher) {

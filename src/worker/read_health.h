@@ -9,14 +9,18 @@
 
 namespace zenith {
 
-// Reads count as failing from an I/O error until the objects that caused it have been fetched. It
-// fetches them itself, since a node that its health check has drained runs no job that would. An
-// error expires after a few minutes, because its object may no longer be needed. Thread-safe.
+// Reads count as failing from an I/O error or retry until the objects that caused it have been
+// fetched. It fetches them itself, since a node that its health check has drained runs no job that
+// would. An error expires after a few minutes, because its object may no longer be needed.
+// Thread-safe.
 class ReadHealth {
  public:
   // Call when a fetch fails for good, before its readers learn of it.
   void RecordFailedFetch(const ObjectRef& object, const Status& error);
+  // Call if a request gets an I/O error, or is repeated instead.
   void RecordIoError();
+  // Call regularly while a request has waited for long. That is an error if no fetch progresses.
+  void RecordLongWait();
 
   // The error names no path. While there is one, this starts a fetch every few seconds; stop
   // `fetcher` before destroying this object. Never blocks.
@@ -35,6 +39,9 @@ class ReadHealth {
   Failure last_failed_fetch_ ABSL_GUARDED_BY(mutex_);
   std::deque<Failure> failures_
       ABSL_GUARDED_BY(mutex_);  // Those that a program has seen, oldest first.
+  MonotonicTime long_wait_expiry_time_ ABSL_GUARDED_BY(mutex_);
+  uint64_t fetched_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  MonotonicTime progress_time_ ABSL_GUARDED_BY(mutex_);    // When `fetched_bytes_` last changed.
   MonotonicTime next_retry_time_ ABSL_GUARDED_BY(mutex_);  // MonotonicTime::max() during a retry.
 };
 

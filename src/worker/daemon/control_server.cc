@@ -129,7 +129,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   const std::string name = GetStringField(command, "command");
   if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
-  if (name == "pin") return PinRevision(command, node);
+  if (name == "pin") return PinRevision(command, node, caller.uid);
   if (name != "switch" && (name != "reload" || !hooks_.request_reload)) {
     return InvalidArgumentError("unknown control command {}", Quote(name));
   }
@@ -162,8 +162,8 @@ nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& 
   return status;
 }
 
-StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& command,
-                                                    const Node& node) {
+StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& command, const Node& node,
+                                                    uint32_t user_id) {
   Revision revision = node.revision;
   std::string warning;
   const std::string tag = GetStringField(command, "tag");
@@ -171,10 +171,10 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
       number != command.end() && number->is_number_unsigned()) {
     if (*number != revision.number) {
       ZENITH_ASSIGN_OR_RETURN(revision,
-                              context_.client.FindRevisionForJob(number->get<uint64_t>()));
+                              context_.client.FindRevisionForJob(number->get<uint64_t>(), user_id));
     }
   } else if (!tag.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client.FindTag(tag));
+    ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client.FindTag(tag, user_id));
     revision = resolved.revision;
     warning = resolved.warning;
   } else {

@@ -38,7 +38,8 @@ class ControlServer {
   StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node,
                                       const fuse_in_header& caller);
   nlohmann::json GetStatus(const Node& node, const fuse_in_header& caller) const;
-  StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node);
+  StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node,
+                                       uint32_t user_id);
   StatusOr<nlohmann::json> SwitchRevision(const Node& node);
 
   MountContext& context_;

@@ -18,6 +18,7 @@
 #include "worker/daemon/reattachment.h"
 #include "worker/daemon/self_access.h"
 #include "worker/fuse/mount_point.h"
+#include "worker/fuse/request_timeout.h"
 #include "worker/vfs/thread_inspection.h"
 
 namespace zenith {
@@ -62,6 +63,9 @@ Status ResumeMount(const LaunchOptions& options, Handover handover, const Daemon
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (handover.is_trial) return OkStatus();
   if (handover.device_number == 0) handover.device_number = state_file.state().device_number;
+  // Releases before 0.3.0 neither requested a timeout nor recorded it.
+  if (uint64_t& seconds = state_file.state().journal.request_timeout_seconds; seconds == 0)
+    seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/false);
   ApplyKernelReadAhead(options, handover.device_number);
   Supervisor::BlockSignals();
   return SuperviseMount(handover, state_file.state(), daemon_main, nullptr);
@@ -173,6 +177,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   SharedState& state = state_file.state();
   ZENITH_ASSIGN_OR_RETURN(handover.device_number, GetDeviceNumber(handover.mount_point));
   state.device_number = handover.device_number;
+  state.journal.request_timeout_seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/true);
   ApplyKernelReadAhead(options, handover.device_number);
   if (!options.stay_in_foreground)
     return SuperviseInBackground(handover, state, daemon_main, std::move(log_file));

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "pin/mount_info.h"
 #include "worker/daemon/control_message.h"
+#include "worker/fuse/request_timeout.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/link_invalidation.h"
@@ -21,8 +22,6 @@ namespace {
 // daemon serve a connection whose INIT it has not seen.
 constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
-// Reads that wait for the network must not use up the kernel's slots for other reads.
-constexpr uint16_t kMaxBackgroundRequestCount = 4096;
 constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;
 constexpr uint32_t kBlockBytes = 4096;
 
@@ -40,6 +39,7 @@ fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* obs
   reply.max_write = kBlockBytes;
   reply.time_gran = 1;
   reply.max_pages = kMaxReadBytes / sysconf(_SC_PAGESIZE);
+  RequestMaxTimeout(offer, reply);
   return reply;
 }
 
@@ -191,16 +191,7 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
     case FUSE_STATFS:
       return GetFileSystemStatistics(request, node, call);
     case FUSE_IOCTL:
-      if (node.kind == NodeKind::kFile) {
-        context_.channel.SendError(request, ENOTTY);
-        return OkStatus();
-      }
-      return call.AwaitAction(
-          "a control command",
-          ControlServer::MayWaitForNetwork(request) ? network_control_pool_ : local_control_pool_,
-          [this, node, bytes = std::string(request.bytes().begin(), request.bytes().end())] {
-            control_.HandleRequest(Request(bytes), node);
-          });
+      return RunControlCommand(request, node, call);
     default:
       return lister_.ListDirectory(request, node, call);
   }
@@ -248,6 +239,22 @@ Status RequestDispatcher::LookUpRevision(const Request& request, const Node& par
       context_.attributes.EncodeEntry(*root, node.key, {id, true, true, node.inode_number});
   context_.channel.SendReply(request, GetStructureBytes(reply));
   return OkStatus();
+}
+
+Status RequestDispatcher::RunControlCommand(const Request& request, const Node& node,
+                                            RequestContext& call) {
+  if (node.kind == NodeKind::kFile) {
+    context_.channel.SendError(request, ENOTTY);
+    return OkStatus();
+  }
+  UserThreadPools& pools =
+      ControlServer::MayWaitForNetwork(request) ? network_control_pools_ : local_control_pools_;
+  const auto run_command = [this, node,
+                            bytes = std::string(request.bytes().begin(), request.bytes().end())] {
+    control_.HandleRequest(Request(bytes), node);
+    return std::monostate();
+  };
+  return call.AwaitUserTask<std::monostate>("a control command", pools, run_command).status();
 }
 
 Status RequestDispatcher::GetAttributes(const Request& request, const Node& node,

@@ -34,6 +34,7 @@ class RequestDispatcher final : public RequestHandler {
   Status HandleWithNode(const Request& request, const Node& node, RequestContext& call);
   Status LookUp(const Request& request, const Node& parent, RequestContext& call);
   Status LookUpRevision(const Request& request, const Node& parent, RequestContext& call);
+  Status RunControlCommand(const Request& request, const Node& node, RequestContext& call);
   Status GetAttributes(const Request& request, const Node& node, RequestContext& call);
   Status GetFileSystemStatistics(const Request& request, const Node& node, RequestContext& call);
 
@@ -46,8 +47,8 @@ class RequestDispatcher final : public RequestHandler {
   const dev_t device_number_;
   DirectoryLister lister_;
   ThreadPool delay_thread_{"fuse-delay", 1};
-  ThreadPool local_control_pool_{"fuse-control", 2};
-  ThreadPool network_control_pool_{"fuse-control", 6};
+  UserThreadPools local_control_pools_{"fuse-control", 2};
+  UserThreadPools network_control_pools_{"fuse-control", 6};
 };
 
 }  // namespace zenith

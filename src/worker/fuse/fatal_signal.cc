@@ -1,5 +1,6 @@
 #include "worker/fuse/fatal_signal.h"
 
+#include <cerrno>
 #include <charconv>
 #include <csignal>
 
@@ -33,6 +34,10 @@ bool HasFatalSignal(uint32_t thread_id) {
     signals &= ~(uint64_t{1} << (harmless_signal - 1));
   }
   return signals != 0;
+}
+
+bool HasExited(uint32_t thread_id) {
+  return thread_id != 0 && kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH;
 }
 
 }  // namespace zenith

@@ -8,4 +8,7 @@ namespace zenith {
 // does not show the thread. Needs no privileges, and does not wait for the thread.
 bool HasFatalSignal(uint32_t thread_id);
 
+// False if `thread_id` is 0, which stands for a caller outside the PID namespace.
+bool HasExited(uint32_t thread_id);
+
 }  // namespace zenith

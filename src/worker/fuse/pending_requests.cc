@@ -1,8 +1,8 @@
 #include "worker/fuse/pending_requests.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/metrics.h"
@@ -14,6 +14,9 @@ namespace {
 constexpr int kMaxContinuationThreads = 6;
 constexpr std::chrono::milliseconds kMonitorInterval{200};
 constexpr std::chrono::seconds kRetryInterval{1};
+constexpr std::chrono::seconds kLongWaitTime{20};
+// For the time that a request spends in the kernel's queue, and for a late monitor.
+constexpr uint64_t kTimeoutMarginSeconds = 5;
 
 void SetPendingCountMetric(size_t request_count) {
   static Gauge& gauge = GetGauge("zenith_mount_pending_requests", "Requests that are waiting.");
@@ -28,7 +31,7 @@ PendingRequests::PendingRequests(const Channel& channel, RequestJournal& journal
       journal_(journal),
       client_(client),
       handler_(handler),
-      continuation_pool_("fuse-resume", std::min(GetCoreCount(), kMaxContinuationThreads)),
+      continuation_pools_("fuse-resume", std::min(GetCoreCount(), kMaxContinuationThreads)),
       monitor_(&PendingRequests::RunMonitor, this) {}
 
 PendingRequests::~PendingRequests() {
@@ -41,37 +44,105 @@ PendingRequests::~PendingRequests() {
 }
 
 void PendingRequests::HandleRequest(const Request& request) {
-  RequestContext call(client_);
-  const Status result = handler_.HandleRequest(request, call);
-  if (result.ok()) return;
-  if (!IsPending(result)) return handler_.FailRequest(request, result);
-  call.EndAttempt();
-  if (const std::optional<size_t> slot_index = journal_.StoreRequest(request)) {
-    return HandleResult(AddRequest(*slot_index, std::move(call), nullptr), result);
+  RequestContext call(client_, request.header().uid);
+  Admission admission = DecideAdmission(request.header(), /*is_attempted=*/false);
+  if (admission == Admission::kAttempt) {
+    const Status result = handler_.HandleRequest(request, call);
+    if (result.ok()) return;
+    if (!IsPending(result)) return handler_.FailRequest(request, result);
+    call.EndAttempt();
+    admission = DecideAdmission(request.header(), /*is_attempted=*/true);
   }
-  // The journal is full, so the request stays with its reader, and further ones in the kernel.
-  Status final_result = result;
-  for (; IsPending(final_result); final_result = handler_.HandleRequest(request, call)) {
-    call.loads().WaitUntilReady();
+  const std::optional<size_t> slot_index =
+      admission == Admission::kRefuse ? std::nullopt : journal_.StoreRequest(request);
+  if (!slot_index) {
+    call.CancelTasks();
+    return RefuseRequest(request);
   }
-  if (!final_result.ok()) handler_.FailRequest(request, final_result);
+  if (admission == Admission::kQueue) return QueueRead(*slot_index, std::move(call));
+  MutexLock lock(mutex_);
+  const PendingPtr pending = AddRequest(*slot_index, std::move(call), State::kRunning);
+  lock.unlock();
+  HandleResult(pending, MakePendingError());
 }
 
 void PendingRequests::ReplayRequest(size_t slot_index, std::function<void()> on_done) {
-  const PendingPtr pending = AddRequest(slot_index, RequestContext(client_), std::move(on_done));
-  pending->call.EndAttempt();
+  const fuse_in_header header = journal_.GetRequest(slot_index).header();
+  RequestContext call(client_, header.uid);
+  call.EndAttempt();
+  MutexLock lock(mutex_);
+  // A daemon that was killed right after StoreRequest has also left the request in its buffer.
+  const PendingPtr pending = requests_.contains(header.unique)
+                                 ? nullptr
+                                 : AddRequest(slot_index, std::move(call), State::kRunning);
+  lock.unlock();
+  if (pending == nullptr) {
+    journal_.ReleaseSlot(slot_index);
+    if (on_done) on_done();
+    return;
+  }
+  pending->on_done = std::move(on_done);
   HandleResult(pending, handler_.HandleRequest(pending->request, pending->call));
 }
 
-PendingRequests::PendingPtr PendingRequests::AddRequest(size_t slot_index, RequestContext call,
-                                                        std::function<void()> on_done) {
-  auto pending = std::make_shared<Pending>(
-      Pending{slot_index, journal_.GetRequest(slot_index), std::move(call), std::move(on_done)});
+// The attempt of a READ, LOOKUP or IOCTL can start work that outlasts a refusal, so the limits
+// apply before it. Other requests, such as FORGET, are always attempted.
+PendingRequests::Admission PendingRequests::DecideAdmission(const fuse_in_header& header,
+                                                            bool is_attempted) {
+  const bool is_limited_early =
+      header.opcode == FUSE_READ || header.opcode == FUSE_LOOKUP || header.opcode == FUSE_IOCTL;
+  if (request_count_ < UserBacklog::kMaxActiveReadCount || is_attempted == is_limited_early)
+    return Admission::kAttempt;
   const MutexLock lock(mutex_);
-  requests_.insert(pending);
-  SetPendingCountMetric(requests_.size());
+  const auto backlog = backlogs_.find(header.uid);
+  if (backlog == backlogs_.end()) return Admission::kAttempt;
+  if (backlog->second.IsFull(requests_.size())) return Admission::kRefuse;
+  return header.opcode == FUSE_READ && backlog->second.MustQueueReads() ? Admission::kQueue
+                                                                        : Admission::kAttempt;
+}
+
+// A refusal is no I/O error of the mount, or one user could make the worker unhealthy. Any error of
+// a LOOKUP but ENOMEM and EINTR invalidates the dentry, and detaches the mounts below it.
+void PendingRequests::RefuseRequest(const Request& request) const {
+  static Counter& refusal_count = GetCounter("zenith_mount_refused_requests_total",
+                                             "Requests of users who had too many waiting.");
+  refusal_count.Increment();
+  channel_.SendError(request, request.header().opcode == FUSE_IOCTL ? EAGAIN : ENOMEM);
+}
+
+PendingRequests::PendingPtr PendingRequests::AddRequest(size_t slot_index, RequestContext call,
+                                                        State state) {
+  auto pending = std::make_shared<Pending>(
+      Pending{slot_index, journal_.GetRequest(slot_index), std::move(call)});
+  pending->state = state;
+  const fuse_in_header& header = pending->request.header();
+  if (state != State::kQueued) backlogs_[header.uid].AddActiveRequest(header);
+  requests_[header.unique] = pending;
+  SetPendingCountMetric(request_count_ = requests_.size());
   if (std::exchange(is_monitor_idle_, false)) monitor_needed_.notify_one();
   return pending;
+}
+
+void PendingRequests::QueueRead(size_t slot_index, RequestContext call) {
+  MutexLock lock(mutex_);
+  const Request request = AddRequest(slot_index, std::move(call), State::kQueued)->request;
+  const uint32_t user_id = request.header().uid;
+  const std::optional<uint64_t> refused_unique = backlogs_[user_id].AddQueuedRead(request);
+  const PendingPtr refused = refused_unique ? requests_.at(*refused_unique) : nullptr;
+  ActivateReads(user_id);  // Active ones may have ended since the admission.
+  lock.unlock();
+  if (refused != nullptr) CancelRequest(refused, {State::kQueued}, CancelCause::kUserLimit);
+}
+
+void PendingRequests::ActivateReads(uint32_t user_id) {
+  UserBacklog& backlog = backlogs_[user_id];
+  while (const std::optional<uint64_t> unique = backlog.ActivateRead()) {
+    const PendingPtr& pending = requests_.at(*unique);
+    if (pending->state != State::kQueued) continue;
+    pending->state = State::kWaiting;
+    SubmitAttempt(pending);
+  }
+  if (backlog.IsEmpty()) backlogs_.erase(user_id);
 }
 
 bool PendingRequests::ChangeState(Pending& pending, State from, State to) {
@@ -91,6 +162,7 @@ void PendingRequests::HandleResult(const PendingPtr& pending, const Status& resu
                          GetMonotonicTime() - pending->start_time < client_.GetPinnedRetryTime();
   if (may_retry && (pending->is_pinned || handler_.IsPinnedRequest(pending->request))) {
     pending->is_pinned = true;
+    client_.ReportStall(/*has_failed=*/true);
     ChangeState(*pending, State::kRunning, State::kFailed);
     return;
   }
@@ -99,44 +171,78 @@ void PendingRequests::HandleResult(const PendingPtr& pending, const Status& resu
 }
 
 void PendingRequests::ResumeRequest(const PendingPtr& pending) {
-  const auto run_attempt = [this, pending] {
-    if (!ChangeState(*pending, State::kWaiting, State::kRunning)) return ReleaseRequest(pending);
-    HandleResult(pending, handler_.HandleRequest(pending->request, pending->call));
-  };
   // A lone request delays no other on the thread that has loaded its data, and saves a wake-up.
-  if (const MutexLock lock(mutex_);
-      requests_.size() > 1 && continuation_pool_.TrySubmit(run_attempt)) {
-    return;
-  }
-  run_attempt();
+  if (const MutexLock lock(mutex_); requests_.size() > 1) return SubmitAttempt(pending);
+  RunAttempt(pending);
 }
 
-void PendingRequests::RetryIfDue(const PendingPtr& pending) {
-  const MonotonicTime now = GetMonotonicTime();
-  if (now - pending->retry_time < kRetryInterval) return;
-  if (!ChangeState(*pending, State::kFailed, State::kWaiting)) return;
-  pending->retry_time = now;
-  pending->call.ResetLoads();
-  ResumeRequest(pending);
+void PendingRequests::SubmitAttempt(const PendingPtr& pending) {
+  static_assert(
+      ThreadPool::kDefaultMaxQueuedTasks > std::tuple_size_v<decltype(JournalStorage::slots)>,
+      "Submit must not block");
+  const auto lease = continuation_pools_.AcquirePool(pending->request.header().uid);
+  lease.pool.Submit([this, pending, lease] { RunAttempt(pending); });
 }
 
-void PendingRequests::CancelRequest(const PendingPtr& pending) {
+void PendingRequests::RunAttempt(const PendingPtr& pending) {
+  if (!ChangeState(*pending, State::kWaiting, State::kRunning)) return ReleaseRequest(pending);
+  const Status result = handler_.HandleRequest(pending->request, pending->call);
+  pending->call.EndAttempt();
+  HandleResult(pending, result);
+}
+
+void PendingRequests::CancelRequest(const PendingPtr& pending, std::initializer_list<State> states,
+                                    CancelCause cause) {
   MutexLock lock(mutex_);
-  if (pending->state != State::kWaiting && pending->state != State::kFailed) return;
+  if (std::ranges::count(states, pending->state) == 0) return;
+  pending->call.CancelTasks();
   // The lock keeps the continuation from releasing the slot before the reply.
-  channel_.SendError(pending->request, EINTR);
+  if (cause == CancelCause::kTimeout) {
+    handler_.FailRequest(pending->request,
+                         DeadlineExceededError("the kernel's request timeout is {} s",
+                                               journal_.request_timeout_seconds()));
+  } else if (cause == CancelCause::kUserLimit) {
+    RefuseRequest(pending->request);
+  } else {
+    channel_.SendError(pending->request, EINTR);
+  }
   const State previous_state = std::exchange(pending->state, State::kCancelled);
   lock.unlock();
-  if (previous_state == State::kFailed) ReleaseRequest(pending);
+  if (previous_state != State::kWaiting) ReleaseRequest(pending);
 }
 
 void PendingRequests::ReleaseRequest(const PendingPtr& pending) {
   journal_.ReleaseSlot(pending->slot_index);
   if (pending->on_done) pending->on_done();
+  const fuse_in_header& header = pending->request.header();
   const MutexLock lock(mutex_);
-  requests_.erase(pending);
-  SetPendingCountMetric(requests_.size());
+  requests_.erase(header.unique);
+  backlogs_[header.uid].RemoveRequest(header);
+  ActivateReads(header.uid);
+  SetPendingCountMetric(request_count_ = requests_.size());
   if (is_stopping_) monitor_needed_.notify_one();
+}
+
+void PendingRequests::InspectRequest(const PendingPtr& pending, bool is_killed) {
+  using enum State;
+  const fuse_in_header& header = pending->request.header();
+  const MonotonicTime now = GetMonotonicTime();
+  const uint64_t timeout_seconds = journal_.request_timeout_seconds();
+  if (is_killed)
+    return CancelRequest(pending, {kQueued, kWaiting, kFailed}, CancelCause::kNoCaller);
+  if (timeout_seconds != 0 && ToSeconds(now - pending->start_time) >=
+                                  static_cast<double>(timeout_seconds - kTimeoutMarginSeconds))
+    return CancelRequest(pending, {kQueued, kWaiting, kFailed}, CancelCause::kTimeout);
+  // Read-ahead outlives its thread. Its running loads may serve others, but it starts no more.
+  if (HasExited(header.pid))
+    return CancelRequest(pending, {kQueued, kFailed}, CancelCause::kNoCaller);
+  if (header.opcode != FUSE_IOCTL && now - pending->start_time >= kLongWaitTime)
+    client_.ReportStall(/*has_failed=*/false);
+  if (now - pending->retry_time < kRetryInterval || !ChangeState(*pending, kFailed, kWaiting))
+    return;
+  pending->retry_time = now;
+  pending->call.ResetLoads();
+  ResumeRequest(pending);
 }
 
 void PendingRequests::RunMonitor() {
@@ -149,14 +255,14 @@ void PendingRequests::RunMonitor() {
       if (is_stopping_) continue;
     }
     monitor_needed_.wait_for(lock, kMonitorInterval);
-    const std::vector<PendingPtr> requests(requests_.begin(), requests_.end());
+    const auto requests = requests_;
     lock.unlock();
     absl::flat_hash_map<uint32_t, bool> is_killed_by_thread;
-    for (const PendingPtr& pending : requests) {
+    for (const auto& [unique, pending] : requests) {
       if (GetMonotonicTime() - pending->start_time < kMonitorInterval) continue;
       const auto [found, is_new] = is_killed_by_thread.try_emplace(pending->request.header().pid);
       if (is_new) found->second = HasFatalSignal(found->first);
-      found->second ? CancelRequest(pending) : RetryIfDue(pending);
+      InspectRequest(pending, /*is_killed=*/found->second);
     }
     lock.lock();
   }

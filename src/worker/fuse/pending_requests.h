@@ -1,7 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -11,6 +12,7 @@
 #include "worker/fuse/channel.h"
 #include "worker/fuse/request_context.h"
 #include "worker/fuse/request_journal.h"
+#include "worker/fuse/user_backlog.h"
 
 namespace zenith {
 
@@ -29,12 +31,14 @@ class RequestHandler {
 };
 
 // Runs the handler on requests, and keeps those that wait in the journal, where they occupy no
-// thread. During an outage it repeats the requests of pinned jobs.
+// thread. During an outage it repeats the requests of pinned jobs. No call waits: a request beyond
+// the limits of its UserBacklog is queued or refused.
 //
 // The kernel keeps a killed process until its request is answered, so a monitor thread cancels the
 // requests of threads that have a fatal signal. FUSE_INTERRUPT cannot tell which those are: it is
 // sent for any signal, once per request, and an error for a signal with a handler would fail the
-// job. Thread-safe.
+// job. The monitor also fails a request before the kernel's timeout would end the mount.
+// Thread-safe.
 class PendingRequests {
  public:
   PendingRequests(const Channel& channel, RequestJournal& journal, Client& client,
@@ -49,6 +53,7 @@ class PendingRequests {
 
  private:
   enum class State {
+    kQueued,    // In its UserBacklog, before its first attempt.
     kWaiting,   // For its continuation.
     kRunning,   // Exactly one thread may use the request.
     kFailed,    // It is pinned, and the monitor will repeat it.
@@ -67,15 +72,28 @@ class PendingRequests {
   };
   using PendingPtr = std::shared_ptr<Pending>;
 
-  PendingPtr AddRequest(size_t slot_index, RequestContext call, std::function<void()> on_done);
+  enum class Admission { kAttempt, kQueue, kRefuse };
+  enum class CancelCause { kNoCaller, kTimeout, kUserLimit };
+
+  Admission DecideAdmission(const fuse_in_header& header, bool is_attempted);
+  void RefuseRequest(const Request& request) const;
+  PendingPtr AddRequest(size_t slot_index, RequestContext call, State state)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void QueueRead(size_t slot_index, RequestContext call);
+  void ActivateReads(uint32_t user_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns false unless `pending` was in the state `from`.
   bool ChangeState(Pending& pending, State from, State to);
   // These two take a running request.
   void HandleResult(const PendingPtr& pending, const Status& result);
   void ReleaseRequest(const PendingPtr& pending);
+  // These three take a waiting or cancelled request whose waits have ended.
   void ResumeRequest(const PendingPtr& pending);
-  void RetryIfDue(const PendingPtr& pending);
-  void CancelRequest(const PendingPtr& pending);
+  void SubmitAttempt(const PendingPtr& pending) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RunAttempt(const PendingPtr& pending);
+  // Does nothing unless `pending` is in one of `states`.
+  void CancelRequest(const PendingPtr& pending, std::initializer_list<State> states,
+                     CancelCause cause);
+  void InspectRequest(const PendingPtr& pending, bool is_killed);
   void RunMonitor();
 
   const Channel& channel_;
@@ -85,10 +103,12 @@ class PendingRequests {
 
   Mutex mutex_;
   std::condition_variable monitor_needed_;
-  absl::flat_hash_set<PendingPtr> requests_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, PendingPtr> requests_ ABSL_GUARDED_BY(mutex_);  // By `unique`.
+  std::atomic<size_t> request_count_ = 0;  // The size of `requests_`.
+  absl::flat_hash_map<uint32_t, UserBacklog> backlogs_ ABSL_GUARDED_BY(mutex_);  // By user ID.
   bool is_monitor_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  ThreadPool continuation_pool_;
+  UserThreadPools continuation_pools_;
   std::thread monitor_;
 };
 

@@ -53,6 +53,17 @@ TEST_F(OutageTest, ReadOfAPinnedTreeWaits) {
   ExpectReadToOutlastOutage([&] { return ReadOrGetError(OpenPath(".zenith/revisions/1/pinned")); });
 }
 
+TEST_F(OutageTest, WaitingReadOfAPinnedTreeIsUnhealthy) {
+  const FileDescriptor file = OpenPath(".zenith/revisions/1/pinned");
+  replica_.Stop();
+  std::future<std::string> content =
+      std::async(std::launch::async, ReadOrGetError, std::cref(file));
+  EXPECT_TRUE(PollUntil([&] { return !client_->CheckHealth().ok(); }, 15s, 10ms));
+  replica_.Restart();
+  EXPECT_EQ(content.get(), "pinned content");
+  EXPECT_TRUE(WaitUntil([&] { return client_->CheckHealth().ok(); }));
+}
+
 TEST_F(OutageTest, PinnedJobWaitsForAFileThatTheLiveTreeSharesWithIt) {
   if (geteuid() != 0) GTEST_SKIP() << "needs root";
   ExpectReadToOutlastOutage([&] {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <fcntl.h>
 #include <linux/fuse.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstddef>
@@ -47,6 +49,14 @@ class Request {
   CoreFollower* follower_;
   fuse_in_header header_;
 };
+
+// True if no program waits for the outcome of `read` itself, unless the kernel caches FUSE files in
+// units of several pages. A READ of one page may be read-ahead too.
+inline bool IsReadAhead(const fuse_read_in& read) {
+  // Only direct I/O names a lock owner.
+  return read.size > static_cast<uint32_t>(getpagesize()) && (read.flags & O_DIRECT) == 0 &&
+         (read.read_flags & FUSE_READ_LOCKOWNER) == 0;
+}
 
 // Returns the object representation of a protocol structure.
 template <typename Structure>

@@ -1,18 +1,20 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <utility>
 #include <variant>
 
 #include "worker/client.h"
+#include "worker/fuse/user_thread_pools.h"
 
 namespace zenith {
 
 // What a request keeps from one attempt to the next. Not thread-safe.
 class RequestContext {
  public:
-  explicit RequestContext(Client& client) : client_(&client) {}
+  RequestContext(Client& client, uint32_t user_id) : client_(&client), user_id_(user_id) {}
 
   LoadContext& loads() const { return *loads_; }
   // Returns pending errors.
@@ -25,6 +27,22 @@ class RequestContext {
       return std::monostate();
     };
     return loads_->AwaitTask<std::monostate>(name, pool, task).status();
+  }
+
+  // LoadContext::AwaitTask on the pool of the request's user. After CancelTasks, a `function` that
+  // has not started does not run.
+  template <typename Result>
+  StatusOr<Result> AwaitUserTask(const std::string& name, UserThreadPools& pools,
+                                 std::function<StatusOr<Result>()> function) {
+    if (is_cancelled_ == nullptr) is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+    const UserThreadPools::Lease lease = pools.AcquirePool(user_id_);
+    return loads_->AwaitTask<Result>(
+        name, lease.pool, [lease, is_cancelled = is_cancelled_, function = std::move(function)] {
+          return *is_cancelled ? CancelledError("the request was cancelled") : function();
+        });
+  }
+  void CancelTasks() {
+    if (is_cancelled_ != nullptr) *is_cancelled_ = true;
   }
 
   // Forgets all outcomes, so that the next attempt repeats the loads that failed.
@@ -41,6 +59,8 @@ class RequestContext {
 
  private:
   Client* client_;
+  uint32_t user_id_;
+  std::shared_ptr<std::atomic<bool>> is_cancelled_;  // Null until there is a task.
   std::shared_ptr<LoadContext> loads_ = LoadContext::Create();
   TreeReader reader_ = client_->MakeReader(*loads_);
   bool is_first_attempt_ = true;

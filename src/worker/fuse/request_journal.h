@@ -26,6 +26,8 @@ struct JournalStorage {
 
   uint64_t used_reader_count;
   uint64_t used_slot_count;
+  // See request_timeout.h. 0 if unknown, which also stands for no limit.
+  uint64_t request_timeout_seconds;
   alignas(4096) std::array<ReceiveBuffer, kMaxReaderCount> receive_buffers;
   // The slots past kMaxDeferredRequestCount take the receive buffers at recovery.
   std::array<Slot, kMaxDeferredRequestCount + 16 * kMaxReaderCount> slots;
@@ -41,6 +43,8 @@ using PendingRequestLister = std::function<std::optional<std::vector<fuse_in_hea
 class RequestJournal {
  public:
   explicit RequestJournal(JournalStorage* storage) : storage_(*storage) {}
+
+  uint64_t request_timeout_seconds() const { return storage_.request_timeout_seconds; }
 
   // Returns the slots of the requests that the previous mount daemon left unanswered.
   // Call once, before any other method.

@@ -1,17 +1,8 @@
 #include "worker/preload/read_ahead_filter.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "worker/inode/tree_view.h"
 
 namespace zenith {
-
-bool ReadAheadFilter::IsReadAhead(const fuse_read_in& read) {
-  // Only direct I/O names a lock owner.
-  return read.size > static_cast<uint32_t>(getpagesize()) && (read.flags & O_DIRECT) == 0 &&
-         (read.read_flags & FUSE_READ_LOCKOWNER) == 0;
-}
 
 bool ReadAheadFilter::CanRefuseReadAhead(const MountedTree& tree) {
   if (preloader_.IsAvailable() && !has_test_started_.exchange(true)) {

@@ -16,9 +16,6 @@ class ReadAheadFilter {
  public:
   explicit ReadAheadFilter(Preloader* preloader) : preloader_(*preloader) {}
 
-  // True if no program waits for the outcome of `read` itself, on a kernel that passes the test.
-  static bool IsReadAhead(const fuse_read_in& read);
-
   // The first call starts the test.
   bool CanRefuseReadAhead(const MountedTree& tree);
 

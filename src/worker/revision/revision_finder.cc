@@ -21,9 +21,10 @@ RevisionFinder::RevisionFinder(const ClientOptions& options, const SourceSelecto
                                RevisionTracker& tracker, CatalogStore& catalogs)
     : options_(options), sources_(sources), tracker_(tracker), catalogs_(catalogs) {}
 
-StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number, ThrottlePolicy policy) {
+StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number,
+                                                std::optional<uint32_t> job_user_id) {
   const auto is_absent = [&] { return number > tracker_.GetRevision().number; };
-  if (is_absent()) ZENITH_RETURN_IF_ERROR(limiter_.Refresh(is_absent, policy));
+  if (is_absent()) ZENITH_RETURN_IF_ERROR(RefreshWithinLimit(is_absent, job_user_id));
   const Revision adopted = tracker_.GetRevision();
   if (number == adopted.number) return adopted;
   if (number > adopted.number) {
@@ -37,13 +38,13 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number, ThrottlePolicy 
   return LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, number);
 }
 
-StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
+StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name, uint32_t job_user_id) {
   // If the index is not cached, this starts its fetch, which then overlaps the refresh.
   const auto is_absent = [&] {
     return absl::IsNotFound(
         LookUpTag(catalogs_.prefetching_reader(), tracker_.GetManifest()->manifest, name).status());
   };
-  const Status refresh_status = limiter_.Refresh(is_absent, ThrottlePolicy::kWait);
+  const Status refresh_status = RefreshWithinLimit(is_absent, job_user_id);
   const StatusOr<Revision> revision = refresh_status.ok()
                                           ? FindAndRecordTag(catalogs_.blocking_reader(), name)
                                           : UnavailableError("{}", refresh_status);
@@ -58,6 +59,20 @@ StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name) {
   return MakeUncertainTag(
       name, *revision,
       "the origin last vouched for it at " + FormatUnixTime(freshness.vouched_unix_seconds));
+}
+
+Status RevisionFinder::RefreshWithinLimit(const std::function<bool()>& is_name_absent,
+                                          std::optional<uint32_t> job_user_id) {
+  MutexLock lock(mutex_);
+  std::shared_ptr<RefreshLimiter> limiter = limiters_.Find(job_user_id).value_or(nullptr);
+  if (limiter == nullptr) {
+    limiter =
+        std::make_shared<RefreshLimiter>(std::bind_front(&RevisionFinder::RefreshManifest, this));
+    limiters_.Insert(job_user_id, limiter, /*cost=*/1);
+  }
+  lock.unlock();
+  return limiter->Refresh(is_name_absent,
+                          job_user_id ? ThrottlePolicy::kWait : ThrottlePolicy::kUseLastResult);
 }
 
 Status RevisionFinder::RefreshManifest(bool is_name_absent) {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "worker/revision/refresh_limiter.h"
 #include "worker/revision/revision_tracker.h"
@@ -19,10 +20,13 @@ class RevisionFinder {
   RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
                  RevisionTracker& tracker, CatalogStore& catalogs);
 
-  StatusOr<Revision> FindRevision(uint64_t number, ThrottlePolicy policy);
-  StatusOr<ResolvedTag> FindTag(std::string_view name);
+  // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
+  StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
+  StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t job_user_id);
 
  private:
+  Status RefreshWithinLimit(const std::function<bool()>& is_name_absent,
+                            std::optional<uint32_t> job_user_id);
   Status RefreshManifest(bool is_name_absent);
   StatusOr<Revision> FindAndRecordTag(const TreeReader& reader, std::string_view name);
   StatusOr<Revision> FindTagOffline(std::string_view name);
@@ -32,9 +36,11 @@ class RevisionFinder {
   const SourceSelector& sources_;
   RevisionTracker& tracker_;
   CatalogStore& catalogs_;
-  RefreshLimiter limiter_{std::bind_front(&RevisionFinder::RefreshManifest, this)};
 
   Mutex mutex_;
+  // By `job_user_id`, so that no job waits for another user's refreshes or mistyped names.
+  LruCache<std::optional<uint32_t>, std::shared_ptr<RefreshLimiter>> limiters_
+      ABSL_GUARDED_BY(mutex_){256};
   RecentSet<Hash> saved_records_ ABSL_GUARDED_BY(mutex_){
       256};  // Hashes of a manifest and a tag name.
   // What FindTagOffline has found in older indexes, while `offline_manifest_` was the adopted one.

@@ -41,7 +41,7 @@ class FakeClient : public Client {
   bool IsRevisionVoided(const Revision& revision) const override;
   StatusOr<Revision> Refresh() override { return GetAdoptedRevision(); }
   StatusOr<Revision> FindRevision(uint64_t number) override;
-  StatusOr<ResolvedTag> FindTag(std::string_view name) override {
+  StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t /*user_id*/) override {
     return NotFoundError("no tag {}", name);
   }
   TreeReader MakeReader(LoadContext& loads) override;

@@ -98,7 +98,7 @@ void ReadReservedFile(MountContext& context, const Request& request, const Acces
 
 bool ShouldRefuseRead(MountContext& context, const Request& request, const Access& read) {
   AccessObserver* observer = context.client.GetAccessObserver();
-  return observer != nullptr && ReadAheadFilter::IsReadAhead(request.GetArgument<fuse_read_in>()) &&
+  return observer != nullptr && IsReadAhead(request.GetArgument<fuse_read_in>()) &&
          observer->NeedsExactPages(read) && context.read_ahead_filter.CanRefuseReadAhead(read.tree);
 }
 

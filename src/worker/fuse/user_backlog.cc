@@ -1,0 +1,48 @@
+#include "worker/fuse/user_backlog.h"
+
+namespace zenith {
+
+void UserBacklog::AddActiveRequest(const fuse_in_header& header) {
+  ++request_count_;
+  if (header.opcode == FUSE_READ) ++active_read_count_;
+}
+
+std::optional<uint64_t> UserBacklog::AddQueuedRead(const Request& request) {
+  const fuse_in_header& header = request.header();
+  ++request_count_;
+  queued_reads_[header.unique] = header.pid;
+  const bool is_too_long = queued_reads_.size() > kMaxQueuedReadCount;
+  if (is_too_long && IsReadAhead(request.GetArgument<fuse_read_in>())) return header.unique;
+  // A thread waits for a READ that is not read-ahead, so only its last READ can be one. Thread ID 0
+  // stands for every caller outside the PID namespace.
+  if (header.pid == 0) return std::nullopt;
+  uint64_t& last_unique = last_uniques_by_thread_[header.pid];
+  const uint64_t earlier_unique = std::min<uint64_t>(last_unique, header.unique);
+  last_unique = std::max<uint64_t>(last_unique, header.unique);
+  if (!is_too_long || earlier_unique == 0) return std::nullopt;
+  return earlier_unique;
+}
+
+void UserBacklog::RemoveRequest(const fuse_in_header& header) {
+  --request_count_;
+  if (header.opcode == FUSE_READ && !RemoveQueuedRead(header.unique)) --active_read_count_;
+}
+
+std::optional<uint64_t> UserBacklog::ActivateRead() {
+  if (queued_reads_.empty() || MustQueueReads()) return std::nullopt;
+  const uint64_t unique = queued_reads_.begin()->first;
+  RemoveQueuedRead(unique);
+  ++active_read_count_;
+  return unique;
+}
+
+bool UserBacklog::RemoveQueuedRead(uint64_t unique) {
+  const auto read = queued_reads_.extract(unique);
+  if (read.empty()) return false;
+  const auto last = last_uniques_by_thread_.find(read.mapped());
+  if (last != last_uniques_by_thread_.end() && last->second == unique)
+    last_uniques_by_thread_.erase(last);
+  return true;
+}
+
+}  // namespace zenith

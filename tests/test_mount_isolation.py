@@ -1,0 +1,107 @@
+"""One user's waiting requests do not hold up another user."""
+
+import contextlib
+import os
+import select
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.cluster import sum_metric
+from harness.processes import TIMEOUT_SECONDS
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+PAGE_COUNT = 6000  # More than the kernel's limit of background requests.
+LARGE_CONTENT = "".join(f"{index:4096}" for index in range(PAGE_COUNT))
+# Runs sys.argv[2] as user 4100, prints a line, and runs sys.argv[3] at the end of its input.
+USER_PROGRAM = """
+import ctypes, json, os, struct, sys, threading
+os.chdir(sys.argv[1])
+libc = ctypes.CDLL(None)  # fcntl.ioctl would hold the interpreter lock.
+root = os.open(".", os.O_RDONLY)
+os.setresuid(4100, 4100, 4100)
+threading.stack_size(65536)
+
+def pin(**selector):
+    request = json.dumps({"command": "pin", **selector}).encode()
+    message = ctypes.create_string_buffer(struct.pack("QII3968s", 0, 0, len(request), request))
+    libc.ioctl(root, ctypes.c_ulong(0xcf905ae1), message)
+
+def start_threads(function, count):
+    for index in range(count):
+        threading.Thread(target=function, args=[index], daemon=True).start()
+
+exec(sys.argv[2])
+print(flush=True)
+sys.stdin.read()
+exec(sys.argv[3])
+"""
+
+
+@pytest.fixture
+def mount(cluster):
+    """Only the disk cache holds app/cached, and no cache holds large/file."""
+    cluster.start_origin()
+    cluster.publish({"cached": "content" * 5000}, "/app", "--tag", "stable")
+    cluster.publish({"file": LARGE_CONTENT}, "/large")
+    mount = cluster.start_mount("--timeout", f"{10 * TIMEOUT_SECONDS}s", "--no-prefetch")
+    (mount.path / "large/file").stat()
+    assert_other_user_is_served(mount)
+    yield mount
+    cluster.origin.send_signal(signal.SIGCONT)
+
+
+def get_metric(mount, name):
+    return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
+
+
+def assert_other_user_is_served(mount, *options):
+    path = mount.path / "app/cached"
+    assert run_zenith("run", mount.path, *options, "--", "cat", path).stdout == "content" * 5000
+    with open(path) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@contextlib.contextmanager
+def start_user(mount, first_statement, last_statement=""):
+    command = [sys.executable, "-c", USER_PROGRAM, mount.path, first_statement, last_statement]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          stderr=subprocess.DEVNULL) as process:
+        try:
+            assert select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0]
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("selector", ["tag=f'typo{index}'", "revision=900 + index"])
+def test_unknown_names_delay_no_other_user_and_are_dropped_with_their_callers(mount, selector):
+    # Answering all of these would take ten minutes.
+    with start_user(mount, f"start_threads(lambda index: pin({selector}), 3500)"):
+        wait_until(lambda: get_metric(mount, "zenith_mount_pending_requests") > 2500)
+        for options in ([], ["--tag=stable"], ["--revision=1"]):
+            assert_other_user_is_served(mount, *options)
+        assert 2000 < get_metric(mount, "zenith_mount_pending_requests") < 3400
+    wait_until(lambda: get_metric(mount, "zenith_mount_pending_requests") == 1)
+    assert mount.get_status()["problem"] == ""
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("page_count", [1, 2])
+def test_read_ahead_in_an_outage_delays_no_other_user_and_fails_no_read(cluster, mount, page_count):
+    cluster.origin.send_signal(signal.SIGSTOP)
+    advise = (
+        f"file = open('large/file'); size = 4096 * {page_count}\n"
+        f"for offset in range(0, 4096 * {PAGE_COUNT}, size):\n"
+        "    os.posix_fadvise(file.fileno(), offset, size, os.POSIX_FADV_WILLNEED)")
+    with start_user(mount, advise, "sys.stdout.write(file.read())") as user:
+        assert_other_user_is_served(mount)
+        assert get_metric(mount, "zenith_mount_refused_requests_total") > 0
+        cluster.origin.send_signal(signal.SIGCONT)
+        output = user.communicate(timeout=TIMEOUT_SECONDS)[0]
+        assert list(map(int, output.split())) == list(range(PAGE_COUNT))
+    assert mount.get_status()["io_errors"] == 0
