@@ -4,7 +4,7 @@
 `zenith prefetch` failed alone at 50 to 200 Mbit/s and retransmitted a third of its segments. A proxy with a hung disk turned a
 job of 0.8 s into 136 s. The causes were that a queued request looked like a dead proxy, that windows had floors of 8 to 64 MiB
 whatever the link, and that every timeout was blamed on the replica. This revises [failover.md](failover.md);
-[docs/failures.md](../docs/failures.md) has the result.
+[docs/failures.md](../docs/failures.md) has the result, and [fetch-state-machine.md](fetch-state-machine.md) its present structure.
 
 All figures are single runs over the delay line, whose queue holds one round trip, at 100 ms unless stated. The machine had
 32 cores and a load average of 30 to 80. Goodput includes the command's start.
