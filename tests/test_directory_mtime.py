@@ -70,6 +70,45 @@ def test_directory_that_an_archive_implies_changes_its_mtime_with_its_names(clus
     assert publish_members("packages/first.py")[1][1] not in mtimes
 
 
+def write_build(directory, names, mtime_ns=OLD_MTIME_NS):
+    """Returns a tree with the modules `names`, in which every entry has `mtime_ns`."""
+    write_tree(directory, {f"packages/{name}": name for name in names})
+    for path in (directory, *directory.rglob("*")):
+        os.utime(path, ns=(mtime_ns, mtime_ns))
+    return directory
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("mtime_ns", [10**9, OLD_MTIME_NS, 4 * OLD_MTIME_NS])
+def test_reproducible_build_never_repeats_an_mtime_for_other_names(cluster, tmp_path, mtime_ns):
+    cluster.start_origin()
+    mtimes = []
+    for names in ("a", "ab", "ac", "c"):
+        build = write_build(tmp_path / names, names, mtime_ns)
+        cluster.publish(build, "sw")
+        assert not cluster.publish(build, "sw")["changed"]
+        parent_mtime, mtime = get_mtimes(cluster)
+        assert parent_mtime == mtime_ns and mtime not in mtimes
+        mtimes.append(mtime)
+    cluster.publish(tmp_path / "ab", "staging")
+    cluster.run_publisher_command("cp", "staging", "sw", "--force")
+    assert get_mtimes(cluster)[1] not in mtimes
+    cluster.run_publisher_command("rollback", "1", "--path", "sw")
+    assert get_mtimes(cluster) == (mtime_ns, mtime_ns)
+
+
+def test_recreated_directory_has_the_mtime_of_its_source(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish(write_build(tmp_path / "first", "a"), "sw")
+    mount = cluster.start_mount()
+    assert os.listdir(mount.path / "sw/packages") == ["a"]
+    build = write_build(tmp_path / "second", "b")
+    cluster.run_publisher_command("publish", "--remove", "sw", "--add", f"sw={build}")
+    assert get_mtimes(cluster) == (OLD_MTIME_NS, OLD_MTIME_NS)
+    mount.wait_for_revision(2)
+    assert os.listdir(mount.path / "sw/packages") == ["b"]
+
+
 def test_live_mount_shows_the_new_mtimes(cluster, source, tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     mount = cluster.start_mount()

@@ -118,18 +118,6 @@ Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* n
   }
 }
 
-StatusOr<bool> HaveSameNamesAndTypes(const TreeReader& reader, const Entry& old_directory,
-                                     const Entry& new_directory) {
-  if (old_directory.listing->name_count() != new_directory.listing->name_count()) return false;
-  bool is_same = true;
-  const auto visit = [&](const TreePath& path, const Entry* left, const Entry* right) {
-    is_same &= left != nullptr && right != nullptr && left->type == right->type;
-    return path.empty();
-  };
-  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &old_directory, &new_directory, visit));
-  return is_same;
-}
-
 StatusOr<bool> IsEntryModified(const TreeReader& reader, const Entry* old_entry,
                                const Entry* new_entry) {
   if (old_entry == nullptr || new_entry == nullptr) return old_entry != new_entry;
@@ -138,7 +126,13 @@ StatusOr<bool> IsEntryModified(const TreeReader& reader, const Entry* old_entry,
   Entry with_old_mtime = *new_entry;
   with_old_mtime.mtime = old_entry->mtime;
   if (!HaveSameAttributesAndContent(*old_entry, with_old_mtime)) return true;
-  return HaveSameNamesAndTypes(reader, *old_entry, *new_entry);
+  bool has_same_names = old_entry->listing->name_count() == new_entry->listing->name_count();
+  const auto visit = [&](const TreePath& path, const Entry* left, const Entry* right) {
+    has_same_names &= left != nullptr && right != nullptr && left->type == right->type;
+    return path.empty() && has_same_names;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, old_entry, new_entry, visit));
+  return has_same_names;
 }
 
 StatusOr<std::optional<TreePath>> FindContentDifference(const TreeReader& reader,

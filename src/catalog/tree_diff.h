@@ -22,10 +22,6 @@ enum class CatalogLoading { kOnDemand, kParallel };
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
                  DiffVisitor visit, CatalogLoading loading = CatalogLoading::kOnDemand);
 
-// Whether the direct children of two directories have the same names and types.
-StatusOr<bool> HaveSameNamesAndTypes(const TreeReader& reader, const Entry& old_directory,
-                                     const Entry& new_directory);
-
 // The opposite of HaveSameAttributesAndContent, except that a directory's new mtime does not count
 // if it comes with a child that is added, is removed or changes its type. Either entry may be null.
 StatusOr<bool> IsEntryModified(const TreeReader& reader, const Entry* old_entry,

@@ -41,6 +41,8 @@ Status MakeNotDirectoryError(std::span<const std::string> path, const Entry& ent
                                  GetTypeName(entry));
 }
 
+std::optional<Entry> ReplaceChild(const Entry*, const Entry& change) { return change; }
+
 // An overlay or merge uses about 2 KiB of stack per level.
 constexpr size_t kMaxMergeDepth = 1024;
 
@@ -163,8 +165,7 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
   for (size_t i = path.size(); i-- > 0;) {
     entry.name = path[i];
     const ListingPtr changes = Listing::FromEntries({entry});
-    const auto replace = [](const Entry*, const Entry& change) { return std::optional(change); };
-    ZENITH_ASSIGN_OR_RETURN(entry, EditChildren(*old_entries[i], changes, replace));
+    ZENITH_ASSIGN_OR_RETURN(entry, EditChildren(*old_entries[i], changes, ReplaceChild));
   }
   if (!entry.is_directory()) return FailedPreconditionError("the root must be a directory");
   entry.name = root.name;
@@ -219,29 +220,32 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
   return merged;
 }
 
-StatusOr<Entry> TreeEditor::FillMissingMtimes(const Entry* old_entry, const Entry& entry,
-                                              size_t depth) {
-  const auto lacks_mtime = [](const Entry* before, const Entry* after) {
-    return IsDirectory(before) && IsDirectory(after) && after->mtime == Timestamp();
-  };
-  if (!lacks_mtime(old_entry, &entry) || depth > kMaxMergeDepth) return entry;
+StatusOr<Entry> TreeEditor::ReconcileMtimes(const Entry* old_entry, Entry entry, size_t depth) {
+  if (!IsDirectory(old_entry) || !entry.is_directory() || depth > kMaxMergeDepth) return entry;
   std::vector<Entry> changes;
-  ZENITH_RETURN_IF_ERROR(
-      DiffTrees(reader_, old_entry, &entry,
-                [&](const TreePath& path, const Entry* before, const Entry* after) {
-                  if (!path.empty() && lacks_mtime(before, after)) changes.push_back(*after);
-                  return path.empty();
-                }));
-  const auto combine = [&](const Entry*, const Entry& child) -> StatusOr<std::optional<Entry>> {
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader_.LookUp(*old_entry, child.name));
-    return FillMissingMtimes(old_child.get(), child, depth + 1);
+  bool has_same_names = true;
+  const auto visit = [&](const TreePath& path, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
+    has_same_names &= before != nullptr && after != nullptr && before->type == after->type;
+    if (path.empty() || !IsDirectory(before) || !IsDirectory(after)) return path.empty();
+    ZENITH_ASSIGN_OR_RETURN(Entry child, ReconcileMtimes(before, *after, depth + 1));
+    if (child != *after) changes.push_back(std::move(child));
+    return false;
   };
-  ZENITH_ASSIGN_OR_RETURN(Entry directory,
-                          EditChildren(entry, Listing::FromEntries(std::move(changes)), combine));
-  directory.mtime = old_entry->mtime;
-  ZENITH_ASSIGN_OR_RETURN(const bool is_same, HaveSameNamesAndTypes(reader_, *old_entry, entry));
-  if (!is_same) UpdateMtime(directory);
-  return directory;
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader_, old_entry, &entry, visit));
+  if (!changes.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(
+        entry, EditChildren(entry, Listing::FromEntries(std::move(changes)), ReplaceChild));
+  }
+  if (entry.mtime > old_entry->mtime) return entry;
+  entry.mtime = old_entry->mtime;
+  if (has_same_names) return entry;
+  if (entry.mtime < edit_time_) {
+    UpdateMtime(entry);
+  } else if (entry.mtime.seconds < INT64_MAX) {
+    ++entry.mtime.seconds;
+  }
+  return entry;
 }
 
 void TreeEditor::UpdateMtime(Entry& directory) const {

@@ -55,10 +55,11 @@ class TreeEditor {
                                  std::vector<std::string> names);
   // Has the result of one Put or Remove per edit, but writes each changed catalog only once.
   StatusOr<Entry> ApplyBatch(const Entry& root, const EditBatch& batch);
-  // Returns `entry`, which is to replace `old_entry`. Where it and the directories that it leads to
-  // have mtime 0, as those that an archive merely implies do, they get the mtime that editing the
-  // old directory would give.
-  StatusOr<Entry> FillMissingMtimes(const Entry* old_entry, const Entry& entry, size_t depth = 0);
+  // Returns `entry`, which is to replace `old_entry`, such that no mtime of a directory in both
+  // stands for two sets of names. If the mtime in `entry` is not the later one, as in a
+  // reproducible build, the directory keeps the old one or, with other names, gets a later one:
+  // `edit_time`.
+  StatusOr<Entry> ReconcileMtimes(const Entry* old_entry, Entry entry, size_t depth = 0);
   // Returns the error of Remove if `path` does not exist.
   Status CheckPathExists(const Entry& root, std::span<const std::string> path) const;
 

@@ -60,8 +60,9 @@ class OperationApplier {
       ZENITH_RETURN_IF_ERROR(editor_.CheckPathExists(root_, operation.path));
       batch_.AddEdit(operation.path, std::nullopt);
     } else {
-      ZENITH_ASSIGN_OR_RETURN(Entry entry, LoadReplacement(operation));
-      batch_.AddEdit(operation.path, std::move(entry));
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadContent(operation));
+      ZENITH_ASSIGN_OR_RETURN(Entry replacement, MakeReplacement(operation, *entry));
+      batch_.AddEdit(operation.path, std::move(replacement));
     }
     return OkStatus();
   }
@@ -81,9 +82,8 @@ class OperationApplier {
       return InvalidArgumentError("the root of the repository must be a directory");
     }
     if (operation.type == Type::kOverlay) return editor_.Overlay(root_, operation.path, *entry);
-    if (operation.type == Type::kCopy) return editor_.Put(root_, operation.path, *entry);
-    if (operation.type == Type::kPut) {
-      ZENITH_ASSIGN_OR_RETURN(const Entry replacement, LoadReplacement(operation));
+    if (operation.type != Type::kMerge) {
+      ZENITH_ASSIGN_OR_RETURN(const Entry replacement, MakeReplacement(operation, *entry));
       return editor_.Put(root_, operation.path, replacement);
     }
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, reader_.LookUpPath(base_root_, operation.path));
@@ -95,11 +95,12 @@ class OperationApplier {
     return std::make_shared<const Entry>(MakeDirectoryEntry("empty"));
   }
 
-  StatusOr<Entry> LoadReplacement(const Operation& operation) {
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadContent(operation));
+  StatusOr<Entry> MakeReplacement(const Operation& operation, const Entry& entry) {
+    // A rollback restores each mtime together with the names that it stood for.
+    if (operation.type == Type::kCopy && operation.source_path == operation.path) return entry;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry,
                             reader_.LookUpPath(std::make_shared<Entry>(root_), operation.path));
-    return editor_.FillMissingMtimes(old_entry.get(), *entry);
+    return editor_.ReconcileMtimes(old_entry.get(), entry);
   }
 
   StatusOr<EntryPtr> LoadCopySource(const Operation& operation) const {

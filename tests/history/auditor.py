@@ -18,21 +18,23 @@ REQUEST_TIMEOUT_S = 30
 
 Address = tuple[str, int]
 
-_decoded_areas: dict[Reference, tuple[list[int], list[str]]] = {}
+_decoded_areas: dict[Reference, tuple[list[int], list[str], list[int]]] = {}
 
 
 def _decode_areas(repository: Repository, root: Reference,
-                  area_count: int) -> tuple[list[int], list[str]]:
-    """Returns the version and the tree digest of each area below the root catalog `root`."""
+                  area_count: int) -> tuple[list[int], list[str], list[int]]:
+    """Returns the per-area fields of StoredRevision for the root catalog `root`."""
     if root not in _decoded_areas:
-        versions, digests = [], []
+        versions, digests, mtimes_ns = [], [], []
         for area in range(area_count):
             directory = repository.find_entry(repository.load_root(root), model.get_area_path(area))
             file = repository.find_entry(directory, "version") if directory else None
             versions.append(model.parse_version(repository.read_file(file)) if file else 0)
             digests.append(model.describe_collection(repository.describe_tree(directory))
                            if directory else "ENOENT")
-        _decoded_areas[root] = versions, digests
+            names = repository.find_entry(directory, "names") if directory else None
+            mtimes_ns.append(names.mtime_ns if names else 0)
+        _decoded_areas[root] = versions, digests, mtimes_ns
     return _decoded_areas[root]
 
 
@@ -128,6 +130,6 @@ class Auditor:
         roots.append((manifest.get_number("revision"), manifest.get_reference("root")))
         for revision, root in roots:
             if (revision, root) not in self._recorded:
-                versions, digests = _decode_areas(self._repository, root, self._area_count)
-                self._log.append(StoredRevision(self._name, revision, root.hash, versions, digests))
+                areas = _decode_areas(self._repository, root, self._area_count)
+                self._log.append(StoredRevision(self._name, revision, root.hash, *areas))
                 self._recorded.add((revision, root))

@@ -5,7 +5,7 @@ import collections
 from typing import Iterator, Optional
 
 from . import model
-from .events import Fault, ServedManifest, StoredRevision, Update
+from .events import Fault, ServedManifest, StoredRevision, Update, Upgrade
 from .timeline import Counts, Timeline, Violation
 
 # While one of these faults lasts, the audited directory may not be the one that was served.
@@ -28,6 +28,25 @@ def check_stored_revisions(timeline: Timeline, counts: Counts) -> Iterator[Viola
                 yield Violation("atomic publish", f"area {area} is not one whole version that "
                                 f"was submitted and not refused in {stored}")
     counts["revisions"] = len(first_seen)
+
+
+def check_directory_mtimes(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
+    """Checks that a publish that changes the entries of `names` changes its mtime too."""
+    upgrade_time = max((event.time for event in timeline.history.get_events(Upgrade)), default=0.0)
+    mtimes_ns = {stored.revision: stored.names_mtimes_ns
+                 for stored in timeline.history.get_events(StoredRevision)}
+    for update in timeline.history.get_events(Update):
+        revision, area = update.revision or 0, update.area or 0
+        if (update.operation != "publish" or not update.confirmed or update.start < upgrade_time
+                or not mtimes_ns.get(revision) or not mtimes_ns.get(revision - 1)):
+            continue
+        counts["directory_mtimes"] += 1
+        old_names, new_names = (
+            model.get_expected_result(area, timeline.versions[number][area], "list", "names")
+            for number in (revision - 1, revision))
+        if old_names != new_names and mtimes_ns[revision - 1][area] == mtimes_ns[revision][area]:
+            yield Violation("atomic publish", f"{update} changed the entries of `names`, "
+                            "but not its mtime")
 
 
 def _get_written_version(timeline: Timeline, update: Update, area: int) -> Optional[int]:

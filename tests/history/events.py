@@ -45,6 +45,7 @@ class StoredRevision:
     root_hash: str
     versions: list[int]  # Per area; 0 if the area does not exist.
     tree_digests: list[str]
+    names_mtimes_ns: list[int] = field(default_factory=list)  # Of each area's directory `names`.
 
 
 @dataclass

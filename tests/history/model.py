@@ -19,6 +19,7 @@ BLOB_COUNT = 4
 BLOB_BYTES = 1_400_000
 SYMLINK_DEPTH_MAX = 8
 BASE_MTIME_NS = 1_700_000_000_000_000_000
+MTIME_STEP_NS = 1_000_000_007
 NAMES = [f"name-{index}" for index in range(9)] + [
     "new\nline", "with space", os.fsdecode(b"latin1-\xe9\xff"), "n" * 255,
 ]
@@ -75,7 +76,7 @@ def get_bulk_name(index: int, parity: int) -> str:
 
 
 def _get_mtime_ns(generation: int) -> int:
-    return BASE_MTIME_NS + generation * 1_000_000_007
+    return BASE_MTIME_NS + generation * MTIME_STEP_NS
 
 
 def _make_file(name: str, generation: int, size: Optional[int] = None) -> Node:
@@ -111,7 +112,7 @@ def _add_files(tree: Tree, area: int, version: int) -> None:
     for path in ("deep", "deep/a", "deep/a/b"):
         tree[path] = _make_directory(0)
     tree["deep/a/b/file"] = _make_file(f"deep-{area}", version // 3)
-    # The mtime of this directory is constant, so that it cannot hide a stale cached listing.
+    # The source's mtime of this directory is constant, so the origin must choose a new one.
     tree["names"] = _make_directory(0)
     for offset in range(5):
         index = (version + offset) % len(NAMES)
@@ -171,7 +172,12 @@ def build_tree(area: int, version: int) -> Tree:
 
 
 def describe_metadata(kind: str, mode: int, mtime_ns: int, size: int) -> str:
-    """Formats what `lstat` returns. The size of a directory is unspecified and is left out."""
+    """Formats what `lstat` returns. The size of a directory is unspecified and is left out.
+
+    A directory's mtime that the origin chose counts as generation 0, which it replaces.
+    """
+    if kind == "d" and (mtime_ns - BASE_MTIME_NS) % MTIME_STEP_NS != 0:
+        mtime_ns = BASE_MTIME_NS
     return f"{kind} {mode:o} {mtime_ns - BASE_MTIME_NS} {0 if kind == 'd' else size}"
 
 

@@ -24,7 +24,7 @@ LAST_REVISION = 3
 
 def make_stored(revision, version):
     digest = model.get_expected_result(0, version, "tree", "")
-    return StoredRevision("replica", revision, f"root-{version}", [version], [digest])
+    return StoredRevision("replica", revision, f"root-{version}", [version], [digest], [version])
 
 
 def make_observation(start, before, after, probe_index, version):
@@ -93,6 +93,8 @@ PLANTED_VIOLATIONS = {
         make_observation(21, 1, 2, WALK_ACTIVE, 2), make_observation(21.1, 1, 2, WALK_LATEST, 1)]),
     "ESTALE in a straddling walk that lists no replaced directory": ("integrity", [
         replace_result(make_observation(31, 2, 3, LIST_CYCLE, 2), "ESTALE")]),
+    "new names with the old mtime": ("atomic publish", [
+        *FOURTH_PUBLISH, dataclasses.replace(make_stored(4, 4), names_mtimes_ns=[3])]),
     "forged revision": ("integrity", [RevisionRead("mount", 50, 50.1, 1000)]),
     "manifest with a bad signature": ("integrity", [
         make_served(25, 2, verification_error="bad signature")]),
