@@ -30,8 +30,11 @@ Python caches a listing by its directory's mtime, and could not import a publish
 in nanoseconds, in the one function that merges listings. Seconds would repeat for two commits in one second.
 
 - *Also when a file is replaced:* a local write does not do that, and listings stay valid.
-- *Also when a source has the old mtime and other names:* `rsync -a` keeps that mtime too. Only mtime 0 counts as absent, because
-  `tar c a.py b.py` implies its top directory.
+- *Only mtime 0 counts as absent in a replacement,* as `rsync -a` keeps a source's mtime too: built first. A model's review replaced
+  it, because reproducible builds and images give every directory one fixed mtime. Now no replacement lowers a directory's mtime.
+  The cost: republishing an older source does not restore its directory mtimes, and the origin diffs the old and new release.
+- *Only when the source has exactly the old mtime:* the publish after that would return to the fixed mtime, with other names, and
+  an identical republish would be a change.
 - The rollback guard derives a change's scope from the first modified entry, which the parent's new mtime would have widened.
   It ignores an mtime that comes with a changed name. The same rule in `zenith diff` was built, and removed because it hid
   a line that `diff` had always printed.
@@ -48,6 +51,13 @@ from a node with a newer revision.
 Skipping 100,000 numbers gives two restores of one backup the same numbers, as any function of the directory does. A number derived
 from the clock fails with a wrong clock, which the fault model allows. So the operator names it. Refusing to start would have
 been simpler, but would take the only server away from the workers.
+
+The option first started the origin too, so one left in a configuration file gave a later restore the same number. It now stores
+the number and exits. Refusing it only in configuration files would miss unit files and scripts.
+
+The review also restored with `rsync -a --delete backup/ origin/`, and revision 2 was confirmed for two trees: rsync skips the
+unchanged lock file, whose ctime identifies the directory. A manifest whose birth time is after its mtime now marks a copy too.
+Its ctime would also change with `chmod`, and touching the lock file in each commit would make a crash look like a restore.
 
 ## Pipes and root keys
 

@@ -91,7 +91,8 @@ def test_path_whose_object_is_lost_everywhere_is_removed(cluster):
     cluster.origin.stop()
     find_largest_object(cluster.origin).unlink()
     save_disk(cluster.origin)()
-    cluster.origin.arguments += ["--force-recovery", "--next-revision", "2"]
+    cluster.origin.arguments.append("--force-recovery")
+    run_zenith(*cluster.origin.arguments, "--next-revision", 2)
     cluster.origin.start()
     cluster.run_publisher_command("rm", "first")
     cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")

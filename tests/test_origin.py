@@ -122,7 +122,7 @@ def test_an_index_newer_than_the_objects_causes_no_dangling_reference(cluster, t
     shutil.move(origin.directory / "state/index", tmp_path / "backup/state/index")
     shutil.rmtree(origin.directory)
     shutil.move(tmp_path / "backup", origin.directory)
-    origin.arguments += ["--next-revision", "2"]
+    run_zenith(*origin.arguments, "--next-revision", 2)
     origin.start()
     cluster.publish({"file": content}, "/b")
     assert read_file(cluster, "/b/file") == content

@@ -1,5 +1,7 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
+import os
+import subprocess
 
 import pytest
 
@@ -258,11 +260,11 @@ def test_dead_replica_is_replaced(cluster):
     assert replacement.get_revision() == 2
 
 
-def start_with_next_revision(origin, revision):
-    arguments = origin.arguments
-    origin.arguments = [*arguments, "--next-revision", str(revision)]
-    origin.restart()
-    origin.arguments = arguments
+def start_with_next_revision(origin, revision, expected_exit_code=0):
+    origin.stop()
+    run_zenith(*origin.arguments, "--next-revision", revision,
+               expected_exit_code=expected_exit_code)
+    origin.start()
 
 
 def assert_next_revision_is_demanded(cluster):
@@ -294,18 +296,37 @@ def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
         restore_disk()
         assert origin.start().restart().get_revision() == 1
         assert_next_revision_is_demanded(cluster)
-        start_with_next_revision(origin, 1)
+        start_with_next_revision(origin, 1, expected_exit_code=1)
         assert_next_revision_is_demanded(cluster)
         start_with_next_revision(origin, revision)
         origin.restart()
         assert [publish(cluster, name) for name in ("second", "third")] == [revision, revision + 1]
         mount.wait_for_revision(revision + 1)
-    start_with_next_revision(origin, 200)
+    start_with_next_revision(origin, 200, expected_exit_code=1)
     assert publish(cluster, "fourth") == 202
     origin.arguments += ["--replica", mirror.url]
     origin.restart()
     assert publish(cluster, "replicated") > 202
     assert_converges(cluster, ["first", "fourth", "second", "third", "replicated"])
+
+
+def test_restore_into_the_existing_directory_needs_the_next_revision(cluster, tmp_path):
+    origin = cluster.start_origin()
+    publish(cluster, "first")
+    origin.stop()
+    os.utime(origin.directory / "manifest", (0, 0))  # Quick commits advance it into the future.
+    subprocess.run(["rsync", "-a", f"{origin.directory}/", tmp_path / "backup"], check=True)
+    start_with_next_revision(origin, 10)
+    for revision in (100, 200):
+        publish(cluster, "lost")
+        origin.stop()
+        subprocess.run(["rsync", "-a", "--delete", f"{tmp_path}/backup/", origin.directory],
+                       check=True)
+        origin.start()
+        assert_next_revision_is_demanded(cluster)
+        start_with_next_revision(origin, revision)
+        assert publish(cluster, "second") == revision
+        origin.restart()
 
 
 def test_backup_of_revision_zero_needs_the_next_revision_once_the_origin_has_run(cluster):
@@ -322,7 +343,10 @@ def test_restored_origin_that_abandons_its_replicas_needs_the_next_revision(clus
     save_disk(cluster.origin)()
     replica.kill()
     cluster.origin = create_origin(cluster, [])
-    cluster.origin.arguments += ["--allow-replica-removal", "--force-recovery"]
+    cluster.origin.arguments.append("--allow-replica-removal")
+    result = run_zenith(*cluster.origin.arguments, "--next-revision", 500_000, expected_exit_code=1)
+    assert "--force-recovery" in result.stderr
+    cluster.origin.arguments.append("--force-recovery")
     cluster.origin.start()
     assert_next_revision_is_demanded(cluster)
     start_with_next_revision(cluster.origin, 500_000)

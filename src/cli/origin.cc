@@ -6,6 +6,7 @@
 #include "cli/lifetime_option.h"
 #include "cli/repository_options.h"
 #include "cli/server_options.h"
+#include "origin/next_revision.h"
 #include "origin/origin_server.h"
 
 namespace zenith {
@@ -14,9 +15,13 @@ namespace {
 struct OriginCommandOptions {
   OriginOptions server;
   PublicKey trusted_root;
+  std::optional<uint64_t> next_revision;
 };
 
 Status RunOrigin(OriginCommandOptions options) {
+  if (options.next_revision) {
+    return StoreNextRevision(GetRealFileSystem(), options.server, *options.next_revision);
+  }
   if (options.trusted_root != PublicKey()) options.server.trusted_root = options.trusted_root;
   // glibc's default of eight arenas per core, each keeping its own freed upload buffers, doubled
   // the peak memory on 32 cores and saved no CPU time. See journal/origin-verification.md.
@@ -52,8 +57,9 @@ void DefineOriginCommand(Command& command) {
                  "Declare the revisions recovered from the replicas genuine, up to this one")
       .SetValueName("REVISION");
   command
-      .AddOption("--next-revision", server.next_revision,
-                 "Once after a restore without --replica: a number that no revision has had")
+      .AddOption(
+          "--next-revision", options->next_revision,
+          "After a restore without --replica: store a number that no revision has had, and exit")
       .SetValueName("REVISION");
   command.AddFlag("--allow-unlisted-key", server.allow_unlisted_key,
                   "Start with a key that the key list does not name yet, to replace a lost one");

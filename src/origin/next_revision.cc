@@ -27,27 +27,36 @@ bool HasNeverRun(const Repository& repository) {
 
 }  // namespace
 
-Status ApplyNextRevision(Repository& repository, const ReplicationOptions& options) {
-  if (!options.next_revision) return OkStatus();
-  const uint64_t revision = *options.next_revision;
+Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, uint64_t revision) {
   if (!options.replica_urls.empty()) {
     return InvalidArgumentError("--next-revision excludes --replica: the replicas know the number");
   }
-  if (revision > kMaxNextRevision) {
-    return InvalidArgumentError("--next-revision {} exceeds {}", revision, kMaxNextRevision);
+  if (!file_system.GetFileInfo(GetManifestPath(options.directory)).ok()) {
+    return FailedPreconditionError("{} holds no readable manifest", Quote(options.directory));
   }
-  EpochStore epochs(&repository);
-  if (const uint64_t last = GetLastReservedRevision(repository, epochs); revision <= last) {
-    LogWarning("ignoring --next-revision {}, which is not above {}", revision, last);
-    return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const auto repository, Repository::Open(&file_system, options.directory));
+  if (repository->GetHead() == nullptr) {
+    return FailedPreconditionError("{} holds no valid manifest", Quote(options.directory));
+  }
+  EpochStore epochs(repository.get());
+  // After MarkCaughtUp, a recovery from replicas would trust the directory.
+  if ((epochs.was_corrupt() || !epochs.GetReplicaUrls().empty()) &&
+      !(options.allow_replica_removal && options.force_recovery)) {
+    return FailedPreconditionError(
+        "the origin has had replicas: start it with its --replica options, or give up their "
+        "revisions by adding --allow-replica-removal and --force-recovery");
+  }
+  const uint64_t last_revision = GetLastReservedRevision(*repository, epochs);
+  if (revision <= last_revision || revision > kMaxNextRevision) {
+    return InvalidArgumentError("--next-revision {} must be above {} and at most {}", revision,
+                                last_revision, kMaxNextRevision);
   }
   Epoch epoch = epochs.GetEpoch().value_or(Epoch());
   epoch.replaceable_limit = epoch.limit = epoch.first_revision = revision;
   epoch.last_revision.reset();
   ZENITH_RETURN_IF_ERROR(epochs.Store({epoch, epochs.GetReplicaUrls()}));
-  repository.MarkCaughtUp();
-  LogWarning("the next revision is {}; remove --next-revision, or a later restore will reuse it",
-             revision);
+  repository->MarkCaughtUp();
+  LogInfo("the next revision is {}; now start the origin without --next-revision", revision);
   return OkStatus();
 }
 
@@ -60,8 +69,8 @@ Status CheckNextRevisionIsKnown(Repository& repository, const ReplicationOptions
   if (!epochs.GetReplicaUrls().empty() && !options.force_recovery) return OkStatus();
   return FailedPreconditionError(
       "the origin's directory is a copy or a restored backup, and may lack publishes after "
-      "revision {}; start the origin once with --next-revision N, where N is above {} and above "
-      "every revision that a mirror or worker may have seen",
+      "revision {}; stop the origin, run its command once with --next-revision N, where N is above "
+      "{} and above every revision that a mirror or worker may have seen, and start it again",
       repository.GetHead()->manifest.revision, GetLastReservedRevision(repository, epochs));
 }
 

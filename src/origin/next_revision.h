@@ -3,16 +3,17 @@
 // second restore the same numbers. So the operator names the next one.
 #pragma once
 
+#include "origin/origin_server.h"
 #include "origin/replication.h"
 
 namespace zenith {
 
-// Durably reserves the numbers below options.next_revision, after which `repository` no longer
-// counts as restored. Ignores a value that is not above every number that `repository` knows.
-Status ApplyNextRevision(Repository& repository, const ReplicationOptions& options);
+// Durably reserves the numbers below `revision` in options.directory, which then no longer counts
+// as restored. This is no part of starting the origin, because an option that stayed in a service's
+// configuration would give a later restore the same number.
+Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, uint64_t revision);
 
-// Returns kFailedPrecondition, with instructions for the operator, if options.next_revision is
-// needed and has not been applied.
+// Returns kFailedPrecondition, with instructions for the operator, if StoreNextRevision is needed.
 Status CheckNextRevisionIsKnown(Repository& repository, const ReplicationOptions& options);
 
 }  // namespace zenith

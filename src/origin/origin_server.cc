@@ -90,7 +90,6 @@ Status OriginServer::StartReplication(const OriginOptions& options) {
   replication_options.force_recovery = options.force_recovery;
   replication_options.allow_replica_removal = options.allow_replica_removal;
   replication_options.accepted_revision = options.accepted_revision;
-  replication_options.next_revision = options.next_revision;
   std::promise<Replication*> started;
   committer_ = std::make_unique<Committer>(*repository_, signing_keys_, started.get_future(),
                                            options.lifetime_seconds);

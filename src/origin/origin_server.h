@@ -23,7 +23,6 @@ struct OriginOptions {
   bool force_recovery = false;
   bool allow_replica_removal = false;
   std::optional<uint64_t> accepted_revision;
-  std::optional<uint64_t> next_revision;
   // Starts even if the key list names none of the signing keys, to receive a list that does.
   bool allow_unlisted_key = false;
   // For new manifests. Unset keeps the lifetime of the current one.

@@ -320,7 +320,6 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
         Quote(repository->directory()));
   }
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
-  ZENITH_RETURN_IF_ERROR(ApplyNextRevision(*repository, options));
   const Status numbering = CheckNextRevisionIsKnown(*repository, options);
   if (options.accepted_revision) {
     ZENITH_RETURN_IF_ERROR(AcceptRevisions(*repository, *options.accepted_revision));

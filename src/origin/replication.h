@@ -38,10 +38,6 @@ struct ReplicationOptions {
   // --accept-recovered: the operator has reviewed the recovered revisions up to this one.
   std::optional<uint64_t> accepted_revision;
 
-  // --next-revision: the number of the next revision, if no such number has been issued or
-  // reserved. Without replicas, a restored directory is not ready until this applies.
-  std::optional<uint64_t> next_revision;
-
   // Commits a revision that changes nothing, under the origin's commit lock. Called on a thread of
   // Replication, to supersede unconfirmed revisions that an earlier origin may have left behind.
   std::function<Status()> commit_empty_revision;
@@ -63,7 +59,7 @@ class Replication {
   virtual void HandleRequest(HttpRequest request, HttpResponder responder) = 0;
 
   // Unavailable, with the reason, until recovery has finished; kFailedPrecondition if the origin
-  // needs ReplicationOptions::next_revision. Never blocks.
+  // needs StoreNextRevision. Never blocks.
   virtual Status CheckReady() const = 0;
 
   // Returns the number for the next manifest: the same until Commit succeeds. Unavailable while

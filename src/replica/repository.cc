@@ -27,6 +27,18 @@ StatusOr<std::string> GetFileFingerprint(const std::string& path) {
   return fmt::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
 }
 
+// Returns "" unless `path` is a copy with a preserved mtime, which then precedes the file's birth.
+std::string GetCopyFingerprint(const std::string& path) {
+  struct statx info {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &info) != 0 ||
+      (info.stx_mask & STATX_BTIME) == 0) {
+    return "";
+  }
+  const std::pair birth_time(info.stx_btime.tv_sec, info.stx_btime.tv_nsec);
+  if (birth_time <= std::pair(info.stx_mtime.tv_sec, info.stx_mtime.tv_nsec)) return "";
+  return fmt::format("{}.{:09}\n", birth_time.first, birth_time.second);
+}
+
 // Static web servers and rsync compare mtimes in whole seconds, and would take two manifests of one
 // second for the same. So each gets a later second than its predecessor, even if that is ahead.
 Status ReplaceManifest(FileSystem& file_system, const std::string& path, std::string_view text) {
@@ -113,10 +125,12 @@ Status Repository::LoadHead() {
 Status Repository::DetectRestoredCopy() {
   const std::string identity_path = state_directory_ + "/identity";
   const std::string marker_path = state_directory_ + "/restored";
-  ZENITH_ASSIGN_OR_RETURN(const std::string fingerprint,
-                          GetFileFingerprint(state_directory_ + "/lock"));
+  ZENITH_ASSIGN_OR_RETURN(std::string fingerprint, GetFileFingerprint(state_directory_ + "/lock"));
+  // rsync into the existing directory skips the unchanged lock file, but replaces the manifest.
+  // The next commit makes this suffix empty again.
+  fingerprint += GetCopyFingerprint(manifest_path_);
   const StatusOr<std::string> recorded = ReadFile(file_system_, identity_path, kKiB);
-  const bool has_same_identity = recorded.ok() && *recorded == fingerprint;
+  const bool has_same_identity = recorded.ok() && recorded->starts_with(fingerprint);
   // A copy of a directory in use may hold a newer log than objects.
   if (!has_same_identity || head_ == nullptr) {
     ZENITH_RETURN_IF_ERROR(complete_set_->RetainOnly([](const Reference&) { return false; }));
