@@ -20,6 +20,10 @@ one would put a write for each link into every publish. The guard reads the dire
 which are on the changed path anyway. That missed `views/default -> ../gcc/12`, so it also enters their subdirectories
 that hold no file content, which the parent's catalog reveals without a fetch.
 
+A model's review then removed `sw/app/v1` under `sw/tools/app`, a link beside other releases. An explicit removal now also reads
+the tree down to its own depth, one level at a time in parallel, and resolves only links whose target has the removed name.
+Searching only the listings already in memory would be free, but would work only in trees as small as those of the tests.
+
 Links inside a replaced release or image are exempt: one such as `var/run` may lead to an empty directory in any build.
 The protocol has no force flag, so the origin cannot simply repeat the check. It reports a conflict if a link breaks on the
 current tree but not on the publisher's base.

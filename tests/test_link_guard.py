@@ -50,6 +50,21 @@ def test_removing_the_target_of_a_link_needs_force(cluster, link_path, target):
     cluster.run_publisher_command("rm", "sw/app/v3")
 
 
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("link_path, target", [
+    ("sw/tools/app", "../app/v1"),
+    ("bin/tool", "../sw/app/v1/bin/tool"),
+    ("experiment/stable/app", "../../sw/app/v1"),
+])
+def test_link_beside_other_files_is_protected(cluster, link_path, target):
+    files = {f"file-{index}": str(index) for index in range(1500)}
+    cluster.publish(files, Path(link_path).parent)
+    set_links(cluster, f"{link_path}={target}")
+    assert_link_is_protected(cluster, link_path, "rm", "sw/app/v1")
+    cluster.publish(RELEASE, "sw/other/v1")
+    cluster.run_publisher_command("rm", "sw/other/v1", "sw/app/v2")
+
+
 def test_removing_a_link_that_another_follows_needs_force(cluster):
     set_links(cluster, "sw/app/stable=v1", "sw/default=app/stable/bin")
     assert_link_is_protected(cluster, "sw/default", "rm", "sw/app/stable")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/thread_pool.h"
 #include "catalog/tree_diff.h"
 #include "publish/review/tree_shape.h"
 
@@ -13,6 +14,10 @@ namespace {
 constexpr uint64_t kMaxSearchedNameCount = 100'000;
 // For all directories that SearchChild enters. Resolving each link may load a catalog.
 constexpr uint64_t kMaxViewEntryCount = 1'000;
+// For each level that SearchTopLevels reads. Each directory may be a catalog to download.
+constexpr size_t kMaxLevelDirectoryCount = 256;
+constexpr uint64_t kMaxLevelNameCount = 2'000;  // Of one directory.
+constexpr int kListingThreadCount = 32;
 constexpr int kMaxSymlinkCount = 40;  // As in Linux.
 
 enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };
@@ -101,13 +106,54 @@ class BrokenLinkFinder {
       if (suffix.empty() && after != nullptr && after->is_symlink()) {
         ZENITH_RETURN_IF_ERROR(CheckLink(path, *after, Scope::kWritten));
       }
+      if (suffix.empty() && after == nullptr && search_ == LinkSearch::kWholeChange) {
+        removed_names_.insert(path.back());
+        removed_depth_ = std::max(removed_depth_, path.size());
+      }
       if (before != nullptr) ZENITH_RETURN_IF_ERROR(SearchAncestors(path, written_path.size()));
       return false;
     };
     return DiffTrees(change_.reader, subtree.before.get(), subtree.after.get(), visit);
   }
 
+  // Checks the links anywhere in the tree that are no deeper than a written path that is removed,
+  // and that have its last name in their target. Each level is read concurrently.
+  Status SearchTopLevels() {
+    std::vector<std::pair<TreePath, Entry>> level = {{{}, *change_.after}};
+    for (size_t depth = 0; depth < removed_depth_ && !description_; ++depth) {
+      std::vector<std::vector<Entry>> children(level.size());
+      RunInParallel(level.size(), kListingThreadCount, [&](size_t index) {
+        const auto visit = [&](const Entry& child) {
+          if (!child.is_file()) children[index].push_back(child);
+          return true;
+        };
+        // A lost catalog of another directory must not prevent the removal.
+        change_.reader.ListDirectory(level[index].second, 0, visit).IgnoreError();
+        return OkStatus();
+      }).IgnoreError();
+      const auto parents = std::exchange(level, {});
+      for (size_t index = 0; index < parents.size(); ++index) {
+        for (const Entry& child : children[index]) {
+          const TreePath path = JoinTreePaths(parents[index].first, {&child.name, 1});
+          if (child.is_symlink()) {
+            if (HasRemovedName(child)) ZENITH_RETURN_IF_ERROR(CheckLink(path, child, Scope::kAbove));
+          } else if (level.size() < kMaxLevelDirectoryCount &&
+                     child.listing->name_count() <= kMaxLevelNameCount) {
+            level.emplace_back(path, child);
+          }
+        }
+      }
+    }
+    return OkStatus();
+  }
+
  private:
+  bool HasRemovedName(const Entry& link) const {
+    return std::ranges::any_of(SplitText(link.symlink_target, '/'), [&](std::string_view name) {
+      return removed_names_.contains(name);
+    });
+  }
+
   // Where a link is, relative to the written path.
   enum class Scope { kAbove, kWritten, kBelow };
 
@@ -186,6 +232,8 @@ class BrokenLinkFinder {
   uint64_t remaining_view_entry_count_ = kMaxViewEntryCount;
   std::set<TreePath> searched_paths_;
   std::set<TreePath> installations_;
+  std::set<std::string, std::less<>> removed_names_;
+  size_t removed_depth_ = 0;
   std::optional<std::string> description_;
 };
 
@@ -198,6 +246,7 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
   for (const Operation& operation : operations) {
     if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(finder.CheckWrittenPath(operation.path));
   }
+  ZENITH_RETURN_IF_ERROR(finder.SearchTopLevels());
   return finder.description();
 }
 
