@@ -35,8 +35,10 @@ in nanoseconds, in the one function that merges listings. Seconds would repeat f
 
 - *Also when a file is replaced:* a local write does not do that, and listings stay valid.
 - *Only mtime 0 counts as absent in a replacement,* as `rsync -a` keeps a source's mtime too: built first. A model's review replaced
-  it, because reproducible builds and images give every directory one fixed mtime. Now no replacement lowers a directory's mtime.
-  The cost: republishing an older source does not restore its directory mtimes, and the origin diffs the old and new release.
+  it, because reproducible builds and images give every directory one fixed mtime. An unchanged mtime now counts as absent too,
+  and so does one before an assigned mtime, which the last five digits of its nanoseconds identify. The origin diffs both releases.
+- *No replacement lowers a directory's mtime:* built, and needs no such digits. But it ignored an older mtime that the publisher had set
+  on purpose, which failed 5 tests of path walks.
 - *Only when the source has exactly the old mtime:* the publish after that would return to the fixed mtime, with other names, and
   an identical republish would be a change.
 - The rollback guard derives a change's scope from the first modified entry, which the parent's new mtime would have widened.

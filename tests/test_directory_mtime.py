@@ -97,6 +97,16 @@ def test_reproducible_build_never_repeats_an_mtime_for_other_names(cluster, tmp_
     assert get_mtimes(cluster) == (mtime_ns, mtime_ns)
 
 
+def test_older_source_restores_its_mtimes_unless_the_origin_assigned_one(cluster, source, tmp_path):
+    older_ns = OLD_MTIME_NS // 2
+    cluster.publish(write_build(tmp_path / "first", "a", older_ns), "sw")
+    assert get_mtimes(cluster) == (older_ns, older_ns)
+    cluster.publish(source, "sw/packages", "--overlay")
+    mtimes = [older_ns, get_mtimes(cluster)[1]]
+    cluster.publish(write_build(tmp_path / "second", "b", older_ns), "sw")
+    assert get_mtimes(cluster)[1] not in mtimes
+
+
 def test_recreated_directory_has_the_mtime_of_its_source(cluster, tmp_path):
     cluster.start_origin()
     cluster.publish(write_build(tmp_path / "first", "a"), "sw")

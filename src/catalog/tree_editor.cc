@@ -43,6 +43,15 @@ Status MakeNotDirectoryError(std::span<const std::string> path, const Entry& ent
 
 std::optional<Entry> ReplaceChild(const Entry*, const Entry& change) { return change; }
 
+// The last digits of an mtime tell whether the editor assigned it. A source's mtime that has them
+// by chance merely keeps a later source from lowering it.
+constexpr uint32_t kMtimeTickNanoseconds = 100'000;
+constexpr uint32_t kAssignedMtimeSuffix = 54'321;
+
+bool IsAssignedMtime(const Timestamp& mtime) {
+  return mtime.nanoseconds % kMtimeTickNanoseconds == kAssignedMtimeSuffix;
+}
+
 // An overlay or merge uses about 2 KiB of stack per level.
 constexpr size_t kMaxMergeDepth = 1024;
 
@@ -237,19 +246,24 @@ StatusOr<Entry> TreeEditor::ReconcileMtimes(const Entry* old_entry, Entry entry,
     ZENITH_ASSIGN_OR_RETURN(
         entry, EditChildren(entry, Listing::FromEntries(std::move(changes)), ReplaceChild));
   }
-  if (entry.mtime > old_entry->mtime) return entry;
-  entry.mtime = old_entry->mtime;
+  const Timestamp old_mtime = old_entry->mtime;
+  const bool may_repeat_mtime = entry.mtime == old_mtime || entry.mtime == Timestamp() ||
+                                (entry.mtime < old_mtime && IsAssignedMtime(old_mtime));
+  if (!may_repeat_mtime) return entry;
+  entry.mtime = old_mtime;
   if (has_same_names) return entry;
-  if (entry.mtime < edit_time_) {
-    UpdateMtime(entry);
-  } else if (entry.mtime.seconds < INT64_MAX) {
-    ++entry.mtime.seconds;
+  UpdateMtime(entry);
+  // A fixed mtime may be in the future.
+  if (entry.mtime <= old_mtime && old_mtime.seconds < INT64_MAX) {
+    entry.mtime.seconds = old_mtime.seconds + 1;
   }
   return entry;
 }
 
 void TreeEditor::UpdateMtime(Entry& directory) const {
-  if (edit_time_) directory.mtime = *edit_time_;
+  if (!edit_time_) return;
+  const uint32_t ticks = edit_time_->nanoseconds / kMtimeTickNanoseconds;
+  directory.mtime = {edit_time_->seconds, ticks * kMtimeTickNanoseconds + kAssignedMtimeSuffix};
 }
 
 StatusOr<Entry> TreeEditor::EditChildren(Entry directory, const ListingPtr& changes,

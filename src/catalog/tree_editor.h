@@ -30,9 +30,9 @@ class EditBatch {
 // returns the new root entry; WriteRootCatalog (catalog/listing_builder.h) stores it. The result
 // has the catalogs that TreeBuilder would give the same tree.
 //
-// An existing directory keeps its attributes, except that its mtime becomes `edit_time`, if that is
-// set, when a child is added, is removed or changes its type. Missing directories are created with
-// mode 0755 and `edit_time`. A path through a file or symlink is kFailedPrecondition.
+// An existing directory keeps its attributes, except that its mtime becomes `edit_time`, to 0.1 ms,
+// if that is set, when a child is added, is removed or changes its type. Missing directories are
+// created with mode 0755 and `edit_time`. A path through a file or symlink is kFailedPrecondition.
 // `reader` must outlive the editor, and be able to load what `writer` has received.
 class TreeEditor {
  public:
@@ -55,10 +55,9 @@ class TreeEditor {
                                  std::vector<std::string> names);
   // Has the result of one Put or Remove per edit, but writes each changed catalog only once.
   StatusOr<Entry> ApplyBatch(const Entry& root, const EditBatch& batch);
-  // Returns `entry`, which is to replace `old_entry`, such that no mtime of a directory in both
-  // stands for two sets of names. If the mtime in `entry` is not the later one, as in a
-  // reproducible build, the directory keeps the old one or, with other names, gets a later one:
-  // `edit_time`.
+  // Returns `entry`, which is to replace `old_entry`. A directory's mtime in `entry` is ignored if
+  // it is 0, is the old one as in a reproducible build, or precedes an old one that an editor
+  // assigned. The directory then keeps its old mtime or, if its names change, gets a later one.
   StatusOr<Entry> ReconcileMtimes(const Entry* old_entry, Entry entry, size_t depth = 0);
   // Returns the error of Remove if `path` does not exist.
   Status CheckPathExists(const Entry& root, std::span<const std::string> path) const;

@@ -136,7 +136,8 @@ class BrokenLinkFinder {
         for (const Entry& child : children[index]) {
           const TreePath path = JoinTreePaths(parents[index].first, {&child.name, 1});
           if (child.is_symlink()) {
-            if (HasRemovedName(child)) ZENITH_RETURN_IF_ERROR(CheckLink(path, child, Scope::kAbove));
+            if (HasRemovedName(child))
+              ZENITH_RETURN_IF_ERROR(CheckLink(path, child, Scope::kAbove));
           } else if (level.size() < kMaxLevelDirectoryCount &&
                      child.listing->name_count() <= kMaxLevelNameCount) {
             level.emplace_back(path, child);
