@@ -30,9 +30,20 @@ A prototype without network, catalogs or cache writes, on four cores, in wall s 
 Threads that share the daemon's memory but not its thread group would have saved a copy. They were rejected unbuilt, because a
 batch system that sums resident sizes would count the daemon once per thread.
 
-**An open problem.** If every process of a mount is killed at once while a store is blocked, that thread keeps `/dev/fuse` open, and
-readers hang instead of getting `ENOTCONN`. That happened in 4 of 25 kills during the 3 GB job on a loaded machine. Nothing is left
-that could abort the connection, so the next `zenith mount` does.
+**A killed mount.** If every process of a mount is killed at once while a store is blocked, that thread keeps `/dev/fuse` open, and
+readers hang instead of getting `ENOTCONN`. That happened in 4 of 25 kills during the 3 GB job on a loaded machine. The wait for the page
+is uninterruptible, and the kernel ends a connection only when its last descriptor closes, so only a process that survives can end it.
+
+| Option | Outcome |
+|---|---|
+| Store through a clone of the descriptor, so that closing the original fails the READs that the daemon had received | Hangs in 1 of 40 kills instead of 5. A READ that nobody has received still holds its page. Not kept |
+| A watchdog process of the mount | Rejected: it would have to leave the mount's cgroup to survive `cgroup.kill` |
+| A short request timeout in the kernel | Rejected: it needs Linux 6.15, and would end a mount that is only paused |
+| The holder of root's pinned jobs, `zenith probe` and `zenith mount` abort the connection | Chosen |
+
+Aborting a live mount would be far worse than the hang. So the supervisor, broker and daemon share a lock on the connection's `abort`
+file, which only root can open, and a holder sleeps until it is free. Since older releases take no lock, a killed preload process must
+also exist, and the mount must not answer for a second. A worker without such a job or health check still hangs until it is mounted again.
 
 ## Tuning
 

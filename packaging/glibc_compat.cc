@@ -27,6 +27,8 @@
 // NOLINTBEGIN: the names and signatures are glibc's.
 ZENITH_DEFINE_SYSTEM_CALL(close_range, SYS_close_range)
 ZENITH_DEFINE_SYSTEM_CALL(fsconfig, SYS_fsconfig)
+ZENITH_DEFINE_SYSTEM_CALL(fsmount, SYS_fsmount)
+ZENITH_DEFINE_SYSTEM_CALL(fsopen, SYS_fsopen)
 ZENITH_DEFINE_SYSTEM_CALL(fspick, SYS_fspick)
 ZENITH_DEFINE_SYSTEM_CALL(fstat, SYS_fstat)
 ZENITH_DEFINE_SYSTEM_CALL(fstat64, SYS_fstat)

@@ -1,16 +1,20 @@
 """The process that fills the kernel's caches ahead of a job."""
 
+import contextlib
 import os
 import random
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from harness import run_zenith, wait_until, write_tree
+from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
 from harness.cluster import sum_metric
+from harness.processes import TIMEOUT_SECONDS
+from harness.system_mount import start_reader
 
 FILE_COUNT = 1500
 FILE_SIZE = 8000
@@ -111,17 +115,50 @@ def test_tree_walk_sees_every_entry_once(running_cluster, tmp_path):
     assert sorted(output.splitlines()) == sorted(files)
 
 
-def test_mount_replaces_one_that_a_blocked_store_keeps_connected(running_cluster):
+@contextlib.contextmanager
+def imitate_blocked_store(mount):
     """A process named like the preload process stands in for one that is blocked in a store."""
-    running_cluster.publish({"file": "content"}, "/app")
-    mount = running_cluster.start_mount("--no-prefetch")
     holder = subprocess.Popen([sys.executable, "-c", DEVICE_HOLDER, str(mount.process.pid)])
     try:
         wait_until(lambda: has_exited(holder.pid), "the exit of the holder's main thread")
-        mount.send_signal(signal.SIGKILL)
-        mount.process.wait()
+        yield
         assert holder.poll() is None
-        assert (mount.start().path / "app/file").read_text() == "content"
     finally:
         holder.kill()
         holder.wait()
+
+
+@pytest.fixture
+def plain_mount(running_cluster):
+    running_cluster.publish({"file": "content"}, "/app")
+    return running_cluster.start_mount("--no-prefetch")
+
+
+def test_mount_replaces_one_that_a_blocked_store_keeps_connected(plain_mount):
+    with imitate_blocked_store(plain_mount):
+        plain_mount.send_signal(signal.SIGKILL)
+        plain_mount.process.wait()
+        assert (plain_mount.start().path / "app/file").read_text() == "content"
+
+
+def test_job_fails_if_a_blocked_store_keeps_its_killed_mount_connected(plain_mount):
+    wrapper = [ZENITH_BINARY, "run", plain_mount.path, "--", "timeout", "--signal=KILL", "300"]
+    with imitate_blocked_store(plain_mount), \
+            start_reader(wrapper, plain_mount.path / "app/file") as read_file:
+        plain_mount.send_signal(signal.SIGKILL)
+        start_time = time.monotonic()
+        assert read_file() == ""
+        assert time.monotonic() - start_time < TIMEOUT_SECONDS
+
+
+def test_probe_aborts_a_killed_mount_but_not_a_paused_one(plain_mount):
+    def probe(timeout):
+        return run_zenith("probe", plain_mount.path, "--timeout", timeout, expected_exit_code=1)
+
+    with imitate_blocked_store(plain_mount):
+        plain_mount.send_signal(signal.SIGSTOP)
+        assert "did not answer" in probe("3s").stderr
+        plain_mount.send_signal(signal.SIGCONT)
+        assert (plain_mount.path / "app/file").read_text() == "content"
+        plain_mount.send_signal(signal.SIGKILL)
+        wait_until(lambda: "not connected" in probe("5s").stderr)

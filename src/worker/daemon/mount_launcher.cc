@@ -17,6 +17,7 @@
 #include "base/process.h"
 #include "worker/daemon/reattachment.h"
 #include "worker/daemon/self_access.h"
+#include "worker/fuse/abandoned_mount.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/fuse/request_timeout.h"
 #include "worker/vfs/thread_inspection.h"
@@ -32,6 +33,8 @@ constexpr std::string_view kReadyMessage = "\n";
 Status SuperviseMount(const Handover& handover, SharedState& state, const DaemonMain& daemon_main,
                       std::function<void()> on_ready) {
   if (chdir("/") != 0) return ErrnoError(errno, "change the working directory to /");
+  // The daemons and their brokers inherit the lock.
+  const FileDescriptor lock = LockMountAsServed(handover.device_number);
   return Supervisor(handover, &state, daemon_main, std::move(on_ready)).Run();
 }
 

@@ -7,8 +7,10 @@
 
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "base/file_descriptor.h"
+#include "worker/fuse/abandoned_mount.h"
 #include "worker/inode/tree_view.h"
 
 namespace zenith {
@@ -41,8 +43,13 @@ void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_pa
   if (!job.is_valid()) return;
   RaiseFileDescriptorLimit();
   std::vector<FileDescriptor> files;
-  for (const std::string& path : ListExpiringMounts(ReadMountTable().value_or(MountTable()), pins))
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  for (const std::string& path : ListExpiringMounts(table, pins))
     files.emplace_back(open(path.c_str(), O_PATH));
+  for (const MountInfo& mount : table) {
+    if (geteuid() == 0 && mount.is_zenith() && pins.contains(mount.mount_point))
+      std::thread(AbortMountWhenAbandoned, mount.mount_point, mount.device_number).detach();
+  }
   WaitUntilReadable(STDIN_FILENO);
   // An exiting process has left its mount namespace by the time that its pipes are released.
   if (!FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid()) return;

@@ -11,6 +11,7 @@
 
 #include "base/file_system.h"
 #include "base/text.h"
+#include "worker/fuse/abandoned_mount.h"
 #include "worker/job/control_client.h"
 #include "worker/revision/freshness.h"
 
@@ -55,6 +56,7 @@ Status CheckAge(const nlohmann::json& status, Duration max_age) {
 }
 
 StatusOr<std::string> RunChecks(const ProbeOptions& options) {
+  AbortMountIfAbandoned(options.mount_point);
   StatusOr<nlohmann::json> status = FetchMountStatus(options.mount_point);
   ZENITH_RETURN_IF_ERROR(status.status());
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
