@@ -91,7 +91,8 @@ Plan PlanPackageLoads(std::vector<SourceFile> files, const PlanOptions& options)
       plan.push_back({Operation::Type::kList, directory});
     }
     if (random.NextBool(kProbeProbability)) {
-      plan.push_back({Operation::Type::kProbe, file.path + ".missing"});
+      // A compiler's probe. A name with any unpublished part would be private, and in no trace.
+      plan.push_back({Operation::Type::kProbe, file.path + ".gch"});
     }
     const bool is_mapped =
         options.pattern == AccessPattern::kMappedPackages && file.path.ends_with(".so");
