@@ -2,9 +2,11 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "base/file_system.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -18,6 +20,32 @@ constexpr uint64_t kLimitedStackBytes = kMiB;
 uint64_t GetResourceLimit(int resource) {
   rlimit limit = {};
   return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+uint64_t ReadMemoryLimit(const std::string& root_directory) {
+  const auto read_text = [&](const std::string& path) {
+    return ReadFile(GetRealFileSystem(), root_directory + path, kMiB).value_or("");
+  };
+  uint64_t limit_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
+  const std::string cgroups = read_text("/proc/self/cgroup");
+  // Each line is "ID:CONTROLLERS:PATH". Version 2 has no controllers.
+  for (const std::string_view line : SplitText(cgroups, '\n')) {
+    const std::vector<std::string_view> fields = SplitText(line, ':');
+    if (fields.size() < 3) continue;
+    const bool is_version_1 = std::ranges::count(SplitText(fields[1], ','), "memory") > 0;
+    if (!is_version_1 && !fields[1].empty()) continue;
+    const std::string_view path = line.substr(fields[0].size() + fields[1].size() + 2);
+    std::string directory = is_version_1 ? "/sys/fs/cgroup/memory" : "/sys/fs/cgroup";
+    for (const std::string_view name : SplitText(path, '/')) {
+      directory.append("/").append(name);
+      for (const char* file : {"/memory.limit_in_bytes", "/memory.max", "/memory.high"}) {
+        const std::string text = read_text(directory + file);
+        limit_bytes = std::min(limit_bytes,
+                               ParseUint64(text.substr(0, text.find('\n'))).value_or(UINT64_MAX));
+      }
+    }
+  }
+  return limit_bytes;
 }
 
 Status AddResourceLimits(const Status& status) {

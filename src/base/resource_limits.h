@@ -12,6 +12,10 @@ namespace zenith {
 // Returns the soft limit of `resource`, such as RLIMIT_AS, or RLIM_INFINITY.
 uint64_t GetResourceLimit(int resource);
 
+// Returns the lowest of the machine's memory and the limits of this process's cgroup and its
+// ancestors, in version 1 or 2. `root_directory` is the prefix of /proc and /sys.
+uint64_t ReadMemoryLimit(const std::string& root_directory = "");
+
 // Appends the memory and file size limits in force to an error, since they make many unrelated
 // calls fail.
 Status AddResourceLimits(const Status& status);

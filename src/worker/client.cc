@@ -6,6 +6,7 @@
 #include "fetch/peer_fetcher.h"
 #include "worker/client_status.h"
 #include "worker/content/file_reader.h"
+#include "worker/content/memory_budget.h"
 #include "worker/content/worker_cache.h"
 #include "worker/prefetch/batch_executor.h"
 #include "worker/prefetch/prefetch_planner.h"
@@ -18,9 +19,6 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kCatalogCacheBytes = 48 * kMiB;
-// Blocks use what the catalogs leave of it.
-constexpr uint64_t kDecodedDataBytes = 80 * kMiB;
 constexpr int kMaxPrefetchThreads = 8;
 constexpr size_t kMaxQueuedPrefetchTasks = 4096;
 
@@ -120,19 +118,22 @@ class ClientImpl final : public Client {
   const std::unique_ptr<DiskCache> disk_;
   InstanceCounter io_errors_{"zenith_client_io_errors_total", "Errors returned to programs."};
   const std::shared_ptr<CatalogCache> catalog_cache_ =
-      std::make_shared<CatalogCache>(kCatalogCacheBytes);
+      std::make_shared<CatalogCache>(GetShareBytes(kCatalogMemory));
   CacheWriter writer_{*disk_, *catalog_cache_, *errors_};
   BlockStore blocks_{*fetcher_, *disk_, writer_, *errors_, options_.fetch.timeout};
   ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};
   CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_};
   BlockCache block_cache_{[this] {
-    return kDecodedDataBytes - std::min(catalog_cache_->GetTotalCost(), kCatalogCacheBytes);
+    const uint64_t catalog_bytes = GetShareBytes(kCatalogMemory);
+    return GetShareBytes(kDecodedBlockMemory) + catalog_bytes -
+           std::min(catalog_cache_->GetTotalCost(), catalog_bytes);
   }};
   FileReader files_{blocks_, catalogs_, block_cache_};
   Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_};
   BatchExecutor executor_{blocks_, catalogs_, prefetcher_};
   PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, blocks_, prefetcher_, executor_, *errors_,
-                            prefetch_pool_, /*max_lookahead_bytes=*/options_.cache_bytes / 4},
+                            prefetch_pool_, /*max_lookahead_bytes=*/
+                            std::min(options_.cache_bytes / 4, GetShareBytes(kLookaheadMemory))},
                            options_.report_traces,
                            options_.recorder};
   RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};

@@ -2,10 +2,11 @@
 
 #include <utility>
 
+#include "worker/content/memory_budget.h"
+
 namespace zenith {
 namespace {
 
-constexpr uint64_t kMinWindowBytes = 24 * kMiB;
 // A reader waits for the whole response that holds its block.
 constexpr uint64_t kMaxRequestBytes = kMiB;
 // The failure of a transfer that began this long before a read may be out of date for that read.
@@ -241,8 +242,9 @@ void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<Shar
                                                  : bytes->GetSlice(offset, block.stored_size));
   }
   // The window covers the backlog of the writer, so that a block is always in memory or on disk.
+  const uint64_t min_window_bytes = GetShareBytes(kFetchedBlockMemory);
   const uint64_t window_bytes =
-      std::max(kMinWindowBytes, writer_.GetQueuedBytes() + kMinWindowBytes / 2);
+      std::max(min_window_bytes, writer_.GetQueuedBytes() + min_window_bytes / 2);
   MutexLock lock(mutex_);
   if (std::exchange(transfer->is_finished, true)) return;
   if (is_whole_pack) window_.Insert(first.pack.hash, *bytes, window_bytes);

@@ -7,6 +7,7 @@
 #include "base/testing/temporary_directory.h"
 #include "fetch/testing/fake_server.h"
 #include "http/protocol.h"
+#include "worker/content/memory_budget.h"
 
 namespace zenith {
 namespace {
@@ -95,7 +96,7 @@ TEST_F(BlockStoreTest, LoadsShareOneRequestAndDoNotWaitForWrites) {
   for (auto& load : loads) EXPECT_EQ(load.get().value(), "content");
   EXPECT_EQ(StartLoad(object).get().value(), "content");
   EXPECT_EQ(replica_.GetObjectRequests().size(), 1);
-  for (uint64_t size = 0; size < 2 * CacheWriter::kMaxQueuedBytes; size += 8 * kMiB) {
+  for (uint64_t size = 0; size < 2 * GetShareBytes(kWriteBacklogMemory); size += 8 * kMiB) {
     ASSERT_OK(StartLoad(repository_.AddObject(GenerateRandomBytes(8 * kMiB))).get());
   }
 }

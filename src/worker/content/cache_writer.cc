@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "worker/content/memory_budget.h"
+
 namespace zenith {
 namespace {
 
@@ -42,12 +44,13 @@ void CacheWriter::QueueObject(const ObjectRef& object, SharedBytes bytes) {
 }
 
 void CacheWriter::QueueWrite(Write write, bool is_urgent) {
-  const uint64_t max_bytes = kMaxQueuedBytes + (is_urgent ? kUrgentReserveBytes : 0);
+  const uint64_t max_bytes =
+      GetShareBytes(kWriteBacklogMemory) + (is_urgent ? kUrgentReserveBytes : 0);
   const MutexLock lock(mutex_);
   if (queued_bytes_ + write.bytes.view.size() > max_bytes) return;
   queued_bytes_ += write.bytes.view.size();
   batch_.push_back(std::move(write));
-  is_batch_due_ |= is_urgent || queued_bytes_ >= kBatchBytes;
+  is_batch_due_ |= is_urgent || queued_bytes_ >= std::min(kBatchBytes, max_bytes / 4);
   if (batch_.size() == 1 || is_batch_due_) batch_changed_.notify_one();
 }
 

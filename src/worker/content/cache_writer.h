@@ -18,15 +18,13 @@ namespace zenith {
 // from disk during an outage. So the catalogs that are in use are protected from eviction.
 class CacheWriter {
  public:
-  // Beyond this backlog, writes are dropped, which costs only a later fetch.
-  static constexpr uint64_t kMaxQueuedBytes = 40 * kMiB;
-
   // `decoded_catalogs` are those in use.
   CacheWriter(DiskCache& disk, const CatalogCache& decoded_catalogs, ErrorLog& errors);
   // Writes what is queued.
   ~CacheWriter();
 
-  // `bytes` are verified. Neither method blocks. An object may be a catalog, so it is written at
+  // `bytes` are verified. Neither method blocks. Beyond a backlog of kWriteBacklogMemory, writes
+  // are dropped, which costs only a later fetch. An object may be a catalog, so it is written at
   // once and may exceed the backlog a little.
   void QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedBytes bytes);
   void QueueObject(const ObjectRef& object, SharedBytes bytes);

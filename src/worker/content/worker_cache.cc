@@ -5,12 +5,14 @@
 
 #include "base/logging.h"
 #include "base/text.h"
+#include "worker/content/memory_budget.h"
 #include "worker/privilege/broker_client.h"
 
 namespace zenith {
 namespace {
 
 constexpr int kMaxSubdirectoryCount = 16;
+constexpr uint64_t kMaxIndexBytesPerEntry = 76;
 // Usually long enough for the daemon of a mount that was just unmounted to exit.
 constexpr std::chrono::milliseconds kLockTimeout{1000};
 
@@ -64,9 +66,11 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
   std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
   const auto get_name = [](int index) { return fmt::format("data-{}", index); };
   const auto get_path = [&](int index) { return directory + "/" + get_name(index); };
+  const uint64_t max_entries = GetShareBytes(kCacheIndexMemory) / kMaxIndexBytesPerEntry;
   int own_index = 0;
   auto own = DiskCache::Open({.directory = get_path(0),
                               .max_bytes = max_bytes,
+                              .max_entries = max_entries,
                               .lock_timeout = kLockTimeout,
                               .file_system = file_system.get()});
   while (absl::IsFailedPrecondition(own.status()) && own_index + 1 < kMaxSubdirectoryCount) {
@@ -74,6 +78,7 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
                Quote(get_path(own_index)));
     own = DiskCache::Open({.directory = get_path(++own_index),
                            .max_bytes = max_bytes,
+                           .max_entries = max_entries,
                            .lock_timeout = {},
                            .file_system = file_system.get()});
   }

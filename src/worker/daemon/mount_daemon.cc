@@ -13,6 +13,7 @@
 #include "base/resource_limits.h"
 #include "base/version.h"
 #include "http/server.h"
+#include "worker/content/memory_budget.h"
 #include "worker/daemon/broker.h"
 #include "worker/daemon/health_endpoint.h"
 #include "worker/daemon/reattachment.h"
@@ -24,12 +25,12 @@ namespace {
 
 // Memory that one arena has freed, such as a large profile's, is of no use to the others.
 void TrimLargeHeap() {
-  constexpr uint64_t kMaxUntrimmedBytes = 144 * kMiB;
+  const uint64_t max_untrimmed_bytes = 3 * GetShareBytes(kCatalogMemory);
   uint64_t total_pages = 0;
   uint64_t resident_pages = 0;
   uint64_t shared_pages = 0;
   std::ifstream("/proc/self/statm") >> total_pages >> resident_pages >> shared_pages;
-  if ((resident_pages - shared_pages) * getpagesize() > kMaxUntrimmedBytes) malloc_trim(0);
+  if ((resident_pages - shared_pages) * getpagesize() > max_untrimmed_bytes) malloc_trim(0);
 }
 
 StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address,
@@ -98,13 +99,14 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   FileDescriptor reattachment_socket = ListenForReattachment(
       options.client.cache_directory,
       GetReattachmentName(options.launch, process.mount_point(), STDERR_FILENO));
-  ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
   // On one core the job overtakes the stores, which then only add work.
   if (options.client.enable_speculation && GetCoreCount() > 1) {
-    auto preload_process = PreloadProcess::Start(process.device_descriptor());
+    auto preload_process = PreloadProcess::Start(
+        process.device_descriptor(), [&] { return DropPrivileges({.identity = identity}); });
     if (!preload_process.ok()) LogWarning("preloading is off: {}", preload_process.status());
     options.server.preload.process = std::move(preload_process).value_or(nullptr);
   }
+  ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
   StartLogWriterThread();  // The log is usually on the cache disk.
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Mount daemons that replaced another.")

@@ -1,13 +1,13 @@
 #include "worker/prefetch/batch_executor.h"
 
+#include "worker/content/memory_budget.h"
+
 namespace zenith {
 namespace {
 
 // In bytes of content.
 constexpr uint64_t kSliceBytes = 3 * kMiB;
 constexpr uint64_t kHintSliceBytes = 256 * kMiB;
-// In stored bytes. It must cover a LAN's bandwidth-delay product and the work of all decoders.
-constexpr uint64_t kWindowBytes = 24 * kMiB;
 // Bounds the number of slices that need few bytes or none.
 constexpr uint64_t kSliceOverheadBytes = 256 * kKiB;
 
@@ -84,7 +84,9 @@ bool BatchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   const BatchPtr batch = queue.front();
   const PrefetchDepth depth = batch->plan.depth;
   const bool reaches_worker = depth >= PrefetchDepth::kWorker;
-  if (batch->is_waiting || (reaches_worker && window_bytes_ >= kWindowBytes)) return false;
+  if (batch->is_waiting ||
+      (reaches_worker && window_bytes_ >= GetShareBytes(kPrefetchWindowMemory)))
+    return false;
   PreloadTarget* target = depth == PrefetchDepth::kPageCache ? GetTarget() : nullptr;
   Slice slice =
       TakeSlice(batch->plan, batch->position, reaches_worker ? kSliceBytes : kHintSliceBytes,

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "http/protocol.h"
+#include "worker/content/memory_budget.h"
 #include "worker/prefetch/job_identity.h"
 
 namespace zenith {
@@ -15,7 +16,6 @@ constexpr std::chrono::seconds kReportDelay{1};
 constexpr std::chrono::seconds kJobTimeout{15};
 constexpr std::chrono::seconds kFlushTimeout{1};
 constexpr size_t kMaxJobCount = 192;
-constexpr uint64_t kMaxRecorderBytes = 64 * kMiB;
 constexpr size_t kMaxUnansweredReports = 16;
 // Replay hides what a job does not read, so only sampled jobs remove stale steps from a trace.
 constexpr uint64_t kJobsPerSample = 200;
@@ -109,7 +109,7 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
     const uint64_t own_bytes = planner->GetRecorderBytes();
     const Duration idle_time = GetMonotonicTime() - planner->last_access_time();
     const bool has_ended = is_final || idle_time > kJobTimeout;
-    const bool is_over_limit = recorder_bytes + own_bytes > kMaxRecorderBytes;
+    const bool is_over_limit = recorder_bytes + own_bytes > GetShareBytes(kRecorderMemory);
     if (!is_over_limit) recorder_bytes += own_bytes;
     if (has_ended || is_over_limit || idle_time > kReportDelay) {
       if (const auto report = planner->TakeReport(has_ended || is_over_limit)) SendReport(*report);

@@ -5,11 +5,12 @@
 #include <vector>
 
 #include "base/recent_map.h"
+#include "worker/content/memory_budget.h"
 
 namespace zenith {
 
 // Estimates which pages the kernel caches, which an unprivileged process cannot ask it, and which
-// are on their way there. A wrong estimate costs a redundant store or a READ. Uses at most 8 MB.
+// are on their way there. A wrong estimate costs a redundant store or a READ.
 // Not thread-safe.
 class PageTracker {
  public:
@@ -34,6 +35,9 @@ class PageTracker {
   bool IsAnyPageClaimed(const Range& range);
 
  private:
+  // With the overhead of both generations of the map.
+  static constexpr uint64_t kBytesPerChunk = 150;
+
   // Bit masks of 64 consecutive pages.
   struct Chunk {
     uint64_t claimed_pages = 0;
@@ -46,7 +50,8 @@ class PageTracker {
   template <typename Visitor>
   void VisitChunks(const Range& range, Visitor visit);
 
-  RecentMap<std::pair<uint64_t, uint64_t>, Chunk> chunks_{56'000};
+  RecentMap<std::pair<uint64_t, uint64_t>, Chunk> chunks_{GetShareBytes(kPageMapMemory) /
+                                                          kBytesPerChunk};
   uint64_t eviction_count_ = 0;
 };
 

@@ -13,14 +13,16 @@
 #include "base/descriptor_passing.h"
 #include "base/process.h"
 #include "base/thread_pool.h"
+#include "worker/content/memory_budget.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/store_task.h"
 
 namespace zenith {
 namespace {
 
-constexpr uint64_t kBlockCacheBytes = 24 * kMiB;
 constexpr int kMaxThreadsPerKind = 8;
+// What a thread needs for its slot and its decoder.
+constexpr uint64_t kBytesPerThread = 3 * kMiB / 2;
 // So many tasks wait in a socket, so that a thread need not wait for the daemon between two.
 constexpr size_t kSpareSlotCount = 2;
 
@@ -28,8 +30,10 @@ int GetThreadCount(PreloadTaskKind kind) {
   static const int kCoreCount = GetCoreCount();
   // A lookup thread mostly waits. With several requests queued, the daemon does not sleep between
   // them.
-  return std::min(kind == PreloadTaskKind::kStore ? kCoreCount : 2 * kCoreCount,
-                  kMaxThreadsPerKind);
+  const int thread_count =
+      std::min(kind == PreloadTaskKind::kStore ? kCoreCount : 2 * kCoreCount, kMaxThreadsPerKind);
+  return std::clamp(static_cast<int>(GetShareBytes(kPreloadBlockMemory) / kBytesPerThread), 1,
+                    thread_count);
 }
 
 void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
@@ -52,7 +56,8 @@ struct PreloadProcess::SharedMemory {
       slots;
 };
 
-StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(int device_descriptor) {
+StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(
+    int device_descriptor, const std::function<Status()>& drop_privileges) {
   std::unique_ptr<PreloadProcess> process(new PreloadProcess());
   void* address = mmap(nullptr, sizeof(SharedMemory), PROT_READ | PROT_WRITE,
                        MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -70,6 +75,9 @@ StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(int device_descr
   const pid_t process_id = fork();
   if (process_id < 0) return ErrnoError(errno, "fork the preload process");
   if (process_id == 0) {
+    // With the daemon's PR_SET_IO_FLUSHER, reclaim could not free the inodes that lookups create.
+    prctl(PR_SET_IO_FLUSHER, 0L, 0L, 0L, 0L);
+    if (drop_privileges && !drop_privileges().ok()) _exit(1);
     process->RunChild(device_descriptor, child_sockets[0].get(), child_sockets[1].get());
   }
   process->process_id_ = process_id;
@@ -108,7 +116,7 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
   if (kind == PreloadTaskKind::kLookup) {
     memory_->lookup_thread_ids.at(memory_->lookup_thread_count++) = gettid();
   }
-  static BlockCache cache([] { return kBlockCacheBytes; });
+  static BlockCache cache([] { return GetShareBytes(kPreloadBlockMemory); });
   while (true) {
     size_t slot_index = 0;
     if (TEMP_FAILURE_RETRY(recv(socket, &slot_index, sizeof(slot_index), MSG_PEEK)) <= 0) _exit(0);

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -23,8 +24,10 @@ inline constexpr std::array kPreloadTaskKinds = {PreloadTaskKind::kLookup, Prelo
 // connected once every process is killed. It needs no privileges. Thread-safe.
 class PreloadProcess {
  public:
-  // Call from a thread that outlives the result, and before other threads exist if possible.
-  static StatusOr<std::unique_ptr<PreloadProcess>> Start(int device_descriptor);
+  // Call from a thread that outlives the result, and before other threads exist if possible. The
+  // child first calls `drop_privileges`, if it is set, and exits if that fails.
+  static StatusOr<std::unique_ptr<PreloadProcess>> Start(
+      int device_descriptor, const std::function<Status()>& drop_privileges = nullptr);
   // Kills the process. Every request that was read from the mount must have been answered.
   ~PreloadProcess();
 

@@ -2,11 +2,10 @@
 
 #include "base/metrics.h"
 #include "trace/step_resolver.h"
+#include "worker/content/memory_budget.h"
 
 namespace zenith {
 namespace {
-
-constexpr uint64_t kMaxModelBytesPerJob = 128 * kMiB;
 
 struct ReplayCounters {
   Counter& replays = GetCounter("zenith_client_profile_replays_total",
@@ -35,7 +34,7 @@ PrefetchStep MakePrefetchStep(ResolvedStep resolved, bool is_checkpoint) {
 }  // namespace
 
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
-  if (model_bytes_ > kMaxModelBytesPerJob) return;
+  if (model_bytes_ > 2 * GetShareBytes(kTraceMemory)) return;
   model_bytes_ += traces->model.EstimateMemoryBytes();
   const MutexLock lock(traces->mutex);
   releases_.insert(traces->is_published ? releases_.begin() : releases_.end(),

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/lru_cache.h"
+#include "worker/content/memory_budget.h"
 #include "worker/prefetch/prefetch_context.h"
 #include "worker/prefetch/trace/release_traces.h"
 
@@ -44,7 +45,7 @@ class TraceSource {
                                           LoadContext& loads);
 
   const PrefetchContext& context_;
-  LruCache<size_t, ReleaseTracesPtr> cache_{64 * kMiB};
+  LruCache<size_t, ReleaseTracesPtr> cache_{GetShareBytes(kTraceMemory)};
   // Serializes decoding, which bounds its memory and lets concurrent jobs share one result.
   Mutex decoding_mutex_;
 

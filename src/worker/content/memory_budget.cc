@@ -1,0 +1,32 @@
+#include "worker/content/memory_budget.h"
+
+#include <algorithm>
+
+#include "base/resource_limits.h"
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+// What the processes of an idle mount need.
+constexpr uint64_t kFixedBytes = 32 * kMiB;
+// With this much beyond kFixedBytes, every share has its full size. The shares sum to less, and
+// are rarely all in use.
+constexpr uint64_t kFullBudgetBytes = 768 * kMiB;
+// Below this budget, a share could not hold one request.
+constexpr uint64_t kMinBudgetBytes = 32 * kMiB;
+
+}  // namespace
+
+uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
+  const uint64_t budget_bytes = std::clamp(limit_bytes - std::min(limit_bytes, kFixedBytes),
+                                           kMinBudgetBytes, kFullBudgetBytes);
+  return share.max_mib * budget_bytes / (kFullBudgetBytes / kMiB);
+}
+
+uint64_t GetShareBytes(MemoryShare share) {
+  static const uint64_t kLimitBytes = ReadMemoryLimit();
+  return ComputeShareBytes(share, kLimitBytes);
+}
+
+}  // namespace zenith

@@ -1,0 +1,34 @@
+// The one budget that sizes every cache, window and queue of a mount.
+
+#pragma once
+
+#include <cstdint>
+
+namespace zenith {
+
+// Each value is the size in MiB on a mount that has enough memory.
+struct MemoryShare {
+  uint64_t max_mib = 0;
+};
+inline constexpr MemoryShare kCatalogMemory{48};         // Decoded catalogs and extent pages.
+inline constexpr MemoryShare kDecodedBlockMemory{32};    // Plus what catalogs leave unused.
+inline constexpr MemoryShare kFetchedBlockMemory{24};    // Verified blocks, still compressed.
+inline constexpr MemoryShare kWriteBacklogMemory{40};    // Blocks on their way to the disk cache.
+inline constexpr MemoryShare kPrefetchWindowMemory{24};  // Blocks on their way to the page cache.
+inline constexpr MemoryShare kPreloadBlockMemory{24};    // Decoded blocks of the preload process.
+inline constexpr MemoryShare kTraceMemory{64};           // The traces that jobs replay.
+inline constexpr MemoryShare kRecorderMemory{64};        // The traces that jobs record.
+inline constexpr MemoryShare kPageMapMemory{8};          // The model of the page cache.
+inline constexpr MemoryShare kCacheIndexMemory{128};     // The index of the disk cache.
+// Page cache that is filled ahead of jobs. It counts against the mount's cgroup, whose reclaim
+// would evict a longer lookahead before its use.
+inline constexpr MemoryShare kLookaheadMemory{256};
+
+// Returns the bytes of `share` for a mount that may use `limit_bytes`. All shares shrink by the
+// same factor, so that they leave room for the kernel's caches and the allocator's overhead.
+uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes);
+
+// Like ComputeShareBytes, for the limit that this process had at its first call. Thread-safe.
+uint64_t GetShareBytes(MemoryShare share);
+
+}  // namespace zenith
