@@ -43,8 +43,14 @@ One run each, on a shared machine at a load average of 70 to 230 on 32 cores.
 | 4,000 read with `O_DIRECT` in an outage | 0.03 s | 0.03 s | |
 | 8 drop and advise a cached file of 100 MB | 0.39 s | 1.01 s | 0.27 s |
 
-The last row was measured with a shared pool for continuations, which then became per user too. The kernel's queue and the disk
-threads remain FIFO. The first measurements of commands were void: Python's `fcntl.ioctl` holds the interpreter lock for a large
+The last row was measured with a shared pool for continuations, which then became per user too: 0.12, 0.07 and 0.07 s, and at most
+0.19 s on two cores. The kernel's queue and the disk threads remain FIFO.
+
+One variant still fails. `mkdir` locks a directory exclusively while it looks the name up, even on a read-only mount, and the daemon
+cannot tell that LOOKUP from another. With 200 threads that created names in `.zenith/revisions` during an outage, the run did not
+end within 100 s. With the origin up, a job start took 0.33 s.
+
+The first measurements of commands were void: Python's `fcntl.ioctl` holds the interpreter lock for a large
 argument, so only one request was ever pending.
 
 ## The kernel's request timeout

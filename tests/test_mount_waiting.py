@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -25,6 +26,7 @@ elif operation == "direct-read":
 else:
     assert mmap.mmap(os.open(f"{release}/data", os.O_RDONLY), 0, prot=mmap.PROT_READ)[:] == b"data"
 """
+TIMEOUT_SYSCTL = Path("/proc/sys/fs/fuse/default_request_timeout")
 OPERATIONS = ["lookup", "direct-read", "page-fault"]
 
 
@@ -112,3 +114,26 @@ def test_probe_fails_while_a_job_waits_within_a_long_timeout(cluster, mount):
     cluster.origin.send_signal(signal.SIGCONT)
     assert job.wait(TIMEOUT_SECONDS) == 0
     run_zenith("probe", mount.path)
+
+
+@pytest.mark.skipif("ZENITH_IN_VIRTUAL_MACHINE" not in os.environ or not TIMEOUT_SYSCTL.exists(),
+                    reason="changes a global setting of Linux 6.15; see scripts/test-kernel")
+@pytest.mark.parametrize("kind, exit_code", [("default", 0), ("max", 1)])
+def test_mount_survives_an_outage_longer_than_the_kernel_s_timeout(cluster, kind, exit_code):
+    cluster.start_origin()
+    cluster.publish({"data": "data"}, "/app")
+    setting = TIMEOUT_SYSCTL.with_name(f"{kind}_request_timeout")
+    previous_value = setting.read_text()
+    setting.write_text("15")
+    try:
+        mount = cluster.start_mount("--no-prefetch")
+    finally:
+        setting.write_text(previous_value)
+    path = mount.path / "app/data"
+    path.stat()
+    cluster.origin.send_signal(signal.SIGSTOP)
+    job = subprocess.Popen([ZENITH_BINARY, "run", mount.path, "--", "cat", path])
+    time.sleep(45)  # The kernel checks every 15 s.
+    cluster.origin.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_SECONDS) == exit_code
+    assert run_zenith("run", mount.path, "--", "cat", path).stdout == "data"

@@ -98,6 +98,20 @@ def test_revocation_voids_the_forged_revision_of_a_mount(cluster, start_relay):
     assert (mount.path / "release/file").read_text() == "after the revocation"
 
 
+def test_revocation_voids_a_tagged_revision_that_a_forged_manifest_named(cluster, start_relay):
+    relay = start_relay(cluster.start_origin())
+    revision = cluster.publish({"file": "tagged"}, "app", "--tag", "production")["revision"]
+    substitute_manifest(relay, forge_higher_revision(cluster))
+    mount = cluster.start_mount("--tag", "production", sources=[relay])
+    rotate_signing_key(cluster)
+    restore_manifest(relay)
+    wait_until(lambda: mount.get_status()["voided"], "the report of the voided revision")
+    run_zenith("reload", mount.path)
+    assert "void" in run_zenith("run", mount.path, "--", "true", expected_exit_code=1).stderr
+    assert mount.restart().get_revision() == revision
+    run_zenith("probe", mount.path)
+
+
 def test_mount_that_knows_the_revocation_rejects_the_stolen_key(cluster, start_relay):
     relay = start_relay(cluster.start_origin())
     forged_manifest = forge_higher_revision(cluster)
