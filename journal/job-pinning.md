@@ -66,9 +66,14 @@ starter's scratch volume. Propagation cannot be turned off for one name, or from
 A pin on a bind mount of `/sw/nightly` was mounted on that live directory. When a switch removed it, the kernel detached the pin, and the job read
 the next `/sw/nightly`. The bind mount is now detached in the job's namespace, and the pin goes on the directory below. A nested job could then not
 tell it from a revision that the administrator has mounted by number, so an empty tmpfs below the pin has the live path as its source. The first version
-lost that tmpfs for a bind mount inside `/sw`, and a nested job mixed two revisions. A user namespace may not detach an inherited mount, and keeps the fault.
+lost that tmpfs for a bind mount inside `/sw`, and a nested job mixed two revisions.
 
-An autofs bind entry is mounted before the job starts, and held so that it does not expire.
+A user namespace may not detach an inherited mount, and at first kept the fault. A mount on top, or on a child, is detached with the directory, and
+rebuilding the parent on a tmpfs loses the job's files. Putting a mount beneath it (`MOVE_MOUNT_BENEATH`) in order to detach it
+got `EINVAL` on Linux 7.3. Such a job is now refused.
+
+An autofs bind entry is mounted before the job starts, and held so that it does not expire. A publish can add the source of a further entry,
+which would arrive live. Propagation cannot be stopped for one name, so such a directory is made private, after its other entries are mounted and held too.
 
 ## Nesting
 
@@ -104,8 +109,15 @@ plugin leaves jobs unpinned, so it is `required`. The tests pass with 22.05, als
 
 A node that had lost its proxy waited 72 s for the first node's revision, and then failed a job that read nothing. A pin that resolves its revision at
 the first read would be ideal, but mounting needs the attributes of the tree's root, and inventing them would break the promise on metadata. The task
-now starts on an empty directory with a warning. A fixed short timeout would also hit slow but healthy nodes, so it counts from the last answer of a
-source. A two-node test takes 2.4 s in all with a killed proxy, and 8.5 s with a stopped one.
+now starts on an empty directory with a warning.
+
+The first version gave up 2 to 8 s after the last answer of a source. A model's review found that a task which does read the mount then failed in a
+30 s outage that the previous release survived. The node cannot know whether a task will read, and a delay costs less than a failed job, so it waits the
+whole minute. A placeholder filesystem that blocks until the revision arrives would serve both kinds of task; it was not built.
+
+The same review found three faults in the steps. One that joined the job's namespace read the live tree through a bind mount that had arrived there.
+A task exited without a message if root could not enter its working directory, as on NFS. And each step selected a new revision for a mount
+that the first node lacked.
 
 ## HTCondor
 
@@ -114,6 +126,7 @@ Chaining `USER_JOB_WRAPPER` was the plan. But `condor_config.local` is read afte
 
 The starter does not know its job when it is executed, so the nodes of a parallel job agree later, in a wrapper, through `condor_chirp`. The wrapper
 is set in the starter's environment, which overrides every configuration file. The first version generated it as a script in `/run`, which Debian mounts
-`noexec`; it is now a link to an installed script.
+`noexec`; it is now a link to an installed script. A node that did not learn the revisions of node 0 first kept its own, with a warning.
+Its mounts are now empty.
 
 conda-forge's HTCondor has no daemons (10.1, 23.0, 24.12 and 25.7 were checked), so the test uses 23.9 from Debian 13.

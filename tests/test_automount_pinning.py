@@ -51,8 +51,14 @@ def test_job_pins_an_entry_that_is_not_mounted_and_never_reads_its_replacement(c
     ("{directory}", "app -fstype=bind :{mount}/app"),
     ("{directory}", "app :{mount}/app\nother -fstype=bind :/etc"),
     ("{directory}", "* -fstype=bind :{mount}/&"),
+    ("{directory}", "other -fstype=bind :/etc\n* -fstype=bind :{mount}/&"),
+    ("{directory}", "app :{mount}/app\nadded :{mount}/added\nother -fstype=bind :/etc"),
     ("/-", "{directory}/app -fstype=bind :{mount}/app"),
-], ids=["exclusive", "mixed", "wildcard", "direct"])
+    ("/-", "{directory}/app :{mount}/app\n{directory}/added :{mount}/added"),
+], ids=[
+    "exclusive", "mixed", "wildcard", "mixed_wildcard", "mixed_absent_source", "direct",
+    "direct_absent_source",
+])
 @pytest.mark.parametrize("pins_all_mounts", [True, False], ids=["all", "single"])
 def test_bind_entry_shows_the_revision_of_the_job(cluster, master_key, map_text, pins_all_mounts):
     cluster.start_origin()
@@ -85,7 +91,8 @@ def test_bind_entry_shows_the_revision_of_the_job(cluster, master_key, map_text,
             subprocess.check_call(["mount", "--make-rprivate", "/"])
             # After SIGTERM, it would wait forever to expire the bind mount of a removed directory.
             automounter.kill()
-            for path in (file.parent, directory / "added", file.parent, directory):
+            paths = [directory / name for name in ("app", "added", "other", "app", "added")]
+            for path in (*paths, directory):
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", path])
 
 

@@ -101,7 +101,10 @@ def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(node):
     assert wait_for_output() == "wrapped two revision revisions batch physics /mnt/sw/app two"
 
 
-def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node):
+@pytest.mark.parametrize("queue_statements", [
+    "machine_count=2\nqueue", "machine_count=1\nqueue\nmachine_count=1\nqueue",
+], ids=["one_process", "two_processes"])
+def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node, queue_statements):
     node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
     node.run("echo 'url /mnt/absent zenith defaults' >/etc/fstab")
     node.run("mkdir /run/zenith-htcondor; mount -t tmpfs -o noexec tmpfs /run/zenith-htcondor")
@@ -117,13 +120,32 @@ def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node
     """)
     start_htcondor(node, PARALLEL_CONFIGURATION)
     wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed Unclaimed")
+    (node.shared_directory / "job.submit").write_text(queue_statements + "\n")
     node.run("""
-        $AS_USER condor_submit universe=parallel machine_count=2 executable=job log=job.log \\
-            should_transfer_files=no 'output=$(Node).out' 'error=$(Node).err' /dev/null -queue 1
+        $AS_USER condor_submit universe=parallel executable=job log=job.log \\
+            should_transfer_files=no 'output=$(Node).out' 'error=$(Node).err' job.submit
         condor_wait job.log; test -d /run/lagging
     """)
     assert node.run("cat 0.out") == node.run("cat 1.out") in ("wrapped one", "wrapped two")
     assert "/etc/fstab is not mounted" in node.run("cat 1.err")
+
+
+@pytest.mark.parametrize("chirp_script", [
+    "exit 1", '[ "$2" = NumShadowStarts ] && echo 2', "echo 2",
+    '[ "$2" = NumShadowStarts ] && echo 2 || echo 2:',
+], ids=["no_chirp", "no_attribute", "malformed_attribute", "node_0_has_no_mount"])
+def test_node_without_the_revisions_of_node_0_reads_none(start_worker_node, chirp_script):
+    node = start_worker_node()
+    node.write_script("chirp", chirp_script)
+    (node.shared_directory / "wrapper.settings").write_text(
+        "zenith_program=zenith zenith_chirp=./chirp zenith_timeout_seconds=1\n"
+    )
+    assert node.run("""
+        ln -s /usr/libexec/zenith/htcondor-job-wrapper wrapper
+        _CONDOR_NPROCS=2 _CONDOR_PROCNO=1 zenith run --all -- $AS_USER ./wrapper \\
+            sh -c 'ls -A /mnt/sw; echo ran' 2>errors
+    """) == "ran"
+    assert "is empty" in node.run("cat errors")
 
 
 def run_mock_starter(node, script, prefix="", enforces_disk_limits=False):

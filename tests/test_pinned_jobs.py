@@ -84,6 +84,8 @@ def test_all_mounts_and_their_bind_mounts_are_pinned_and_inner_mounts_stay(node,
         mount --bind sw alias; mount --bind sw/app app; mount --bind sw/.zenith/revisions/1 fixed
         mount -t tmpfs tmpfs sw/app/site; echo local >sw/app/site/file
     """)
+    if caller == CALLERS["user_namespace"]:  # It starts only if a subdirectory's mount is pinned.
+        caller = f"zenith run --all -- {caller}"
     assert node.run("zenith pins") == r"/mnt/other\040sw 2 /mnt/sw 2"
     read = "cat sw/app/file other*/app/file alias/app/file app/file fixed/app/file sw/app/site/file"
     with start_job(node, caller, "--all") as job:
@@ -101,6 +103,8 @@ def test_bind_mounts_keep_their_flags_and_are_empty_if_the_revision_lacks_their_
         mount --bind sw/added added; mount --bind sw/added/file file
         mount --bind -o ro,noexec sw/app data
     """)
+    if caller == CALLERS["user_namespace"]:
+        caller = f"zenith run --all -- {caller}"
     with start_job(node, caller, "/mnt/sw --revision 1") as job:
         assert job.run("ls -A /mnt/added") == ""
         assert job.run("zenith run /mnt/sw -- cat /mnt/added/file") == "new"
@@ -229,6 +233,11 @@ def test_job_changes_to_the_revisions_of_another_node(node):
         assert job.run(run.format(1) + " cat /mnt/sw/app/file") == "one"
         assert job.run(run.format(2) + " printenv ZENITH_REVISION") == "2"
         assert job.run(run.format("none") + " ls -A /mnt/sw").endswith("could not read it")
+        for pins in ("none", "'/elsewhere 1'"):
+            assert job.run(f"zenith run --pins {pins} -- ls -A /mnt/sw 2>/dev/null") == ""
+    node.run("mkdir /mnt/alias; mount --bind /mnt/sw /mnt/alias")
+    with start_job(node, AS_USER) as job:
+        assert job.run(run.format(1) + " cat /mnt/sw/app/file /mnt/alias/app/file") == "one one"
 
 
 def test_launcher_is_static_and_refuses_bad_arguments(node):

@@ -1,6 +1,7 @@
 """Unchanged jobs of an ordinary user under Slurm, on two workers that have the package."""
 
 import signal
+import time
 
 import pytest
 
@@ -187,9 +188,80 @@ def test_node_without_its_proxy_runs_the_tasks_but_shows_no_other_revision(nodes
         first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
         job = f"$AS_USER srun --quiet -N2 sh -c '{READ} || true' 2>errors"
         assert login.run(job) == "two"
-        assert "no proxy or replica has answered" in login.run("cat errors")
+        assert "no proxy or replica has delivered" in login.run("cat errors")
     finally:
         proxy.kill()
+
+
+def test_task_that_starts_during_a_proxy_outage_reads_the_revision_of_its_job(nodes):
+    login, first, second = nodes
+    proxy = first.cluster.start_proxy(allowed=[first.cluster.origin])
+    second.run("umount /mnt/sw")
+    second.mount_repository(options=f"--proxy {proxy.url}")
+    proxy.send_signal(signal.SIGSTOP)
+    try:
+        first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
+        job = login.start(f"$AS_USER srun --quiet -N2 {READ}")
+        time.sleep(30)
+    finally:
+        proxy.send_signal(signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT_SECONDS)[0] == "two\ntwo\n"
+
+
+def test_step_is_pinned_on_a_bind_mount_that_has_reached_its_job(nodes):
+    login, first, _ = nodes
+    first.run("mkdir /run/whole /run/app")
+    login.write_script("job", "wait_for_publish; srun cat /run/whole/app/file /run/app/file")
+    job = login.start("$AS_USER sbatch --quiet --wait -w first --output job.out job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    first.run("mount --bind /mnt/sw /run/whole; mount --bind /mnt/sw/app /run/app")
+    publish_during_job(first)
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert login.run("cat job.out") == "one one"
+
+
+def test_steps_agree_on_a_mount_that_the_first_node_lacks(nodes):
+    login, first, second = nodes
+    first.run("umount /mnt/sw")
+    step = f"srun -N1 -w second {READ}"
+    login.write_script("job", f"{step}; wait_for_publish; {step}")
+    job = login.start("$AS_USER sbatch --quiet --wait -N2 --output job.out job")
+    publish_during_job(second)
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert login.run("cat job.out") == "one one"
+
+
+def test_environment_selects_neither_paths_nor_the_record_or_namespace_of_another_job(nodes):
+    login, first, _ = nodes
+    first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
+    first.run("mkdir -p /run/zenith-slurm; echo 77 /mnt/sw 2 >/run/zenith-slurm/77")
+    login.write_script("job", f"""
+        id=$SLURM_JOB_ID
+        SLURM_JOB_ID=77 SLURM_ZENITH_PINS="77 /mnt/sw 1" srun --jobid=$id {READ}
+        SLURM_ZENITH_PINS="$id /mnt/sw 1 /etc none" srun sh -c '{READ}; ls /etc/passwd'
+        SLURM_ZENITH_PINS="$id /mnt/sw none /usr none" srun ls -A /mnt/sw 2>errors
+        wait_for_publish
+    """)
+    job = login.start("$AS_USER salloc --quiet -w first ./job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists() or job.poll() is not None)
+    assert first.run("cat /run/zenith-slurm/*") == "1 /mnt/sw none /usr none 77 /mnt/sw 2"
+    assert first.run("ls /run/zenith-slurm-namespaces") == "1"
+    (login.shared_directory / "published").touch()
+    assert job.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["two", "one", "/etc/passwd"]
+    assert "could not read it" in login.run("cat errors")
+
+
+def test_job_runs_in_a_working_directory_that_root_cannot_enter(nodes):
+    login, first, _ = nodes
+    # Without these capabilities, root has the permissions that it has on NFS with root_squash.
+    first.run("""
+        install -d -o batch -m 700 /mnt/home
+        pid=$(cat /run/slurmd.pid); kill $pid
+        while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.1; done
+        setpriv --bounding-set -dac_override,-dac_read_search slurmd -N first
+    """)
+    output = login.run(f"$AS_USER srun --quiet -w first --chdir /mnt/home sh -c 'pwd -P; {READ}'")
+    assert output == "/mnt/home one"
 
 
 def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mount(nodes):

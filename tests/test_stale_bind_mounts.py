@@ -43,3 +43,15 @@ def test_running_job_keeps_a_bound_directory_that_a_switch_removes(start_worker_
         publish_file(node, "two")
         assert job.run(read) == "old old old"
         assert job.run(f"zenith run /mnt/sw -- sh -c '{read}'") == "new new new"
+
+
+def test_user_namespace_beside_a_bound_directory_needs_a_pinned_caller(start_worker_node):
+    node, caller = start_worker_node(), CALLERS["user_namespace"]
+    node.wait_for_revision(node.cluster.publish({"file": "old\n"}, "/nightly")["revision"])
+    node.run("mkdir /mnt/nightly; mount --bind /mnt/sw/nightly /mnt/nightly")
+    assert "unmount it" in node.run(f"{caller} zenith run /mnt/sw -- true", expected_exit_code=1)
+    with start_job(node, f"zenith run /mnt/sw -- {caller}") as job:
+        node.cluster.run_publisher_command("rm", "/nightly")
+        node.wait_for_revision(3)
+        node.wait_for_revision(node.cluster.publish({"file": "new\n"}, "/nightly")["revision"])
+        assert job.run("cat /mnt/nightly/file") == "old"

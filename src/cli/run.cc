@@ -28,8 +28,9 @@ Status ValidateRunOptions(const RunOptions& options) {
       1) {
     return InvalidArgumentError("--pins, --all, --revision and --tag exclude each other");
   }
-  if (!options.expected_pins.empty() && ParsePins(options.expected_pins).empty())
-    return InvalidArgumentError("--pins needs the output of `zenith pins --own`");
+  if (!options.expected_pins.empty() && options.expected_pins != FormatRevision(kNoRevision) &&
+      ParsePins(options.expected_pins).empty())
+    return InvalidArgumentError("--pins needs the output of `zenith pins --own`, or 'none'");
   if (options.mount_point.empty() && options.has_mount_point())
     return InvalidArgumentError("MOUNTPOINT is required");
   if (options.has_mount_point() ? options.command_line.empty() : options.mount_point.empty())
@@ -71,7 +72,7 @@ const CommandRegistration kRegistration(
       command.AddOption("MOUNTPOINT", options->mount_point, "A Zenith mount");
       command.AddOption("COMMAND", options->command_line, "The job and its arguments, after --");
       command.AddOption("--revision", options->selector.number,
-                        "This revision instead of the newest");
+                        "This revision instead of the one that `zenith pins` lists");
       command.AddOption("--tag", options->selector.tag, "The revision with this tag")
           .SetValueName("NAME");
       command.AddFlag("--all", options->pin_all_mounts,
@@ -79,7 +80,7 @@ const CommandRegistration kRegistration(
       command
           .AddOption("--pins", options->expected_pins,
                      "Instead of MOUNTPOINT, in a pinned job: change to the revisions that `zenith "
-                     "pins --own` has printed on another node")
+                     "pins --own` has printed on another node. Other mounts become empty")
           .SetValueName("PINS");
       command.AddFlag("--share-mounts", options->shares_mounts,
                       "For root: let the host see what the job mounts in the directories beside "

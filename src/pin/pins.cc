@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 #include <sstream>
 
 namespace zenith {
@@ -54,15 +55,17 @@ Pins ListMountedPins(const MountTable& table) {
 }
 
 std::vector<std::string> ListExpiringMounts(const MountTable& table, const Pins& pins) {
-  std::vector<std::string> mount_points;
+  std::set<dev_t> device_numbers;
   for (const auto& [mount_point, revision] : GetReadablePins(pins)) {
-    const MountInfo* pinned = FindTopMount(table, mount_point);
-    for (const MountInfo& mount : table) {
-      if (pinned == nullptr || mount.device_number != pinned->device_number) continue;
-      const MountInfo* parent = FindMountById(table, mount.parent_id);
-      if (parent != nullptr && parent->type == "autofs" && mount.mount_point != mount_point)
-        mount_points.push_back(mount.mount_point);
-    }
+    if (const MountInfo* pinned = FindTopMount(table, mount_point))
+      device_numbers.insert(pinned->device_number);
+  }
+  std::vector<std::string> mount_points;
+  for (const MountInfo& mount : table) {
+    const MountInfo* parent = FindMountById(table, mount.parent_id);
+    if (parent == nullptr || parent->type != "autofs" || pins.contains(mount.mount_point)) continue;
+    if (device_numbers.contains(mount.device_number) || pins.contains(parent->mount_point))
+      mount_points.push_back(mount.mount_point);
   }
   return mount_points;
 }

@@ -1,6 +1,7 @@
 // The revisions that a job has, and their text form.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -18,6 +19,9 @@ using Pins = std::map<std::string, uint64_t>;
 inline constexpr uint64_t kNoRevision = UINT64_MAX;
 // The path has no Zenith mount, and the job does not receive a later one.
 inline constexpr uint64_t kNotMounted = UINT64_MAX - 1;
+
+// How long a node waits, for all its mounts together, for the revisions of the job's first node.
+inline constexpr std::chrono::seconds kRevisionTimeout{60};
 
 inline bool IsRevision(uint64_t value) { return value < kNotMounted; }
 
@@ -37,8 +41,9 @@ Pins ParsePins(const std::string& text);
 // Returns the mounts of `table` that show the whole tree of one revision. Accesses no mount.
 Pins ListMountedPins(const MountTable& table);
 
-// Returns the mounts that autofs has made of the live trees of `pins` or of their directories.
-// Unless they are kept busy, they expire and take the job's pin with them.
+// Returns the mounts that autofs has made of the live trees of `pins` or of their directories, and
+// those in the autofs directories of `pins`. Unless they are kept busy, they expire, and the job
+// loses them.
 std::vector<std::string> ListExpiringMounts(const MountTable& table, const Pins& pins);
 
 }  // namespace zenith

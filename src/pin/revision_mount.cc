@@ -144,15 +144,10 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
     return false;
 
   // The kernel detaches what is mounted on a directory that a switch removes. So the mount of a
-  // live subdirectory is replaced, not covered. A user namespace gets EINVAL, and can only cover
-  // it.
+  // live subdirectory is replaced, not covered. A user namespace gets EINVAL.
   if (is_directory && live_path != "/" && mount.root == live_path) {
-    if (FileDescriptor mount_point = DetachMounts(table, mount); mount_point.is_valid()) {
-      target = std::move(mount_point);
-      if (!MountMarker(target, live_path)) return false;
-    } else if (mount.is_root_removed || !OpenMount(table, mount).is_valid()) {
-      return false;
-    }
+    target = DetachMounts(table, mount);
+    if (!target.is_valid() || !MountMarker(target, live_path)) return false;
   }
   if (!tree.is_valid()) return MountEmptyDirectory(target, "tmpfs");
   const FileDescriptor new_root = CloneMount(source);
@@ -232,8 +227,11 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
       continue;
     }
     if (!CoverMount(*table, *mount, tree)) {
+      const bool is_locked = errno == EINVAL && mount->root != "/";
       return DescribeErrno(operation + path) +
-             (mount->is_root_removed ? "; a switch has removed its directory, so unmount it" : "");
+             (is_locked ? "; a user namespace cannot replace this bind mount, so unmount it, or "
+                          "use the set-user-ID launcher"
+                        : "");
     }
     if (GetRelativePath(working_directory, path) && chdir(working_directory.c_str()) != 0)
       return DescribeErrno("working directory " + working_directory + " in revision " + number);

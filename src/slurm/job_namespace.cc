@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
+#include <tuple>
 
 #include "pin/mount_calls.h"
 #include "pin/revision_mount.h"
@@ -38,12 +40,29 @@ void ReplaceAbsentMounts(const MountTable& table, Pins& pins) {
   }
 }
 
-// Returns a name that depends on the mounts that the job can read, but not on their revisions.
-std::string ComputeNamespaceName(const MountTable& table, const Pins& pins) {
-  Pins device_numbers = GetReadablePins(pins);
-  for (auto& [mount_point, number] : device_numbers)
-    number = FindTopMount(table, mount_point)->device_number;
-  return std::to_string(std::hash<std::string>()(FormatPins(device_numbers)));
+// Returns a name that depends on the mounts of `pins` and on which of them the job can read, but
+// not on their revisions.
+std::string ComputeNamespaceName(const MountTable& table, Pins pins) {
+  for (auto& [mount_point, number] : pins) {
+    if (IsRevision(number)) number = FindTopMount(table, mount_point)->device_number;
+  }
+  return std::to_string(std::hash<std::string>()(FormatPins(pins)));
+}
+
+// Returns true if the caller's namespace has each of `pins`, and no mount of their live trees, such
+// as a bind mount that has arrived since the namespace was created.
+bool ShowsOnlyPins(const Pins& pins) {
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  if (!std::ranges::includes(ListMountedPins(table), pins)) return false;
+  std::set<dev_t> device_numbers;
+  for (const auto& [mount_point, revision] : pins)
+    device_numbers.insert(FindTopMount(table, mount_point)->device_number);
+  return std::ranges::none_of(table, [&](const MountInfo& mount) {
+    if (!device_numbers.contains(mount.device_number) || GetLivePath(table, mount) != mount.root)
+      return false;
+    const FileDescriptor root = OpenMount(table, mount);
+    return root.is_valid() && IsDirectory(root);
+  });
 }
 
 // setns moves the root and the working directory to the namespace's root, which would leave a
@@ -51,16 +70,16 @@ std::string ComputeNamespaceName(const MountTable& table, const Pins& pins) {
 bool IsRootOfNamespace() {
   const FileDescriptor root = OpenFile("/", O_PATH);
   const FileDescriptor working_directory = OpenFile("/proc/self/cwd", O_PATH);
-  if (!root.is_valid() || !working_directory.is_valid()) return false;
-  if (setns(OpenOwnNamespace().get(), CLONE_NEWNS) != 0) return false;
+  if (!root.is_valid() || setns(OpenOwnNamespace().get(), CLONE_NEWNS) != 0) return false;
   const MountTable table = ReadMountTable().value_or(MountTable());
   const MountInfo* mount = FindMountOfDescriptor(table, root.get());
   std::error_code error;
   const bool is_root = mount != nullptr &&
                        mount == FindMountOfDescriptor(table, OpenFile("/", O_PATH).get()) &&
                        std::filesystem::equivalent("/", GetDescriptorPath(root), error);
-  if (fchdir(root.get()) != 0 || chroot(".") != 0 || fchdir(working_directory.get()) != 0)
-    _exit(EXIT_FAILURE);
+  if (fchdir(root.get()) != 0 || chroot(".") != 0) _exit(EXIT_FAILURE);
+  // Root may lack the permission, as on NFS. Slurm enters the directory again as the job's user.
+  std::ignore = fchdir(working_directory.get());
   return is_root;
 }
 
@@ -146,8 +165,7 @@ std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins) {
     if (!SaveNamespace(node, path)) return DescribeErrno("enter the job's mount namespace");
   } else {
     if (!ImportMounts(node, *table)) return DescribeErrno("enter the job's mount namespace");
-    const Pins mounted = ListMountedPins(ReadMountTable().value_or(MountTable()));
-    if (const Pins readable = GetReadablePins(pins); !std::ranges::includes(mounted, readable)) {
+    if (const Pins readable = GetReadablePins(pins); !ShowsOnlyPins(readable)) {
       if (auto error = CreateNamespace(readable)) return error;
     }
   }

@@ -13,8 +13,9 @@ namespace zenith {
 // Moves the calling task, which must be root and have one thread, to a namespace that shows `pins`.
 // Returns an error message, or nullopt. Several processes may call this at once.
 //
-// The first task creates the job's namespace. A task with other revisions gets a copy of it, and a
-// task that finds other Zenith mounts on the node creates another.
+// The first task creates the job's namespace. A task that needs other revisions, or finds a
+// new bind mount in it, gets a copy. A task that finds other Zenith mounts on the node creates
+// another.
 std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins);
 
 // The namespaces end with their last process.

@@ -92,23 +92,39 @@ std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
     if (revision == kNotMounted) revision = kNoRevision;  // Version 0.1.0 parses no other word.
   }
   // A batch step starts the job, also when that is requeued.
-  std::optional<PinRecord> inherited =
+  const std::optional<PinRecord> inherited =
       IsBatchStep(spank) ? std::nullopt : GetInheritedRecord(spank);
-  PinRecord record = {step.job_id, inherited ? inherited->pins : Pins()};
-  record.pins.insert(node_pins.begin(), node_pins.end());
-  std::optional<PinRecord> stored = StoreNodeRecord(record, IsBatchStep(spank) || inherited);
+  const auto make_record = [&](const Pins& stored_pins) {
+    PinRecord record = {step.job_id, inherited ? inherited->pins : Pins()};
+    for (const auto& pin : stored_pins) {
+      // The user controls `inherited`, so its paths must not accumulate from step to step.
+      if (!inherited || node_pins.contains(pin.first)) record.pins.insert(pin);
+    }
+    record.pins.insert(node_pins.begin(), node_pins.end());
+    return record;
+  };
+  const std::optional<PinRecord> stored = StoreNodeRecord(make_record({}), IsBatchStep(spank));
   if (!stored) return std::nullopt;
-  if (inherited) stored->job_id = inherited->job_id;
-  stored->pins.merge(node_pins);
-  return stored;
+  // A mount that the first node lacks keeps the revision of the first step that has seen it here.
+  PinRecord record = make_record(stored->pins);
+  if (record.pins != stored->pins && !StoreNodeRecord(record, /*overwrite=*/true))
+    return std::nullopt;
+  if (inherited) record.job_id = inherited->job_id;
+  return record;
 }
 
 // Returns `revision` once this node has it. A task that does not read the mount must still run if
 // the node cannot get it, so the result is then kNoRevision.
-uint64_t AwaitRevision(const char* zenith_path, const std::string& mount_point, uint64_t revision) {
+uint64_t AwaitRevision(const char* zenith_path, const std::string& mount_point, uint64_t revision,
+                       std::chrono::steady_clock::time_point deadline) {
+  const auto remaining_time =
+      std::chrono::ceil<std::chrono::seconds>(deadline - std::chrono::steady_clock::now());
+  const std::string timeout = std::to_string(std::max<int64_t>(remaining_time.count(), 1)) + "s";
   std::string cause;
   const std::string pin = FormatPins({{mount_point, revision}});
-  if (RunCommand({zenith_path, "pins", "--wait", pin.c_str()}, {}, cause)) return revision;
+  if (RunCommand({zenith_path, "pins", "--wait", pin.c_str(), "--timeout", timeout.c_str()}, {},
+                 cause))
+    return revision;
   step.warnings.push_back("zenith: warning: " + mount_point +
                           " is empty for this step: " + cause.substr(0, cause.find('\n')));
   return kNoRevision;
@@ -133,9 +149,10 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   selected.insert(record->pins.begin(), record->pins.end());
   // The user controls `selected`, so it provides revisions but never paths.
   step.pins = node_pins;
+  const auto deadline = std::chrono::steady_clock::now() + kRevisionTimeout;
   for (auto& [mount_point, revision] : step.pins) {
     if (IsRevision(revision) && selected[mount_point] != revision)
-      revision = AwaitRevision(zenith_path, mount_point, selected[mount_point]);
+      revision = AwaitRevision(zenith_path, mount_point, selected[mount_point], deadline);
     if (IsRevision(revision))
       step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   }

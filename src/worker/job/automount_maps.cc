@@ -97,20 +97,40 @@ void AddMap(const MountInfo& mount, const std::set<std::string>& zenith_director
     return std::filesystem::path(mount.mount_point) / key;
   };
   std::set<std::string> paths;
-  bool is_exclusive = mount.file_system_options.find(",indirect") != std::string::npos;
+  std::set<std::string> other_paths;
+  std::set<std::string> growing_sources;  // A publish can add an entry that binds one of these.
+  bool has_bind_wildcard = false;
+  bool has_unknown_keys = false;
   for (const MapEntry& entry : ReadEntries(mount.source)) {
     std::set<std::string> keys = ListZenithKeys(entry);
     for (const std::string& key : keys) automounts.mount_points.insert(get_path(key));
-    if (const std::string source = GetBindSource(entry);
-        keys.empty() && IsInAnyDirectory(source, zenith_directories)) {
+    const std::string source = GetBindSource(entry);
+    if (keys.empty() && IsInAnyDirectory(source, zenith_directories)) {
       keys = entry[0] == "*" ? FindKeys(source) : std::set{entry[0]};
       for (const std::string& key : keys)
         automounts.bind_sources.emplace(get_path(key), absl::StrReplaceAll(source, {{"&", key}}));
+      has_bind_wildcard |= entry[0] == "*";
+      if (entry[0] == "*" ||
+          access(absl::StrReplaceAll(source, {{"&", entry[0]}}).c_str(), F_OK) != 0)
+        growing_sources.insert(source);
+    } else if (keys.empty() && (entry[0] == "*" || entry[0].starts_with('+'))) {
+      has_unknown_keys = true;
+    } else if (keys.empty()) {
+      other_paths.insert(get_path(entry[0]));
     }
-    is_exclusive &= !keys.empty();
     for (const std::string& key : keys) paths.insert(get_path(key));
   }
-  if (is_exclusive && !paths.empty()) automounts.exclusive_directories[mount.mount_point] = paths;
+  if (mount.file_system_options.find(",indirect") == std::string::npos) return;
+  if (has_unknown_keys && !has_bind_wildcard) return;
+  if (growing_sources.empty() && (paths.empty() || !other_paths.empty())) return;
+  // A job cannot receive only some of the directory's later mounts. So it gets none, and all
+  // entries are mounted before it starts.
+  paths.merge(other_paths);
+  if (paths.empty()) paths.insert(mount.mount_point);
+  for (const std::string& source : growing_sources) {
+    for (const std::string& path : paths) automounts.bind_sources.emplace(path, source);
+  }
+  automounts.exclusive_directories[mount.mount_point] = paths;
 }
 
 // As mount(8) does, this resolves the symbolic links that lead to the mount point. It does not

@@ -11,11 +11,13 @@ namespace zenith {
 
 struct Automounts {
   std::set<std::string> mount_points;  // Of Zenith file systems.
-  // The mount point of each bind entry, with its source in a Zenith mount.
-  std::map<std::string, std::string> bind_sources;
+  // The entries to mount before a job is pinned, each with a path in a Zenith mount that requires
+  // it: a bind entry with its source, and all entries of a map to which a publish can add a bind.
+  std::set<std::pair<std::string, std::string>> bind_sources;
   // The entries of /etc/fstab that are not for ordinary users to mount.
   std::set<std::string> fstab_mount_points;
-  // The indirect autofs directories that can hold nothing else, each with its mount points.
+  // The indirect autofs directories whose later mounts a job must not receive, each with all its
+  // mount points.
   std::map<std::string, std::set<std::string>> exclusive_directories;
 };
 

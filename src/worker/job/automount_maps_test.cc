@@ -41,16 +41,31 @@ TEST(AutomountMapsTest, ListsOnlyTheBindEntriesThatLeadIntoAZenithMount) {
                              .source = map_path,
                              .file_system_options = "rw,indirect"}};
   std::filesystem::create_directories(source + "/apps/gcc");
-  std::ofstream(map_path) << "app localhost:" << source << "/app\n* -fstype=bind :" << source
+  std::filesystem::create_directories(source + "/app");
+  std::ofstream(map_path) << "app localhost:" << source << "/app\ngcc -fstype=bind :" << source
                           << "/apps/&\n";
-  const std::map<std::string, std::string> expected = {{"/auto/app", source + "/app"},
-                                                       {"/auto/gcc", source + "/apps/gcc"}};
+  const std::set<std::pair<std::string, std::string>> expected = {
+      {"/auto/app", source + "/app"}, {"/auto/gcc", source + "/apps/gcc"}};
   EXPECT_EQ(ListAutomounts(table).bind_sources, expected);
   EXPECT_TRUE(ListAutomounts(table).exclusive_directories.contains("/auto"));
 
   std::ofstream(map_path, std::ios::app) << "other -fstype=bind :" << source << "-other\n";
   EXPECT_EQ(ListAutomounts(table).bind_sources, expected);
   EXPECT_TRUE(ListAutomounts(table).exclusive_directories.empty());
+
+  std::ofstream(map_path) << "* -fstype=bind :" << source << "/apps/&\n";
+  EXPECT_TRUE(ListAutomounts(table).bind_sources.contains({"/auto/gcc", source + "/apps/gcc"}));
+
+  std::ofstream(map_path, std::ios::app) << "+other.map\n";
+  EXPECT_TRUE(ListAutomounts(table).exclusive_directories.contains("/auto"));
+
+  // A publish can add a directory that these entries bind, so "other" is mounted in advance.
+  for (const std::string key : {"*", "absent"}) {
+    std::ofstream(map_path) << key << " :" << source << "/new/&\nother server:/data\n";
+    Automounts automounts = ListAutomounts(table);
+    EXPECT_TRUE(automounts.bind_sources.contains({"/auto/other", source + "/new/&"})) << key;
+    EXPECT_TRUE(automounts.exclusive_directories["/auto"].contains("/auto/other")) << key;
+  }
 }
 
 }  // namespace

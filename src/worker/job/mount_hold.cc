@@ -47,13 +47,14 @@ void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_pa
   for (const std::string& path : ListExpiringMounts(table, pins))
     files.emplace_back(open(path.c_str(), O_PATH));
   for (const MountInfo& mount : table) {
-    if (geteuid() == 0 && mount.is_zenith() && pins.contains(mount.mount_point))
+    if (geteuid() == 0 && mount.is_zenith() && GetReadablePins(pins).contains(mount.mount_point))
       std::thread(AbortMountWhenAbandoned, mount.mount_point, mount.device_number).detach();
   }
   WaitUntilReadable(STDIN_FILENO);
   // An exiting process has left its mount namespace by the time that its pipes are released.
   if (!FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid()) return;
-  for (const auto& [mount_point, revision] : pins) files.push_back(OpenFileInMount(mount_point));
+  for (const auto& [mount_point, revision] : GetReadablePins(pins))
+    files.push_back(OpenFileInMount(mount_point));
   WaitUntilReadable(job.get());
 }
 
@@ -84,7 +85,7 @@ Status StartHolder(const Pins& pins) {
 
 Status HoldMounts(const Pins& pins) {
   ZENITH_RETURN_IF_ERROR(StartHolder(pins));
-  for (const auto& [mount_point, revision] : pins) {
+  for (const auto& [mount_point, revision] : GetReadablePins(pins)) {
     const FileDescriptor file = OpenFileInMount(mount_point);
     if (!file.is_valid() && errno == ENOENT)
       return InvalidArgumentError("{} must be a mount point", Quote(mount_point));

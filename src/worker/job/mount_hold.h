@@ -11,7 +11,7 @@ namespace zenith {
 //
 // The job inherits a descriptor on each mount, so the mounts are free the moment that it ends. A
 // detached process, "zenith-hold", takes over if the job closes these descriptors. It also holds
-// the bind mounts that autofs has made of them and, as root, aborts a mount that is abandoned.
+// the mounts of ListExpiringMounts and, as root, aborts a mount that is abandoned.
 //
 // The process must have one thread, and must not have left the host's mount namespace.
 Status HoldMounts(const Pins& pins);

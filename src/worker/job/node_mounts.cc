@@ -115,6 +115,10 @@ Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
     TriggerAutomount(path);
     pinned_paths.insert(path);
   }
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  for (const std::string& path : pinned_paths) {
+    if (IsAutofsMount(table, path)) pins[path] = kNoRevision;  // Its source is not published yet.
+  }
   for (const auto& [directory, mount_points] : automounts.exclusive_directories) {
     if (std::ranges::includes(pinned_paths, mount_points)) pins[directory] = kNoRevision;
   }
@@ -123,18 +127,26 @@ Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
 
 Pins MatchPins(const Pins& expected) {
   const MountTable table = ReadMountTable().value_or(MountTable());
+  Pins own_pins = ListMountedPins(table);
+  std::erase_if(own_pins, [&](const auto& pin) {
+    return !GetLivePath(table, *FindTopMount(table, pin.first));
+  });
+  // The nodes need to have only one mount point of a file system in common.
+  std::map<dev_t, uint64_t> expected_revisions;
+  for (const auto& [mount_point, revision] : expected) {
+    if (own_pins.contains(mount_point))
+      expected_revisions.emplace(FindTopMount(table, mount_point)->device_number, revision);
+  }
   Pins pins;
   std::set<dev_t> device_numbers;
-  for (const auto& [mount_point, revision] : ListMountedPins(table)) {
-    const auto found = expected.find(mount_point);
-    const MountInfo& mount = *FindTopMount(table, mount_point);
-    if (found == expected.end() || found->second == revision || !GetLivePath(table, mount) ||
-        !device_numbers.insert(mount.device_number).second) {
-      continue;
-    }
-    const Status status = WaitForRevision(mount_point, found->second);
+  const MonotonicTime deadline = GetMonotonicTime() + kRevisionTimeout;
+  for (const auto& [mount_point, own_revision] : own_pins) {
+    const dev_t device_number = FindTopMount(table, mount_point)->device_number;
+    const uint64_t revision = expected_revisions.emplace(device_number, kNoRevision).first->second;
+    if (revision == own_revision || !device_numbers.insert(device_number).second) continue;
+    const Status status = WaitForRevision(mount_point, revision, deadline);
     if (!status.ok()) PrintWarning(mount_point, GetMessage(status));
-    pins[mount_point] = status.ok() ? found->second : kNoRevision;
+    pins[mount_point] = status.ok() ? revision : kNoRevision;
   }
   return pins;
 }

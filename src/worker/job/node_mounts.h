@@ -15,12 +15,13 @@ namespace zenith {
 // kNotMounted. A warning on standard error names each repository that the job cannot read.
 StatusOr<Pins> SelectNodeRevisions();
 
-// Returns the pin of one mount, and kNoRevision for an autofs directory that has only this mount or
-// binds of it. Those binds are mounted first.
+// Returns the pin of one mount, and kNoRevision for each autofs mount through which its live tree
+// could arrive later. The entries that bind its directories are mounted first.
 Pins MakeSinglePin(const std::string& mount_point, uint64_t revision);
 
 // Returns the pins that give a pinned caller the revisions `expected`, which another node has
-// selected. A revision that this node cannot get becomes kNoRevision, with a warning.
+// selected. A mount gets kNoRevision and a warning if `expected` lacks it, or this node cannot get
+// its revision.
 Pins MatchPins(const Pins& expected);
 
 }  // namespace zenith

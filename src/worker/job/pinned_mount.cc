@@ -132,7 +132,7 @@ Status EnterMountNamespace(const std::string& mount_point) {
 StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line,
                             bool shares_mounts) {
   if (!pins.empty()) {
-    ZENITH_RETURN_IF_ERROR(HoldMounts(GetReadablePins(pins)));
+    ZENITH_RETURN_IF_ERROR(HoldMounts(pins));
     if (unshare(CLONE_NEWNS) != 0) {
       if (const std::optional<std::string> launcher = FindLauncher())
         return ExecuteLauncher(*launcher, pins, command_line);

@@ -11,7 +11,7 @@
 
 namespace zenith {
 
-// Selects a revision: by number, by tag, or with neither the newest that the mount has adopted.
+// Selects a revision: by number, by tag, or with neither the one that the mount gives to jobs.
 struct RevisionSelector {
   std::optional<uint64_t> number;
   std::string tag;
