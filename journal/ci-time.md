@@ -27,6 +27,10 @@ The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates t
 - The fault history takes 2 minutes and used to start last in three stages. It now starts first.
 - One test waited twice for Squid's copy of a manifest to expire. A lifetime of 3 s took it from 120 s to 7 s.
 - One run left 13 GB of temporary files, and pytest keeps three runs. A test that passes now leaves none.
+- Two faults showed only on Linux 5.10 or 6.1, so machines with 8 cores also run `kernel-short`: 20 tests on each, in
+  six emulated machines at once. It took 97 s and 6 CPU minutes at a load of 100. `worker_test` alone takes 15 minutes
+  there, and one seed of the transactions' differential test was stopped after 4.
+- That stage needs both kernels. Its test of mapped writes fails with 514d599 on 6.1, and passes with it on 5.10.
 
 ## What only the slower stages found
 

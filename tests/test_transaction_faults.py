@@ -5,11 +5,12 @@ import pty
 import select
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from harness import run_zenith
+from harness import random_operations, run_zenith
 from harness.browsing import describe_published_tree, run_reader_command
 from harness.processes import wait_until
 from harness.transactions import (  # noqa: F401 (fixtures)
@@ -35,6 +36,18 @@ def assert_refused(cluster, directory, script, message, *options):
     errors = run_transaction(cluster, directory, script, *options, expected_exit_code=1).stderr
     assert message in errors and cluster.origin.get_revision() == revision
     return errors
+
+
+def test_mapped_writes_are_published(cluster, release):
+    """Linux 6.1 ends a process while the WRITE requests of its mappings are queued."""
+    module_directory = Path(random_operations.__file__).parent
+    size, count = 4 << 20, 8
+    program = (f"from random_operations import *; [fill_mapping(str(index), {size}, "
+               f"ord('x')) for index in range({count})]; os._exit(0)")
+    run_transaction(cluster, release,
+                    f'PYTHONPATH={module_directory} exec {sys.executable} -B -c "{program}"')
+    content = read_published(cluster, *map(str, range(count)))
+    assert (len(content), content.count("x")) == (size * count, size * count)
 
 
 def test_ignored_error_on_a_full_disk_publishes_nothing(cluster, release, small_work_parent):
