@@ -89,11 +89,12 @@ def test_storm_roles_report_every_worker_and_its_bound(tmp_path):
         "$0" storm-worker 127.0.0.1 --machine-index 0 "$@" &
         "$0" storm-worker 127.0.0.1 --machine-index 1 "$@" &
         "$0" storm-origin --listen 127.0.0.1 --workers 2 --proxies 1 --files 100 --window 0 \\
-            --publish-delay 2 --measure-bounds --output storm.json "$@" && wait"""
+            --publish-delay 2 --measure-bounds --omit-variant 0 --output storm.json "$@" && wait"""
     run_checked("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", script,
                 ROOT / "bench/run", "--name=test", "--work-directory", tmp_path, cwd=tmp_path)
     storm = json.loads((tmp_path / "storm.json").read_text())
     assert [worker["error"] for worker in storm["workers"]] == ["", ""]
+    assert all(worker["variant"] > 0 and worker["metrics"] for worker in storm["workers"])
     assert storm["proxies"][0]["metrics"]["proxy_upstream_bytes"] > 100_000
     assert len(storm["bounds"]) == 2
     assert all(bound["local_s"] * bound["download_bytes_per_s"] > 0 for bound in storm["bounds"])

@@ -23,6 +23,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="from the publish to the first arrival (default: %(default)s)")
     parser.add_argument("--window", type=float, default=60, metavar="SECONDS",
                         help="workers arrive at random times in it (default: %(default)s)")
+    parser.add_argument("--omit-variant", type=int, metavar="INDEX",
+                        help="no worker runs this variant, so the next storm's history lacks it")
     exclusive = parser.add_mutually_exclusive_group()
     exclusive.add_argument("--fault", choices=coordination.FAULTS,
                            help="hits one server or every fifth worker, in mid-window")
@@ -56,7 +58,8 @@ def run_storm(paths: workspace.Workspace, group: ProcessGroup, keys: Path, varia
     proxies = coordinator.run_barrier("proxies", arguments.proxies)
     coordinator.run_barrier("proxies-started", arguments.proxies)
     coordinator.publish_document("site", {
-        "root_key": (keys / "root.pub").read_text(), "variant_count": len(variants),
+        "root_key": (keys / "root.pub").read_text(),
+        "variants": [index for index in range(len(variants)) if index != arguments.omit_variant],
         "proxy_urls": [proxy["sender"] for proxy in proxies]})
     worker_count = len(coordinator.run_barrier("workers-ready", arguments.workers))
 
@@ -83,6 +86,10 @@ def run_storm(paths: workspace.Workspace, group: ProcessGroup, keys: Path, varia
 def run_command(arguments: argparse.Namespace) -> None:
     paths = workspace.isolate_run(arguments, private_network=False)
     variants = workload.create_variants(paths, arguments)
+    if arguments.omit_variant is not None and (
+            len(variants) == 1 or arguments.omit_variant not in range(len(variants))):
+        raise BenchmarkError(f"--omit-variant {arguments.omit_variant} must name one of several "
+                             f"variants; their indexes are 0 to {len(variants) - 1}")
     directory = coordination.get_state_directory(paths, arguments)
     with ProcessGroup(paths.log_directory) as group:
         start_servers(group, arguments.zenith.binary, directory, arguments.listen)

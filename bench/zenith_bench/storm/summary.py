@@ -14,6 +14,7 @@ from ..results import Record
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("files", nargs="+", type=Path,
                         help="outputs of storm-origin on the same machines; they share bounds")
+    parser.add_argument("--cores", type=int, help="count only the workers with this many cores")
     parser.add_argument("--plot", type=Path, help="a .png or .svg file")
     parser.add_argument("--title", default="Job start on a new release")
 
@@ -105,8 +106,17 @@ def plot_storms(storms: dict[str, Record], output: Path, title: str) -> None:
     figure.savefig(output, dpi=120)
 
 
+def select_workers(storm: Record, core_count: int | None) -> Record:
+    """Removes the workers that report another `core_count`. One without a result still fails."""
+    workers = [worker for worker in storm["workers"]
+               if core_count in (None, worker.get("core_count"))]
+    return {**storm, "workers": workers,
+            "worker_count": storm["worker_count"] - len(storm["workers"]) + len(workers)}
+
+
 def run_command(arguments: argparse.Namespace) -> None:
-    storms = {path.stem: json.loads(path.read_text()) for path in arguments.files}
+    storms = {path.stem: select_workers(json.loads(path.read_text()), arguments.cores)
+              for path in arguments.files}
     print(format_summary(storms))
     if arguments.plot:
         plot_storms(storms, arguments.plot, arguments.title)

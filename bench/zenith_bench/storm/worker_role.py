@@ -5,8 +5,10 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import mmap
+import os
 import random
 import signal
+import socket
 import time
 
 from .. import results, workers, workspace
@@ -19,7 +21,6 @@ from . import coordination, lower_bound, workload
 from .coordination import CoordinatorClient
 
 WORKERS_PER_VICTIM = 5
-FIRST_METRICS_PORT = 20000
 MEMORY_RELEASE_TIME_S = 1.5
 
 
@@ -35,6 +36,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     workload.add_arguments(parser)
     coordination.add_arguments(parser)
     workers.add_arguments(parser)
+
+
+def reserve_port() -> socket.socket:
+    """No connection gets the result's port as its ephemeral one, but a server can listen on it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
 
 
 def run_scheduled_job(worker: Worker, job: Job, schedule: Record, memory: mmap.mmap,
@@ -68,17 +77,19 @@ def run_command(arguments: argparse.Namespace) -> None:
     index = arguments.machine_index
     client = CoordinatorClient(arguments, str(index))
     site = client.wait_for_document("site")
-    ranks = range(site["variant_count"])
+    ranks = site["variants"]
     variant = random.Random(index).choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
     job = workload.restore_variant(paths, arguments.pair,
                                    client.wait_for_document(f"variant-{variant}"))
-    metrics_address = f"127.0.0.1:{FIRST_METRICS_PORT + index}"
+    metrics_socket = reserve_port()
+    metrics_address = f"127.0.0.1:{metrics_socket.getsockname()[1]}"
     arguments.zenith.mount_options.append(f"--metrics-listen={metrics_address}")
     system = ZenithClient(paths, arguments.zenith, arguments.pinned)
     system.url, system.root_key = client.replica_url, paths.run_directory / "root.pub"
     system.root_key.write_text(site["root_key"])
 
-    with ProcessGroup(paths.log_directory) as group, contextlib.ExitStack() as cleanup:
+    with metrics_socket, ProcessGroup(paths.log_directory) as group, \
+            contextlib.ExitStack() as cleanup:
         worker = Worker(index, system, group, site["proxy_urls"], paths.run_directory, arguments)
         cleanup.callback(worker.unmount)
         memory = mmap.mmap(-1, arguments.touch_memory_mb << 20,
@@ -92,7 +103,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         outcome = executor.submit(run_scheduled_job, worker, job, schedule, memory, is_victim)
         report: Record = {} if is_victim else outcome.result()
         report |= compute_until_jobs_end(paths, client, arguments.busy_cores)
-        report |= {"variant": variant, "is_victim": is_victim,
+        report |= {"variant": variant, "core_count": os.cpu_count(), "is_victim": is_victim,
                    "cpu_s": sum(group.get_cpu_seconds().values()),
                    "memory_bytes": sum(group.get_peak_memory_bytes().values()),
                    "metrics": coordination.fetch_metrics(f"http://{metrics_address}")}

@@ -1,6 +1,7 @@
 """The variants of a storm's job. Only the origin has their tree; workers get its digests."""
 
 import argparse
+import hashlib
 import tomllib
 from pathlib import Path
 
@@ -40,7 +41,13 @@ def describe_variant(job: Job) -> Record:
 
 
 def measure_compressed_bytes(paths: Workspace, job: Job) -> int:
-    return int(run_checked([paths.tool, "compressed-size", *get_plan_arguments(job)]))
+    def write_size(directory: Path) -> None:
+        (directory / "size").write_text(
+            run_checked([paths.tool, "compressed-size", *get_plan_arguments(job)]))
+
+    # A plan holds the digest of each of its files.
+    digest = hashlib.sha256(Path(get_plan_arguments(job)[1]).read_bytes()).hexdigest()
+    return int((paths.get_cached(f"compressed-sizes/{digest}", write_size) / "size").read_text())
 
 
 def restore_variant(paths: Workspace, pair: str, description: Record) -> Job:
