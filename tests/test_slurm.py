@@ -246,9 +246,15 @@ def test_environment_selects_neither_paths_nor_the_record_or_namespace_of_anothe
     wait_until(lambda: (login.shared_directory / "waiting").exists() or job.poll() is not None)
     assert first.run("cat /run/zenith-slurm/*") == "1 /mnt/sw none /usr none 77 /mnt/sw 2"
     assert first.run("ls /run/zenith-slurm-namespaces") == "1"
+    assert first.run("stat -c %a /run/zenith-slurm-namespaces") == "700"
     (login.shared_directory / "published").touch()
     assert job.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["two", "one", "/etc/passwd"]
     assert "could not read it" in login.run("cat errors")
+    login.run(
+        "SLURM_ZENITH_CALLER_PINS='/mnt/sw 1' "
+        f"$AS_USER sbatch --wait -w first --output job.out --wrap '{READ}'"
+    )
+    assert login.run("cat job.out") == "two"
 
 
 def test_job_runs_in_a_working_directory_that_root_cannot_enter(nodes):
