@@ -23,6 +23,9 @@ One thread can use up the background requests with `posix_fadvise` during an out
 
 A queued READ has started nothing. If its thread sends another, it cannot be waiting for the first, which is therefore safe to refuse.
 
+Fixed limits passed on a large machine and failed in a virtual machine with 4 GiB. The daemon answers INIT without privileges, so the
+kernel silently lowers `max_background` to `max_user_bgreq`, which depends on the memory. The limits now follow that parameter.
+
 A refusal is not reported as an I/O error, or a user could get the worker drained. It is `ENOMEM`, because the kernel takes any other
 error of a revalidating LOOKUP as a reason to detach the mounts below that name.
 

@@ -91,7 +91,7 @@ PendingRequests::Admission PendingRequests::DecideAdmission(const fuse_in_header
                                                             bool is_attempted) {
   const bool is_limited_early =
       header.opcode == FUSE_READ || header.opcode == FUSE_LOOKUP || header.opcode == FUSE_IOCTL;
-  if (request_count_ < UserBacklog::kMaxActiveReadCount || is_attempted == is_limited_early)
+  if (request_count_ < UserBacklog::GetMaxActiveReadCount() || is_attempted == is_limited_early)
     return Admission::kAttempt;
   const MutexLock lock(mutex_);
   const auto backlog = backlogs_.find(header.uid);

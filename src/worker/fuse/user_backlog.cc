@@ -1,6 +1,20 @@
 #include "worker/fuse/user_backlog.h"
 
+#include <algorithm>
+#include <fstream>
+
 namespace zenith {
+
+size_t UserBacklog::GetMaxActiveReadCount() {
+  static const size_t kCount = [] {
+    // The daemon answers INIT without CAP_SYS_ADMIN, so this limit applies. It is about 330 per GiB
+    // of memory.
+    size_t kernel_limit = kMaxBackgroundRequestCount;
+    std::ifstream("/sys/module/fuse/parameters/max_user_bgreq") >> kernel_limit;
+    return std::clamp<size_t>(kernel_limit, 2, kMaxBackgroundRequestCount) / 2;
+  }();
+  return kCount;
+}
 
 void UserBacklog::AddActiveRequest(const fuse_in_header& header) {
   ++request_count_;
@@ -11,7 +25,7 @@ std::optional<uint64_t> UserBacklog::AddQueuedRead(const Request& request) {
   const fuse_in_header& header = request.header();
   ++request_count_;
   queued_reads_[header.unique] = header.pid;
-  const bool is_too_long = queued_reads_.size() > kMaxQueuedReadCount;
+  const bool is_too_long = queued_reads_.size() > GetMaxActiveReadCount() / 4;
   if (is_too_long && IsReadAhead(request.GetArgument<fuse_read_in>())) return header.unique;
   // A thread waits for a READ that is not read-ahead, so only its last READ can be one. Thread ID 0
   // stands for every caller outside the PID namespace.

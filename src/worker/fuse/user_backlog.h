@@ -17,20 +17,20 @@ inline constexpr uint16_t kMaxBackgroundRequestCount = 4096;
 // The pending requests of one user. Its limits keep that user from using up the journal, the
 // kernel's background requests, or the daemon's memory for loads. Not thread-safe.
 //
-// A READ is active once it may have started loads. Beyond kMaxActiveReadCount, READs are queued
-// without an attempt. Beyond kMaxQueuedReadCount, read-ahead is refused, which no program notices:
-// the kernel asks again for a page that is needed.
+// A READ is active once it may have started loads. Beyond GetMaxActiveReadCount, READs are queued
+// without an attempt. Beyond a quarter as many queued ones, read-ahead is refused, which no program
+// notices: the kernel asks again for a page that is needed.
 class UserBacklog {
  public:
-  static constexpr size_t kMaxActiveReadCount = 2048;
-  static constexpr size_t kMaxQueuedReadCount = 512;
+  // Half of the background requests that the kernel grants. The first call reads /sys.
+  static size_t GetMaxActiveReadCount();
 
   // A user may hold a quarter as many slots as are free, so that some are left for dozens more.
   bool IsFull(size_t all_users_request_count) const {
     return 4 * request_count_ + all_users_request_count >= kMaxDeferredRequestCount;
   }
   bool IsEmpty() const { return request_count_ == 0; }
-  bool MustQueueReads() const { return active_read_count_ >= kMaxActiveReadCount; }
+  bool MustQueueReads() const { return active_read_count_ >= GetMaxActiveReadCount(); }
 
   void AddActiveRequest(const fuse_in_header& header);
   // Returns the `unique` of a queued READ to refuse, which may be `request`.
