@@ -10,6 +10,9 @@ namespace {
 // Bounds the memory of the position tables.
 constexpr uint64_t kMaxUnitsTimesTraces = 24'000'000;
 
+// A smaller unit costs about as much CPU time as this.
+constexpr uint64_t kMinUnitCostBytes = 8 * kKiB;
+
 // Where a step begins or ends. A metadata step has the range from 0 to 1.
 struct Boundary {
   uint64_t offset = 0;
@@ -47,6 +50,10 @@ TraceModel::TraceModel(TraceSet set) {
   NormalizeSteps(set);
   paths_ = std::move(set.paths);
   CutUnits(set);
+  for (const TraceUnit& unit : units_) {
+    cost_sums_.push_back(cost_sums_.back() + std::max<uint64_t>(unit.length, kMinUnitCostBytes));
+  }
+  readers_.resize(paths_.size());
   for (const TraceSet::Member& trace : set.traces) AddOrder(trace);
 }
 
@@ -97,10 +104,21 @@ void TraceModel::AddOrder(const TraceSet::Member& trace) {
     for (auto [unit, end] = FindUnits(step); unit < end; ++unit) {
       if ((units_[unit].traces & bit) != 0) continue;
       units_[unit].traces |= bit;
+      if (step.kind == StepKind::kRead) readers_[step.path_index] |= bit;
       added.positions[unit] = added.order.size();
       added.order.push_back(unit);
     }
   }
+}
+
+uint32_t TraceModel::GetFilePosition(size_t trace, uint32_t path_index) const {
+  uint32_t position = UINT32_MAX;
+  for (auto [unit, end] = FindPathUnits(path_index); unit < end; ++unit) {
+    if (units_[unit].kind == StepKind::kRead && (units_[unit].traces >> trace & 1) != 0) {
+      position = std::min(position, GetPosition(trace, unit));
+    }
+  }
+  return position;
 }
 
 std::optional<uint32_t> TraceModel::FindPath(std::string_view path) const {
@@ -122,6 +140,14 @@ std::pair<uint32_t, uint32_t> TraceModel::FindUnits(const TraceSet::Step& step) 
   return {begin - units_.begin(), end - units_.begin()};
 }
 
+std::pair<uint32_t, uint32_t> TraceModel::FindSubtreeUnits(std::string_view prefix) const {
+  const auto begin = std::ranges::lower_bound(paths_, prefix, {}, &TraceSet::Path::path);
+  const auto end = std::partition_point(begin, paths_.end(), [&](const TraceSet::Path& item) {
+    return item.path.starts_with(prefix);
+  });
+  return {first_units_[begin - paths_.begin()], first_units_[end - paths_.begin()]};
+}
+
 ProfileStep TraceModel::GetStep(uint32_t unit) const {
   const auto& [offset, length, path_index, traces, kind] = units_[unit];
   const auto& [path, file_size] = paths_[path_index];
@@ -129,7 +155,8 @@ ProfileStep TraceModel::GetStep(uint32_t unit) const {
 }
 
 uint64_t TraceModel::EstimateMemoryBytes() const {
-  uint64_t byte_count = units_.size() * (sizeof(TraceUnit) + traces_.size() * 2 * sizeof(uint32_t));
+  uint64_t byte_count = units_.size() * (sizeof(TraceUnit) + sizeof(uint64_t) +
+                                         traces_.size() * 2 * sizeof(uint32_t));
   for (const TraceSet::Path& path : paths_) byte_count += sizeof(path) + path.path.size();
   return byte_count;
 }

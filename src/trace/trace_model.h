@@ -31,7 +31,7 @@ struct TraceUnit {
   StepKind kind = StepKind::kRead;
 };
 
-// Cuts traces into units. Immutable. Takes 24 bytes per unit, and up to 8 more for each trace.
+// Cuts traces into units. Immutable. Takes 32 bytes per unit, and up to 8 more for each trace.
 class TraceModel {
  public:
   // Units do not cross a multiple of this offset.
@@ -55,11 +55,26 @@ class TraceModel {
   // Returns the index of `unit` in GetOrder(trace), which must hold it.
   uint32_t GetPosition(size_t trace, uint32_t unit) const { return traces_[trace].positions[unit]; }
 
+  // Returns the traces that read a part of the file at `path_index`.
+  TraceMask GetReaders(uint32_t path_index) const { return readers_[path_index]; }
+  // Returns the index of the first read of that file in GetOrder(trace), which must read it.
+  uint32_t GetFilePosition(size_t trace, uint32_t path_index) const;
+
   std::optional<uint32_t> FindPath(std::string_view path) const;
 
   // Returns the first index and the end index of the units that overlap `step`.
   std::pair<uint32_t, uint32_t> FindUnits(const TraceSet::Step& step) const;
 
+  // These return the units of one path, and of all paths that start with `prefix`.
+  std::pair<uint32_t, uint32_t> FindPathUnits(uint32_t path_index) const {
+    return {first_units_[path_index], first_units_[path_index + 1]};
+  }
+  std::pair<uint32_t, uint32_t> FindSubtreeUnits(std::string_view prefix) const;
+  // Estimates the work of prefetching the units from `index` to `end_index`, in bytes of content.
+  uint64_t GetCostBytes(uint32_t index, uint32_t end_index) const {
+    return cost_sums_[end_index] - cost_sums_[index];
+  }
+  const std::string& GetPath(uint32_t unit) const { return paths_[units_[unit].path_index].path; }
   ProfileStep GetStep(uint32_t unit) const;
 
   uint64_t EstimateMemoryBytes() const;
@@ -76,7 +91,9 @@ class TraceModel {
 
   std::vector<TraceSet::Path> paths_;
   std::vector<TraceUnit> units_;
-  std::vector<uint32_t> first_units_;  // By path, followed by the number of units.
+  std::vector<uint32_t> first_units_;   // By path, followed by the number of units.
+  std::vector<uint64_t> cost_sums_{0};  // Of the units before each index.
+  std::vector<TraceMask> readers_;      // By path.
   std::vector<TraceOrder> traces_;
 };
 

@@ -8,7 +8,7 @@
 #include "worker/content/file_reader.h"
 #include "worker/content/memory_budget.h"
 #include "worker/content/worker_cache.h"
-#include "worker/prefetch/batch_executor.h"
+#include "worker/prefetch/prefetch_executor.h"
 #include "worker/prefetch/prefetch_planner.h"
 #include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
@@ -130,10 +130,11 @@ class ClientImpl final : public Client {
   }};
   FileReader files_{blocks_, catalogs_, block_cache_};
   Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_};
-  BatchExecutor executor_{blocks_, catalogs_, prefetcher_};
+  const uint64_t max_lookahead_bytes_ =
+      std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes());
+  PrefetchExecutor executor_{blocks_, catalogs_, prefetcher_, max_lookahead_bytes_};
   PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, blocks_, prefetcher_, executor_, *errors_,
-                            prefetch_pool_, /*max_lookahead_bytes=*/
-                            std::min(options_.cache_bytes / 4, GetShareBytes(kLookaheadMemory))},
+                            prefetch_pool_, max_lookahead_bytes_},
                            options_.report_traces,
                            options_.recorder};
   RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};

@@ -42,6 +42,7 @@ class BlockStore {
   // A local block may still turn out to be corrupt or evicted.
   Location Locate(const BlockRef& block) const;
 
+  bool IsLinkSlow() const { return fetcher_.IsLinkSlow(); }
   std::optional<SharedBytes> FindInMemory(const BlockRef& block) const;
 
   // Joins or starts the loads of `blocks`. Those that follow each other here and in their pack

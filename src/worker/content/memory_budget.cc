@@ -16,6 +16,11 @@ constexpr uint64_t kFullBudgetBytes = 768 * kMiB;
 // Below this budget, a share could not hold one request.
 constexpr uint64_t kMinBudgetBytes = 32 * kMiB;
 
+uint64_t GetMemoryLimit() {
+  static const uint64_t kLimitBytes = ReadMemoryLimit();
+  return kLimitBytes;
+}
+
 }  // namespace
 
 uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
@@ -24,9 +29,8 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
   return share.max_mib * budget_bytes / (kFullBudgetBytes / kMiB);
 }
 
-uint64_t GetShareBytes(MemoryShare share) {
-  static const uint64_t kLimitBytes = ReadMemoryLimit();
-  return ComputeShareBytes(share, kLimitBytes);
-}
+uint64_t GetShareBytes(MemoryShare share) { return ComputeShareBytes(share, GetMemoryLimit()); }
+
+uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / 4; }
 
 }  // namespace zenith

@@ -20,9 +20,6 @@ inline constexpr MemoryShare kTraceMemory{64};           // The traces that jobs
 inline constexpr MemoryShare kRecorderMemory{64};        // The traces that jobs record.
 inline constexpr MemoryShare kPageMapMemory{8};          // The model of the page cache.
 inline constexpr MemoryShare kCacheIndexMemory{128};     // The index of the disk cache.
-// Page cache that is filled ahead of jobs. It counts against the mount's cgroup, whose reclaim
-// would evict a longer lookahead before its use.
-inline constexpr MemoryShare kLookaheadMemory{256};
 
 // Returns the bytes of `share` for a mount that may use `limit_bytes`. All shares shrink by the
 // same factor, so that they leave room for the kernel's caches and the allocator's overhead.
@@ -30,5 +27,9 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes);
 
 // Like ComputeShareBytes, for the limit that this process had at its first call. Thread-safe.
 uint64_t GetShareBytes(MemoryShare share);
+
+// Returns how much page cache may be filled ahead of jobs. Those pages count against the mount's
+// cgroup, whose reclaim would evict a longer lookahead before its use.
+uint64_t GetPageCacheLookaheadBytes();
 
 }  // namespace zenith

@@ -15,12 +15,12 @@ TEST(MemoryBudgetTest, AllSharesTogetherFitEveryLimit) {
     for (const MemoryShare share :
          {kCatalogMemory, kDecodedBlockMemory, kFetchedBlockMemory, kWriteBacklogMemory,
           kPrefetchWindowMemory, kPreloadBlockMemory, kTraceMemory, kRecorderMemory, kPageMapMemory,
-          kCacheIndexMemory, kLookaheadMemory}) {
+          kCacheIndexMemory}) {
       EXPECT_GT(ComputeShareBytes(share, 0), 0);
       EXPECT_EQ(ComputeShareBytes(share, UINT64_MAX), share.max_mib * kMiB);
       total_bytes += ComputeShareBytes(share, limit_bytes);
     }
-    EXPECT_LE(total_bytes + 24 * kMiB, limit_bytes);
+    EXPECT_LE(total_bytes + 24 * kMiB + limit_bytes / 4, limit_bytes);
   }
 }
 

@@ -3,9 +3,9 @@
 
 #include <cstdint>
 
-#include "worker/prefetch/prefetch_executor.h"
-
 namespace zenith {
+
+using JobId = uint64_t;
 
 // Threads belong to one job if they share their mount namespace, cgroup and process session. What
 // /proc does not reveal counts as shared, and so does everything for `thread_id` 0. Needs no

@@ -14,10 +14,8 @@ constexpr size_t kMaxReleasesBeforeJob = 2;
 constexpr size_t kMaxReleases = 512;
 constexpr size_t kMaxStepsBeforeJob = 1024;
 constexpr size_t kMinReportedSteps = 8;
-// Each exact page costs a request. A job that is not sampled spends at most about 0.3 s on them,
-// and none on the largest files, which would need all of that by themselves.
+// Each exact page costs a request, so a job spends at most about 0.3 s on them.
 constexpr size_t kMaxExactPageCount = 4096;
-constexpr uint64_t kMaxExactFileBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -25,9 +23,8 @@ JobPlanner::JobPlanner(const PrefetchContext& context, TraceSource& source, cons
     : context_(context),
       source_(source),
       options_(options),
-      replay_(context, options.job,
-              options.is_sampled ? PrefetchDepth::kWorker : PrefetchDepth::kPageCache,
-              options.random_id) {
+      replay_(context, options.tree,
+              options.is_profiled ? PrefetchTarget::kWorker : PrefetchTarget::kPageCache) {
   if (options.should_record) recorder_.emplace();
 }
 
@@ -35,6 +32,12 @@ void JobPlanner::Start() {
   {
     const MutexLock lock(mutex_);
     heuristics_.emplace(HeuristicContext{context_, weak_from_this()});
+    replay_.SetRoomCallback([weak = weak_from_this()] {
+      const auto self = weak.lock();
+      if (self == nullptr) return;
+      const MutexLock replay_lock(self->mutex_);
+      self->replay_.Refill();
+    });
   }
   source_.LoadIndex([weak = weak_from_this()](const BundleMapPtr& bundles) {
     const auto self = weak.lock();
@@ -59,7 +62,7 @@ TraceSource::LoadCallback JobPlanner::BeginLoad() {
     if (self == nullptr) return;
     const MutexLock lock(self->mutex_);
     if (traces != nullptr) self->replay_.AddTraces(traces);
-    if (--self->load_count_ == 0 || (traces != nullptr && traces->is_published)) {
+    if (--self->load_count_ == 0 || (traces != nullptr && traces->is_profile)) {
       self->PlanDeferredAccesses();
     }
   };
@@ -83,8 +86,9 @@ void JobPlanner::SearchTraces(const Access& access, Tasks& tasks) {
     if (const auto found = bundles_->find(directory);
         found != bundles_->end() && loaded_releases_.insert(directory).second) {
       tasks.emplace_back(
-          [&source = source_, root = options_.tree.revision.root, directory, bundle = found->second,
-           callback = BeginLoad()] { source.LoadBundle(root, directory, bundle, callback); });
+          [&source = source_, directory, bundle = found->second, callback = BeginLoad()] {
+            source.LoadBundle(directory, bundle, callback);
+          });
     }
   }
 }
@@ -95,6 +99,9 @@ bool JobPlanner::IsRecording() const {
 }
 
 void JobPlanner::ObserveAccess(const Access& access) {
+  if (access.kind == Access::Kind::kRead) {
+    context_.executor.ConfirmRead(*access.entry, access.offset, access.length);
+  }
   Tasks tasks;
   MutexLock lock(mutex_);
   last_access_time_ = GetMonotonicTime();
@@ -125,20 +132,20 @@ void JobPlanner::PlanDeferredAccesses() {
 void JobPlanner::PlanAccess(const Access& access) {
   Profile inferred_steps;
   if (is_running_job_ && first_read_) {
-    replay_.ObserveStep(options_.tree, *std::exchange(first_read_, std::nullopt), inferred_steps);
+    replay_.StartContent();
+    replay_.ObserveStep(*std::exchange(first_read_, std::nullopt), inferred_steps);
   }
+  const bool is_read = access.kind == Access::Kind::kRead;
   const bool is_predicted =
-      is_running_job_ && replay_.ObserveStep(options_.tree, MakeStep(access), inferred_steps);
-  if (is_predicted && access.kind == Access::Kind::kRead)
-    remaining_untraced_files_ = kMaxUntracedFiles;
-  if (!is_predicted && access.kind == Access::Kind::kRead && access.offset == 0 &&
-      remaining_untraced_files_ > 0)
+      (is_running_job_ || !is_read) && replay_.ObserveStep(MakeStep(access), inferred_steps);
+  if (is_predicted && is_read) remaining_untraced_files_ = kMaxUntracedFiles;
+  if (!is_predicted && is_read && access.offset == 0 && remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
   // Another thread of the job can get here before Start has run.
   if (!is_predicted && heuristics_)
     heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
   for (const ProfileStep& step : inferred_steps) {
-    if (options_.is_sampled || !IsRecording()) continue;
+    if (options_.is_profiled || !IsRecording()) continue;
     recorder_->RecordStep(step);
     is_exact_ = false;
   }
@@ -146,13 +153,13 @@ void JobPlanner::PlanAccess(const Access& access) {
 
 bool JobPlanner::NeedsExactPages(const Access& read) {
   const MutexLock lock(mutex_);
-  if (!is_running_job_ || !IsRecording()) return false;
-  const ProfileStep step = MakeStep(read);
-  if (!recorder_->IsMostlyReadAhead(step)) return false;
-  if (options_.is_sampled) return true;
-  if (exact_page_count_ >= kMaxExactPageCount) return false;
-  return replay_.KnowsPath(read.path) ? replay_.IsSparselyTraced(step)
-                                      : read.entry->size <= kMaxExactFileBytes;
+  if (!is_running_job_ || exact_page_count_ >= kMaxExactPageCount) return false;
+  // The traced pages of a file may lie in a start pack, and the others in packs that no proxy has.
+  const auto extents =
+      context_.catalogs.memory_reader().GetExtents(*read.entry, read.offset, read.length);
+  const std::vector<BlockRef> blocks = ListBlocks(extents.value_or(std::vector<FileExtent>()));
+  return std::ranges::adjacent_find(blocks, std::not_equal_to(), &BlockRef::pack) != blocks.end() &&
+         replay_.IsSparselyTraced(MakeStep(read));
 }
 
 uint64_t JobPlanner::GetRecorderBytes() const {

@@ -19,12 +19,11 @@ namespace zenith {
 class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
  public:
   struct Options {
-    JobId job = 0;
     MountedTree tree;
     uint64_t random_id = 0;
     bool should_record = false;
-    // Nothing is stored in the kernel's caches, so that the recorded trace is exact.
-    bool is_sampled = false;
+    // Nothing is stored in the kernel's caches, so that every access stays visible.
+    bool is_profiled = false;
   };
 
   JobPlanner(const PrefetchContext& context, TraceSource& source, const Options& options);

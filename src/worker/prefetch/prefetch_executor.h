@@ -1,82 +1,115 @@
-// The interface between the code that plans prefetching and the code that performs its I/O.
+// Performs the I/O of every prediction.
+
 #pragma once
 
-#include <cstdint>
-#include <functional>
-#include <string>
-#include <vector>
+#include <atomic>
+#include <deque>
+#include <map>
+#include <random>
 
-#include "format/entry.h"
-#include "worker/revision/revision.h"
+#include "base/recent_map.h"
+#include "worker/content/catalog_store.h"
+#include "worker/prefetch/prefetcher.h"
+#include "worker/prefetch/slice_builder.h"
 
 namespace zenith {
 
-// How far the data of a batch travels.
-enum class PrefetchDepth {
-  kProxyWhenIdle,  // Hints that wait for idle WAN capacity. Does nothing without a Zenith proxy.
-  kProxy,          // Hints. Does nothing without a Zenith proxy.
-  kSite,           // Hints to a Zenith proxy; from any other source, whole packs are fetched.
-  kWorker,         // Into this worker's memory window and disk cache.
-  kPageCache,      // Into the kernel's caches. Equals kWorker where preloading is unavailable.
-};
-
-struct PrefetchStep {
-  enum class Kind {
-    kLookup,   // Of a present or an absent name. If `entry` is a symlink, its target is read too.
-    kListing,  // Of a whole directory.
-    kRange,    // Of a regular file. Implies the lookup of `path`.
-  };
-
-  Kind kind = Kind::kLookup;
-  // From the root, without a leading slash or a symlink before the last name. Only
-  // PrefetchDepth::kPageCache uses it, so other depths ignore lookups and listings.
-  std::string path;
-  EntryPtr entry;  // The entry at `path`. Required for kRange, and otherwise optional.
-  // For kRange. The range is clamped to the file and, for the page cache, extended to whole pages.
-  uint64_t offset = 0;
-  uint64_t length = 0;
-  // The range is looked up and fetched but not stored, so that the job's read of it is observed.
-  bool is_checkpoint = false;
-};
-
-// Steps start roughly in order. A block that several ranges of one batch share is decompressed
-// once, and adjacent blocks share a request, so a batch should hold several MiB if it can.
-struct PrefetchBatch {
-  MountedTree tree;
-  PrefetchDepth depth = PrefetchDepth::kWorker;
-  std::vector<PrefetchStep> steps;
-  // Whole objects, which start before `steps`: packs, or from kWorker on, catalogs and extent
-  // pages.
-  std::vector<ObjectRef> objects;
-  // Optional. Unless the client stops first, runs once, when the batch has reached its depth, has
-  // failed or was cancelled. It runs on the executor's thread, never inside Submit or Cancel. It
-  // may call them, and must not block.
-  std::function<void(const Status&)> on_done;
-};
-
-// Chosen by the caller. The executor keeps state only for jobs with unfinished batches.
-using JobId = uint64_t;
-
-// Runs the batches of each job and depth in order, and takes turns among the jobs. It skips what is
-// already at the requested depth, and bounds its own memory: a batch may be of any size, and waits
-// while the memory window is full. A failed fetch cancels the job's other batches, so that
-// prefetching adds no load to an outage. Thread-safe; no method blocks.
+// Runs the batches of each stream in order while its budget lasts, and takes turns among the
+// streams. It cuts a batch of any size into slices and skips what is already at its target. The
+// lookups of a slice overlap the fetch of its blocks, and its pages are stored when both have
+// ended. The slices in progress form the memory window.
+//
+// The kernel does not report a read of a stored page. So one extent of each slice, its checkpoint,
+// is fetched but not stored, and a read of that block confirms the slice's cost.
+//
+// A failed fetch drops the other batches of its stream, so that prefetching adds no load to an
+// outage. Thread-safe; no method blocks.
 class PrefetchExecutor {
  public:
   // The limit on the steps and objects of all unfinished batches.
   static constexpr size_t kMaxQueuedSteps = 1 << 17;
 
-  virtual ~PrefetchExecutor() = default;
+  // All streams together stay at most `max_lookahead_bytes` ahead of their jobs.
+  PrefetchExecutor(BlockStore& blocks, CatalogStore& catalogs, Prefetcher& prefetcher,
+                   uint64_t max_lookahead_bytes = UINT64_MAX)
+      : blocks_(blocks),
+        catalogs_(catalogs),
+        prefetcher_(prefetcher),
+        max_lookahead_bytes_(max_lookahead_bytes) {}
 
-  // Returns false, and drops `batch` without calling on_done, if it would exceed kMaxQueuedSteps or
-  // the executor has stopped.
-  virtual bool Submit(JobId job, PrefetchBatch batch) = 0;
+  // Call at most once. `target` is used until Stop.
+  void SetPreloadTarget(PreloadTarget* target);
+  // Drops every batch. On return, no callback is running or will run. Idempotent.
+  void Stop();
 
-  // Drops the steps of `job` that have not started. Their batches end with kCancelled.
-  virtual void Cancel(JobId job) = 0;
+  // Returns false, and drops `batch` without a callback, if it would exceed kMaxQueuedSteps or the
+  // executor has stopped.
+  bool Submit(const PrefetchStreamPtr& stream, PrefetchBatch batch);
+  // Call for each read of a job.
+  void ConfirmRead(const Entry& file, uint64_t offset, uint64_t length);
+  // Call after a budget has grown or a stream was destroyed.
+  void Resume();
 
-  // False if PrefetchDepth::kPageCache currently equals kWorker, so that no read is hidden.
-  virtual bool CanFillPageCache() const = 0;
+ private:
+  using StreamKey = std::weak_ptr<const PrefetchStream>;
+  struct Batch {
+    StreamKey stream;
+    PrefetchBatch plan;
+    BatchPosition position;
+    // Holds the extent pages that the next slice has waited for.
+    std::shared_ptr<LoadContext> loads = LoadContext::Create(FetchPriority::kSpeculative);
+    bool is_waiting = false;
+    size_t reference_count = 1;  // Its queue and its running slices.
+    Status status;
+  };
+  using BatchPtr = std::shared_ptr<Batch>;
+  // What a read of a checkpoint confirms.
+  struct Charge {
+    StreamKey stream;
+    uint64_t cost_bytes = 0;
+    uint64_t position = 0;
+  };
+
+  // Returns null unless the target is available.
+  PreloadTarget* GetPreloadTarget() const;
+  // Runs `event`, and then StartSlices, on the executor's thread.
+  void PostEvent(std::function<void()> event);
+
+  // These run on that thread.
+  void StartExtentPageLoads(const PrefetchBatch& plan);
+  void StartSlices();
+  // Returns the size of the next slice of `stream`, or 0 if it has to wait.
+  uint64_t ChooseSliceBytes(const PrefetchStream& stream) const;
+  // Returns false if the first batch of `queue` has to wait.
+  bool AdvanceQueue(std::deque<BatchPtr>& queue);
+  void RequestPacks(std::span<const BlockRef> blocks);
+  // Spends the cost of `slice`, and with `is_stored` takes its checkpoint out of its ranges.
+  void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored);
+  void LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
+  void DropBatches(const StreamKey& stream);
+  void ReleaseBatch(Batch& batch);
+
+  BlockStore& blocks_;
+  CatalogStore& catalogs_;
+  Prefetcher& prefetcher_;
+  const uint64_t max_lookahead_bytes_;
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> is_resuming_ = false;
+  std::atomic<size_t> queued_step_count_ = 0;
+
+  mutable Mutex mutex_;
+  PreloadTarget* preload_target_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  // By the hash of the checkpoint's block.
+  RecentMap<Hash, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){8192};
+
+  // These belong to the executor's thread.
+  std::map<StreamKey, std::deque<BatchPtr>, std::owner_less<>> queues_;
+  StreamKey last_stream_;  // The stream that had the last turn.
+  uint64_t window_bytes_ = 0;
+  std::minstd_rand random_;
+
+  // Batches and slices bound the number of events.
+  ThreadPool thread_{"prefetch-exec", 1, SIZE_MAX};
 };
 
 }  // namespace zenith

@@ -15,12 +15,8 @@ constexpr std::chrono::milliseconds kMaintenanceInterval{500};
 constexpr std::chrono::seconds kReportDelay{1};
 constexpr std::chrono::seconds kJobTimeout{15};
 constexpr std::chrono::seconds kFlushTimeout{1};
-constexpr size_t kMaxJobCount = 192;
+constexpr size_t kMaxJobCount = 1024;
 constexpr size_t kMaxUnansweredReports = 16;
-// Replay hides what a job does not read, so only sampled jobs remove stale steps from a trace.
-constexpr uint64_t kJobsPerSample = 200;
-// The first jobs of a new mount are the slowest already.
-constexpr uint64_t kUnsampledJobCount = 64;
 
 }  // namespace
 
@@ -71,15 +67,12 @@ std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
         jobs_, {}, [](const auto& item) { return item.second->last_access_time(); }));
   }
 
-  auto planner = std::make_shared<JobPlanner>(
-      context_, source_,
-      JobPlanner::Options{.job = job,
-                          .tree = requester.tree,
-                          .random_id = random_(),
-                          .should_record = should_report_,
-                          .is_sampled = recorder_ != nullptr ||
-                                        (should_report_ && ++job_count_ > kUnsampledJobCount &&
-                                         random_() % kJobsPerSample == 0)});
+  auto planner =
+      std::make_shared<JobPlanner>(context_, source_,
+                                   JobPlanner::Options{.tree = requester.tree,
+                                                       .random_id = random_(),
+                                                       .should_record = should_report_,
+                                                       .is_profiled = recorder_ != nullptr});
   jobs_.emplace(job, planner);
   const bool is_scheduled = std::exchange(is_maintenance_scheduled_, true);
   lock.unlock();
@@ -118,6 +111,7 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
     const MutexLock erase_lock(mutex_);
     jobs_.erase(job);
   }
+  context_.executor.Resume();  // Drops the batches of the jobs that have ended.
 }
 
 void PrefetchPlanner::SendReport(const TraceReport& report) {

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <random>
 
+#include "worker/prefetch/job_identity.h"
 #include "worker/prefetch/job_planner.h"
 
 namespace zenith {
@@ -52,10 +53,9 @@ class PrefetchPlanner final : public AccessObserver {
   Mutex mutex_;
   std::mt19937_64 random_ ABSL_GUARDED_BY(mutex_){std::random_device()()};
   RecentMap<uint32_t, Requester> threads_ ABSL_GUARDED_BY(mutex_){4096};
-  RecentMap<JobId, MountedTree> trees_by_job_ ABSL_GUARDED_BY(mutex_){1024};
+  RecentMap<JobId, MountedTree> trees_by_job_ ABSL_GUARDED_BY(mutex_){4096};
   // By a hash of the job and its revision.
   absl::flat_hash_map<JobId, std::shared_ptr<JobPlanner>> jobs_ ABSL_GUARDED_BY(mutex_);
-  uint64_t job_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_maintenance_scheduled_ ABSL_GUARDED_BY(mutex_) = false;
   size_t unanswered_report_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::condition_variable report_answered_;

@@ -75,10 +75,6 @@ void Prefetcher::PrefetchPacks(std::span<const ObjectRef> packs) {
       LoadBlocks({block}, /*should_decode=*/false, std::move(done));
     });
   }
-  HintPacks(packs);
-}
-
-void Prefetcher::HintPacks(std::span<const ObjectRef> packs) {
   std::vector<ObjectRef> hints;
   for (const ObjectRef& pack : packs) {
     const MutexLock lock(mutex_);

@@ -34,8 +34,6 @@ class Prefetcher {
   // From any other source they are fetched into the disk cache. A pack is requested once until
   // Reset.
   void PrefetchPacks(std::span<const ObjectRef> packs);
-  // Like PrefetchPacks, but does nothing without a Zenith proxy.
-  void HintPacks(std::span<const ObjectRef> packs);
   // Hints that wait until the WAN is idle. They do not make a pack known.
   void HintInBackground(std::span<const ObjectRef> objects) {
     fetcher_.SendHints(objects, HintPriority::kBackground);

@@ -10,7 +10,7 @@
 
 #include "catalog/tree_reader.h"
 #include "worker/content/shared_bytes.h"
-#include "worker/prefetch/prefetch_executor.h"
+#include "worker/prefetch/prefetch_batch.h"
 
 namespace zenith {
 
@@ -31,6 +31,11 @@ struct PageRange {
 // The verified stored bytes of blocks.
 using BlockBytesMap = absl::flat_hash_map<Hash, SharedBytes>;
 
+struct PreloadRequest {
+  MountedTree tree;
+  bool is_urgent = false;  // Its tasks overtake the others.
+};
+
 // Best effort. Thread-safe; no method blocks. `on_done` runs once, on any thread.
 class PreloadTarget {
  public:
@@ -39,7 +44,7 @@ class PreloadTarget {
   virtual bool IsAvailable() const = 0;
 
   // Makes the kernel cache the names, listings and symlinks of `steps`.
-  virtual void LookUpSteps(const MountedTree& tree, std::span<const PrefetchStep> steps,
+  virtual void LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
                            std::function<void()> on_done) = 0;
 
   // Returns the parts of the range `step` that are neither cached nor claimed, without extents, and
@@ -47,7 +52,7 @@ class PreloadTarget {
   virtual std::vector<PageRange> ClaimPages(const PrefetchStep& step) = 0;
 
   // Stores `ranges` in the page cache, except where `blocks` lacks a block or the kernel the inode.
-  virtual void StorePages(const MountedTree& tree, std::vector<PageRange> ranges,
+  virtual void StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
                           BlockBytesMap blocks, std::function<void()> on_done) = 0;
 };
 

@@ -5,15 +5,32 @@
 #include <algorithm>
 
 #include "worker/content/block_store.h"
+#include "worker/content/file_reader.h"
 
 namespace zenith {
 namespace {
 
 // The work of a step, apart from its content, in bytes of content that take as long.
-constexpr uint64_t kStepCostBytes = 8 * kKiB;
+constexpr uint64_t kStepWorkBytes = 8 * kKiB;
 
 bool HaveSameDirectory(std::string_view left, std::string_view right) {
   return left.substr(0, left.rfind('/') + 1) == right.substr(0, right.rfind('/') + 1);
+}
+
+uint64_t RoundDown(uint64_t offset, uint64_t multiple) { return offset - offset % multiple; }
+uint64_t RoundUp(uint64_t offset, uint64_t multiple) {
+  return RoundDown(offset + multiple - 1, multiple);
+}
+uint64_t GetEndOffset(const FileExtent& item) { return item.file_offset + item.extent.length; }
+
+PageRange MakeRange(std::shared_ptr<const PreloadFile> file, std::span<const FileExtent> extents,
+                    uint64_t begin_offset, uint64_t end_offset) {
+  PageRange range{std::move(file), begin_offset, end_offset};
+  for (const FileExtent& item : extents) {
+    if (item.file_offset < end_offset && GetEndOffset(item) > begin_offset)
+      range.extents.push_back(item);
+  }
+  return range;
 }
 
 class SliceBuilder {
@@ -29,28 +46,30 @@ class SliceBuilder {
 
   // `step` is a range that lies within its file.
   Status AddRange(const PrefetchStep& step) {
-    const bool should_store = target_ != nullptr && !step.is_checkpoint;
     const uint64_t page_bytes = target_ != nullptr ? getpagesize() : 1;
-    const uint64_t offset = step.offset / page_bytes * page_bytes;
-    const uint64_t end_offset =
-        (step.offset + step.length + page_bytes - 1) / page_bytes * page_bytes;
+    uint64_t offset = RoundDown(step.offset, page_bytes);
+    uint64_t end_offset =
+        std::min(RoundUp(step.offset + step.length, page_bytes), step.entry->size);
     ZENITH_ASSIGN_OR_RETURN(const auto extents,
                             reader_.GetExtents(*step.entry, offset, end_offset - offset));
-    std::vector<PageRange> ranges = should_store
-                                        ? target_->ClaimPages(step)
-                                        : std::vector<PageRange>{{nullptr, offset, end_offset}};
     const uint64_t initial_cost_bytes = cost_bytes;
-    for (PageRange& range : ranges) {
-      for (const FileExtent& item : extents) {
-        if (item.file_offset >= range.end_offset) break;
-        if (item.file_offset + item.extent.length <= range.begin_offset) continue;
-        if (should_store) range.extents.push_back(item);
-        if (!item.extent.block) continue;
-        AddBlock(*item.extent.block);
-        if (target_ != nullptr && step.is_checkpoint)
-          slice.checkpoint_blocks.push_back(*item.extent.block);
+    if (target_ == nullptr) {
+      for (const BlockRef& block : ListBlocks(extents)) AddBlock(block);
+    } else {
+      if (extents.front().extent.block) {
+        offset = std::min(offset, RoundUp(extents.front().file_offset, page_bytes));
       }
-      if (should_store) slice.ranges.push_back(std::move(range));
+      if (const uint64_t extent_end = GetEndOffset(extents.back()); extents.back().extent.block) {
+        end_offset = extent_end == step.entry->size
+                         ? extent_end
+                         : std::max(end_offset, RoundDown(extent_end, page_bytes));
+      }
+      const PrefetchStep extended{step.kind, step.path, step.entry, offset, end_offset - offset};
+      for (const PageRange& claimed : target_->ClaimPages(extended)) {
+        const PageRange& range = slice.ranges.emplace_back(
+            MakeRange(claimed.file, extents, claimed.begin_offset, claimed.end_offset));
+        for (const BlockRef& block : ListBlocks(range.extents)) AddBlock(block);
+      }
     }
     // Zeros, and repetitions of one block, must not make a slice arbitrarily large.
     cost_bytes = std::max(cost_bytes, initial_cost_bytes + step.length / 4);
@@ -67,6 +86,34 @@ class SliceBuilder {
 };
 
 }  // namespace
+
+uint64_t Slice::CountClaimedBytes() const {
+  uint64_t byte_count = 0;
+  for (const PageRange& range : ranges) byte_count += range.end_offset - range.begin_offset;
+  return byte_count;
+}
+
+void Slice::TakeCheckpoint(uint64_t random_number) {
+  if (blocks.empty() || ranges.empty()) return;
+  uint64_t offset = random_number % CountClaimedBytes();
+  auto position = ranges.begin();
+  for (; offset >= position->end_offset - position->begin_offset; ++position) {
+    offset -= position->end_offset - position->begin_offset;
+  }
+  const auto item = std::ranges::upper_bound(position->extents, position->begin_offset + offset, {},
+                                             GetEndOffset);
+  checkpoint = item->extent.block;
+  if (!checkpoint) return;
+  const uint64_t begin_offset = RoundDown(item->file_offset, getpagesize());
+  const uint64_t end_offset = RoundUp(GetEndOffset(*item), getpagesize());
+  const PageRange range = std::move(*position);
+  position = ranges.erase(position);
+  for (const auto& [begin, end] :
+       {std::pair(end_offset, range.end_offset), {range.begin_offset, begin_offset}}) {
+    if (begin < end)
+      position = ranges.insert(position, MakeRange(range.file, range.extents, begin, end));
+  }
+}
 
 Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,
                 const TreeReader& reader, PreloadTarget* target) {
@@ -95,7 +142,7 @@ Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t ma
       builder.slice.status = builder.AddRange(part);
       if (!builder.slice.status.ok()) break;
     }
-    builder.cost_bytes += kStepCostBytes;
+    builder.cost_bytes += kStepWorkBytes;
     builder.slice.steps = std::span(batch.steps).subspan(first_index, index + 1 - first_index);
     position.step_offset = remaining_bytes > max_bytes ? position.step_offset + max_bytes : 0;
     if (position.step_offset == 0) ++index;

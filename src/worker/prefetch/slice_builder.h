@@ -20,11 +20,16 @@ struct BatchPosition {
 
 struct Slice {
   bool is_empty() const { return steps.empty() && blocks.empty(); }
+  uint64_t CountClaimedBytes() const;
+  // Removes the pages of one extent from `ranges`, and sets `checkpoint` to its block. The pages
+  // stay claimed until the job reads them. Each byte is drawn with equal probability, which makes
+  // the confirmed bytes an unbiased estimate of those used.
+  void TakeCheckpoint(uint64_t random_number);
 
   std::span<const PrefetchStep> steps;  // Those that it covers wholly or in part.
   std::vector<PageRange> ranges;        // Claimed.
   std::vector<BlockRef> blocks;         // In order of first use.
-  std::vector<BlockRef> checkpoint_blocks;
+  std::optional<BlockRef> checkpoint;
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
 };

@@ -38,7 +38,7 @@ void PageStorer::ReleaseClaim(const PageRange& range) {
 }
 
 void PageStorer::StorePieces(std::vector<PageRange> pieces, BlockBytesMap blocks,
-                             const std::shared_ptr<void>& completion) {
+                             const std::shared_ptr<void>& completion, bool is_urgent) {
   const auto shared_blocks = std::make_shared<const BlockBytesMap>(std::move(blocks));
   for (auto piece = pieces.begin(); piece != pieces.end();) {
     const auto task = std::make_shared<Task>(Task{shared_blocks, completion});
@@ -54,7 +54,7 @@ void PageStorer::StorePieces(std::vector<PageRange> pieces, BlockBytesMap blocks
     }
     scheduler_.Submit(PreloadTaskKind::kStore,
                       {[this, task](PreloadSlot& slot) { return BeginTask(*task, slot); },
-                       [this, task] { EndTask(*task); }});
+                       [this, task] { EndTask(*task); }, is_urgent});
   }
 }
 
@@ -108,8 +108,9 @@ void PageStorer::EndTask(Task& task) {
 
 void PageStorer::ObserveRead(const PageTracker::Range& range) {
   const MutexLock lock(mutex_);
+  const bool is_claimed = tracker_.IsAnyPageClaimed(range);
   tracker_.RecordRead(range);
-  if (!tracker_.IsAnyPageClaimed(range)) return;
+  if (!is_claimed) return;
   for (const Task* task : running_tasks_) {
     for (size_t index = 0; index < task->pieces.size(); ++index) {
       const PageRange& piece = task->pieces[index];

@@ -24,7 +24,7 @@ class PageStorer {
 
   // Stores results of CutIntoPieces and ends their claims. Each task holds a copy of `completion`.
   void StorePieces(std::vector<PageRange> pieces, BlockBytesMap blocks,
-                   const std::shared_ptr<void>& completion);
+                   const std::shared_ptr<void>& completion, bool is_urgent);
 
   // Call for each READ whose reply enters the page cache.
   void ObserveRead(const PageTracker::Range& range);

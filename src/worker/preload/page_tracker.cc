@@ -63,7 +63,7 @@ void PageTracker::RecordEviction(const Range& range) {
 
 void PageTracker::RecordRead(const Range& range) {
   if (IsAnyPageCached(range)) ++eviction_count_;
-  VisitChunks(range, [](Chunk& chunk, uint64_t pages, uint64_t) { chunk.cached_pages |= pages; });
+  EndClaim(range, /*is_stored=*/true);
 }
 
 bool PageTracker::IsAnyPageCached(const Range& range) {

@@ -28,7 +28,8 @@ class PageTracker {
   void EndClaim(const Range& range, bool is_stored);
   // For pages that the kernel is known not to have.
   void RecordEviction(const Range& range);
-  // A READ of a page that counts as cached shows that the kernel evicts, so then no other one does.
+  // Marks `range` as cached and ends its claims. If it has a page marked as cached, the kernel has
+  // evicted that, so all other marks are cleared.
   void RecordRead(const Range& range);
 
   bool IsAnyPageCached(const Range& range);

@@ -82,19 +82,21 @@ void Preloader::ObserveRead(const Node& file, const fuse_read_in& read) {
 
 void Preloader::SubmitGuess(LookupTaskEncoder task) {
   if (scheduler_->GetQueuedTaskCount(PreloadTaskKind::kLookup) >= kMaxQueuedGuesses) return;
-  SubmitLookups(std::move(task), nullptr);
+  SubmitLookups(std::move(task), nullptr, /*is_urgent=*/false);
 }
 
-void Preloader::SubmitLookups(LookupTaskEncoder task, std::shared_ptr<void> completion) {
+void Preloader::SubmitLookups(LookupTaskEncoder task, std::shared_ptr<void> completion,
+                              bool is_urgent) {
   if (task.record_count() == 0) return;
-  scheduler_->Submit(PreloadTaskKind::kLookup, {[bytes = task.TakeBytes()](PreloadSlot& slot) {
-                                                  return slot.AppendBytes(bytes);
-                                                },
-                                                [completion = std::move(completion)] {}});
+  scheduler_->Submit(
+      PreloadTaskKind::kLookup,
+      {[bytes = task.TakeBytes()](PreloadSlot& slot) { return slot.AppendBytes(bytes); },
+       [completion = std::move(completion)] {}, is_urgent});
 }
 
-void Preloader::LookUpSteps(const MountedTree& tree, std::span<const PrefetchStep> steps,
+void Preloader::LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
                             std::function<void()> on_done) {
+  const auto& [tree, is_urgent] = request;
   const std::shared_ptr<void> completion = MakeCompletion(std::move(on_done));
   const TreeView view(*reader_, tree.revision, tree.is_live);
   LookupTaskEncoder task(tree);
@@ -106,14 +108,15 @@ void Preloader::LookUpSteps(const MountedTree& tree, std::span<const PrefetchSte
       is_symlink ? task.AddReadLink(GetName(step->path)) : task.AddLookup(GetName(step->path));
     }
     if (task.record_count() >= kLookupsPerTask) {
-      SubmitLookups(std::exchange(task, LookupTaskEncoder(tree)), completion);
+      SubmitLookups(std::exchange(task, LookupTaskEncoder(tree)), completion, is_urgent);
     }
   }
-  SubmitLookups(std::move(task), completion);
+  SubmitLookups(std::move(task), completion, is_urgent);
 }
 
-void Preloader::StorePages(const MountedTree& tree, std::vector<PageRange> ranges,
+void Preloader::StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
                            BlockBytesMap blocks, std::function<void()> on_done) {
+  const auto& [tree, is_urgent] = request;
   const std::shared_ptr<void> completion = MakeCompletion(std::move(on_done));
   const auto is_loaded = [&](const FileExtent& item) {
     return !item.extent.block || blocks.contains(item.extent.block->hash);
@@ -135,11 +138,11 @@ void Preloader::StorePages(const MountedTree& tree, std::vector<PageRange> range
     reads.AddReadAhead(GetName(piece.file->path), piece.begin_offset,
                        piece.end_offset - piece.begin_offset);
     if (reads.record_count() < kReadsPerTask) continue;
-    SubmitLookups(std::exchange(reads, LookupTaskEncoder(tree)), completion);
+    SubmitLookups(std::exchange(reads, LookupTaskEncoder(tree)), completion, is_urgent);
     directory_path.reset();
   }
-  SubmitLookups(std::move(reads), completion);
-  storer_->StorePieces(std::move(stored_pieces), std::move(blocks), completion);
+  SubmitLookups(std::move(reads), completion, is_urgent);
+  storer_->StorePieces(std::move(stored_pieces), std::move(blocks), completion, is_urgent);
 }
 
 }  // namespace zenith

@@ -35,17 +35,17 @@ class Preloader final : public PreloadTarget {
   void SubmitGuess(LookupTaskEncoder task);
 
   bool IsAvailable() const override { return scheduler_ && scheduler_->IsProcessRunning(); }
-  void LookUpSteps(const MountedTree& tree, std::span<const PrefetchStep> steps,
+  void LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
                    std::function<void()> on_done) override;
   std::vector<PageRange> ClaimPages(const PrefetchStep& step) override {
     return storer_->ClaimPages(step);
   }
-  void StorePages(const MountedTree& tree, std::vector<PageRange> ranges, BlockBytesMap blocks,
-                  std::function<void()> on_done) override;
+  void StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
+                  BlockBytesMap blocks, std::function<void()> on_done) override;
 
  private:
   // The task holds `completion` until it ends.
-  void SubmitLookups(LookupTaskEncoder task, std::shared_ptr<void> completion);
+  void SubmitLookups(LookupTaskEncoder task, std::shared_ptr<void> completion, bool is_urgent);
 
   PreloadOptions options_;
   const TreeReader* reader_ = nullptr;

@@ -10,7 +10,7 @@
 #include "base/process.h"
 #include "base/signing.h"
 #include "worker/fuse/mount_point.h"
-#include "worker/prefetch/batch_executor.h"
+#include "worker/prefetch/prefetch_executor.h"
 #include "worker/testing/mount_fixture.h"
 
 namespace zenith {
@@ -95,14 +95,15 @@ class PreloaderTest : public testing::Test {
     executor_->SetPreloadTarget(client_.GetPreloadTarget());
   }
 
-  // The file gets extents of random sizes, at random offsets in their blocks.
-  PrefetchStep MakeRange(const std::string& path, uint64_t offset = 0,
-                         uint64_t length = UINT64_MAX) {
+  // The file gets extents of `extent_bytes` or of random sizes, at random offsets in their blocks.
+  PrefetchStep MakeRange(const std::string& path, uint64_t offset = 0, uint64_t length = UINT64_MAX,
+                         uint64_t extent_bytes = 0) {
     Entry file = *FindEntry(path);
     file.extents.clear();
     for (std::string_view rest = files_.at(path); !rest.empty();) {
       const std::string_view part =
-          rest.substr(0, 1 + random_() % (random_() % 4 == 0 ? 1000 : 50'000));
+          rest.substr(0, extent_bytes > 0 ? extent_bytes
+                                          : 1 + random_() % (random_() % 4 == 0 ? 1000 : 50'000));
       rest.remove_prefix(part.size());
       Extent& extent = file.extents.emplace_back(Extent{.length = part.size()});
       if (part.find_first_not_of('\0') == std::string_view::npos) continue;
@@ -121,10 +122,9 @@ class PreloaderTest : public testing::Test {
     const auto result = std::make_shared<std::promise<Status>>();
     std::future<Status> future = result->get_future();
     EXPECT_TRUE(executor_->Submit(
-        1, {.tree = tree_,
-            .depth = PrefetchDepth::kPageCache,
-            .steps = std::move(steps),
-            .on_done = [result](const Status& status) { result->set_value(status); }}));
+        stream_, {.tree = tree_,
+                  .steps = std::move(steps),
+                  .on_done = [result](const Status& status) { result->set_value(status); }}));
     return future.get();
   }
 
@@ -141,6 +141,7 @@ class PreloaderTest : public testing::Test {
     return MappedFile(OpenPath(path), files_.at(path).size()).ListCachedPages();
   }
 
+  PrefetchStreamPtr stream_ = MakeStream({PrefetchTarget::kPageCache});
   std::mt19937 random_{1};
   FakeTree files_;
   MountedTree tree_;
@@ -162,7 +163,7 @@ class PreloaderTest : public testing::Test {
   std::optional<BlockStore> blocks_;
   std::optional<CatalogStore> catalogs_;
   std::optional<Prefetcher> prefetcher_;
-  std::optional<BatchExecutor> executor_;
+  std::optional<PrefetchExecutor> executor_;
 };
 
 // The parameter is PreloadOptions::stores_partial_pages.
@@ -195,13 +196,31 @@ TEST_P(PreloadedContentTest, EqualsTheSourceAndEndsInZeros) {
 
 INSTANTIATE_TEST_SUITE_P(Kernels, PreloadedContentTest, testing::Bool());
 
-TEST_F(PreloaderTest, StoresExactlyThePlannedPages) {
-  Mount({{"file", GenerateContent(100 * kPageBytes, random_)}});
-  PrefetchStep checkpoint = MakeRange("file", 50 * kPageBytes, 1);
-  checkpoint.is_checkpoint = true;
-  ASSERT_OK(RunBatch({MakeRange("file", 11 * kPageBytes - 1, 2), checkpoint,
-                      MakeRange("file", 99 * kPageBytes), MakeRange("file", UINT64_MAX)}));
-  EXPECT_THAT(ListCachedPages("file"), ElementsAre(10, 11, 99));
+TEST_F(PreloaderTest, StoresThePlannedPagesAndTheRestOfTheirBlocks) {
+  Mount({{"file", GenerateRandomBytes(100 * kPageBytes)}});
+  const uint64_t extent_bytes = 4 * kPageBytes + kPageBytes / 2;
+  ASSERT_OK(RunBatch({MakeRange("file", 11 * kPageBytes - 1, 2, extent_bytes),
+                      MakeRange("file", 99 * kPageBytes, 1, extent_bytes),
+                      MakeRange("file", UINT64_MAX)}));
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre(9, 10, 11, 12, 99));
+}
+
+TEST_F(PreloaderTest, LeavesOneExtentOfASliceForTheJobToConfirm) {
+  Mount({{"file", GenerateRandomBytes(100 * kPageBytes)}});
+  stream_ = MakeStream({.target = PrefetchTarget::kPageCache, .limits = {.initial_bytes = kGiB}});
+  const PrefetchStep step = MakeRange("file", 0, UINT64_MAX, 4 * kPageBytes);
+  ASSERT_OK(RunBatch({step}));
+  const std::vector<size_t> pages = ListCachedPages("file");
+  ASSERT_EQ(pages.size(), 96);
+  ASSERT_OK(RunBatch({step}));  // Another job does not hide the checkpoint.
+  EXPECT_EQ(ListCachedPages("file"), pages);
+
+  size_t missing_page = 0;
+  while (std::ranges::count(pages, missing_page) > 0) ++missing_page;
+  executor_->ConfirmRead(*step.entry, pages.front() * kPageBytes, kPageBytes);
+  EXPECT_LT(stream_->GetAvailableBytes(), kGiB - 100 * kPageBytes);
+  executor_->ConfirmRead(*step.entry, missing_page * kPageBytes, kPageBytes);
+  EXPECT_GT(stream_->GetAvailableBytes(), kGiB - kPageBytes);
 }
 
 TEST_F(PreloaderTest, StoresAgainOnlyAfterAReadHasShownAnEviction) {

@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
+
 #include "base/logging.h"
 
 namespace zenith {
@@ -33,7 +35,9 @@ TaskScheduler::~TaskScheduler() {
 void TaskScheduler::Submit(PreloadTaskKind kind, PreloadTask task) {
   MutexLock lock(mutex_);
   std::deque<PreloadTask>& queue = queued_tasks_[GetIndex(kind)];
-  queue.push_back(std::move(task));
+  queue.insert(
+      task.is_urgent ? std::ranges::find(queue, false, &PreloadTask::is_urgent) : queue.end(),
+      std::move(task));
   // Otherwise the scheduler is awake, or waits for a free slot.
   const bool is_first = queue.size() == 1;
   lock.unlock();

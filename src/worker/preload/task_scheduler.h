@@ -21,6 +21,7 @@ struct PreloadTask {
   std::function<bool(PreloadSlot& slot)> encode;
   // Runs when the task has ended or is dropped, before its slot is reused.
   std::function<void()> on_done;
+  bool is_urgent = false;  // It overtakes the queued tasks that are not.
 };
 
 // Feeds tasks to the preload process, in order for each kind. Callers bound their number.

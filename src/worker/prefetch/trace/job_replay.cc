@@ -1,44 +1,42 @@
 #include "worker/prefetch/trace/job_replay.h"
 
-#include "base/metrics.h"
 #include "trace/step_resolver.h"
 #include "worker/content/memory_budget.h"
+#include "worker/prefetch/tuning.h"
 
 namespace zenith {
 namespace {
 
-struct ReplayCounters {
-  Counter& replays = GetCounter("zenith_client_profile_replays_total",
-                                "Times that a job started to replay a release's traces.");
-  Counter& requested_bytes = GetCounter("zenith_client_replayed_bytes_total",
-                                        "Content that was prefetched because traces name it.");
-  Counter& confirmed_bytes =
-      GetCounter("zenith_client_replayed_used_bytes_total",
-                 "An estimate, from samples, of the replayed content that jobs then read.");
-};
+// A process that has looked up this many traced files without reading one has their pages cached.
+constexpr size_t kMinTracedLookupCount = 8;
 
-ReplayCounters& GetCounters() {
-  static ReplayCounters counters;
-  return counters;
-}
-
-PrefetchStep MakePrefetchStep(ResolvedStep resolved, bool is_checkpoint) {
+PrefetchStep MakePrefetchStep(ResolvedStep resolved, bool has_content) {
   ProfileStep& step = resolved.step;
   PrefetchStep::Kind kind = PrefetchStep::Kind::kLookup;
-  if (step.kind == StepKind::kRead) kind = PrefetchStep::Kind::kRange;
+  if (step.kind == StepKind::kRead && has_content) kind = PrefetchStep::Kind::kRange;
   if (step.kind == StepKind::kListing) kind = PrefetchStep::Kind::kListing;
-  return {kind,        std::move(step.path), std::move(resolved.entry),
-          step.offset, step.length,          is_checkpoint};
+  return {kind, std::move(step.path), std::move(resolved.entry), step.offset, step.length};
 }
 
 }  // namespace
 
+JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target)
+    : context_(context),
+      tree_(tree),
+      queues_{{{TraceReplay::Kind::kNearby,
+                MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true})},
+               {TraceReplay::Kind::kOrdered, MakeStream({target, budget_, kOrderedLimits})}}} {}
+
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
-  if (model_bytes_ > 2 * GetShareBytes(kTraceMemory)) return;
+  if (model_bytes_ > 2 * GetShareBytes(kTraceMemory) || traces->model.trace_count() == 0) return;
   model_bytes_ += traces->model.EstimateMemoryBytes();
-  const MutexLock lock(traces->mutex);
-  releases_.insert(traces->is_published ? releases_.begin() : releases_.end(),
-                   {traces, {traces->model, traces->resident, seed_}});
+  releases_.insert(traces->is_profile ? releases_.begin() : releases_.end(),
+                   {traces, TraceReplay(traces->model)});
+}
+
+void JobReplay::StartContent() {
+  if (std::exchange(predicts_content_, true)) return;
+  for (Release& release : releases_) release.replay.ForgetChunks();
 }
 
 JobReplay::Release* JobReplay::FindRelease(std::string_view path) {
@@ -61,72 +59,112 @@ bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
   const bool lacks_start = units.front().offset > read.offset;
   const bool lacks_end = units.back().offset + units.back().length < read.offset + read.length;
   // A learned range that is too long to lie inside a read may just be a whole block.
-  return release->traces->is_published ? lacks_start || lacks_end : lacks_start && lacks_end;
+  return release->traces->is_profile ? lacks_start || lacks_end : lacks_start && lacks_end;
 }
 
-bool JobReplay::ObserveStep(const MountedTree& tree, const ProfileStep& step,
-                            Profile& inferred_steps) {
+bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   Release* release = FindRelease(step.path);
-  if (release == nullptr) return false;
-  ReleaseTraces& traces = *release->traces;
-  const auto [begin, end] = traces.FindUnits(step);
-  if (begin == end) return false;
+  const bool is_traced = release != nullptr && ObserveTracedStep(*release, step, inferred_steps);
+  if (!is_traced) budget_->RecordMiss(step.length);
+  if (active_releases_.empty()) return is_traced;
+  context_.executor.Resume();
+  Refill();
+  if (is_traced && predicts_content_ && context_.prefetcher.IsSiteCold())
+    RequestDistantUnits(*release);
+  return is_traced;
+}
 
-  const bool is_site_cold = context_.prefetcher.IsSiteCold();
-  ReplayPlan plan;
-  {
-    const MutexLock lock(traces.mutex);
-    for (uint32_t unit = begin; unit < end; ++unit) {
-      release->replay.ObserveUnit(unit, is_site_cold, plan);
-    }
-  }
-  if (!std::exchange(release->is_started, true)) GetCounters().replays.Increment();
-  GetCounters().requested_bytes.Increment(static_cast<double>(plan.requested_bytes));
-  GetCounters().confirmed_bytes.Increment(static_cast<double>(plan.confirmed_bytes));
-  const auto get_path = [&](uint32_t unit) {
-    const TraceModel& model = traces.model;
-    return JoinStepPath(traces.release, model.paths()[model.units()[unit].path_index].path);
-  };
-  for (const uint32_t unit : plan.inferred) {
-    if (std::optional<std::string> path = get_path(unit)) {
+bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
+                                  Profile& inferred_steps) {
+  static Counter& replay_count =
+      GetCounter("zenith_client_profile_replays_total",
+                 "Times that a job started to replay a release's traces.");
+  const ReleaseTraces& traces = *release.traces;
+  const auto [begin, end] = traces.FindUnits(step);
+  const uint32_t path_index = *traces.FindPath(step.path);
+  // The job reads or looks up a file that a trace reads.
+  const bool is_file = traces.model.GetReaders(path_index) != 0;
+  if (is_file && step.kind == StepKind::kLookup) ++traced_lookup_count_;
+  if (is_file) release.replay.ObserveFile(path_index);
+  std::vector<uint32_t> inferred_units;
+  bool is_miss = false;
+  for (uint32_t unit = begin; unit < end; ++unit)
+    is_miss |= release.replay.ObserveUnit(unit, inferred_units);
+  if (is_miss) budget_->RecordMiss(step.length);
+  for (const uint32_t unit : inferred_units) {
+    if (auto path = JoinStepPath(traces.release, traces.model.GetPath(unit))) {
       inferred_steps.emplace_back(traces.model.GetStep(unit)).path = *std::move(path);
     }
   }
-  // Storing a path that belongs to other traces would hide their checkpoints.
-  if (release != &releases_.front()) {
-    std::erase_if(plan.requested, [&](const ReplayPlan::Item& item) {
-      return FindRelease(get_path(item.unit).value_or("")) != release;
-    });
+  if (is_file && (predicts_content_ || traced_lookup_count_ >= kMinTracedLookupCount)) {
+    if (!std::exchange(release.is_started, true)) replay_count.Increment();
+    active_releases_.remove(&release);
+    active_releases_.push_front(&release);
   }
-  if (is_site_cold && !std::exchange(release->are_catalogs_requested, true)) {
-    context_.executor.Submit(
-        job_, {.tree = tree, .depth = PrefetchDepth::kSite, .objects = traces.catalogs});
-  }
-  SubmitUnits(tree, release->traces, depth_, std::move(plan.requested));
-  SubmitUnits(tree, release->traces, PrefetchDepth::kSite, std::move(plan.distant));
-  return true;
+  return begin != end;
 }
 
-void JobReplay::SubmitUnits(const MountedTree& tree, const ReleaseTracesPtr& traces,
-                            PrefetchDepth depth, std::vector<ReplayPlan::Item> items) const {
-  if (items.empty()) return;
-  const auto attempt = [&executor = context_.executor, job = job_, tree, traces, depth,
-                        remaining = std::make_shared<decltype(items)>(std::move(items))](
-                           const TreeReader& reader, LoadContext&) {
-    StepResolver resolver(tree.revision.root, traces->release);
-    PrefetchBatch batch{.tree = tree, .depth = depth};
-    std::erase_if(*remaining, [&](const ReplayPlan::Item& item) {
-      const ProfileStep step = traces->model.GetStep(item.unit);
-      if (item.is_checkpoint && step.kind != StepKind::kRead) return true;
-      auto resolved = resolver.Resolve(reader, step);
-      if (!resolved.ok()) return !IsPending(resolved.status());
-      if (*resolved)
-        batch.steps.push_back(MakePrefetchStep(**std::move(resolved), item.is_checkpoint));
-      return true;
-    });
-    if (!batch.steps.empty()) executor.Submit(job, std::move(batch));
-    return remaining->empty() ? OkStatus() : MakePendingError();
+void JobReplay::RequestDistantUnits(Release& release) {
+  if (!std::exchange(release.are_catalogs_requested, true)) {
+    context_.executor.Submit(distant_stream_, {.tree = tree_, .objects = release.traces->catalogs});
+  }
+  SubmitUnits(release.traces, distant_stream_, release.replay.TakeDistantUnits(), nullptr);
+}
+
+void JobReplay::Refill() {
+  for (const Queue& queue : queues_) {
+    for (Release* release : active_releases_) RefillQueue(queue, *release);
+  }
+}
+
+void JobReplay::RefillQueue(const Queue& queue, Release& release) {
+  // A later miss must overtake the predictions for this one, so few urgent ones are queued.
+  const uint64_t max_queued_bytes =
+      queue.stream->is_urgent ? 2 * kMaxNearbyChunkBytes : kMaxQueuedReplayBytes;
+  while (*queue.queued_bytes < std::min(queue.stream->GetAvailableBytes(), max_queued_bytes)) {
+    std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
+    if (units.empty()) return;
+    uint64_t cost_bytes = 0;
+    for (const uint32_t unit : units)
+      cost_bytes += release.traces->model.GetCostBytes(unit, unit + 1);
+    *queue.queued_bytes += cost_bytes;
+    // A batch that fails or is dropped releases this without a refill, so an outage ends the replay
+    // until the job's next request.
+    std::shared_ptr<void> reservation(nullptr, [queued_bytes = queue.queued_bytes, cost_bytes](
+                                                   void*) { *queued_bytes -= cost_bytes; });
+    SubmitUnits(release.traces, queue.stream, std::move(units),
+                [reservation = std::move(reservation), on_room = on_room_]() mutable {
+                  reservation.reset();
+                  on_room();
+                });
+  }
+}
+
+void JobReplay::SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
+                            std::vector<uint32_t> units, std::function<void()> on_started) const {
+  if (units.empty()) return;
+  struct Remainder {
+    std::vector<uint32_t> units;
+    std::function<void()> on_started;
   };
+  const auto attempt =
+      [&executor = context_.executor, tree = tree_, traces, stream, has_content = predicts_content_,
+       remainder = std::make_shared<Remainder>(Remainder{std::move(units), std::move(on_started)})](
+          const TreeReader& reader, LoadContext&) {
+        StepResolver resolver(tree.revision.root, traces->release);
+        PrefetchBatch batch{.tree = tree};
+        std::erase_if(remainder->units, [&](uint32_t unit) {
+          auto resolved = resolver.Resolve(reader, traces->model.GetStep(unit));
+          if (!resolved.ok()) return !IsPending(resolved.status());
+          if (*resolved)
+            batch.steps.push_back(MakePrefetchStep(**std::move(resolved), has_content));
+          return true;
+        });
+        const bool is_last = remainder->units.empty();
+        if (is_last) batch.on_started = std::exchange(remainder->on_started, nullptr);
+        if (is_last || !batch.steps.empty()) executor.Submit(stream, std::move(batch));
+        return is_last ? OkStatus() : MakePendingError();
+      };
   context_.pool.TrySubmit([&catalogs = context_.catalogs, attempt] {
     catalogs.RunOperation(FetchPriority::kSpeculative, attempt, [](const Status&) {});
   });

@@ -1,4 +1,5 @@
-// Replays the traces of every release that one job uses.
+// Feeds the executor from the traces of every release that one job uses.
+
 #pragma once
 
 #include <list>
@@ -12,21 +13,25 @@ namespace zenith {
 // Not thread-safe; never blocks.
 class JobReplay {
  public:
-  // `depth` is kPageCache, or kWorker for a job whose every access is to stay visible.
-  JobReplay(const PrefetchContext& context, JobId job, PrefetchDepth depth, uint64_t seed)
-      : context_(context), job_(job), depth_(depth), seed_(seed) {}
+  // `target` is kPageCache, or kWorker for a job whose every access is to stay visible.
+  JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target);
 
+  // `on_room` runs on the executor's thread when a batch has started, and should call Refill.
+  void SetRoomCallback(std::function<void()> on_room) { on_room_ = std::move(on_room); }
   // A path belongs to published profiles that know it, or else to the first traces that do.
   void AddTraces(const ReleaseTracesPtr& traces);
+  // Until this call only names are predicted, so that `stat` and `find` fetch no pack. A job whose
+  // pages are all cached makes only lookups.
+  void StartContent();
 
   // Returns true if a trace holds `step`. Appends to `inferred_steps` those that were hidden by
   // prefetching and that the job has probably taken.
-  bool ObserveStep(const MountedTree& tree, const ProfileStep& step, Profile& inferred_steps);
+  bool ObserveStep(const ProfileStep& step, Profile& inferred_steps);
+  // Submits predictions until the streams' queues are full.
+  void Refill();
 
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
-
-  bool KnowsPath(std::string_view path) { return FindRelease(path) != nullptr; }
 
  private:
   struct Release {
@@ -35,18 +40,33 @@ class JobReplay {
     bool is_started = false;
     bool are_catalogs_requested = false;
   };
+  struct Queue {
+    TraceReplay::Kind kind;
+    PrefetchStreamPtr stream;
+    // The estimated cost of the batches that have not started.
+    std::shared_ptr<std::atomic<uint64_t>> queued_bytes = std::make_shared<std::atomic<uint64_t>>();
+  };
 
   Release* FindRelease(std::string_view path);
-  // Resolves the paths of `items` on the pool, and submits each as soon as its catalogs are loaded.
-  void SubmitUnits(const MountedTree& tree, const ReleaseTracesPtr& traces, PrefetchDepth depth,
-                   std::vector<ReplayPlan::Item> items) const;
+  bool ObserveTracedStep(Release& release, const ProfileStep& step, Profile& inferred_steps);
+  void RequestDistantUnits(Release& release);
+  void RefillQueue(const Queue& queue, Release& release);
+  // Resolves the paths of `units` on the pool, and submits each as soon as its catalogs are loaded.
+  // The last batch gets `on_started`.
+  void SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
+                   std::vector<uint32_t> units, std::function<void()> on_started) const;
 
   const PrefetchContext& context_;
-  const JobId job_;
-  const PrefetchDepth depth_;
-  const uint64_t seed_;
+  const MountedTree tree_;
+  const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
+  const std::array<Queue, 2> queues_;
+  const PrefetchStreamPtr distant_stream_ = MakeStream({PrefetchTarget::kSite});
+  std::function<void()> on_room_;
   std::list<Release> releases_;
+  std::list<Release*> active_releases_;  // Those that may have predictions, last observed first.
   uint64_t model_bytes_ = 0;
+  size_t traced_lookup_count_ = 0;
+  bool predicts_content_ = false;
 };
 
 }  // namespace zenith

@@ -88,14 +88,14 @@ TEST_F(ProfileReplayTest, FitsTheNextRelease) {
 }
 
 TEST_F(ProfileReplayTest, AWrongProfileCostsABoundedNumberOfBytes) {
-  files_["app/share/huge"] = GenerateRandomBytes(40 * kMiB);
-  profile_.push_back({"share/huge", 40 * kMiB, 0, 40 * kMiB});
+  files_["app/share/huge"] = GenerateRandomBytes(80 * kMiB);
+  profile_.push_back({"share/huge", 80 * kMiB, 0, 80 * kMiB});
   PublishWithProfile(EncodeProfile(profile_));
   StartJob();
   ASSERT_TRUE(WaitForRequest("app/share/huge", 15 * kMiB / kBlockBytes));
   EXPECT_TRUE(WaitUntil([&] { return WasHinted(GetBlocks("app/share/huge").back().pack); }));
   client_.reset();
-  EXPECT_FALSE(WasRequested(GetBlocks("app/share/huge").at(17 * kMiB / kBlockBytes)));
+  EXPECT_FALSE(WasRequested(GetBlocks("app/share/huge").at(60 * kMiB / kBlockBytes)));
 }
 
 TEST_F(ProfileReplayTest, AMalformedProfileIsReportedAndHarmless) {

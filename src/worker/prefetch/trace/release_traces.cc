@@ -20,7 +20,7 @@ absl::flat_hash_map<size_t, std::optional<uint32_t>> IndexMaskedPaths(
 
 ReleaseTraces::ReleaseTraces(std::string release_path, TraceBundle bundle, bool are_profiles)
     : release(std::move(release_path)),
-      is_published(are_profiles),
+      is_profile(are_profiles),
       model(std::move(bundle.set)),
       catalogs(std::move(bundle.catalogs)),
       masked_paths(

@@ -7,8 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/mutex.h"
-#include "worker/prefetch/trace/trace_replay.h"
+#include "trace/trace_model.h"
 
 namespace zenith {
 
@@ -22,17 +21,14 @@ struct ReleaseTraces {
   std::pair<uint32_t, uint32_t> FindUnits(const ProfileStep& step) const;
 
   const std::string release;  // What the model's paths are relative to.
-  // They are profiles, whose paths may come from an earlier release.
-  const bool is_published;
+  // A profile's paths may come from an earlier release.
+  const bool is_profile;
   const TraceModel model;
   const std::vector<ObjectRef> catalogs;
   // Path indexes by the hash of the masked path, where that is unique.
   const absl::flat_hash_map<size_t, std::optional<uint32_t>> masked_paths;
-
-  Mutex mutex;  // Held during each call of a TraceReplay of `model`, which uses `resident`.
-  ResidentUnits resident;
 };
 
-using ReleaseTracesPtr = std::shared_ptr<ReleaseTraces>;
+using ReleaseTracesPtr = std::shared_ptr<const ReleaseTraces>;
 
 }  // namespace zenith

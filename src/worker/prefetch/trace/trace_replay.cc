@@ -1,225 +1,245 @@
 #include "worker/prefetch/trace/trace_replay.h"
 
-#include <algorithm>
-#include <bit>
+#include "worker/prefetch/tuning.h"
 
 namespace zenith {
 namespace {
 
-// Windows and budgets count bytes of content. A smaller unit costs about as much CPU time as this.
-constexpr uint64_t kMinUnitCostBytes = 8 * kKiB;
-// What a read that was not prefetched costs: the two blocks that the kernel's read-ahead spans.
-constexpr uint64_t kMissBytes = 256 * kKiB;
-constexpr uint64_t kFirstWindowBytes = 2 * kMiB;
-constexpr uint64_t kMaxWindowBytes = 64 * kMiB;
-constexpr uint64_t kChunksPerWindow = 8;
-constexpr double kInitialBudgetBytes = 16 * kMiB;
-// The budget that each confirmed byte earns, and the least that each missed byte earns.
-constexpr double kWasteRatio = 0.5;
-constexpr double kMinWasteRatio = 0.05;
-constexpr size_t kMatchedObservationCount = 32;
-// The WAN's bandwidth-delay product is 125 MB at 10 Gbit/s and 100 ms.
-constexpr uint64_t kDistantWindowBytes = 256 * kMiB;
-constexpr size_t kMaxScannedUnits = 65'536;
-// After this many requests for resident units, the kernel has evidently evicted them.
-constexpr uint32_t kMaxResidentMissCount = 8;
+constexpr size_t kMaxNearbyCursors = 32;
+// A subtree with more than this fraction of the traced bytes is no package.
+constexpr uint64_t kMinPackageCount = 4;
+// The job may skip the checkpoint of a chunk that it uses. So many chunks between two that it has
+// read count as used too, which leaves no holes in its report.
+constexpr size_t kMaxInferredGap = 2;
+constexpr uint64_t kDistantRefillBytes = kDistantWindowBytes / 8;
 
-uint64_t GetCostBytes(const TraceUnit& unit) {
-  return std::max<uint64_t>(unit.length, kMinUnitCostBytes);
-}
+std::string_view GetDirectory(std::string_view path) { return path.substr(0, path.rfind('/') + 1); }
 
 }  // namespace
 
-TraceReplay::TraceReplay(const TraceModel& model, ResidentUnits& resident, uint64_t seed)
+TraceReplay::TraceReplay(const TraceModel& model)
     : model_(model),
-      resident_(resident),
-      generation_(++resident.generation),
-      random_(seed),
+      ranking_(model),
       states_(model.units().size()),
-      budget_(std::make_shared<ReplayBudget>(ReplayBudget{kInitialBudgetBytes})) {
-  resident_.units.resize(model.units().size());
-}
+      observed_files_(model.paths().size()) {}
 
-bool TraceReplay::MatchTraces(TraceMask traces) {
-  if (recent_masks_.size() == kMatchedObservationCount) recent_masks_.pop_front();
-  recent_masks_.push_back(traces);
-  TraceMask common_traces = traces;
-  for (const TraceMask mask : recent_masks_) common_traces &= mask;
-  // A job that fits no trace throughout is a new program, which resembles others only in parts.
-  if (common_traces == 0) common_traces = traces;
-  return std::exchange(matching_traces_, common_traces) != common_traces;
-}
-
-bool TraceReplay::IsAgreed(uint32_t unit) const {
-  return (model_.units()[unit].traces & matching_traces_) == matching_traces_;
-}
-
-bool TraceReplay::IsResident(uint32_t unit) const {
-  return resident_.units[unit].generation >= resident_.min_generation;
-}
-
-void TraceReplay::DetectEviction(uint32_t observed_unit) {
-  const auto& [chunk, generation] = resident_.units[observed_unit];
-  const bool may_be_in_flight = generation >= generation_ || (chunk && chunk->checkpoint);
-  if (!IsResident(observed_unit) || may_be_in_flight ||
-      ++resident_miss_count_ != kMaxResidentMissCount) {
-    return;
+void TraceReplay::ObserveFile(uint32_t path_index) {
+  if (observed_files_[path_index]) return;
+  observed_files_[path_index] = true;
+  const auto [index, end_index] = model_.FindPathUnits(path_index);
+  const bool is_miss =
+      std::ranges::none_of(std::span(states_).subspan(index, end_index - index),
+                           [](UnitState state) { return state.chunk_number != 0; });
+  const TraceRanking::Selection old_selection = ranking_.selection();
+  ranking_.ObserveFile(path_index, [this](uint32_t unit) { return IsTaken(unit); });
+  const int leader = ranking_.leader();
+  const int ordered_trace = ordered_cursor_.trace;
+  const bool has_new_selection = ranking_.selection() != old_selection;
+  // The surroundings of a job without order are left to kNearby, which has the shorter queue.
+  const bool is_unordered = ranking_.IsUnordered();
+  const bool has_new_mode = std::exchange(was_unordered_, is_unordered) != is_unordered;
+  if (has_new_selection || has_new_mode ||
+      (!is_unordered && (leader != ordered_trace || is_miss))) {
+    ordered_cursor_ = {leader, is_unordered ? 0 : ranking_.GetPosition(leader),
+                       static_cast<uint32_t>(model_.GetOrder(leader).size())};
   }
-  resident_.min_generation = generation_;
-  for (uint32_t unit = 0; unit < states_.size(); ++unit) {
-    if (!IsResident(unit)) states_[unit].is_selected = false;
+  if (!is_unordered && ordered_trace >= 0 && leader != ordered_trace &&
+      (old_selection.agreeing_traces >> leader & 1) == 0) {
+    slow_start_ = {chunks_[static_cast<size_t>(Kind::kOrdered)].size(), 0, kSlowStartBytes};
   }
+  if (has_new_selection) {
+    unordered_cursor_ = {.end_index = static_cast<uint32_t>(states_.size())};
+    next_distant_progress_bytes_ = 0;
+  }
+  const std::string_view entered_directory = EnterDirectories(model_.paths()[path_index].path);
+  if (is_miss) AddNearbyCursors(path_index, entered_directory);
 }
 
-void TraceReplay::ConfirmChunk(ReplayChunk& chunk, ReplayPlan& plan) {
-  const auto cost_bytes = static_cast<double>(chunk.cost_bytes);
-  chunk.budget->available_bytes += cost_bytes * (1 + kWasteRatio);
-  chunk.budget->confirmed_bytes += cost_bytes;
-  progress_bytes_ += chunk.cost_bytes;
-  plan.confirmed_bytes += chunk.content_bytes;
-  std::ranges::copy(std::exchange(chunk.units, {}), std::back_inserter(plan.inferred));
-  chunk.checkpoint.reset();
+bool TraceReplay::ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_units) {
+  const UnitState state = states_[unit];
+  states_[unit].is_observed = true;
+  if (state.is_observed || model_.units()[unit].kind != StepKind::kRead) return false;
+  if (state.chunk_number != 0) {
+    InferChunks(unit, inferred_units);
+    return false;
+  }
+  progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
+  // The selected traces lack this part of the file, so the others may know more of it.
+  const bool is_lacked = (model_.units()[unit].traces & ranking_.selection().traces) == 0;
+  const Cursor group = FindFileGroup(unit);
+  const TraceMask traces = is_lacked ? ranking_.eligible_traces() : ranking_.selection().traces;
+  AddUrgentCursors({{{-1, unit, group.end_index, traces}, {-1, group.index, unit, traces}}});
+  return true;
 }
 
-void TraceReplay::RecordMiss(uint32_t unit) {
-  resident_.units[unit] = {nullptr, resident_.generation};
-  const uint64_t length = model_.units()[unit].length;
-  progress_bytes_ += std::max(length, kMissBytes);
-  // The traces could have avoided this miss, so they get more budget, unless they are mostly wrong.
-  const double hit_rate =
-      (budget_->confirmed_bytes + kFirstWindowBytes) / (budget_->spent_bytes + kFirstWindowBytes);
-  budget_->available_bytes +=
-      hit_rate * hit_rate * static_cast<double>(std::max(length, kMissBytes)) +
-      kMinWasteRatio * static_cast<double>(length);
+void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units) {
+  const UnitState state = states_[read_unit];
+  std::vector<Chunk>& chunks = chunks_[state.chunk_kind];
+  const size_t index = state.chunk_number - 1;
+  if (std::exchange(chunks[index].is_read, true)) return;
+  if (state.chunk_kind == static_cast<uint32_t>(Kind::kOrdered) &&
+      index >= slow_start_.first_chunk_index) {
+    slow_start_.allowed_bytes += std::max(slow_start_.taken_bytes, kSlowStartBytes);
+  }
+  // A chunk of a union also holds the files of other programs.
+  const int best_reader = ranking_.FindBestReader(model_.units()[read_unit].path_index);
+  const TraceMask traces = 1U << (best_reader < 0 ? ranking_.leader() : best_reader);
+  size_t first_index = index;
+  size_t last_index = index;
+  for (size_t distance = 1; distance <= kMaxInferredGap + 1; ++distance) {
+    if (index >= distance && chunks[index - distance].is_read) first_index = index - distance;
+    if (index + distance < chunks.size() && chunks[index + distance].is_read)
+      last_index = index + distance;
+  }
+  for (Chunk& chunk : std::span(chunks).subspan(first_index, last_index + 1 - first_index)) {
+    for (const uint32_t unit : std::exchange(chunk.units, {})) {
+      progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
+      if ((model_.units()[unit].traces & traces) != 0) inferred_units.push_back(unit);
+    }
+  }
 }
 
 std::string_view TraceReplay::EnterDirectories(std::string_view path) {
   std::string_view outermost;
-  for (size_t slash = path.rfind('/');
-       slash != std::string_view::npos && entered_directories_.insert(path.substr(0, slash)).second;
-       slash = path.rfind('/', slash - 1)) {
-    outermost = path.substr(0, slash + 1);
+  for (path = GetDirectory(path); !path.empty() && entered_directories_.insert(path).second;
+       path = GetDirectory(path.substr(0, path.size() - 1))) {
+    outermost = path;
   }
   return outermost;
 }
 
-void TraceReplay::ObserveUnit(uint32_t unit, bool is_site_cold, ReplayPlan& plan) {
-  UnitState& state = states_[unit];
-  if (state.is_observed) return;
-  state.is_observed = true;
-  const TraceUnit& touched = model_.units()[unit];
-  const bool has_new_match = MatchTraces(touched.traces);
-  const std::string_view directory = EnterDirectories(model_.paths()[touched.path_index].path);
-  DetectEviction(unit);
-  uint64_t window_bytes = kFirstWindowBytes;
-  if (!IsResident(unit)) {
-    RecordMiss(unit);
-  } else if (const auto& chunk = resident_.units[unit].chunk) {
-    window_bytes = chunk->window_bytes;
-    if (chunk->checkpoint == unit) {
-      window_bytes = std::min<uint64_t>(2 * window_bytes, kMaxWindowBytes);
-      ConfirmChunk(*chunk, plan);
-    } else if (!has_new_match && directory.empty()) {
-      return;  // The job has overtaken the transfer.
-    }
-  }
-  if (is_site_cold && (has_new_match || progress_bytes_ >= next_distant_progress_bytes_)) {
-    RequestDistantUnits(unit, plan);
-  }
-  if (budget_->available_bytes <= 0) return;
-  RequestUnits(SelectUnits(unit, window_bytes, directory), window_bytes, plan);
-}
-
-void TraceReplay::RequestDistantUnits(uint32_t unit, ReplayPlan& plan) {
-  next_distant_progress_bytes_ = progress_bytes_ + kDistantWindowBytes / kChunksPerWindow;
-  for (const uint32_t distant : SelectUnits(unit, kDistantWindowBytes, {})) {
-    if (distant_bytes_ > kDistantWindowBytes + 2 * progress_bytes_) break;
-    if (states_[distant].is_distant || IsResident(distant)) continue;
-    states_[distant].is_distant = true;
-    distant_bytes_ += GetCostBytes(model_.units()[distant]);
-    plan.distant.push_back({distant});
-  }
-}
-
-std::vector<uint32_t> TraceReplay::SelectUnits(uint32_t unit, uint64_t window_bytes,
-                                               std::string_view directory) const {
-  const int trace = std::countr_zero(matching_traces_);
+void TraceReplay::AddNearbyCursors(uint32_t path_index, std::string_view entered_directory) {
+  const int trace = ranking_.FindBestReader(path_index);
+  if (trace < 0) return;
   const std::span<const uint32_t> order = model_.GetOrder(trace);
-  const size_t position = model_.GetPosition(trace, unit);
-  const auto is_in_directory = [&](size_t index) {
-    return !directory.empty() &&
-           model_.paths()[model_.units()[order[index]].path_index].path.starts_with(directory);
-  };
-  size_t begin = position;
-  while (begin > 0 && position - begin < kMaxScannedUnits / 2 && is_in_directory(begin - 1))
-    --begin;
-
-  std::vector<uint32_t> selected;
-  uint64_t scanned_bytes = 0;
-  uint64_t selected_bytes = 0;
-  bool has_left_directory = false;
-  for (size_t index = begin; index < std::min(order.size(), begin + kMaxScannedUnits); ++index) {
-    has_left_directory = has_left_directory || !is_in_directory(index);
-    const bool has_partial_chunk =
-        selected_bytes > 0 && selected_bytes < window_bytes / kChunksPerWindow;
-    if (scanned_bytes >= window_bytes && has_left_directory && !has_partial_chunk) break;
-    const uint32_t next = order[index];
-    if (!IsAgreed(next)) continue;
-    const bool is_new = !states_[next].is_selected && !states_[next].is_observed;
-    if (is_new) selected.push_back(next);
-    if (is_new && !IsResident(next)) selected_bytes += GetCostBytes(model_.units()[next]);
-    // What other jobs have loaded has no checkpoints for this one, so the window extends beyond it.
-    if (index > position && !(is_new && IsResident(next))) {
-      scanned_bytes += GetCostBytes(model_.units()[next]);
+  Cursor continuation{trace, ranking_.GetPosition(trace), ranking_.GetPosition(trace)};
+  for (uint64_t bytes = 0; bytes < kContinuationBytes && continuation.end_index < order.size();) {
+    const uint32_t next = order[continuation.end_index++];
+    bytes += model_.GetCostBytes(next, next + 1);
+  }
+  std::vector<Cursor> cursors;
+  if (trace != ranking_.leader() || !ranking_.IsInOrder(trace) || ranking_.IsUnordered()) {
+    const uint64_t max_bytes =
+        std::max(model_.GetCostBytes(0, states_.size()) / kMinPackageCount, kMaxGroupBytes);
+    for (std::string_view directory = GetDirectory(model_.paths()[path_index].path);
+         !directory.empty(); directory = GetDirectory(directory.substr(0, directory.size() - 1))) {
+      const auto [index, end_index] = model_.FindSubtreeUnits(directory);
+      if (model_.GetCostBytes(index, end_index) > max_bytes) break;
+      cursors.push_back({-1, index, end_index});
+      if (entered_directory.empty() || directory == entered_directory) break;
     }
   }
-  return selected;
+  cursors.insert(ranking_.IsUnordered() ? cursors.end() : cursors.begin(), continuation);
+  AddUrgentCursors(cursors);
 }
 
-void TraceReplay::RequestUnits(std::span<const uint32_t> units, uint64_t window_bytes,
-                               ReplayPlan& plan) {
-  uint64_t total_bytes = 0;
-  size_t unit_count = 0;
-  for (; unit_count < units.size() && static_cast<double>(total_bytes) < budget_->available_bytes;
-       ++unit_count) {
-    if (!IsResident(units[unit_count]))
-      total_bytes += GetCostBytes(model_.units()[units[unit_count]]);
+void TraceReplay::AddUrgentCursors(std::span<const Cursor> cursors) {
+  Cursor& group = groups_[static_cast<size_t>(Kind::kNearby)];
+  if (group.index < group.end_index) nearby_cursors_.push_front(std::exchange(group, {}));
+  nearby_cursors_.insert(nearby_cursors_.begin(), cursors.begin(), cursors.end());
+  nearby_cursors_.resize(std::min(nearby_cursors_.size(), kMaxNearbyCursors));
+}
+
+TraceReplay::Cursor TraceReplay::FindFileGroup(uint32_t unit) const {
+  const auto [index, end_index] = model_.FindPathUnits(model_.units()[unit].path_index);
+  const auto find_offset = [&, index = index, end_index = end_index](uint64_t offset) {
+    const auto units = std::span(model_.units()).subspan(index, end_index - index);
+    return index + static_cast<uint32_t>(
+                       std::ranges::partition_point(units,
+                                                    [&](const TraceUnit& item) {
+                                                      return item.kind == StepKind::kRead &&
+                                                             item.offset < offset;
+                                                    }) -
+                       units.begin());
+  };
+  const uint64_t offset = model_.units()[unit].offset / kMaxFileGroupBytes * kMaxFileGroupBytes;
+  return {-1, find_offset(offset), find_offset(offset + kMaxFileGroupBytes)};
+}
+
+TraceReplay::Cursor TraceReplay::FindGroup(uint32_t unit) const {
+  if (model_.units()[unit].kind != StepKind::kRead) return {-1, unit, unit + 1};
+  Cursor group = FindFileGroup(unit);
+  for (std::string_view directory = GetDirectory(model_.GetPath(unit)); !directory.empty();
+       directory = GetDirectory(directory.substr(0, directory.size() - 1))) {
+    const auto [index, end_index] = model_.FindSubtreeUnits(directory);
+    if (model_.GetCostBytes(index, end_index) > kMaxGroupBytes) break;
+    group = {-1, index, end_index};
   }
-  units = units.first(unit_count);
-  budget_->available_bytes -= static_cast<double>(total_bytes);
-  budget_->spent_bytes += static_cast<double>(total_bytes);
-  const uint64_t chunk_count =
-      std::clamp<uint64_t>(total_bytes * kChunksPerWindow / window_bytes, 1, kChunksPerWindow);
-  while (!units.empty()) {
-    const auto chunk =
-        std::make_shared<ReplayChunk>(ReplayChunk{.window_bytes = window_bytes, .budget = budget_});
-    std::optional<size_t> checkpoint_index;
-    uint64_t read_cost_bytes = 0;
-    for (; !units.empty() && chunk->cost_bytes <= total_bytes / chunk_count;
-         units = units.subspan(1)) {
-      const uint32_t unit = units.front();
-      chunk->units.push_back(unit);
-      states_[unit].is_selected = true;
-      if (IsResident(unit)) continue;
-      resident_.units[unit] = {chunk, resident_.generation};
-      const TraceUnit& requested = model_.units()[unit];
-      const uint64_t cost_bytes = GetCostBytes(requested);
-      chunk->cost_bytes += cost_bytes;
-      chunk->content_bytes += requested.length;
-      // A draw in proportion to cost makes the confirmed bytes an unbiased estimate of those used.
-      if (requested.kind == StepKind::kRead &&
-          random_() % (read_cost_bytes += cost_bytes) < cost_bytes) {
-        checkpoint_index = plan.requested.size();
-      }
-      plan.requested.push_back({unit});
+  return group;
+}
+
+bool TraceReplay::IsSelected(const Cursor& cursor, uint32_t unit) const {
+  if (IsTaken(unit)) return false;
+  return cursor.traces != 0 ? (model_.units()[unit].traces & cursor.traces) != 0
+                            : ranking_.selection().Holds(model_, unit);
+}
+
+void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes) {
+  std::vector<Chunk>& chunks = chunks_[static_cast<size_t>(kind)];
+  Cursor& group = groups_[static_cast<size_t>(kind)];
+  while (remaining_bytes > 0) {
+    Cursor& current = group.index < group.end_index ? group : cursor;
+    if (current.index == current.end_index) return;
+    const uint32_t index = current.index++;
+    const uint32_t unit = current.trace < 0 ? index : model_.GetOrder(current.trace)[index];
+    if (!IsSelected(current, unit)) continue;
+    if (current.trace >= 0) {
+      group = FindGroup(unit);
+      continue;
     }
-    if (chunk->cost_bytes == 0) return ConfirmChunk(*chunk, plan);
-    plan.requested_bytes += chunk->content_bytes;
-    ReplayPlan::Item& checkpoint =
-        plan.requested[checkpoint_index.value_or(plan.requested.size() - 1)];
-    checkpoint.is_checkpoint = true;
-    chunk->checkpoint = checkpoint.unit;
+    states_[unit].chunk_number = chunks.size();
+    states_[unit].chunk_kind = static_cast<uint32_t>(kind);
+    chunks.back().units.push_back(unit);
+    remaining_bytes -= static_cast<int64_t>(model_.GetCostBytes(unit, unit + 1));
   }
+}
+
+std::vector<uint32_t> TraceReplay::TakeChunk(Kind kind) {
+  std::vector<Chunk>& chunks = chunks_[static_cast<size_t>(kind)];
+  chunks.emplace_back();
+  const bool is_unordered = ranking_.IsUnordered();
+  const auto chunk_bytes = static_cast<int64_t>(
+      kind == Kind::kNearby ? (is_unordered ? kMaxNearbyChunkBytes : kMinChunkBytes)
+                            : std::clamp(slow_start_.taken_bytes / kChunksPerTakenBytes,
+                                         kMinChunkBytes, kMaxChunkBytes));
+  int64_t remaining_bytes = chunk_bytes;
+  if (kind == Kind::kOrdered &&
+      (is_unordered || slow_start_.taken_bytes < slow_start_.allowed_bytes)) {
+    TakeUnits(ordered_cursor_, kind, remaining_bytes);
+    if (is_unordered) TakeUnits(unordered_cursor_, kind, remaining_bytes);
+    slow_start_.taken_bytes += chunk_bytes - remaining_bytes;
+  }
+  while (kind == Kind::kNearby && remaining_bytes > 0 && !nearby_cursors_.empty()) {
+    Cursor& cursor = nearby_cursors_.front();
+    TakeUnits(cursor, kind, remaining_bytes);
+    if (remaining_bytes > 0) nearby_cursors_.pop_front();
+  }
+  std::vector<uint32_t> units = chunks.back().units;
+  if (units.empty()) chunks.pop_back();
+  return units;
+}
+
+std::vector<uint32_t> TraceReplay::TakeDistantUnits() {
+  std::vector<uint32_t> units;
+  if (progress_bytes_ < next_distant_progress_bytes_) return units;
+  next_distant_progress_bytes_ = progress_bytes_ + kDistantRefillBytes;
+  const int leader = ranking_.leader();
+  for (const uint32_t unit : model_.GetOrder(leader).subspan(ranking_.GetPosition(leader))) {
+    if (distant_bytes_ > kDistantWindowBytes + 2 * progress_bytes_) break;
+    if (states_[unit].is_distant || !ranking_.selection().Holds(model_, unit)) continue;
+    states_[unit].is_distant = true;
+    distant_bytes_ += model_.GetCostBytes(unit, unit + 1);
+    units.push_back(unit);
+  }
+  return units;
+}
+
+void TraceReplay::ForgetChunks() {
+  for (UnitState& state : states_) state.chunk_number = 0;
+  chunks_ = {};
+  slow_start_ = {};
+  ordered_cursor_.index =
+      std::min(ranking_.GetPosition(ranking_.leader()), ordered_cursor_.end_index);
 }
 
 }  // namespace zenith

@@ -1,113 +1,100 @@
-// Decides what to prefetch for one job from the traces of one release.
+// Predicts one job's requests from the traces of one release, without I/O.
+
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <cstdint>
 #include <deque>
-#include <memory>
-#include <random>
-#include <vector>
 
-#include "trace/trace_model.h"
+#include "absl/container/flat_hash_set.h"
+#include "worker/prefetch/trace/trace_ranking.h"
 
 namespace zenith {
 
-// The consequences of an observation.
-struct ReplayPlan {
-  struct Item {
-    uint32_t unit = 0;
-    bool is_checkpoint = false;
-  };
-
-  std::vector<Item> requested;     // For the kernel's caches, in order.
-  std::vector<Item> distant;       // Further ahead; only to be moved across the WAN.
-  std::vector<uint32_t> inferred;  // Requested earlier, and now presumed to be used by the job.
-  // The content of `requested`, and of what this job had requested of `inferred`.
-  uint64_t requested_bytes = 0;
-  uint64_t confirmed_bytes = 0;
-};
-
-// One job's allowance for unconfirmed chunks.
-struct ReplayBudget {
-  double available_bytes = 0;
-  double spent_bytes = 0;
-  double confirmed_bytes = 0;
-};
-
-// Units that were requested together. One of them is the checkpoint.
-struct ReplayChunk {
-  std::vector<uint32_t> units;
-  std::optional<uint32_t> checkpoint;  // Reset when the chunk is confirmed.
-  uint64_t cost_bytes = 0;
-  uint64_t content_bytes = 0;
-  uint64_t window_bytes = 0;             // Of the request that it belonged to.
-  std::shared_ptr<ReplayBudget> budget;  // Of the job that requested it.
-};
-
-// Which units of a model the jobs of a mount have brought into the kernel's caches.
-struct ResidentUnits {
-  struct Unit {
-    std::shared_ptr<ReplayChunk> chunk;  // Null unless the unit was prefetched.
-    uint64_t generation = 0;
-  };
-
-  std::vector<Unit> units;
-  uint64_t generation = 0;      // Increases with each job.
-  uint64_t min_generation = 1;  // The kernel has evicted older units.
-};
-
-// After each unit that the job touches, this requests the following units on which all matching
-// traces agree. The job's use of those is invisible, so each chunk of them has one checkpoint,
-// which is left for the job to request. That confirms the chunk and doubles the window.
-//
-// Unconfirmed chunks are limited by a budget that only the job's progress refills, which bounds
-// what wrong traces can cost. journal/trace-replay.md has the measurements. Not thread-safe.
+// A trace predicts which units a job reads much better than when. So there are two kinds of
+// prediction, which the caller takes as fast as their budgets allow, and never wait for the job.
+// Not thread-safe.
 class TraceReplay {
  public:
-  // `model` and `resident` must outlive this object. Calls that share `resident`, this one
-  // included, must not overlap.
-  TraceReplay(const TraceModel& model, ResidentUnits& resident, uint64_t seed);
+  enum class Kind {
+    // After a miss: what follows it in a trace and, if it was out of order, the rest of its file,
+    // its directory and the package that the job has entered.
+    kNearby,
+    // The order of the leading trace, and then for a job without order, everything else.
+    kOrdered,
+  };
 
-  // The job has requested `unit`. Appends to `plan`; to plan.distant only if `is_site_cold`.
-  void ObserveUnit(uint32_t unit, bool is_site_cold, ReplayPlan& plan);
+  // `model` must outlive this object, and have a trace.
+  explicit TraceReplay(const TraceModel& model);
+
+  // The job has looked up or read a file that some trace reads. Call before ObserveUnit.
+  void ObserveFile(uint32_t path_index);
+  // The job has requested `unit`. Returns true if that had not been predicted. The job's use of
+  // predicted units is invisible, so a read of one stands for its chunk, whose units are appended
+  // to `inferred_units`.
+  bool ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
+
+  // Returns the next chunk, or nothing. No unit is returned twice.
+  std::vector<uint32_t> TakeChunk(Kind kind);
+  // Returns the units further ahead whose packs should cross the WAN now.
+  std::vector<uint32_t> TakeDistantUnits();
+  // Makes every unit that the job has not read available to TakeChunk again.
+  void ForgetChunks();
 
  private:
   struct UnitState {
-    bool is_selected : 1 = false;
-    bool is_observed : 1 = false;
-    bool is_distant : 1 = false;
+    uint32_t chunk_number : 28 = 0;  // One more than its index in chunks_[chunk_kind], or 0.
+    uint32_t chunk_kind : 1 = 0;
+    uint32_t is_observed : 1 = 0;
+    uint32_t is_distant : 1 = 0;
+  };
+  struct Chunk {
+    std::vector<uint32_t> units;  // Empty once they are inferred.
+    bool is_read = false;
+  };
+  // The units from `index` to `end_index`, in the order of `trace` or, if that is -1, of the model.
+  struct Cursor {
+    int trace = -1;
+    uint32_t index = 0;
+    uint32_t end_index = 0;
+    // If set, it takes the units of these traces instead of the ranking's selection.
+    TraceMask traces = 0;
   };
 
-  // Returns true if matching_traces_ has changed.
-  bool MatchTraces(TraceMask traces);
-  bool IsAgreed(uint32_t unit) const;
-  bool IsResident(uint32_t unit) const;
-  void DetectEviction(uint32_t observed_unit);
-  void ConfirmChunk(ReplayChunk& chunk, ReplayPlan& plan);
-  void RecordMiss(uint32_t unit);
-  void RequestDistantUnits(uint32_t unit, ReplayPlan& plan);
+  bool IsTaken(uint32_t unit) const {
+    return states_[unit].chunk_number != 0 || states_[unit].is_observed;
+  }
+  void InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units);
   // Returns the outermost directory of `path` that the job had not been in, with a trailing slash.
   std::string_view EnterDirectories(std::string_view path);
-  // Returns the agreed units that were neither selected nor observed, in the `window_bytes` after
-  // `unit` and in the run of units under `directory` around it.
-  std::vector<uint32_t> SelectUnits(uint32_t unit, uint64_t window_bytes,
-                                    std::string_view directory) const;
-  void RequestUnits(std::span<const uint32_t> units, uint64_t window_bytes, ReplayPlan& plan);
+  void AddNearbyCursors(uint32_t path_index, std::string_view entered_directory);
+  void AddUrgentCursors(std::span<const Cursor> cursors);
+  bool IsSelected(const Cursor& cursor, uint32_t unit) const;
+  // Returns the largest subtree or part of a file around `unit` that is requested whole.
+  Cursor FindFileGroup(uint32_t unit) const;
+  Cursor FindGroup(uint32_t unit) const;
+  // Adds units to the last chunk of `kind` while `remaining_bytes` last.
+  void TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes);
 
   const TraceModel& model_;
-  ResidentUnits& resident_;
-  const uint64_t generation_;
-  std::minstd_rand random_;
+  TraceRanking ranking_;
   std::vector<UnitState> states_;
-  std::deque<TraceMask> recent_masks_;
-  TraceMask matching_traces_ = 0;
+  std::array<std::vector<Chunk>, 2> chunks_;  // By kind.
   absl::flat_hash_set<std::string_view> entered_directories_;
-  const std::shared_ptr<ReplayBudget> budget_;
-  uint64_t progress_bytes_ = 0;
+  std::deque<Cursor> nearby_cursors_;  // The most urgent first.
+  std::array<Cursor, 2> groups_;  // By kind: the rest of the group that the last chunk ended in.
+  std::vector<bool> observed_files_;  // By path.
+  Cursor ordered_cursor_;
+  Cursor unordered_cursor_;
+  bool was_unordered_ = false;
+  // One file can make another trace lead, so the predictions from its order start slowly.
+  struct SlowStart {
+    size_t first_chunk_index = 0;
+    uint64_t taken_bytes = 0;
+    uint64_t allowed_bytes = UINT64_MAX / 2;
+  };
+  SlowStart slow_start_;
+  uint64_t progress_bytes_ = 0;  // The cost of the observed and the inferred units.
   uint64_t distant_bytes_ = 0;
   uint64_t next_distant_progress_bytes_ = 0;
-  uint32_t resident_miss_count_ = 0;
 };
 
 }  // namespace zenith

@@ -2,12 +2,17 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
 #include <set>
+
+#include "worker/prefetch/tuning.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kFileBytes = 64 * kKiB;
+constexpr size_t kInitialWasteCount = 168 * kMiB / kFileBytes;
 
 // Returns a trace that reads `file_count` files of each directory.
 Trace MakeTrace(const std::vector<std::string>& directories, int file_count = 1000) {
@@ -20,52 +25,89 @@ Trace MakeTrace(const std::vector<std::string>& directories, int file_count = 10
   return trace;
 }
 
-// Models the kernel, which passes on no read of a stored unit.
-class SimulatedMount {
- public:
-  // In units.
-  struct Outcome {
-    size_t miss_count = 0;
-    size_t request_count = 0;
-    size_t wasted_count = 0;
-    size_t recorded_count = 0;
+// Returns a job that loads 40 packages of 20 directories in the order of `seed`, and skips a
+// twentieth of their files.
+Trace MakeVariant(uint32_t seed) {
+  std::mt19937 random(seed);
+  const auto list_shuffled = [&](int count) {
+    std::vector<int> indexes(count);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::shuffle(indexes, random);
+    return indexes;
   };
+  Trace trace;
+  for (const int package : list_shuffled(40)) {
+    for (const int directory : list_shuffled(20)) {
+      for (const int file : list_shuffled(25)) {
+        if (random() % 20 == 0) continue;
+        trace.steps.push_back(
+            {fmt::format("{}/{}/{}", package, directory, file), kFileBytes, 0, kFileBytes});
+      }
+    }
+  }
+  return trace;
+}
 
-  explicit SimulatedMount(const std::vector<Trace>& traces) : model_(BuildTraceSet(traces)) {}
+// In files.
+struct Outcome {
+  size_t miss_count = 0;  // Of those that a trace holds.
+  size_t request_count = 0;
+  size_t wasted_count = 0;
+  size_t unreported_count = 0;
+  size_t falsely_reported_count = 0;
+};
 
-  Outcome RunJob(const Trace& job) {
-    TraceReplay replay(model_, resident_, /*seed=*/1);
+// Models an infinitely fast executor, and the kernel, which passes on no read of a stored unit.
+class SimulatedJob {
+ public:
+  explicit SimulatedJob(const std::vector<Trace>& traces) : model_(BuildTraceSet(traces)) {}
+
+  Outcome Run(const Trace& job) {
     Outcome outcome;
-    std::set<uint32_t> unread;
-    std::set<uint32_t> recorded;
+    std::set<uint32_t> read_units;
+    std::vector<uint32_t> reported_units;
     for (const ProfileStep& step : job.steps) {
       const std::optional<uint32_t> path = model_.FindPath(step.path);
       if (!path) continue;
       const uint32_t unit = model_.FindUnits({*path, step.kind, 0, step.length}).first;
-      const bool was_prefetched = unread.erase(unit) > 0;
-      if (!stored_units_.insert(unit).second) continue;
+      read_units.insert(unit);
+      const bool was_prefetched = unread_units_.erase(unit) > 0;
+      const auto checkpoint = checkpoint_costs_.find(unit);
+      if (was_prefetched && checkpoint == checkpoint_costs_.end()) continue;
       ++outcome.request_count;
       outcome.miss_count += was_prefetched ? 0 : 1;
-      ReplayPlan plan;
-      replay.ObserveUnit(unit, /*is_site_cold=*/false, plan);
-      recorded.insert(unit);
-      recorded.insert(plan.inferred.begin(), plan.inferred.end());
-      for (const ReplayPlan::Item& item : plan.requested) {
-        unread.insert(item.unit);
-        if (!item.is_checkpoint) stored_units_.insert(item.unit);
-      }
+      was_prefetched ? budget_.Confirm(checkpoint->second, 0) : budget_.RecordMiss(step.length);
+      replay_.ObserveFile(*path);
+      replay_.ObserveUnit(unit, reported_units);
+      reported_units.push_back(unit);
+      Prefetch(TraceReplay::Kind::kNearby, kNearbyLimits);
+      Prefetch(TraceReplay::Kind::kOrdered, kOrderedLimits);
     }
-    outcome.wasted_count = unread.size();
-    outcome.recorded_count = recorded.size();
+    outcome.wasted_count = unread_units_.size();
+    for (const uint32_t unit : std::set(reported_units.begin(), reported_units.end())) {
+      if (read_units.erase(unit) == 0) ++outcome.falsely_reported_count;
+    }
+    outcome.unreported_count = read_units.size();
     return outcome;
   }
 
-  void EvictEverything() { stored_units_.clear(); }
-
  private:
+  void Prefetch(TraceReplay::Kind kind, const WasteBudget::Limits& limits) {
+    while (budget_.GetAvailableBytes(limits) > 0) {
+      const std::vector<uint32_t> units = replay_.TakeChunk(kind);
+      if (units.empty()) return;
+      budget_.Spend(units.size() * kFileBytes);
+      unread_units_.insert(units.begin(), units.end());
+      checkpoint_costs_[units[random_() % units.size()]] = units.size() * kFileBytes;
+    }
+  }
+
   const TraceModel model_;
-  ResidentUnits resident_;
-  std::set<uint32_t> stored_units_;
+  TraceReplay replay_{model_};
+  WasteBudget budget_;
+  std::mt19937 random_{1};
+  std::set<uint32_t> unread_units_;
+  std::map<uint32_t, uint64_t> checkpoint_costs_;
 };
 
 const std::vector<Trace> kPrograms = {MakeTrace({"base", "a", "b"}), MakeTrace({"base", "c", "a"}),
@@ -73,20 +115,48 @@ const std::vector<Trace> kPrograms = {MakeTrace({"base", "a", "b"}), MakeTrace({
 
 TEST(TraceReplayTest, AKnownProgramGetsItsOwnTraceAndNoOther) {
   for (const Trace& job : kPrograms) {
-    const auto outcome = SimulatedMount(kPrograms).RunJob(job);
+    const Outcome outcome = SimulatedJob(kPrograms).Run(job);
     EXPECT_LT(outcome.miss_count, job.steps.size() / 200);
     EXPECT_LT(outcome.request_count, job.steps.size() / 10);
     EXPECT_EQ(outcome.wasted_count, 0);
-    EXPECT_EQ(outcome.recorded_count, job.steps.size());
+    EXPECT_EQ(outcome.unreported_count, 0);
   }
 }
 
 TEST(TraceReplayTest, StaysAheadOfAJobThatReordersSkipsAndAddsParts) {
   Trace job = MakeTrace({"d", "new", "b", "base"});
   std::reverse(job.steps.begin(), job.steps.begin() + 100);
-  const auto outcome = SimulatedMount(kPrograms).RunJob(job);
+  const Outcome outcome = SimulatedJob(kPrograms).Run(job);
   EXPECT_LT(outcome.miss_count, 20);
   EXPECT_LT(outcome.wasted_count, job.steps.size() / 3);
+}
+
+TEST(TraceReplayTest, AKnownVariantIsFollowedAmongSimilarOnes) {
+  const Outcome outcome =
+      SimulatedJob({MakeVariant(1), MakeVariant(2), MakeVariant(3)}).Run(MakeVariant(2));
+  EXPECT_LE(outcome.miss_count, 5);
+  EXPECT_LT(outcome.wasted_count, 50);
+  EXPECT_LT(outcome.unreported_count, 50);
+}
+
+TEST(TraceReplayTest, AJobInANewOrderMissesAboutOncePerPackage) {
+  for (const uint32_t seed : {3, 4, 5}) {
+    const Trace job = MakeVariant(seed);
+    const Outcome outcome = SimulatedJob({MakeVariant(1), MakeVariant(2)}).Run(job);
+    EXPECT_LT(outcome.miss_count, 150) << seed;
+    EXPECT_LT(outcome.wasted_count, job.steps.size() / 15) << seed;
+    EXPECT_LT(outcome.unreported_count, job.steps.size() / 10) << seed;
+    EXPECT_LT(outcome.falsely_reported_count, job.steps.size() / 15) << seed;
+  }
+}
+
+TEST(TraceReplayTest, ASkippedCheckpointLeavesNoHoleInTheReport) {
+  const Trace trace = MakeTrace({"a"}, 20'000);
+  Trace job;
+  for (size_t index = 0; index < trace.steps.size(); ++index) {
+    if (index % 10 != 5) job.steps.push_back(trace.steps[index]);
+  }
+  EXPECT_LT(SimulatedJob({trace}).Run(job).unreported_count, job.steps.size() / 100);
 }
 
 TEST(TraceReplayTest, FalseTracesCannotDisplaceATrueOne) {
@@ -95,9 +165,22 @@ TEST(TraceReplayTest, FalseTracesCannotDisplaceATrueOne) {
     traces.push_back(MakeTrace({"base", "junk"}, 300 + 10 * index));
   }
   traces.push_back(kPrograms[0]);
-  const auto outcome = SimulatedMount(traces).RunJob(kPrograms[0]);
+  const Outcome outcome = SimulatedJob(traces).Run(kPrograms[0]);
   EXPECT_LE(outcome.miss_count, traces.size());
   EXPECT_EQ(outcome.wasted_count, 0);
+}
+
+TEST(TraceReplayTest, AScanOfTheReleaseMisleadsNoProgram) {
+  Trace scan = MakeTrace({"a", "b", "base", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"});
+  scan.attributes.report_count = 100;
+  std::vector<Trace> traces = kPrograms;
+  traces.insert(traces.begin(), scan);
+  for (const Trace& job : {kPrograms[1], MakeTrace({"base", "d", "b"})}) {
+    const Outcome clean = SimulatedJob(kPrograms).Run(job);
+    const Outcome outcome = SimulatedJob(traces).Run(job);
+    EXPECT_LE(outcome.miss_count, clean.miss_count + 2);
+    EXPECT_LE(outcome.wasted_count, clean.wasted_count + job.steps.size() / 20);
+  }
 }
 
 TEST(TraceReplayTest, ATraceThatMixesTrueAndFalseStepsWastesABoundedAmount) {
@@ -108,15 +191,16 @@ TEST(TraceReplayTest, ATraceThatMixesTrueAndFalseStepsWastesABoundedAmount) {
     if (index % 9 == 0) mixed.steps.push_back(job.steps[index / 9]);
     mixed.steps.push_back(junk.steps[index]);
   }
-  EXPECT_LT(SimulatedMount({mixed}).RunJob(job).wasted_count, job.steps.size() / 5);
+  EXPECT_LT(SimulatedJob({mixed}).Run(job).wasted_count, job.steps.size() + kInitialWasteCount);
 }
 
-TEST(TraceReplayTest, LaterJobsOfAMountAreReplayedWhetherOrNotThePageCacheIsWarm) {
-  SimulatedMount mount(kPrograms);
-  mount.RunJob(kPrograms[1]);
-  EXPECT_LE(mount.RunJob(kPrograms[0]).miss_count, 3);
-  mount.EvictEverything();
-  EXPECT_LT(mount.RunJob(kPrograms[0]).miss_count, 100);
+TEST(TraceReplayTest, AJobThatExitsEarlyWastesAtMostWhatItHasRead) {
+  for (const size_t read_count : {2, 1000, 5000}) {
+    Trace job = MakeVariant(1);
+    job.steps.resize(read_count);
+    EXPECT_LT(SimulatedJob({MakeVariant(1)}).Run(job).wasted_count,
+              read_count + kInitialWasteCount);
+  }
 }
 
 }  // namespace

@@ -72,16 +72,15 @@ void TraceSource::LoadTraces(size_t key, Builder build, LoadCallback callback) {
   if (!context_.pool.TrySubmit(start)) finish(UnavailableError("the prefetch queue is full"));
 }
 
-void TraceSource::LoadBundle(const ObjectRef& root, const std::string& release,
-                             const ObjectRef& bundle, LoadCallback callback) {
+void TraceSource::LoadBundle(const std::string& release, const ObjectRef& bundle,
+                             LoadCallback callback) {
   const auto build = [this, release, bundle](LoadContext& loads) -> StatusOr<ReleaseTracesPtr> {
     ZENITH_ASSIGN_OR_RETURN(const SharedBytes bytes, context_.catalogs.LoadObject(bundle, loads));
     ZENITH_ASSIGN_OR_RETURN(TraceBundle decoded, DecodeTraceBundle(bytes.view));
     LogInfo("loaded {} learned traces of {}", decoded.set.traces.size(), Quote("/" + release));
     return std::make_shared<ReleaseTraces>(release, std::move(decoded), false);
   };
-  // Each revision has its own result, because a changed file is no longer resident.
-  LoadTraces(absl::HashOf(root, release, bundle), build, std::move(callback));
+  LoadTraces(absl::HashOf(release, bundle), build, std::move(callback));
 }
 
 StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
@@ -134,7 +133,7 @@ void TraceSource::LoadProfiles(const ObjectRef& root, const std::string& release
   };
   const auto load_files = [=, this, callback = std::move(callback)](const Status&) {
     if (files->empty()) return callback(nullptr);
-    size_t key = absl::HashOf(root, release);
+    size_t key = absl::HashOf(release);
     for (const Entry& file : *files) key = absl::HashOf(key, file.content_hash);
     LoadTraces(
         key, [=, this](LoadContext& loads) { return ReadProfiles(release, *files, loads); },

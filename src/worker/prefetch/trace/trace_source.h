@@ -29,8 +29,7 @@ class TraceSource {
   // fails, that is the previous index. Never null.
   void LoadIndex(std::function<void(const BundleMapPtr&)> callback);
 
-  void LoadBundle(const ObjectRef& root, const std::string& release, const ObjectRef& bundle,
-                  LoadCallback callback);
+  void LoadBundle(const std::string& release, const ObjectRef& bundle, LoadCallback callback);
 
   // Loads the profiles that the directory `release` holds.
   void LoadProfiles(const ObjectRef& root, const std::string& release, LoadCallback callback);

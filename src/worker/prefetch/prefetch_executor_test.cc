@@ -1,7 +1,8 @@
-#include "worker/prefetch/batch_executor.h"
+#include "worker/prefetch/prefetch_executor.h"
 
 #include <future>
 
+#include "worker/prefetch/tuning.h"
 #include "worker/testing/client_fixture.h"
 
 namespace zenith {
@@ -10,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // The client only resolves paths. The executor has caches of its own.
-class BatchExecutorTest : public ClientFixture {
+class PrefetchExecutorTest : public ClientFixture {
  protected:
   void SetUp() override {
     Publish({{"large", GenerateRandomBytes(64 * kMiB)}, {"small", GenerateRandomBytes(kMiB)}});
@@ -35,12 +36,11 @@ class BatchExecutorTest : public ClientFixture {
     return {PrefetchStep::Kind::kRange, path, LookUp(path).value(), offset, length};
   }
 
-  std::future<Status> StartBatch(JobId job, PrefetchDepth depth, std::vector<PrefetchStep> steps) {
+  std::future<Status> StartBatch(const PrefetchStreamPtr& stream, std::vector<PrefetchStep> steps) {
     const auto result = std::make_shared<std::promise<Status>>();
     std::future<Status> future = result->get_future();
     const auto on_done = [result](const Status& status) { result->set_value(status); };
-    EXPECT_TRUE(
-        executor_->Submit(job, {.depth = depth, .steps = std::move(steps), .on_done = on_done}));
+    EXPECT_TRUE(executor_->Submit(stream, {.steps = std::move(steps), .on_done = on_done}));
     return future;
   }
 
@@ -61,48 +61,66 @@ class BatchExecutorTest : public ClientFixture {
   std::optional<BlockStore> blocks_;
   std::optional<CatalogStore> catalogs_;
   std::optional<Prefetcher> prefetcher_;
-  std::optional<BatchExecutor> executor_;
+  std::optional<PrefetchExecutor> executor_;
 };
 
-TEST_F(BatchExecutorTest, AdjacentBlocksShareARequestAndAreFetchedOnce) {
+TEST_F(PrefetchExecutorTest, AdjacentBlocksShareARequestAndAreFetchedOnce) {
   std::vector<PrefetchStep> steps;
   for (const uint64_t index : {3, 1, 2, 1, 0})
     steps.push_back(MakeRange("small", index * kBlockBytes, 1));
-  for (const PrefetchDepth depth : {PrefetchDepth::kWorker, PrefetchDepth::kPageCache}) {
-    ASSERT_OK(StartBatch(1, depth, steps).get());
+  for (const PrefetchTarget target : {PrefetchTarget::kWorker, PrefetchTarget::kPageCache}) {
+    ASSERT_OK(StartBatch(MakeStream({target}), steps).get());
     EXPECT_EQ(CountLocalBlocks("small"), 4);
     EXPECT_EQ(proxy_.GetObjectRequests().size(), 1);
   }
 }
 
-TEST_F(BatchExecutorTest, HintsFetchNoBlock) {
-  ASSERT_OK(StartBatch(1, PrefetchDepth::kProxy, {MakeRange("large")}).get());
+TEST_F(PrefetchExecutorTest, HintsFetchNoBlock) {
+  ASSERT_OK(StartBatch(MakeStream({PrefetchTarget::kSite}), {MakeRange("large")}).get());
   EXPECT_TRUE(WaitUntil([&] { return WasHinted(GetBlocks("large").back().pack); }));
   EXPECT_EQ(CountLocalBlocks("large"), 0);
 }
 
-TEST_F(BatchExecutorTest, BatchMayBeLargerThanTheWindow) {
-  ASSERT_OK(StartBatch(1, PrefetchDepth::kWorker, {MakeRange("large")}).get());
+TEST_F(PrefetchExecutorTest, BatchMayBeLargerThanTheWindow) {
+  ASSERT_OK(StartBatch(MakeStream({}), {MakeRange("large")}).get());
   EXPECT_GE(fetcher_->GetStatistics().fetched_bytes, 64 * kMiB);
 }
 
-TEST_F(BatchExecutorTest, CancellationSparesOtherJobs) {
-  proxy_.Stop();
-  std::future<Status> cancelled = StartBatch(1, PrefetchDepth::kWorker, {MakeRange("large")});
-  executor_->Cancel(1);
-  EXPECT_TRUE(absl::IsCancelled(cancelled.get()));
-  proxy_.Restart();
-  std::future<Status> other = StartBatch(2, PrefetchDepth::kWorker, {MakeRange("small")});
-  executor_->Cancel(1);
-  EXPECT_OK(other.get());
-  EXPECT_EQ(CountLocalBlocks("large"), 0);
+TEST_F(PrefetchExecutorTest, AStreamWaitsForItsBudgetAndSparesOthers) {
+  PrefetchStreamPtr stream = MakeStream({.limits = {.initial_bytes = kCostPerFetchedByte * kMiB}});
+  std::future<Status> limited = StartBatch(stream, {MakeRange("large")});
+  const auto wait_for_budget = [&] {
+    EXPECT_TRUE(WaitUntil([&] { return stream->GetAvailableBytes() == 0; }));
+    EXPECT_OK(StartBatch(MakeStream({}), {MakeRange("small")}).get());
+  };
+  wait_for_budget();
+  const uint64_t spent_bytes = stream->budget->GetLookaheadBytes();
+  EXPECT_LT(spent_bytes, kCostPerFetchedByte * 4 * kMiB);
+
+  const uint64_t read_bytes = spent_bytes / kCostPerFetchedByte;
+  executor_->ConfirmRead(*LookUp("large").value(), 0, read_bytes);
+  EXPECT_TRUE(
+      WaitUntil([&] { return WasRequested(GetBlocks("large").at(read_bytes / kBlockBytes + 1)); }));
+  wait_for_budget();
+  stream.reset();
+  executor_->Resume();
+  EXPECT_TRUE(absl::IsCancelled(limited.get()));
+  EXPECT_FALSE(WasRequested(GetBlocks("large").at(8 * kMiB / kBlockBytes)));
 }
 
-TEST_F(BatchExecutorTest, RefusesTooManySteps) {
+TEST_F(PrefetchExecutorTest, AFailedFetchDropsTheOtherBatchesOfItsStream) {
+  proxy_.SetFault(FakeServer::MakeStatusFault(404));
+  const PrefetchStreamPtr stream = MakeStream({});
+  std::future<Status> first = StartBatch(stream, {MakeRange("large")});
+  std::future<Status> second = StartBatch(stream, {MakeRange("small")});
+  EXPECT_FALSE(first.get().ok());
+  EXPECT_TRUE(absl::IsCancelled(second.get()));
+}
+
+TEST_F(PrefetchExecutorTest, RefusesTooManySteps) {
   EXPECT_FALSE(executor_->Submit(
-      1, {.steps = std::vector<PrefetchStep>(PrefetchExecutor::kMaxQueuedSteps + 1)}));
-  EXPECT_OK(StartBatch(1, PrefetchDepth::kWorker,
-                       std::vector<PrefetchStep>(PrefetchExecutor::kMaxQueuedSteps))
+      MakeStream({}), {.steps = std::vector<PrefetchStep>(PrefetchExecutor::kMaxQueuedSteps + 1)}));
+  EXPECT_OK(StartBatch(MakeStream({}), std::vector<PrefetchStep>(PrefetchExecutor::kMaxQueuedSteps))
                 .get());
 }
 

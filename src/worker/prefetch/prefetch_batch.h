@@ -1,0 +1,75 @@
+// What predictors pass to the executor.
+
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "format/entry.h"
+#include "worker/prefetch/waste_budget.h"
+#include "worker/revision/revision.h"
+
+namespace zenith {
+
+// How far the data of a prediction travels.
+enum class PrefetchTarget {
+  kSite,       // Hints to a Zenith proxy; from any other source, whole packs are fetched.
+  kWorker,     // Into this worker's memory window and disk cache.
+  kPageCache,  // Into the kernel's caches. Equals kWorker where preloading is unavailable.
+};
+
+// One predictor's predictions for one job. The executor drops the batches of a destroyed stream.
+struct PrefetchStream {
+  uint64_t GetAvailableBytes() const { return budget->GetAvailableBytes(limits); }
+
+  PrefetchTarget target = PrefetchTarget::kWorker;
+  // The executor spends it, and confirms what the job reads. Streams may share it.
+  std::shared_ptr<WasteBudget> budget = std::make_shared<WasteBudget>();
+  WasteBudget::Limits limits;  // Without limits, a stream is not charged and has no checkpoints.
+  // The job is about to read these bytes, so they overtake those of other streams.
+  bool is_urgent = false;
+};
+using PrefetchStreamPtr = std::shared_ptr<const PrefetchStream>;
+
+inline PrefetchStreamPtr MakeStream(PrefetchStream stream) {
+  return std::make_shared<const PrefetchStream>(std::move(stream));
+}
+
+struct PrefetchStep {
+  enum class Kind {
+    kLookup,   // Of a present or an absent name. If `entry` is a symlink, its target is read too.
+    kListing,  // Of a whole directory.
+    kRange,    // Of a regular file. Implies the lookup of `path`.
+  };
+
+  Kind kind = Kind::kLookup;
+  // From the root, without a leading slash or a symlink before the last name. Only
+  // PrefetchTarget::kPageCache uses it, so other targets ignore lookups and listings.
+  std::string path;
+  EntryPtr entry;  // The entry at `path`. Required for kRange, and otherwise optional.
+  // For kRange. The range is clamped to the file. For the page cache, it is extended to whole
+  // pages, and then to the other pages of its blocks, which are decompressed anyway.
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// Steps start roughly in order. A block that several ranges of one batch share is decompressed
+// once, and adjacent blocks share a request, so a batch should hold several MiB if it can.
+struct PrefetchBatch {
+  MountedTree tree;
+  std::vector<PrefetchStep> steps;
+  // Whole objects, which start before `steps`: packs, or from kWorker on, catalogs and extent
+  // pages.
+  std::vector<ObjectRef> objects;
+  // Both are optional, and run on the executor's thread. They may call Submit, and must not block.
+  // Runs when the last step has started, unless the batch fails or is dropped before.
+  std::function<void()> on_started;
+  // Unless the client stops first, runs once, when the batch has reached its target, has failed or
+  // was dropped.
+  std::function<void(const Status&)> on_done;
+};
+
+}  // namespace zenith

@@ -1,0 +1,127 @@
+#include "worker/prefetch/trace/trace_ranking.h"
+
+#include <bit>
+#include <cmath>
+
+#include "worker/prefetch/tuning.h"
+
+namespace zenith {
+namespace {
+
+// Threads and read-ahead reorder a job that follows a trace by this much.
+constexpr uint32_t kMaxSkippedFiles = 16;
+constexpr uint32_t kMaxReorderedUnits = 256;
+// Beyond the logarithm of the number of units.
+constexpr double kLackedFileBits = 2;
+// The weight that each observation leaves to the earlier ones in `recent_bits`.
+constexpr double kDecay = 0.9;
+// Less than one jump in all but the smallest traces.
+constexpr double kMaxContenderBits = 6;
+// Runs of one program differ by one of this many observed reads.
+constexpr uint32_t kReadsPerToleratedMiss = 50;
+// A trace this many times as large as the best one describes another kind of job.
+constexpr size_t kMaxSizeRatio = 4;
+// A job is unordered after this many jumps, unless they are rarer than one per kMaxFilesPerJump.
+constexpr uint32_t kMinUnorderedJumpCount = 16;
+constexpr uint32_t kMaxFilesPerJump = 16;
+
+}  // namespace
+
+TraceRanking::TraceRanking(const TraceModel& model) : model_(model) {
+  for (size_t trace = 0; trace < model.trace_count(); ++trace) {
+    const double report_count = std::max(model.GetAttributes(trace).report_count, 1U);
+    const double bits = std::log2(static_cast<double>(model.GetOrder(trace).size() + 1)) -
+                        std::min(std::log2(report_count), kMaxContenderBits / 2);
+    scores_[trace] = {.total_bits = bits, .recent_bits = bits};
+  }
+}
+
+bool TraceRanking::IsNextInOrder(int trace, uint32_t position,
+                                 absl::FunctionRef<bool(uint32_t)> is_hidden) const {
+  const uint32_t last_position = scores_[trace].position;
+  if (position <= last_position) return last_position - position <= kMaxReorderedUnits;
+  uint32_t skipped_count = 0;
+  for (const uint32_t unit :
+       model_.GetOrder(trace).subspan(last_position, position - last_position)) {
+    // The job's use of a file shows only at its first page.
+    const TraceUnit& item = model_.units()[unit];
+    const bool is_skipped = item.kind == StepKind::kRead && item.offset == 0 && !is_hidden(unit);
+    if (is_skipped && ++skipped_count > kMaxSkippedFiles) return false;
+  }
+  return true;
+}
+
+void TraceRanking::ObserveFile(uint32_t path_index, absl::FunctionRef<bool(uint32_t)> is_hidden) {
+  ++observed_count_;
+  for (int trace = 0; trace < static_cast<int>(model_.trace_count()); ++trace) {
+    Score& score = scores_[trace];
+    double bits = 0;
+    if ((model_.GetReaders(path_index) >> trace & 1) == 0) {
+      score.is_in_order = false;
+      ++score.lacked_count;
+      bits = std::log2(static_cast<double>(model_.units().size())) + kLackedFileBits;
+    } else {
+      const uint32_t position = model_.GetFilePosition(trace, path_index);
+      score.is_in_order = IsNextInOrder(trace, position, is_hidden);
+      score.position = position;
+      if (!score.is_in_order) {
+        ++score.jump_count;
+        bits = std::log2(static_cast<double>(model_.GetOrder(trace).size()));
+      }
+    }
+    score.total_bits += bits;
+    score.recent_bits = kDecay * score.recent_bits + bits;
+  }
+  SelectTraces();
+}
+
+int TraceRanking::FindCheapestTrace(TraceMask traces, double Score::*bits) const {
+  int cheapest = -1;
+  for (; traces != 0; traces &= traces - 1) {
+    const int trace = std::countr_zero(traces);
+    if (cheapest < 0 || scores_[trace].*bits < scores_[cheapest].*bits) cheapest = trace;
+  }
+  return cheapest;
+}
+
+int TraceRanking::FindBestReader(uint32_t path_index) const {
+  return FindCheapestTrace(model_.GetReaders(path_index) & eligible_traces_, &Score::recent_bits);
+}
+
+bool TraceRanking::IsUnordered() const {
+  const uint32_t jump_count = scores_[leader_].jump_count;
+  return jump_count >= kMinUnorderedJumpCount && kMaxFilesPerJump * jump_count >= observed_count_;
+}
+
+void TraceRanking::SelectTraces() {
+  const auto select = [this](const auto& is_selected) {
+    TraceMask traces = 0;
+    for (size_t trace = 0; trace < model_.trace_count(); ++trace) {
+      if (is_selected(scores_[trace], model_.GetOrder(trace).size())) traces |= 1U << trace;
+    }
+    return traces;
+  };
+  const int best =
+      FindCheapestTrace(select([](const Score&, size_t) { return true; }), &Score::total_bits);
+  eligible_traces_ = select([&](const Score&, size_t size) {
+    return size <= kMaxSizeRatio * model_.GetOrder(best).size();
+  });
+  const TraceMask consistent_traces = select([&](const Score& score, size_t) {
+    return score.lacked_count <= observed_count_ / kReadsPerToleratedMiss;
+  });
+  if ((consistent_traces & eligible_traces_) == 0) {
+    leader_ = FindCheapestTrace(eligible_traces_, &Score::recent_bits);
+    const TraceMask similar_traces = select(
+        [&](const Score& score, size_t) { return 3 * score.lacked_count <= 2 * observed_count_; });
+    selection_ = {(eligible_traces_ & similar_traces) | 1U << leader_};
+    return;
+  }
+  leader_ = FindCheapestTrace(consistent_traces & eligible_traces_, &Score::total_bits);
+  const TraceMask contenders =
+      consistent_traces & select([&](const Score& score, size_t) {
+        return score.total_bits <= scores_[leader_].total_bits + kMaxContenderBits;
+      });
+  selection_ = {contenders & eligible_traces_, contenders};
+}
+
+}  // namespace zenith

@@ -1,0 +1,79 @@
+// Judges how well each trace of a release explains one job.
+
+#pragma once
+
+#include <array>
+
+#include "absl/functional/function_ref.h"
+#include "trace/trace_model.h"
+
+namespace zenith {
+
+// A trace's cost is the number of bits that it needs to encode the files that the job reads: none
+// for the next one in its order, the logarithm of its size for another one that it holds, and more
+// for one that it lacks. So the smallest trace with the closest order leads, and neither a scan of
+// the release nor a false trace displaces it. Pages do not count, because they differ between runs
+// and builds of one program. Not thread-safe.
+class TraceRanking {
+ public:
+  // `model` must outlive this object, and have a trace.
+  explicit TraceRanking(const TraceModel& model);
+
+  // Call when the job first uses a file that some trace reads. The job may have read the units for
+  // which `is_hidden` is true without a request.
+  void ObserveFile(uint32_t path_index, absl::FunctionRef<bool(uint32_t)> is_hidden);
+
+  // The trace whose order the job follows best.
+  int leader() const { return leader_; }
+  // The index in the order of `trace` of the last observed file that it holds.
+  uint32_t GetPosition(int trace) const { return scores_[trace].position; }
+  // The traces that are not much larger than the best one.
+  TraceMask eligible_traces() const { return eligible_traces_; }
+  // Returns the best of those that read the file at `path_index`, or -1.
+  int FindBestReader(uint32_t path_index) const;
+  // True if `trace` had the last observed file next in its order.
+  bool IsInOrder(int trace) const { return scores_[trace].is_in_order; }
+  // True if no trace tells when the job reads a unit.
+  bool IsUnordered() const;
+
+  // If some traces hold all of the job's files, the files on which the best of them agree are
+  // predicted. Otherwise the job is a new program, and the union of the similar traces is.
+  struct Selection {
+    bool Holds(const TraceModel& model, uint32_t unit) const {
+      const TraceUnit& item = model.units()[unit];
+      if ((item.traces & traces) == 0) return false;
+      return item.kind != StepKind::kRead ||
+             (model.GetReaders(item.path_index) & agreeing_traces) == agreeing_traces;
+    }
+    friend bool operator==(const Selection&, const Selection&) = default;
+
+    TraceMask traces = 0;           // One of these must hold the unit.
+    TraceMask agreeing_traces = 0;  // All of these must read its file.
+  };
+  const Selection& selection() const { return selection_; }
+
+ private:
+  struct Score {
+    double total_bits = 0;
+    double recent_bits = 0;
+    uint32_t lacked_count = 0;
+    uint32_t jump_count = 0;
+    uint32_t position = 0;
+    bool is_in_order = false;
+  };
+
+  bool IsNextInOrder(int trace, uint32_t position,
+                     absl::FunctionRef<bool(uint32_t)> is_hidden) const;
+  // Returns the member of `traces` with the lowest `bits`, or -1.
+  int FindCheapestTrace(TraceMask traces, double Score::*bits) const;
+  void SelectTraces();
+
+  const TraceModel& model_;
+  std::array<Score, kMaxTracesPerSet> scores_{};
+  uint32_t observed_count_ = 0;
+  TraceMask eligible_traces_ = 0;
+  int leader_ = 0;
+  Selection selection_;
+};
+
+}  // namespace zenith

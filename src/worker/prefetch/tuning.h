@@ -1,0 +1,52 @@
+// The constants that trade a job's start time against bytes. journal/prefetch-pipeline.md has the
+// measurements. Sizes are in bytes of content; content/memory_budget.h has the memory windows.
+
+#pragma once
+
+#include "base/text.h"
+#include "worker/prefetch/waste_budget.h"
+
+namespace zenith {
+
+// The executor.
+
+// A slice is fetched and stored as a whole, and has one checkpoint.
+inline constexpr uint64_t kMinSliceBytes = 512 * kKiB;
+inline constexpr uint64_t kMaxSliceBytes = 8 * kMiB;
+// The cost of a step whose content is cached. It bounds the names that false traces look up.
+inline constexpr uint64_t kStepCostBytes = 256;
+// Software compresses about three to one, so this makes a cost equal the size of typical content.
+inline constexpr uint64_t kCostPerFetchedByte = 3;
+// On a slow link, each wasted byte delays the job.
+inline constexpr uint64_t kSlowLinkLookaheadBytes = 8 * kMiB;
+
+// Replay. A job wastes at most 56 MiB on the LAN, and as much as it uses.
+
+// For the surroundings of a miss.
+inline constexpr WasteBudget::Limits kNearbyLimits{.initial_bytes = 168 * kMiB,
+                                                   .waste_ratio = 0.95};
+// For the order of a trace. It leaves the rest of the budget to the surroundings of misses.
+inline constexpr WasteBudget::Limits kOrderedLimits{.initial_bytes = 128 * kMiB,
+                                                    .waste_ratio = 0.7};
+// A job's report cannot tell the files of a chunk apart, so chunks start small. Those in the order
+// of a trace grow to this fraction of the earlier ones.
+inline constexpr uint64_t kMinChunkBytes = 512 * kKiB;
+inline constexpr uint64_t kMaxChunkBytes = 6 * kMiB;
+inline constexpr uint64_t kMaxNearbyChunkBytes = 2 * kMiB;
+inline constexpr uint64_t kChunksPerTakenBytes = 12;
+// What a trace that takes the lead may predict before the job has read any of it.
+inline constexpr uint64_t kSlowStartBytes = 6 * kMiB;
+// Batches wait in the executor so that their catalogs load in parallel.
+inline constexpr uint64_t kMaxQueuedReplayBytes = 64 * kMiB;
+// What follows a miss in the order of a trace, and overtakes the other predictions.
+inline constexpr uint64_t kContinuationBytes = 2 * kMiB;
+// A subtree of this size is requested whole and in the order of its packs, which needs the fewest
+// requests and decompresses each block once.
+inline constexpr uint64_t kMaxGroupBytes = 4096 * kKiB;
+// The order of the page faults in a file differs between builds, so this much of it is one group.
+inline constexpr uint64_t kMaxFileGroupBytes = 32 * kMiB;
+// The packs that cross the WAN ahead of a job: its bandwidth-delay product is 125 MB at 10 Gbit/s
+// and 100 ms.
+inline constexpr uint64_t kDistantWindowBytes = 256 * kMiB;
+
+}  // namespace zenith
