@@ -46,6 +46,8 @@ void AddClientOptions(Command& command, ClientOptions& options) {
                        })
       .SetRequired();
   command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");
+  command.AddNegatedFlag("--no-direct-cache-writes", options.allows_direct_cache_writes,
+                         "Write bulk downloads to the disk cache through the page cache");
   command.AddParsedOption("--peer-listen", "HOST:PORT", options.peers.listen_address, ParseHostPort,
                           "Exchange blocks with the site's other workers; :0 picks a port");
   command.AddByteSizeOption("--peer-upload-rate", options.peers.upload_bytes_per_second,

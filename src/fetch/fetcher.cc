@@ -127,7 +127,7 @@ std::shared_ptr<FetchCall> FetcherImpl::FetchBytes(const ObjectRef& object,
 
 void FetcherImpl::RecordDelivery(const Hash& object, const TransferResult& result) {
   const HttpClientResponse& response = result.response;
-  counters_.fetched_bytes.Add(result.body->size());
+  counters_.fetched_bytes.Add(result.body.view.size());
   if (response.headers.Get(kCacheHeader) == kCacheMiss) counters_.proxy_misses.Add();
   if (HasWaitedForWan(response, selector_)) last_miss_time_ = GetMonotonicTime();
   if (response.headers.Contains(kHotHeader)) selector_.ReportHotObject(object);
@@ -162,7 +162,7 @@ void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback ca
   }
   auto finish = [callback = std::move(callback)](StatusOr<TransferResult> result) {
     if (!result.ok()) return callback(result.status());
-    result->response.body = *result->body;
+    result->response.body = result->body.view;
     callback(std::move(result->response));
   };
   fetches_.StartCall({.kind = TransferKind::kAuxiliary,
@@ -211,7 +211,7 @@ FetchedManifest FetcherImpl::ConvertManifestResult(const ManifestRequest& reques
     selector_.ReportReplicaLatency(request.replica, result.response.time_to_first_byte);
   }
   return FetchedManifest{
-      .text = *result.body,
+      .text = std::string(result.body.view),
       .age = std::chrono::seconds(std::min(age_seconds.value_or(0), kMaxLifetimeSeconds)),
       .is_from_zenith_proxy = is_from_zenith_proxy,
       .evidence = ParseManifestEvidence(headers)};
@@ -272,7 +272,7 @@ StatusOr<std::string> Fetcher::GetObject(const ObjectRef& object) {
   ZENITH_ASSIGN_OR_RETURN(const FetchedBytes fetched, WaitForResult<FetchedBytes>([&](auto done) {
                             FetchObject(object, FetchPriority::kDemand, std::move(done));
                           }));
-  return *fetched.bytes;
+  return std::string(fetched.bytes.view);
 }
 
 StatusOr<FetchedManifest> Fetcher::GetManifest(const ManifestRequest& request) {

@@ -38,7 +38,7 @@ std::vector<ObjectRef> ListBlockReferences(std::span<const BlockRange> blocks);
 
 // Verified bytes of an object: all of it, or a run of blocks that starts at `offset`.
 struct FetchedBytes {
-  std::shared_ptr<const std::string> bytes;
+  SharedBytes bytes;
   uint64_t offset = 0;
   bool is_whole_object = true;
 };

@@ -66,7 +66,7 @@ TEST_F(FetcherTest, RequestsRangesOnlyFromAZenithProxy) {
                        GetBlocks(*fetcher_, object_, {MakeRange(100, 50), MakeRange(150, 70)}));
   EXPECT_FALSE(fetched.is_whole_object);
   EXPECT_EQ(fetched.offset, 100);
-  EXPECT_EQ(*fetched.bytes, content_.substr(100, 120));
+  EXPECT_EQ(fetched.bytes.view, content_.substr(100, 120));
 }
 
 TEST_F(FetcherTest, SendsAGetThroughAnotherProxyIfOneIsPausedOrStopped) {
@@ -89,7 +89,7 @@ TEST_F(FetcherTest, FetchesWholePacksThroughOtherProxies) {
   ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
                        GetBlocks(*fetcher_, object_, {MakeRange(9, 5)}));
   EXPECT_TRUE(fetched.is_whole_object);
-  EXPECT_EQ(*fetched.bytes, content_);
+  EXPECT_EQ(fetched.bytes.view, content_);
   EXPECT_FALSE(other_replica_.GetObjectRequests().at(0).headers.Contains("Range"));
 }
 
@@ -126,7 +126,7 @@ TEST_F(FetcherTest, RepeatsBadDataWithCachesBypassed) {
   });
   ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
                        GetBlocks(*fetcher_, object_, {MakeRange(0, 9)}));
-  EXPECT_EQ(*fetched.bytes, content_.substr(0, 9));
+  EXPECT_EQ(fetched.bytes.view, content_.substr(0, 9));
   EXPECT_EQ(fetcher_->GetStatistics().verification_failure_count, 1);
 }
 

@@ -287,9 +287,9 @@ void PeerScheduler::AcceptPeerBlocks(const FetchPointer& fetch, const RequestPoi
     peer.is_responsive = false;
   }
   if (!blocks.empty()) {
-    const auto bytes = std::make_shared<const std::string>(std::move(response->body));
+    const SharedBytes bytes = response->TakeBody();
     peer.use_time = peer_delivery_time_ = GetMonotonicTime();
-    PeerMetrics::Get().downloaded_bytes.Increment(static_cast<double>(bytes->size()));
+    PeerMetrics::Get().downloaded_bytes.Increment(static_cast<double>(bytes.view.size()));
     if (fetch->callback) fetch->assembly.AddBlocks(blocks, bytes);
   }
   EndRequest(fetch, request);

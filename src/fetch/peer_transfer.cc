@@ -28,6 +28,7 @@ HttpClientRequest MakeBlocksRequest(const std::string& address,
           .url = fmt::format("http://{}{}", address, kPeerBlocksUrlPath),
           .body = EncodePrefetchHints(ListBlockReferences(blocks)),
           .max_response_bytes = GetCoveredRange(blocks).size + kMaxErrorResponseBytes,
+          .allows_pooled_body = true,
           .total_timeout = kBlocksTimeout};
 }
 
@@ -45,8 +46,7 @@ StatusOr<std::vector<BlockRange>> ListIncludedBlocks(std::span<const BlockRange>
   return blocks;
 }
 
-void BlockAssembly::AddBlocks(std::span<const BlockRange> blocks,
-                              std::shared_ptr<const std::string> bytes) {
+void BlockAssembly::AddBlocks(std::span<const BlockRange> blocks, SharedBytes bytes) {
   if (blocks.size() == blocks_.size()) {
     missing_blocks_.clear();
     complete_bytes_ = std::move(bytes);
@@ -57,13 +57,13 @@ void BlockAssembly::AddBlocks(std::span<const BlockRange> blocks,
   size_t source_offset = 0;
   for (const BlockRange& block : blocks) {
     source_offset +=
-        bytes->copy(&partial_bytes_[block.offset - range.offset], block.size, source_offset);
+        bytes.view.copy(&partial_bytes_[block.offset - range.offset], block.size, source_offset);
   }
   std::erase_if(missing_blocks_, [&](const BlockRange& block) {
     return std::ranges::binary_search(blocks, block.offset, {}, &BlockRange::offset);
   });
   if (missing_blocks_.empty()) {
-    complete_bytes_ = std::make_shared<const std::string>(std::move(partial_bytes_));
+    complete_bytes_ = SharedBytes::FromString(std::move(partial_bytes_));
   }
 }
 

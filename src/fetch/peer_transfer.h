@@ -28,7 +28,7 @@ class BlockAssembly {
       : object_(object), blocks_(std::move(blocks)), missing_blocks_(blocks_) {}
 
   // `bytes` is the verified concatenation of `blocks`, which may have been added before.
-  void AddBlocks(std::span<const BlockRange> blocks, std::shared_ptr<const std::string> bytes);
+  void AddBlocks(std::span<const BlockRange> blocks, SharedBytes bytes);
 
   // Returns the adjacent blocks from the first missing one to the last.
   std::vector<BlockRange> GetMissingRun() const;
@@ -43,7 +43,7 @@ class BlockAssembly {
   std::vector<BlockRange> blocks_;
   std::vector<BlockRange> missing_blocks_;
   std::string partial_bytes_;
-  std::shared_ptr<const std::string> complete_bytes_;
+  SharedBytes complete_bytes_;
 };
 
 }  // namespace zenith

@@ -80,6 +80,7 @@ class PendingFetches::Transfer final : public LinkTransfer,
 
   std::shared_ptr<HttpCall> StartRequest(const AttemptPointer& attempt,
                                          HttpClientRequest request) override {
+    request.allows_pooled_body = request_.IsObject();
     request.on_interim_response = [this, attempt](const HttpHeaders& headers) {
       if (!attempt->has_ended) policy_.HandleProgressReport(*attempt, headers);
     };
@@ -117,7 +118,7 @@ class PendingFetches::Transfer final : public LinkTransfer,
   void DeliverResponse(const RouteAttempt& attempt, HttpClientResponse response) {
     policy_.HandleSuccess(attempt, response);
     Stop();
-    auto body = std::make_shared<const std::string>(std::exchange(response.body, {}));
+    SharedBytes body = response.TakeBody();
     StatusOr<TransferResult> result =
         TransferResult{std::move(body), std::move(response), attempt.route,
                        attempt.is_range ? request_.range : std::nullopt};

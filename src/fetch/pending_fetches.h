@@ -10,8 +10,8 @@
 namespace zenith {
 
 struct TransferResult {
-  std::shared_ptr<const std::string> body;  // Verified, if the transfer is of an object.
-  HttpClientResponse response;              // Without its body.
+  SharedBytes body;             // Verified, if the transfer is of an object.
+  HttpClientResponse response;  // Without its body.
   Route route;
   std::optional<ByteRange> range;  // Unset if `body` is the whole object.
 };

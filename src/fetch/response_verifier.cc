@@ -7,7 +7,7 @@ namespace {
 
 StatusOr<HttpClientResponse> VerifyResponse(HttpClientResponse response,
                                             std::span<const ObjectRef> expected_parts) {
-  std::string_view rest = response.body;
+  std::string_view rest = response.GetBody();
   for (const ObjectRef& part : expected_parts) {
     ZENITH_RETURN_IF_ERROR(VerifyObject(part, rest.substr(0, part.size)));
     rest.remove_prefix(part.size);
@@ -20,7 +20,7 @@ StatusOr<HttpClientResponse> VerifyResponse(HttpClientResponse response,
 
 void ResponseVerifier::Verify(HttpClientResponse response, std::vector<ObjectRef> expected_parts,
                               bool is_thread_idle, Callback callback) {
-  if (is_thread_idle || response.body.size() <= kMaxInlineBytes) {
+  if (is_thread_idle || response.GetBody().size() <= kMaxInlineBytes) {
     return callback(VerifyResponse(std::move(response), expected_parts));
   }
   pool_.Submit([this, response = std::move(response), expected_parts = std::move(expected_parts),

@@ -250,7 +250,8 @@ void RoutePolicy::HandleSuccess(const RouteAttempt& attempt, const HttpClientRes
     // A hit in another proxy does not show that its WAN is faster.
     if (comparison_ && other->route == route &&
         (upstream || !comparison_->is_waiting_for_upstream)) {
-      const auto size = static_cast<double>(upstream ? request_.max_bytes : response.body.size());
+      const auto size =
+          static_cast<double>(upstream ? request_.max_bytes : response.GetBody().size());
       DemoteIfSlower(route, size / ToSeconds(context_.get_time() - other->start_time));
     }
   }

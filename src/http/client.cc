@@ -128,7 +128,7 @@ absl::StatusOr<std::string> HttpClient::FetchBody(HttpClientRequest request,
                                                   const std::stop_token& stop_token) {
   ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, Send(std::move(request), stop_token));
   ZENITH_RETURN_IF_ERROR(response.ToStatus());
-  return std::move(response.body);
+  return response.pooled_body.buffer ? std::string(response.GetBody()) : std::move(response.body);
 }
 
 }  // namespace zenith

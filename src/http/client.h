@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/clock.h"
+#include "base/shared_bytes.h"
 #include "http/headers.h"
 #include "http/url.h"
 
@@ -28,6 +29,8 @@ struct HttpClientRequest {
 
   // A larger 2xx response fails with OutOfRange. Other responses are cut at 4 KiB.
   uint64_t max_response_bytes = 64 << 20;
+  // Lets a 2xx body arrive in `HttpClientResponse::pooled_body` (see AllocateResponseBuffer).
+  bool allows_pooled_body = false;
 
   // Each fails the request with DeadlineExceeded. Zero means none.
   std::chrono::milliseconds connect_timeout{5'000};
@@ -49,10 +52,18 @@ struct HttpClientResponse {
   int status = 0;
   HttpHeaders headers;
   std::string body;
+  SharedBytes pooled_body;                          // If it has a buffer, it replaces `body`.
   std::chrono::microseconds time_to_first_byte{0};  // From sending the request, once connected.
   std::chrono::microseconds connect_time{0};  // Of the TCP handshake; zero if none was needed.
   std::chrono::microseconds total_time{0};
   bool was_resent = false;  // The server may have executed an earlier copy of the request.
+
+  // These return whichever of `body` and `pooled_body` is in use.
+  std::string_view GetBody() const { return pooled_body.buffer ? pooled_body.view : body; }
+  SharedBytes TakeBody() {
+    return pooled_body.buffer ? std::exchange(pooled_body, {})
+                              : SharedBytes::FromString(std::exchange(body, {}));
+  }
 
   // OK for 2xx. Otherwise the code is that of ConvertHttpStatus, and the message has the HTTP
   // status and the first line of a plain-text body.

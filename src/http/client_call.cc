@@ -95,11 +95,11 @@ void ClientCall::HandleResponse(HttpClientResponse response) {
     }
   }
   if (partial_response_ && response.status == 206) {
-    if (response.body.size() != missing_range_.size) {
+    if (response.GetBody().size() != missing_range_.size) {
       return Finish(UnavailableError("the rest of the body has {} bytes, expected {}",
-                                     response.body.size(), missing_range_.size));
+                                     response.GetBody().size(), missing_range_.size));
     }
-    partial_response_->body += response.body;
+    partial_response_->body += response.GetBody();
     response = *std::move(partial_response_);
   }
   response.total_time =
@@ -187,6 +187,7 @@ bool ClientCall::SavePartialResponse() {
   const std::optional<uint64_t> content_length = parser.content_length();
   if (!content_length || !accepts_ranges) return false;
   HttpClientResponse response = exchange_->TakeResponse();
+  if (response.pooled_body.buffer) response.body = response.TakeBody().view;
   const uint64_t size = response.body.size();
   if (partial_response_) {
     partial_response_->body += response.body;

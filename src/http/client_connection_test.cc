@@ -16,13 +16,16 @@ constexpr std::string_view kFirstPart =
     "HTTP/1.1 200 OK\r\nAccept-Ranges: bytes\r\nContent-Length: 6\r\n\r\nab";
 constexpr std::string_view kSecondPart = "HTTP/1.1 206 Partial\r\nContent-Length: 4\r\n\r\ncdef";
 
-class ClientConnectionTest : public testing::Test {
+// The parameter is HttpClientRequest::allows_pooled_body.
+class ClientConnectionTest : public testing::TestWithParam<bool> {
  protected:
   std::future<StatusOr<std::string>> StartRequest(HttpClientRequest request = {}) {
     request.url = server_.url();
+    request.allows_pooled_body = GetParam();
     const auto promise = std::make_shared<std::promise<StatusOr<std::string>>>();
     call_ = client_->Start(request, [promise](StatusOr<HttpClientResponse> result) {
-      promise->set_value(result.ok() ? StatusOr<std::string>(result->body) : result.status());
+      promise->set_value(result.ok() ? StatusOr<std::string>(std::string(result->GetBody()))
+                                     : result.status());
     });
     return promise->get_future();
   }
@@ -40,7 +43,9 @@ class ClientConnectionTest : public testing::Test {
   std::shared_ptr<HttpCall> call_;
 };
 
-TEST_F(ClientConnectionTest, ReadsEveryKindOfFraming) {
+INSTANTIATE_TEST_SUITE_P(BodyKinds, ClientConnectionTest, testing::Bool());
+
+TEST_P(ClientConnectionTest, ReadsEveryKindOfFraming) {
   for (const std::string_view response :
        {"HTTP/1.0 200 OK\r\n\r\nabcdef",
         "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n4\r\ncdef\r\n0\r\n\r\n",
@@ -51,7 +56,7 @@ TEST_F(ClientConnectionTest, ReadsEveryKindOfFraming) {
   }
 }
 
-TEST_F(ClientConnectionTest, RefusesTruncatedAndMalformedResponses) {
+TEST_P(ClientConnectionTest, RefusesTruncatedAndMalformedResponses) {
   for (const std::string& response :
        {std::string(), std::string(kFirstPart), std::string("no HTTP at all\r\n\r\n"),
         std::string("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n"),
@@ -62,7 +67,7 @@ TEST_F(ClientConnectionTest, RefusesTruncatedAndMalformedResponses) {
   }
 }
 
-TEST_F(ClientConnectionTest, RepeatsARequestThatAUsedConnectionClosesOrIgnores) {
+TEST_P(ClientConnectionTest, RepeatsARequestThatAUsedConnectionClosesOrIgnores) {
   auto result = StartRequest();
   std::optional<RawConnection> connection = AnswerNewConnection(kResponse);
   ASSERT_OK(result.get());
@@ -75,14 +80,14 @@ TEST_F(ClientConnectionTest, RepeatsARequestThatAUsedConnectionClosesOrIgnores) 
   }
 }
 
-TEST_F(ClientConnectionTest, ContinuesAStalledBodyOnANewConnection) {
+TEST_P(ClientConnectionTest, ContinuesAStalledBodyOnANewConnection) {
   auto result = StartRequest({.reconnect_delay = 1s});
   const RawConnection stalled = AnswerNewConnection(kFirstPart);
   AnswerNewConnection(kSecondPart, "Range: bytes=2-5\r\n");
   EXPECT_EQ(result.get().value_or("error"), "abcdef");
 }
 
-TEST_F(ClientConnectionTest, SuspendingClosesTheConnectionAndKeepsTheBytes) {
+TEST_P(ClientConnectionTest, SuspendingClosesTheConnectionAndKeepsTheBytes) {
   auto result = StartRequest();
   RawConnection connection = AnswerNewConnection(kFirstPart);
   std::atomic<uint64_t> body_bytes = 0;

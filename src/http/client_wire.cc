@@ -6,6 +6,8 @@
 #include <boost/beast/http/basic_parser.hpp>
 #include <cstring>
 
+#include "base/buffer_pool.h"
+
 namespace zenith {
 namespace {
 
@@ -111,6 +113,9 @@ void ResponseParser::BeginMessage() {
 }
 
 std::span<char> ResponseParser::PrepareInput() {
+  if (pooled_body_) {
+    return std::span(pooled_body_.get(), content_length_.value_or(0)).subspan(in_place_bytes_);
+  }
   if (is_in_place_) {
     std::string& body = response_.body;
     if (in_place_bytes_ == body.size()) {
@@ -156,7 +161,9 @@ Status ResponseParser::ParseInput() {
     ZENITH_RETURN_IF_ERROR(CheckBodySize(response_.body.size()));
   }
   if (is_in_place_) {
-    in_place_bytes_ = response_.body.append(input.substr(0, content_length_.value_or(0))).size();
+    const std::string_view body = input.substr(0, content_length_.value_or(0));
+    in_place_bytes_ = pooled_body_ ? body.copy(pooled_body_.get(), body.size())
+                                   : response_.body.append(body).size();
     input.remove_prefix(in_place_bytes_);
   }
   input_size_ = input.size();
@@ -178,7 +185,11 @@ Status ResponseParser::HandleHeader() {
   if (is_done_) return OkStatus();
   content_length_ = size;
   is_in_place_ = true;
-  response_.body.reserve(std::min(size, kMaxReservedBytes));
+  if (request_.allows_pooled_body && response_.status / 100 == 2 && size <= kMaxReservedBytes) {
+    pooled_body_ = AllocateResponseBuffer(size);
+  } else {
+    response_.body.reserve(std::min(size, kMaxReservedBytes));
+  }
   return OkStatus();
 }
 
@@ -196,6 +207,10 @@ Status ResponseParser::CheckBodySize(uint64_t size) {
 }
 
 HttpClientResponse ResponseParser::TakeResponse() {
+  if (pooled_body_) {
+    response_.pooled_body = {pooled_body_, {pooled_body_.get(), in_place_bytes_}};
+    return std::move(response_);
+  }
   response_.body.resize(response_.status / 100 == 2
                             ? GetBodyBytes()
                             : std::min<uint64_t>(GetBodyBytes(), kMaxErrorBodyBytes));

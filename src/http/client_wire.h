@@ -50,6 +50,7 @@ class ResponseParser {
   std::string input_;  // The first `input_size_` bytes are received but not parsed.
   size_t input_size_ = 0;
   std::optional<uint64_t> content_length_;
+  std::shared_ptr<char[]> pooled_body_;  // If set, it replaces `response_.body`.
   uint64_t in_place_bytes_ = 0;
   bool has_header_ = false;
   bool is_in_place_ = false;

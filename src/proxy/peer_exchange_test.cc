@@ -68,7 +68,7 @@ class PeerExchangeTest : public ProxyFixture {
     ASSERT_OK_AND_ASSIGN(const FetchedBytes fetched,
                          GetBlocks(*worker.fetcher, pack_, ListBlocks(first, count)));
     EXPECT_EQ(fetched.offset, first * kBlockSize);
-    EXPECT_TRUE(*fetched.bytes == content_.substr(first * kBlockSize, count * kBlockSize));
+    EXPECT_TRUE(fetched.bytes.view == content_.substr(first * kBlockSize, count * kBlockSize));
     CacheBlocks(*worker.cache, ListBlocks(first, count));
   }
 
@@ -128,14 +128,14 @@ TEST_F(PeerExchangeTest, AssemblesBlocksThatArriveInOverlappingParts) {
   const auto add_blocks = [&](const std::vector<BlockRange>& blocks) {
     std::string bytes;
     for (const BlockRange& block : blocks) bytes += content_.substr(block.offset, block.size);
-    assembly.AddBlocks(blocks, std::make_shared<const std::string>(bytes));
+    assembly.AddBlocks(blocks, SharedBytes::FromString(bytes));
   };
   add_blocks({ListBlocks(2, 1)[0], ListBlocks(4, 1)[0], ListBlocks(7, 1)[0]});
   EXPECT_EQ(assembly.missing_blocks().size(), 3);
   EXPECT_EQ(assembly.GetMissingRun().size(), 4);
   add_blocks(assembly.GetMissingRun());
   ASSERT_TRUE(assembly.missing_blocks().empty());
-  EXPECT_TRUE(*assembly.GetResult().bytes == content_.substr(2 * kBlockSize, 6 * kBlockSize));
+  EXPECT_TRUE(assembly.GetResult().bytes.view == content_.substr(2 * kBlockSize, 6 * kBlockSize));
 }
 
 TEST_F(PeerExchangeTest, ExchangesWholeObjects) {

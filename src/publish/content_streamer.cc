@@ -23,7 +23,7 @@ using DecodeTask = std::packaged_task<StatusOr<std::string>(const StatusOr<Fetch
 StatusOr<std::string> DecodeFetchedBlock(const BlockRef& block,
                                          const StatusOr<FetchedBytes>& fetched) {
   ZENITH_RETURN_IF_ERROR(fetched.status());
-  const std::string_view bytes = *fetched->bytes;
+  const std::string_view bytes = fetched->bytes.view;
   return DecodeBlock(block, bytes.substr(block.pack_offset - fetched->offset, block.stored_size));
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/status.h"
 #include "store/disk_cache_segment.h"
 
@@ -72,27 +73,27 @@ class SegmentedCache final : public DiskCache {
     return OkStatus();
   }
 
-  Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) override {
+  Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
     if (options_.is_read_only)
       return FailedPreconditionError("cache {} is read-only", options_.directory);
     const std::lock_guard write_lock(write_mutex_);
     const uint64_t max_write_bytes = GetMaxSegmentBytes();
-    std::vector<CacheRecord> records;  // With offsets in `bytes`.
-    uint32_t size = 0;
-    for (const ObjectRef& entry : entries) {
+    const bool is_direct = mode == CacheWriteMode::kDirect && options_.allows_direct_writes;
+    CacheAppend append{.is_direct = is_direct};
+    absl::flat_hash_set<CacheKey> new_keys;
+    Status status;
+    for (const CacheEntry& entry : entries) {
       const CacheKey key = MakeKey(entry.hash);
       const std::optional<Location> existing = Find(key);
-      const bool is_stored = existing && IsReadyToSend(*existing);
-      if (is_stored || size + entry.size > max_write_bytes ||
-          records.size() > options_.max_entries / 16) {
-        ZENITH_RETURN_IF_ERROR(Store(std::exchange(records, {}), bytes.substr(0, size)));
-        bytes.remove_prefix(std::exchange(size, 0) + (is_stored ? entry.size : 0));
+      if ((existing && IsReadyToSend(*existing)) || !new_keys.insert(key).second) continue;
+      if (append.size + entry.bytes.size() > max_write_bytes ||
+          append.records.size() > options_.max_entries / 16) {
+        status.Update(Store(std::exchange(append, {.is_direct = is_direct})));
       }
-      if (is_stored) continue;
-      records.push_back({key, size, static_cast<uint32_t>(entry.size)});
-      size += entry.size;
+      append.AddEntry(key, entry.bytes);
     }
-    return Store(records, bytes);
+    status.Update(Store(append));
+    return status;
   }
 
   std::optional<std::string> Get(const Hash& hash) override {
@@ -208,13 +209,13 @@ class SegmentedCache final : public DiskCache {
     return true;
   }
 
-  Status Store(const std::vector<CacheRecord>& records, std::string_view bytes) {
-    if (records.empty()) return OkStatus();
-    Status status = Append(records, bytes);
+  Status Store(const CacheAppend& append) {
+    if (append.records.empty()) return OkStatus();
+    Status status = Append(append);
     // A user quota, or a lack of inodes, does not show as a lack of free space.
     if (absl::IsResourceExhausted(status) && unchecked_bytes_ != 0 && EvictOldestSegment()) {
       UpdateCapacity();
-      status = Append(records, bytes);
+      status = Append(append);
     }
     if (!status.ok()) {
       const std::lock_guard lock(index_mutex_);
@@ -223,28 +224,31 @@ class SegmentedCache final : public DiskCache {
     return status;
   }
 
-  Status Append(std::vector<CacheRecord> records, std::string_view bytes) {
+  Status Append(CacheAppend append) {
+    const uint64_t record_bytes = append.records.size() * sizeof(CacheRecord);
     const uint64_t required_bytes =
-        bytes.size() + records.size() * sizeof(CacheRecord) + CacheSegment::kOverheadBytes;
+        append.GetMaxDataBytes() + record_bytes + CacheSegment::kOverheadBytes;
     if (unchecked_bytes_ + required_bytes > space_check_interval_bytes_) UpdateCapacity();
     if (Status status = EnsureFreeSpace(required_bytes); !status.ok()) {
       UpdateCapacity();
       return status;
     }
     unchecked_bytes_ += required_bytes;
-    if (NeedsNewSegment(bytes.size())) {
+    if (NeedsNewSegment(append.size)) {
       // Somebody may have emptied the cache by removing its directory.
       ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
       ZENITH_RETURN_IF_ERROR(OpenSegment(last_segment_number_ + 1));
     }
     CacheSegment& segment = *segments_.rbegin()->second.segment;
     DetectModificationLocked(segment);
-    ZENITH_RETURN_IF_ERROR(segment.Append(records, bytes));
+    const uint64_t old_data_bytes = segment.data_bytes();
+    ZENITH_RETURN_IF_ERROR(segment.Append(append));
+    const uint64_t data_bytes = segment.data_bytes() - old_data_bytes;
     const uint32_t verified_until_seconds = GetSeconds() + kVerifiedIdleSeconds;
     const std::lock_guard lock(index_mutex_);
-    statistics_.used_bytes += bytes.size() + records.size() * sizeof(CacheRecord);
-    log_size_ += bytes.size();
-    for (const CacheRecord& record : records) {
+    statistics_.used_bytes += data_bytes + record_bytes;
+    log_size_ += data_bytes;
+    for (const CacheRecord& record : append.records) {
       index_[record.key] = {segment.number(), record.offset, record.size, verified_until_seconds};
     }
     return OkStatus();

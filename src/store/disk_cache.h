@@ -27,6 +27,8 @@ struct DiskCacheOptions {
   std::chrono::milliseconds lock_timeout{5'000};
   // Opens the entries that exist now, without the lock, and changes no file.
   bool is_read_only = false;
+  // False turns every CacheWriteMode::kDirect into kBuffered.
+  bool allows_direct_writes = true;
   FileSystem* file_system = &GetRealFileSystem();
 };
 
@@ -37,6 +39,19 @@ struct CacheExtent {
   uint64_t offset = 0;
   uint64_t size = 0;
   std::shared_ptr<const void> owner;
+};
+
+// `bytes` have the SHA-256 `hash`, which the caller has verified.
+struct CacheEntry {
+  Hash hash;
+  std::string_view bytes;
+};
+
+enum class CacheWriteMode {
+  kBuffered,
+  // Bypasses the page cache where the file system can. That takes less CPU time and memory, but
+  // waits for the disk, and so does the next read of the entries.
+  kDirect,
 };
 
 struct DiskCacheStatistics {
@@ -64,10 +79,10 @@ class DiskCache {
   // entry exists. An error (ResourceExhausted if eviction frees too little) leaves the cache
   // usable.
   absl::Status Put(const Hash& hash, std::string_view bytes) {
-    return PutAll({{{hash, bytes.size()}}}, bytes);
+    return PutAll({{{hash, bytes}}}, CacheWriteMode::kBuffered);
   }
-  // Like Put, with one write for `entries`, of which `bytes` is the concatenation.
-  virtual absl::Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) = 0;
+  // Like Put, with few writes for all of `entries`. An entry that does not fit stops no other.
+  virtual absl::Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) = 0;
 
   // Reads and verifies an entry. One that is corrupt or unreadable is dropped, and is a miss.
   virtual std::optional<std::string> Get(const Hash& hash) = 0;

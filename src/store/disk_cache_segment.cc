@@ -1,5 +1,7 @@
 #include "store/disk_cache_segment.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -15,8 +17,48 @@ constexpr char kDataSuffix[] = ".cache-data";
 constexpr char kIndexSuffix[] = ".cache-index";
 constexpr std::string_view kIndexHeader = "zenith cache index v1\n";
 constexpr uint64_t kMaxIndexBytes = 256 * kMiB;
+// Of the offset and the size of a direct write.
+constexpr uint64_t kDirectAlignment = 4 * kKiB;
+
+uint64_t AlignUp(uint64_t size) {
+  return (size + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+}
+
+// Returns this thread's source of direct writes. Copying into one huge page costs no more than
+// pinning the entries' small pages would, and entries need no padding between them.
+std::span<char> GetStagingBuffer() {
+  struct alignas(2 * kMiB) HugePage {
+    std::array<char, 2 * kMiB> bytes;
+  };
+  thread_local const std::unique_ptr<HugePage> kPage = [] {
+    auto page = std::make_unique_for_overwrite<HugePage>();
+    madvise(page.get(), sizeof(HugePage), MADV_HUGEPAGE);
+    return page;
+  }();
+  return kPage->bytes;
+}
+
+ino_t GetInodeNumber(const File& file) {
+  struct stat attributes {};
+  fstat(file.descriptor(), &attributes);
+  return attributes.st_ino;
+}
 
 }  // namespace
+
+void CacheAppend::AddEntry(const CacheKey& key, std::string_view bytes) {
+  records.push_back({key, static_cast<uint32_t>(size), static_cast<uint32_t>(bytes.size())});
+  size += bytes.size();
+  if (!parts.empty() && parts.back().data() + parts.back().size() == bytes.data()) {
+    parts.back() = {parts.back().data(), parts.back().size() + bytes.size()};
+  } else {
+    parts.push_back(bytes);
+  }
+}
+
+uint64_t CacheAppend::GetMaxDataBytes() const {
+  return size + (is_direct ? 2 * kDirectAlignment : 0);
+}
 
 StatusOr<std::vector<uint32_t>> CacheSegment::ListNumbers(FileSystem& file_system,
                                                           const std::string& directory) {
@@ -61,17 +103,66 @@ uint64_t CacheSegment::GetRecordOffset(uint64_t record_index) {
   return kIndexHeader.size() + record_index * sizeof(CacheRecord);
 }
 
-Status CacheSegment::Append(std::span<CacheRecord> records, std::string_view bytes) {
-  for (CacheRecord& record : records) record.offset += data_bytes_;
+Status CacheSegment::Append(CacheAppend& append) {
   if (record_count_ == 0) ZENITH_RETURN_IF_ERROR(index_->WriteAt(0, kIndexHeader));
-  const Status status = data_->WriteAt(data_bytes_, bytes);
+  const bool is_direct = append.is_direct && !has_direct_write_failed_;
+  StatusOr<DataRange> range = is_direct ? WriteDirect(append) : WriteBuffered(append);
+  if (is_direct && !range.ok()) {  // The file system may lack O_DIRECT, or need more alignment.
+    has_direct_write_failed_ = true;
+    range = WriteBuffered(append);
+  }
   RecordAttributes();
-  ZENITH_RETURN_IF_ERROR(status);  // The next entry overwrites what was written.
+  ZENITH_RETURN_IF_ERROR(range.status());  // The next entry overwrites what was written.
+  for (CacheRecord& record : append.records) record.offset += range->begin_offset;
+  const std::span<const CacheRecord> records = append.records;
   ZENITH_RETURN_IF_ERROR(
       index_->WriteAt(GetRecordOffset(record_count_),
                       {reinterpret_cast<const char*>(records.data()), records.size_bytes()}));
-  data_bytes_ += bytes.size();
+  data_bytes_ = range->end_offset;
   record_count_ += records.size();
+  return OkStatus();
+}
+
+StatusOr<CacheSegment::DataRange> CacheSegment::WriteBuffered(const CacheAppend& append) {
+  DataRange range{data_bytes_, data_bytes_};
+  for (const std::string_view part : append.parts) {
+    ZENITH_RETURN_IF_ERROR(data_->WriteAt(range.end_offset, part));
+    range.end_offset += part.size();
+  }
+  return range;
+}
+
+StatusOr<CacheSegment::DataRange> CacheSegment::WriteDirect(const CacheAppend& append) {
+  if (direct_data_ == nullptr) ZENITH_RETURN_IF_ERROR(OpenDirectData());
+  const std::span<char> buffer = GetStagingBuffer();
+  DataRange range{AlignUp(data_bytes_), AlignUp(data_bytes_)};
+  size_t used_bytes = 0;
+  const auto flush_buffer = [&] {
+    const size_t size = AlignUp(used_bytes);
+    std::memset(buffer.data() + used_bytes, 0, size - used_bytes);
+    used_bytes = 0;
+    range.end_offset += size;
+    return direct_data_->WriteAt(range.end_offset - size, {buffer.data(), size});
+  };
+  for (std::string_view part : append.parts) {
+    while (!part.empty()) {
+      if (used_bytes == buffer.size()) ZENITH_RETURN_IF_ERROR(flush_buffer());
+      const size_t size = part.copy(buffer.data() + used_bytes, buffer.size() - used_bytes);
+      part.remove_prefix(size);
+      used_bytes += size;
+    }
+  }
+  ZENITH_RETURN_IF_ERROR(flush_buffer());
+  return range;
+}
+
+// O_DIRECT on `data_` would also apply to its reads, which are not aligned.
+Status CacheSegment::OpenDirectData() {
+  const std::string path = path_prefix_ + kDataSuffix;
+  ZENITH_ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(path, OpenMode::kReadWrite, 0600));
+  if (GetInodeNumber(*file) != GetInodeNumber(*data_)) return NotFoundError("{} was removed", path);
+  if (fcntl(file->descriptor(), F_SETFL, O_DIRECT) != 0) return PathError("set O_DIRECT on", path);
+  direct_data_ = std::move(file);
   return OkStatus();
 }
 

@@ -25,6 +25,18 @@ struct CacheRecord {
   uint32_t size = 0;
 };
 
+// Entries that are appended together.
+struct CacheAppend {
+  void AddEntry(const CacheKey& key, std::string_view bytes);
+  // Includes the padding of a direct write.
+  uint64_t GetMaxDataBytes() const;
+
+  bool is_direct = false;               // See CacheWriteMode.
+  std::vector<CacheRecord> records;     // Their offsets are positions in the concatenated `parts`.
+  std::vector<std::string_view> parts;  // Entries that are adjacent in memory form one part.
+  uint64_t size = 0;                    // Of all parts.
+};
+
 // After Open, Read, HasExpectedAttributes, number and descriptor are thread-safe. Callers serialize
 // the rest.
 class CacheSegment {
@@ -41,11 +53,14 @@ class CacheSegment {
   // Returns the entries. Files that are missing, or of another version, give an empty segment.
   StatusOr<std::vector<CacheRecord>> Open(bool is_read_only);
 
-  // Converts the offsets of `records` from positions in `bytes` to positions in the segment.
-  Status Append(std::span<CacheRecord> records, std::string_view bytes);
+  // On success, the offsets of `append.records` have become positions in the segment.
+  Status Append(CacheAppend& append);
 
-  // Releases the descriptor that only Append needs.
-  void Seal() { index_.reset(); }
+  // Releases the descriptors that only Append needs.
+  void Seal() {
+    index_.reset();
+    direct_data_.reset();
+  }
 
   // The data stays readable until this object is destroyed.
   void RemoveFiles();
@@ -66,14 +81,25 @@ class CacheSegment {
   uint64_t record_count() const { return record_count_; }
 
  private:
+  struct DataRange {
+    uint64_t begin_offset = 0;
+    uint64_t end_offset = 0;
+  };
+
   static uint64_t GetRecordOffset(uint64_t record_index);
   uint64_t ComputeAttributeDigest() const;
+  // These return the range of the data file that they have written.
+  StatusOr<DataRange> WriteBuffered(const CacheAppend& append);
+  StatusOr<DataRange> WriteDirect(const CacheAppend& append);
+  Status OpenDirectData();
 
   FileSystem& file_system_;
   const std::string path_prefix_;
   const uint32_t number_;
   std::unique_ptr<File> data_;
   std::unique_ptr<File> index_;
+  std::unique_ptr<File> direct_data_;  // The data file with O_DIRECT, opened on first use.
+  bool has_direct_write_failed_ = false;
   uint64_t data_bytes_ = 0;
   uint64_t record_count_ = 0;
   std::atomic<uint64_t> attribute_digest_{0};

@@ -71,6 +71,33 @@ TEST_F(DiskCacheTest, EntriesSurviveARestartButNeedVerificationBeforeSendfile) {
   EXPECT_FALSE(cache_->Get(MakeHash(50)));
 }
 
+TEST_F(DiskCacheTest, DirectAndBufferedWritesShareSegments) {
+  options_.max_bytes = 128 * kMiB;
+  Reopen();
+  std::vector<std::string> contents;
+  for (uint64_t number = 0; number < 1000; ++number) contents.push_back(MakeContent(number));
+  std::vector<CacheEntry> entries;
+  for (const std::string& content : contents) entries.push_back({ComputeHash(content), content});
+  ASSERT_OK(cache_->PutAll(std::span(entries).first(1), CacheWriteMode::kBuffered));
+  ASSERT_OK(cache_->PutAll(std::span(entries).first(500), CacheWriteMode::kDirect));
+  ASSERT_OK(cache_->PutAll(std::span(entries).first(503), CacheWriteMode::kBuffered));
+  ASSERT_OK(cache_->PutAll(entries, CacheWriteMode::kDirect));
+  const uint64_t used_bytes = cache_->GetStatistics().used_bytes;
+  for (const CacheEntry& entry : entries) ASSERT_EQ(cache_->Get(entry.hash), entry.bytes);
+  Reopen();
+  for (const CacheEntry& entry : entries) ASSERT_EQ(cache_->Get(entry.hash), entry.bytes);
+  EXPECT_EQ(cache_->GetStatistics().used_bytes, used_bytes);
+  EXPECT_LT(SumFileSizes(), 10'100'000);
+}
+
+TEST_F(DiskCacheTest, DirectWriteAfterRemovalOfTheFilesStaysReadable) {
+  PutRange(0, 1);
+  for (const fs::path& path : ListFiles()) fs::remove(path);
+  const std::string content = MakeContent(1);
+  ASSERT_OK(cache_->PutAll({{{MakeHash(1), content}}}, CacheWriteMode::kDirect));
+  EXPECT_EQ(cache_->Get(MakeHash(1)), content);
+}
+
 TEST_F(DiskCacheTest, NoticesModificationWhileOpen) {
   PutRange(0, 2);
   const fs::path path = options_.directory + "/0000000001.cache-data";

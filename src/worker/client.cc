@@ -156,7 +156,8 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
     log->AddWarning(std::string(GetMessage(error)));
   };
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
-  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes));
+  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
+                                                     options.allows_direct_cache_writes));
   ZENITH_ASSIGN_OR_RETURN(fetcher, AddPeerExchange(std::move(fetcher), options.peers, disk.get()));
   auto client =
       std::make_unique<ClientImpl>(std::move(options), std::move(errors), std::move(read_health),

@@ -18,7 +18,8 @@ struct ClientOptions {
   PublicKey trusted_root;
   std::string cache_directory;  // Created if missing.
   uint64_t cache_bytes = 20 * kGiB;
-  std::string tag;  // The tag for Client::GetTagFollower, or empty.
+  bool allows_direct_cache_writes = true;  // See CacheWriter.
+  std::string tag;                         // The tag for Client::GetTagFollower, or empty.
   // Read-ahead, catalog prefetch, hints and access profiles. See docs/prefetch.md.
   bool enable_speculation = true;
   bool report_traces = true;

@@ -11,9 +11,9 @@
 
 #include "base/lru_cache.h"
 #include "base/mutex.h"
+#include "base/shared_bytes.h"
 #include "base/thread_pool.h"
 #include "format/block.h"
-#include "worker/content/shared_bytes.h"
 
 namespace zenith {
 

@@ -221,7 +221,7 @@ void BlockStore::HandleFetchResult(const TransferPtr& transfer,
     lock.unlock();
     return FinishTransfer(transfer, fetched.status(), /*is_whole_pack=*/false);
   }
-  const SharedBytes bytes{fetched->bytes, *fetched->bytes};
+  const SharedBytes& bytes = fetched->bytes;
   if (const ObjectRef& object = transfer->blocks.front().pack; fetched->is_whole_object) {
     // Several transfers may have received the same pack.
     const MutexLock lock(mutex_);

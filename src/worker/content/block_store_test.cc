@@ -21,9 +21,9 @@ class HungDiskCache final : public DiskCache {
 
   void Resume() { resume_.set_value(); }
 
-  Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) override {
+  Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
     is_resumed_.wait();
-    return disk_.PutAll(entries, bytes);
+    return disk_.PutAll(entries, mode);
   }
   std::optional<std::string> Get(const Hash& hash) override {
     is_resumed_.wait();

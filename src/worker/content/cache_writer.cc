@@ -10,6 +10,12 @@ namespace {
 // Waking the writer costs more than writing a block.
 constexpr uint64_t kBatchBytes = 2 * kMiB;
 constexpr std::chrono::milliseconds kBatchDelay{10};
+// A batch holds its memory until all of it is written.
+constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
+// A direct write of fewer bytes costs more CPU time than it saves.
+constexpr uint64_t kMinDirectBatchBytes = 256 * kKiB;
+// How long writes stay buffered after the backlog was half full.
+constexpr std::chrono::milliseconds kDirectWritePause{250};
 constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
 // A use protects an entry only during the last eighth of its time in the disk cache.
 constexpr uint64_t kRetentionsPerCacheTurnover = 32;
@@ -57,12 +63,10 @@ void CacheWriter::QueueWrite(Write write, bool is_urgent) {
 void CacheWriter::RunWriter() {
   pthread_setname_np(pthread_self(), "cache-writer");
   for (std::vector<Write> batch; !(batch = TakeBatch()).empty();) {
-    for (Write& queued : batch) {
-      const Write write = std::move(queued);
-      WriteToDisk(write);
-      const MutexLock lock(mutex_);
-      queued_bytes_ -= write.bytes.view.size();
-    }
+    const uint64_t batch_bytes = WriteBatch(std::exchange(batch, {}));
+    RetainCatalogs(batch_bytes);
+    const MutexLock lock(mutex_);
+    queued_bytes_ -= batch_bytes;
   }
 }
 
@@ -70,16 +74,45 @@ std::vector<CacheWriter::Write> CacheWriter::TakeBatch() {
   MutexLock lock(mutex_);
   while (batch_.empty() && !is_stopping_) batch_changed_.wait(lock);
   if (!is_batch_due_ && !is_stopping_) batch_changed_.wait_for(lock, kBatchDelay);
-  is_batch_due_ = false;
-  return std::exchange(batch_, {});
+  std::vector<Write> batch;
+  for (uint64_t size = 0; size < kMaxBatchBytes && !batch_.empty(); batch_.pop_front()) {
+    size += batch.emplace_back(std::move(batch_.front())).bytes.view.size();
+  }
+  is_batch_due_ = !batch_.empty();
+  return batch;
 }
 
-void CacheWriter::WriteToDisk(const Write& write) {
-  if (const Status status = disk_.PutAll(write.entries, write.bytes.view); !status.ok()) {
+CacheWriteMode CacheWriter::ChooseWriteMode(uint64_t batch_bytes) {
+  const MonotonicTime now = GetMonotonicTime();
+  // The page cache absorbs what a slow disk cannot write at once, so that no write is dropped.
+  if (GetQueuedBytes() > GetShareBytes(kWriteBacklogMemory) / 2) {
+    next_direct_write_time_ = now + kDirectWritePause;
+  }
+  return batch_bytes >= kMinDirectBatchBytes && now >= next_direct_write_time_
+             ? CacheWriteMode::kDirect
+             : CacheWriteMode::kBuffered;
+}
+
+uint64_t CacheWriter::WriteBatch(std::span<const Write> batch) {
+  std::vector<CacheEntry> entries;
+  uint64_t batch_bytes = 0;
+  for (const Write& write : batch) {
+    std::string_view bytes = write.bytes.view;
+    batch_bytes += bytes.size();
+    for (const ObjectRef& entry : write.entries) {
+      entries.push_back({entry.hash, bytes.substr(0, entry.size)});
+      bytes.remove_prefix(entry.size);
+    }
+  }
+  if (const Status status = disk_.PutAll(entries, ChooseWriteMode(batch_bytes)); !status.ok()) {
     errors_.AddWarning(fmt::format("cannot write to the disk cache: {}", status));
   }
+  return batch_bytes;
+}
+
+void CacheWriter::RetainCatalogs(uint64_t written_bytes) {
   const uint64_t capacity_bytes = disk_.GetStatistics().capacity_bytes;
-  bytes_since_retention_ += write.bytes.view.size();
+  bytes_since_retention_ += written_bytes;
   if (bytes_since_retention_ <= capacity_bytes / kRetentionsPerCacheTurnover) return;
   bytes_since_retention_ = 0;
   // The disk cache does not see the uses of a decoded catalog. An empty read counts as one.

@@ -1,14 +1,16 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/mutex.h"
+#include "base/shared_bytes.h"
 #include "catalog/tree_reader.h"
 #include "store/disk_cache.h"
 #include "worker/content/error_log.h"
-#include "worker/content/shared_bytes.h"
 
 namespace zenith {
 
@@ -16,6 +18,9 @@ namespace zenith {
 //
 // Cached blocks are unreachable without their catalogs, which a restarted process can read only
 // from disk during an outage. So the catalogs that are in use are protected from eviction.
+//
+// A large batch is part of a bulk download, whose content the kernel caches decompressed. It
+// bypasses the page cache as long as the disk keeps up (journal/cold-start-cpu.md).
 class CacheWriter {
  public:
   // `decoded_catalogs` are those in use.
@@ -43,16 +48,21 @@ class CacheWriter {
   void RunWriter();
   // Waits for a batch. Returns none once the writer has stopped.
   std::vector<Write> TakeBatch();
-  void WriteToDisk(const Write& write);
+  CacheWriteMode ChooseWriteMode(uint64_t batch_bytes);
+  // Returns the size of `batch` in bytes.
+  uint64_t WriteBatch(std::span<const Write> batch);
+  void RetainCatalogs(uint64_t written_bytes);
 
   DiskCache& disk_;
   const CatalogCache& decoded_catalogs_;
   ErrorLog& errors_;
-  uint64_t bytes_since_retention_ = 0;  // Used by the writer thread only.
+  // These belong to the writer thread.
+  uint64_t bytes_since_retention_ = 0;
+  MonotonicTime next_direct_write_time_;
 
   Mutex mutex_;
   std::condition_variable batch_changed_;
-  std::vector<Write> batch_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Write> batch_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Includes the batch that is being written.
   bool is_batch_due_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

@@ -13,10 +13,10 @@
 #include <string>
 
 #include "base/mutex.h"
+#include "base/shared_bytes.h"
 #include "base/thread_pool.h"
 #include "fetch/fetcher.h"
 #include "format/block.h"
-#include "worker/content/shared_bytes.h"
 
 namespace zenith {
 

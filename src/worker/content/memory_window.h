@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/hash.h"
-#include "worker/content/shared_bytes.h"
+#include "base/shared_bytes.h"
 
 namespace zenith {
 

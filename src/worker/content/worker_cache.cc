@@ -23,8 +23,8 @@ class LayeredCache final : public DiskCache {
                std::vector<std::unique_ptr<DiskCache>> layers)
       : file_system_(std::move(file_system)), layers_(std::move(layers)) {}
 
-  Status PutAll(std::span<const ObjectRef> entries, std::string_view bytes) override {
-    return layers_.front()->PutAll(entries, bytes);
+  Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
+    return layers_.front()->PutAll(entries, mode);
   }
 
   std::optional<std::string> Get(const Hash& hash) override {
@@ -62,25 +62,26 @@ class LayeredCache final : public DiskCache {
 }  // namespace
 
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
-                                                     uint64_t max_bytes) {
+                                                     uint64_t max_bytes,
+                                                     bool allows_direct_writes) {
   std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
   const auto get_name = [](int index) { return fmt::format("data-{}", index); };
   const auto get_path = [&](int index) { return directory + "/" + get_name(index); };
-  const uint64_t max_entries = GetShareBytes(kCacheIndexMemory) / kMaxIndexBytesPerEntry;
+  const auto open_writable_layer = [&](int index, std::chrono::milliseconds lock_timeout) {
+    return DiskCache::Open(
+        {.directory = get_path(index),
+         .max_bytes = max_bytes,
+         .max_entries = GetShareBytes(kCacheIndexMemory) / kMaxIndexBytesPerEntry,
+         .lock_timeout = lock_timeout,
+         .allows_direct_writes = allows_direct_writes,
+         .file_system = file_system.get()});
+  };
   int own_index = 0;
-  auto own = DiskCache::Open({.directory = get_path(0),
-                              .max_bytes = max_bytes,
-                              .max_entries = max_entries,
-                              .lock_timeout = kLockTimeout,
-                              .file_system = file_system.get()});
+  auto own = open_writable_layer(own_index, kLockTimeout);
   while (absl::IsFailedPrecondition(own.status()) && own_index + 1 < kMaxSubdirectoryCount) {
     LogWarning("another process uses {}; trying the next directory, which has its own size limit",
                Quote(get_path(own_index)));
-    own = DiskCache::Open({.directory = get_path(++own_index),
-                           .max_bytes = max_bytes,
-                           .max_entries = max_entries,
-                           .lock_timeout = {},
-                           .file_system = file_system.get()});
+    own = open_writable_layer(++own_index, {});
   }
   ZENITH_RETURN_IF_ERROR(own.status());
   std::vector<std::unique_ptr<DiskCache>> layers;

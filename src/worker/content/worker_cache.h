@@ -13,6 +13,7 @@ namespace zenith {
 // other subdirectories held when it started, so that it can mount offline while an earlier mount is
 // still exiting, or is kept alive by a container.
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
-                                                     uint64_t max_bytes);
+                                                     uint64_t max_bytes,
+                                                     bool allows_direct_writes = true);
 
 }  // namespace zenith

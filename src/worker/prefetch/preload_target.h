@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "base/shared_bytes.h"
 #include "catalog/tree_reader.h"
-#include "worker/content/shared_bytes.h"
 #include "worker/prefetch/prefetch_batch.h"
 
 namespace zenith {

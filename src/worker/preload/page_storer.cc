@@ -54,7 +54,7 @@ void PageStorer::StorePieces(std::vector<PageRange> pieces, BlockBytesMap blocks
     }
     scheduler_.Submit(PreloadTaskKind::kStore,
                       {[this, task](PreloadSlot& slot) { return BeginTask(*task, slot); },
-                       [this, task] { EndTask(*task); }, is_urgent});
+                       [this, task] { EndTask(*task); }, is_urgent, shared_blocks});
   }
 }
 
@@ -83,7 +83,7 @@ bool PageStorer::BeginTask(Task& task, PreloadSlot& slot) {
     if (const auto id = static_cast<NodeId>(task.node_ids.back()))
       table_.RecordSentContent(id, task.pieces[index].end_offset - task.pieces[index].begin_offset);
   }
-  return EncodeStoreTask(task.pieces, task.node_ids, *task.blocks, slot);
+  return EncodeStoreTask(task.pieces, task.node_ids, *task.blocks, scheduler_.buffer_pool(), slot);
 }
 
 void PageStorer::EndTask(Task& task) {

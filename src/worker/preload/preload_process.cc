@@ -12,6 +12,7 @@
 
 #include "base/descriptor_passing.h"
 #include "base/process.h"
+#include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "worker/content/memory_budget.h"
 #include "worker/preload/lookup_task.h"
@@ -34,6 +35,13 @@ int GetThreadCount(PreloadTaskKind kind) {
       std::min(kind == PreloadTaskKind::kStore ? kCoreCount : 2 * kCoreCount, kMaxThreadsPerKind);
   return std::clamp(static_cast<int>(GetShareBytes(kPreloadBlockMemory) / kBytesPerThread), 1,
                     thread_count);
+}
+
+// The pool holds the blocks of both windows. It is a file that is mapped twice, so `ulimit`
+// applies.
+uint64_t GetBufferPoolBytes() {
+  return std::min({GetShareBytes(kFetchedBlockMemory) + GetShareBytes(kPrefetchWindowMemory),
+                   GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
 }
 
 void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
@@ -63,6 +71,7 @@ StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(
                        MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) return ErrnoError(errno, "map the memory of the preload process");
   process->memory_ = static_cast<SharedMemory*>(address);
+  ZENITH_ASSIGN_OR_RETURN(process->buffer_pool_, BufferPool::Create(GetBufferPoolBytes()));
   std::array<FileDescriptor, kPreloadTaskKinds.size()> child_sockets;
   for (size_t index = 0; index < child_sockets.size(); ++index) {
     std::array<int, 2> sockets{};
@@ -81,6 +90,7 @@ StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(
     process->RunChild(device_descriptor, child_sockets[0].get(), child_sockets[1].get());
   }
   process->process_id_ = process_id;
+  SetResponseBufferPool(process->buffer_pool_);
   return process;
 }
 
@@ -125,8 +135,9 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
     if (ReceiveWithDescriptor(socket, {&part, 1}, mount) <= 0) continue;  // Another thread has it.
     PreloadSlot& slot = GetSlot(kind, slot_index);
     ++slot.handover_count;
-    kind == PreloadTaskKind::kStore ? RunStoreTask(slot, device_descriptor, cache)
-                                    : RunLookupTask(slot.GetBytes(), mount);
+    kind == PreloadTaskKind::kStore
+        ? RunStoreTask(slot, buffer_pool_->GetReadOnlyBytes(), device_descriptor, cache)
+        : RunLookupTask(slot.GetBytes(), mount);
     ++slot.handover_count;
     SendWithDescriptor(socket, {&part, 1}, -1);
   }
@@ -146,16 +157,20 @@ PreloadSlot& PreloadProcess::GetSlot(PreloadTaskKind kind, size_t slot_index) co
   return memory_->slots[static_cast<size_t>(kind)].at(slot_index);
 }
 
-bool PreloadProcess::StartTask(PreloadTaskKind kind, size_t slot_index,
-                               const FileDescriptor& mount) const {
+bool PreloadProcess::StartTask(PreloadTaskKind kind, size_t slot_index, const FileDescriptor& mount,
+                               std::shared_ptr<const void> input) {
+  const MutexLock lock(mutex_);
+  task_inputs_[{kind, slot_index}] = std::move(input);
   iovec part{&slot_index, sizeof(slot_index)};
   return SendWithDescriptor(GetSocket(kind), {&part, 1},
                             kind == PreloadTaskKind::kLookup ? mount.get() : -1);
 }
 
-std::optional<size_t> PreloadProcess::ReceiveFinishedSlot(PreloadTaskKind kind) const {
+std::optional<size_t> PreloadProcess::ReceiveFinishedSlot(PreloadTaskKind kind) {
   size_t slot_index = SIZE_MAX;
   recv(GetSocket(kind), &slot_index, sizeof(slot_index), MSG_DONTWAIT);
+  const MutexLock lock(mutex_);
+  task_inputs_.erase({kind, slot_index});
   return slot_index < GetSlotCount(kind) ? std::optional(slot_index) : std::nullopt;
 }
 

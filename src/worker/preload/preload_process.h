@@ -4,9 +4,11 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
+#include "base/buffer_pool.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "worker/preload/preload_slot.h"
@@ -36,13 +38,18 @@ class PreloadProcess {
   size_t GetSlotCount(PreloadTaskKind kind) const;
   PreloadSlot& GetSlot(PreloadTaskKind kind, size_t slot_index) const;
 
-  // Never blocks. A lookup task needs `mount`, the root of the mount. Returns false if the process
-  // has exited.
-  bool StartTask(PreloadTaskKind kind, size_t slot_index, const FileDescriptor& mount) const;
+  // Holds this daemon's HTTP responses, which the process can read but not change.
+  const BufferPool& buffer_pool() const { return *buffer_pool_; }
+
+  // Never blocks. A lookup task needs `mount`, the root of the mount. `input` owns the pooled
+  // buffers that the task reads; it is kept until the task or the process has ended, because a
+  // reused buffer would hold other, unverified bytes. Returns false if the process has exited.
+  bool StartTask(PreloadTaskKind kind, size_t slot_index, const FileDescriptor& mount,
+                 std::shared_ptr<const void> input);
   // Becomes readable when a task has ended or the process has exited.
   int GetSocket(PreloadTaskKind kind) const { return sockets_[static_cast<size_t>(kind)].get(); }
   // Call when the socket is readable. Returns nullopt if the process has exited.
-  std::optional<size_t> ReceiveFinishedSlot(PreloadTaskKind kind) const;
+  std::optional<size_t> ReceiveFinishedSlot(PreloadTaskKind kind);
 
  private:
   struct SharedMemory;
@@ -55,6 +62,11 @@ class PreloadProcess {
   SharedMemory* memory_ = nullptr;
   std::array<FileDescriptor, kPreloadTaskKinds.size()> sockets_;
   pid_t process_id_ = 0;
+  std::shared_ptr<BufferPool> buffer_pool_;
+  Mutex mutex_;
+  // By kind and slot index.
+  std::map<std::pair<PreloadTaskKind, size_t>, std::shared_ptr<const void>> task_inputs_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -14,14 +14,16 @@ namespace {
 
 using PieceState = PreloadSlot::PieceState;
 
-std::vector<StoredBlock> ReadBlocks(ByteReader& reader) {
+std::vector<StoredBlock> ReadBlocks(ByteReader& reader, std::string_view pool_bytes) {
   std::vector<StoredBlock> blocks;
   while (reader.remaining_size() > 0) {
     StoredBlock& stored = blocks.emplace_back();
     stored.block.hash = reader.ReadHash();
     stored.block.content_size = reader.ReadVarint();
-    stored.bytes.view = reader.ReadString();
-    stored.block.stored_size = stored.bytes.view.size();
+    const uint64_t size = stored.block.stored_size = reader.ReadVarint();
+    const uint64_t pool_position = reader.ReadVarint();
+    stored.bytes.view =
+        pool_position == 0 ? reader.ReadBytes(size) : pool_bytes.substr(pool_position - 1, size);
   }
   return blocks;
 }
@@ -88,9 +90,10 @@ std::vector<PageRange> CutIntoPieces(std::span<const PageRange> ranges) {
 
 // A task is the records of its pieces, as one string, and then its blocks. A record holds the node
 // ID, the offset, and for each extent the number of its block (0 for zeros), an offset and a
-// length.
+// length. A block is its hash, its two sizes, and either its offset in the pool plus 1, or 0 and
+// its bytes.
 bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t> node_ids,
-                     const BlockBytesMap& blocks, PreloadSlot& slot) {
+                     const BlockBytesMap& blocks, const BufferPool& pool, PreloadSlot& slot) {
   std::vector<const BlockRef*> used_blocks;
   // A raw block and a compressed one may have the same stored bytes.
   absl::flat_hash_map<std::pair<Hash, uint32_t>, size_t> block_numbers;
@@ -122,19 +125,24 @@ bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t
   return slot.AppendBytes(header.bytes()) &&
          std::ranges::all_of(used_blocks, [&](const BlockRef* block) {
            const auto found = blocks.find(block->hash);
+           if (found == blocks.end()) return false;
+           const std::string_view bytes = found->second.view;
+           const std::optional<size_t> pool_offset = pool.FindOffset(bytes);
            ByteWriter fields;
            fields.WriteHash(block->hash);
            fields.WriteVarint(block->content_size);
            fields.WriteVarint(block->stored_size);
-           return found != blocks.end() && found->second.view.size() == block->stored_size &&
-                  slot.AppendBytes(fields.bytes()) && slot.AppendBytes(found->second.view);
+           fields.WriteVarint(pool_offset ? *pool_offset + 1 : 0);
+           return bytes.size() == block->stored_size && slot.AppendBytes(fields.bytes()) &&
+                  (pool_offset || slot.AppendBytes(bytes));
          });
 }
 
-void RunStoreTask(PreloadSlot& slot, int device_descriptor, BlockCache& cache) {
+void RunStoreTask(PreloadSlot& slot, std::string_view pool_bytes, int device_descriptor,
+                  BlockCache& cache) {
   ByteReader task(slot.GetBytes());
   ByteReader records(task.ReadString());
-  const std::vector<StoredBlock> blocks = ReadBlocks(task);
+  const std::vector<StoredBlock> blocks = ReadBlocks(task, pool_bytes);
   for (size_t index = 0; records.remaining_size() > 0; ++index) {
     std::atomic<PieceState>& state = slot.piece_states.at(index);
     ByteReader record(records.ReadString());

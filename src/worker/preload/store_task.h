@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/buffer_pool.h"
 #include "worker/content/block_cache.h"
 #include "worker/prefetch/preload_target.h"
 #include "worker/preload/preload_slot.h"
@@ -16,12 +17,13 @@ namespace zenith {
 std::vector<PageRange> CutIntoPieces(std::span<const PageRange> ranges);
 
 // Writes a task to the empty `slot` that stores each of `pieces` whose node ID is not 0. Returns
-// false if it does not fit, or `blocks` lacks a block.
+// false if it does not fit, or `blocks` lacks a block. Blocks outside `pool` are copied.
 bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t> node_ids,
-                     const BlockBytesMap& blocks, PreloadSlot& slot);
+                     const BlockBytesMap& blocks, const BufferPool& pool, PreloadSlot& slot);
 
 // Stores the pieces in `slot` that are still queued when their turn comes, and marks them as
 // stored. `cache` keeps the blocks of which later tasks may need the rest. Thread-safe.
-void RunStoreTask(PreloadSlot& slot, int device_descriptor, BlockCache& cache);
+void RunStoreTask(PreloadSlot& slot, std::string_view pool_bytes, int device_descriptor,
+                  BlockCache& cache);
 
 }  // namespace zenith

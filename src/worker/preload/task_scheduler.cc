@@ -18,7 +18,7 @@ size_t GetIndex(PreloadTaskKind kind) { return static_cast<size_t>(kind); }
 
 }  // namespace
 
-TaskScheduler::TaskScheduler(const PreloadProcess& process, MountOpener open_mount)
+TaskScheduler::TaskScheduler(PreloadProcess& process, MountOpener open_mount)
     : process_(process), open_mount_(std::move(open_mount)), wake_event_(eventfd(0, EFD_CLOEXEC)) {
   for (const PreloadTaskKind kind : kPreloadTaskKinds) {
     tasks_by_slot_[GetIndex(kind)].resize(process.GetSlotCount(kind));
@@ -82,9 +82,9 @@ void TaskScheduler::StartTasks(PreloadTaskKind kind) {
     PreloadSlot& slot = process_.GetSlot(kind, slot_index);
     while (!task && (task = TakeTask(kind))) {
       slot.size = 0;
-      const bool has_started = is_process_running_ &&
-                               (kind != PreloadTaskKind::kLookup || PrepareMount()) &&
-                               task->encode(slot) && process_.StartTask(kind, slot_index, mount_);
+      const bool has_started =
+          is_process_running_ && (kind != PreloadTaskKind::kLookup || PrepareMount()) &&
+          task->encode(slot) && process_.StartTask(kind, slot_index, mount_, task->input);
       if (!has_started) std::exchange(task, std::nullopt)->on_done();
     }
   }

@@ -21,19 +21,21 @@ struct PreloadTask {
   std::function<bool(PreloadSlot& slot)> encode;
   // Runs when the task has ended or is dropped, before its slot is reused.
   std::function<void()> on_done;
-  bool is_urgent = false;  // It overtakes the queued tasks that are not.
+  bool is_urgent = false;             // It overtakes the queued tasks that are not.
+  std::shared_ptr<const void> input;  // See PreloadProcess::StartTask.
 };
 
 // Feeds tasks to the preload process, in order for each kind. Callers bound their number.
 // Thread-safe; no method blocks.
 class TaskScheduler {
  public:
-  TaskScheduler(const PreloadProcess& process, MountOpener open_mount);
+  TaskScheduler(PreloadProcess& process, MountOpener open_mount);
   // Discards the unfinished tasks without calling on_done.
   ~TaskScheduler();
 
   void Submit(PreloadTaskKind kind, PreloadTask task);
   size_t GetQueuedTaskCount(PreloadTaskKind kind);
+  const BufferPool& buffer_pool() const { return process_.buffer_pool(); }
   // Once this is false, every task is dropped.
   bool IsProcessRunning() const { return is_process_running_; }
 
@@ -47,7 +49,7 @@ class TaskScheduler {
   void FinishTasks(PreloadTaskKind kind);
   bool PrepareMount();
 
-  const PreloadProcess& process_;
+  PreloadProcess& process_;
   const MountOpener open_mount_;
   const FileDescriptor wake_event_;
   std::atomic<bool> is_process_running_ = true;
