@@ -50,14 +50,17 @@ A model's review of commit 514d599 reproduced 14 faults. They fell into five cla
 
 A loop such as `while ...; do echo >>file; done &` holds no handle between its writes, so the view process is a subreaper and waits for
 all descendants. The first rule ignored any process that changed nothing for 10 s; by that rule it would publish without the file of
-`(sleep 15; echo >file) &`. Refusing every remaining process would refuse each build that starts `gpg-agent`. The session now tells a
-daemon from a job. A daemon that first writes after the timeout still loses the view.
+`(sleep 15; echo >file) &`. Refusing every remaining process would refuse each build that starts `gpg-agent`. The second rule ignored
+processes in other sessions. A model's review showed that it published without the file of `setsid sh -c 'sleep 15; echo >file'`, and the half-done
+work of a detached `tmux`. Now every remaining process must also have a listening socket. A server that writes on a timer still loses the view.
+The check also ran after the view had ended, when a job could already have exited on its first error.
 
 The work is not synced, since `syncfs` waits for everybody's writes and `fsync` costs a flush per file. A changed boot id refuses the resume instead.
 
 **Consent.** An exit code cannot tell `exit 0` from an idle logout. A `commit` command inside the shell could be followed by more half-done
 work, so the question comes after the shell. `-- bash` is recognized by taking the terminal's foreground group, not by its name. A shell on another
-terminal, as in `-- tmux`, is not recognized.
+terminal, as in `-- tmux`, is recognized because its relay turns off `ISIG`. Testing `ICANON` would also match `zenith transaction ... | less`.
+Asking for the word on a pipe would break piped scripts, so there only a lost standard error refuses the commit.
 
 **Rebase.** It used to swap the base under the log, which did not say what a new node or a removal had displaced. The log now holds every
 displaced base entry, and a rebase is a checked rewrite into a new log. Comparing with the old base's catalogs was rejected, because
@@ -65,8 +68,13 @@ a rebase must work after they have expired. The publish id is saved before the c
 
 **Conflicts.** Catalogs give a directory no identity, so `rm -r lib; mkdir lib` looked like edits of files. The transaction now adds a copy of
 each replaced directory onto itself, which changes nothing, conflicts with any change below, and needs no new operation at the origin. A removal before the merge
-would lose a directory that was reinstalled identically. In the other order, where the replacement commits first, only a heuristic
-is possible: no name of the directory has survived. It first also matched an emptied directory, which mixes nothing.
+would lose a directory that was reinstalled identically. For the other order, where the replacement commits first, there was
+only a heuristic: no name of the directory has survived. It first also matched an emptied directory, which mixes nothing, and it missed any
+reinstallation that kept one name. The origin now also finds that copy in the revision log, as `replace PATH`. If a description there is truncated,
+every directory whose mtime changed counts as replaced. A directory id in the catalogs would have changed their format, and "no file has survived
+unchanged" would match any edit in a directory of one file. The heuristic remains for replacements by `publish`.
+
+A merge gave a directory the transaction's mtime, which could precede the one that a concurrent commit had published. It now keeps the origin's in that case.
 
 **What the view hides.** An ordinary user's namespace maps one group.
 

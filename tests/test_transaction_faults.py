@@ -29,6 +29,9 @@ FORMAT_1_LOG = (
     "83010000cbddbcc502a0ce86b40d00000001001801060000a483020000cbefb0c702a0ce86b40d0001010101"
 )
 REINSTALL = "rm -r lib; mkdir lib; echo 1 >lib/large"
+# Detaches like gpg-agent, and then executes its argument.
+SERVER = (f"setsid {sys.executable} -c 'import os, socket, sys, time; "
+          "s = socket.socket(socket.AF_UNIX); s.bind(\"\"); s.listen(); exec(sys.argv[1])'")
 
 
 def assert_refused(cluster, directory, script, message, *options):
@@ -61,6 +64,9 @@ def test_ignored_error_on_a_full_disk_publishes_nothing(cluster, release, small_
         "exec 3>new; setsid sleep 600",
         "setsid sh -c 'while touch etc; do sleep 0.05; done'",
         "timeout 600 sh -c 'sleep 500; echo 1 >late'",
+        "cd /; setsid timeout 600 sh -c 'sleep 500; echo 1 >$0/late' $0",
+        f"{SERVER} 'while True: time.sleep(0.05); os.utime(\"etc\")'",
+        f"{SERVER} 'os.system(\"sleep 30; echo 1 >late\")'",
     ],
 )
 def test_background_writer_that_outlasts_the_timeout_is_refused(cluster, release, tmp_path, writer):
@@ -71,20 +77,41 @@ def test_background_writer_that_outlasts_the_timeout_is_refused(cluster, release
         assert_refused(cluster, release, "true", "may be incomplete", *get_resume_option(errors))
 
 
-def test_idle_daemon_does_not_prevent_the_commit(cluster, release, tmp_path):
-    script = f"echo 1 >new; setsid sleep 600 >/dev/null 2>&1 & echo $! >{tmp_path}/pid"
+def test_idle_server_does_not_prevent_the_commit(cluster, release, tmp_path):
+    script = f"""echo 1 >new; {SERVER} 'print(flush=True); time.sleep(600)' >{tmp_path}/ready 2>&1 &
+        echo $! >{tmp_path}/pid; until test -s {tmp_path}/ready; do sleep 0.05; done"""
     result = run_transaction(cluster, release, script, "--background-timeout=1s")
     run_command(["kill", (tmp_path / "pid").read_text().strip()])
     assert "lose the view" in result.stderr and read_published(cluster, "new") == "1\n"
 
 
-@pytest.mark.parametrize("command", [[], ["--", "env", "bash", "--norc"]])
+def test_shell_that_loses_its_connection_publishes_nothing(cluster, release, work_parent):
+    pipes = dict.fromkeys(("stdin", "stderr"), subprocess.PIPE)
+    environment = {**os.environ, "SHELL": "/bin/sh"}
+    with subprocess.Popen(make_transaction(cluster, release), env=environment, **pipes) as process:
+        assert b"is writable" in process.stderr.readline()
+        process.stderr.close()
+        process.stdin.write(f"echo 1 >{release}/new\n".encode())
+    assert process.returncode != 0 and cluster.origin.get_revision() == 1
+    run_transaction(cluster, release, "test -e new", "--resume", *work_parent.iterdir())
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        [],
+        ["--", "env", "bash", "--norc"],
+        # Like tmux, this runs a shell on another terminal.
+        ["--", sys.executable, "-c", "import pty; pty.spawn(['bash', '--norc'])"],
+    ],
+)
 @pytest.mark.parametrize("answer", ["\x04", "\n", "exit 0\n", "commit\n"])
 def test_interactive_shell_commits_only_on_the_word(cluster, release, tmp_path, command, answer):
     terminal, user_terminal = pty.openpty()
     arguments = ["setsid", "--ctty", *make_transaction(cluster, release, *command)]
     streams = dict.fromkeys(("stdin", "stdout", "stderr"), user_terminal)
-    environment = {**os.environ, "SHELL": "/bin/bash", "HOME": str(tmp_path)}
+    environment = {**os.environ, "SHELL": "/bin/bash", "HOME": str(tmp_path), "PS1": "prompt>"}
+    (tmp_path / ".bashrc").write_text("PS1='prompt>'")
 
     def type_and_wait(text, expected_output):
         os.write(terminal, text.encode())
@@ -94,6 +121,7 @@ def test_interactive_shell_commits_only_on_the_word(cluster, release, tmp_path, 
             output += os.read(terminal, 4096)
 
     with subprocess.Popen(arguments, env=environment, **streams) as process:
+        type_and_wait("", b"prompt>")
         type_and_wait(f"echo 1 >{release}/new; sleep 1; echo $((6 * 7))done\n", b"42done")
         type_and_wait("exit 0\n", b"Type `commit`")
         type_and_wait(answer, b"confirmed" if answer == "commit\n" else b"--resume")
@@ -125,6 +153,9 @@ def test_change_advances_ctime_and_a_resume_keeps_it(cluster, release, tmp_path,
         ("mv lib old; mkdir lib; cp -a old/* lib", "echo 2 >lib/plugin"),
         ('cd /; rm -r "$0"; mkdir -p "$0/bin" "$0/lib"; echo 1 >"$0/new"', "echo 2 >plugin"),
         ("echo 1 >lib/plugin", "rm -r lib; mkdir lib; echo 2 >lib/other"),
+        ("echo 1 >lib/plugin", "rm lib/*; echo 2 >lib/other"),
+        ("echo 1 >lib/plugin", REINSTALL),
+        ("echo 1 >share/doc/new", "mv share old; cp -a old share; echo 2 >share/doc/index"),
     ],
 )
 def test_concurrent_change_is_a_conflict(cluster, release, ours, theirs):
@@ -132,6 +163,35 @@ def test_concurrent_change_is_a_conflict(cluster, release, ours, theirs):
         run_transaction(cluster, release, theirs)
         errors = process.communicate("")[1]
     assert process.returncode == EXIT_CONFLICT, errors
+
+
+def test_replacement_conflicts_only_with_earlier_work_inside_it(cluster, release):
+    with (start_transaction(cluster, release / "lib/plugins", "echo 1 >new") as inside,
+          start_transaction(cluster, release, "echo 1 >bin/new; echo 1 >new") as outside):
+        run_transaction(cluster, release, REINSTALL)
+        assert 'conflict: "/sw/v1/lib"' in inside.communicate("")[1]
+        errors = outside.communicate("")[1]
+    assert outside.returncode == 0, errors
+    assert "transaction /sw/v1; replace /sw/v1/lib" in run_reader_command(cluster, "log").stdout
+    option = keep_work(cluster, release, "echo 1 >lib/plugin")
+    run_transaction(cluster, release, "echo 2 >lib/large")
+    run_transaction(cluster, release, "true", *option)
+
+
+def test_replacement_that_the_log_omits_is_a_conflict(cluster, release):
+    install = "for index in $(seq 100); do mkdir a$index; done"
+    run_transaction(cluster, release, install)
+    option = keep_work(cluster, release, "echo 1 >lib/plugin")
+    run_transaction(cluster, release, f"rmdir a*; {install}; {REINSTALL}")
+    run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
+
+
+def test_merge_does_not_lower_the_mtime_of_a_directory(cluster, release):
+    option = keep_work(cluster, release, "echo 1 >lib/first")
+    run_transaction(cluster, release, "echo 2 >lib/second")
+    old_mtime = describe_published_tree(cluster, "sw/v1")[b"./lib"][3]
+    run_transaction(cluster, release, "true", *option)
+    assert describe_published_tree(cluster, "sw/v1")[b"./lib"][3] > old_mtime
 
 
 def test_more_replaced_directories_than_operations_commit(cluster, release):

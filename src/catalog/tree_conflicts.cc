@@ -42,8 +42,34 @@ bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry
   return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid);
 }
 
-// True if the directories `base` and `current` both have children, but no common name. Catalogs do
-// not identify directories, so this is how one that another commit has replaced is recognized.
+// Catalogs do not identify directories, so only the revision log shows that a transaction has
+// removed one and created it again.
+class ReplacedDirectories {
+ public:
+  explicit ReplacedDirectories(std::span<const RevisionRecord> records) {
+    for (const RevisionRecord& record : records) {
+      if (!record.description.starts_with("transaction ")) continue;
+      items_ += fmt::format("; {}; ", record.description);
+      is_truncated_ |= record.description.ends_with("...");
+    }
+  }
+
+  bool Contains(const TreePath& path) const {
+    const Operation mark = Operation::MakeCopy(path, path, std::nullopt, /*overwrite=*/true);
+    return items_.find(fmt::format("; {}; ", DescribeChangeSet({.operations = {mark}}))) !=
+           std::string::npos;
+  }
+
+  // True if a description reached its size limit, so that Contains may miss a directory.
+  bool is_truncated() const { return is_truncated_; }
+
+ private:
+  std::string items_;
+  bool is_truncated_ = false;
+};
+
+// True if the directories `base` and `current` both have children, but no common name, as after a
+// publish of another release at the same path.
 StatusOr<bool> HaveDisjointChildren(const TreeReader& reader, const Entry& base,
                                     const Entry& current) {
   uint64_t lost_count = 0;
@@ -78,7 +104,9 @@ StatusOr<Conflict> FindOverlayConflict(const TreeReader& reader, const EntryPtr&
 }
 
 StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& base_top,
-                                     const EntryPtr& head_top, const EntryPtr& edited_top) {
+                                     const EntryPtr& head_top, const EntryPtr& edited_top,
+                                     const TreePath& top_path,
+                                     const ReplacedDirectories& replaced) {
   Conflict conflict;
   const auto visit = [&](const TreePath& path, const Entry* base,
                          const Entry* edited) -> StatusOr<bool> {
@@ -88,8 +116,11 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
     if (IsDirectory(edited) && IsDirectory(head.get())) {
       if (HaveConflictingAttributes(base, *head, *edited)) conflict = path;
       if (IsDirectory(base) && !(*base->listing == *edited->listing)) {
-        ZENITH_ASSIGN_OR_RETURN(const bool is_replaced, HaveDisjointChildren(reader, *base, *head));
-        if (is_replaced) conflict = path;
+        ZENITH_ASSIGN_OR_RETURN(const bool is_disjoint, HaveDisjointChildren(reader, *base, *head));
+        if (is_disjoint || replaced.Contains(JoinTreePaths(top_path, path)) ||
+            (replaced.is_truncated() && base->mtime != head->mtime)) {
+          conflict = path;
+        }
       }
       return true;
     }
@@ -107,24 +138,29 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
 
 StatusOr<Conflict> FindConflict(const TreeReader& reader, const EntryPtr& base_root,
                                 const EntryPtr& head_root, const Operation& operation,
-                                const EntryPtr& content) {
+                                const EntryPtr& content,
+                                std::span<const RevisionRecord> concurrent_records) {
+  const bool is_merge = operation.type == Operation::Type::kMerge;
+  const ReplacedDirectories replaced(concurrent_records);
   EntryPtr base = base_root;
   EntryPtr head = head_root;
   TreePath path;
   for (const std::string& name : operation.path) {
     if (IsDirectory(base.get()) && !IsDirectory(head.get())) return path;
+    if (is_merge && replaced.Contains(path)) return path;
     ZENITH_ASSIGN_OR_RETURN(base, reader.LookUpPath(base, {&name, 1}));
     ZENITH_ASSIGN_OR_RETURN(head, reader.LookUpPath(head, {&name, 1}));
     path.push_back(name);
   }
   const bool is_overlay = operation.type == Operation::Type::kOverlay;
   Conflict conflict;
-  if (!is_overlay && operation.type != Operation::Type::kMerge) {
+  if (!is_overlay && !is_merge) {
     ZENITH_ASSIGN_OR_RETURN(conflict,
                             FindChange(reader, base.get(), head.get(), /*includes_mtimes=*/false));
   } else if (content != nullptr) {
-    ZENITH_ASSIGN_OR_RETURN(conflict, is_overlay ? FindOverlayConflict(reader, base, head, content)
-                                                 : FindMergeConflict(reader, base, head, content));
+    ZENITH_ASSIGN_OR_RETURN(
+        conflict, is_overlay ? FindOverlayConflict(reader, base, head, content)
+                             : FindMergeConflict(reader, base, head, content, path, replaced));
   }
   if (!conflict) return std::nullopt;
   return JoinTreePaths(path, *conflict);

@@ -4,8 +4,9 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
-#include "catalog/tree_reader.h"
+#include "catalog/revision_index.h"
 #include "format/change_set.h"
 
 namespace zenith {
@@ -15,10 +16,13 @@ namespace zenith {
 //
 // An overlay writes the entries of `content`, a merge those in which `content` differs from the
 // base, and any other operation its whole subtree. `content` is the entry of
-// operation.root_catalog. If it is null, an overlay or merge writes nothing.
+// operation.root_catalog. If it is null, an overlay or merge writes nothing. A merge also conflicts
+// with the replacement of a directory that it writes to, which only `concurrent_records`, those of
+// the revisions after the base, can show.
 StatusOr<std::optional<TreePath>> FindConflict(const TreeReader& reader, const EntryPtr& base_root,
                                                const EntryPtr& head_root,
-                                               const Operation& operation, const EntryPtr& content);
+                                               const Operation& operation, const EntryPtr& content,
+                                               std::span<const RevisionRecord> concurrent_records);
 
 // True if `status` says that a concurrent change prevented a commit.
 bool IsConflict(const Status& status);

@@ -225,7 +225,10 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
   const auto merge_attributes = [&](auto... members) {
     ((merged.*members = entry.*members == base->*members ? merged.*members : entry.*members), ...);
   };
-  if (IsDirectory(base)) merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid, &Entry::mtime);
+  if (!IsDirectory(base)) return merged;
+  merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid);
+  // entry.mtime may precede, or repeat, an mtime that was published with other names since `base`.
+  if (old_entry->mtime == base->mtime) merge_attributes(&Entry::mtime);
   return merged;
 }
 

@@ -41,13 +41,29 @@ class OperationApplier {
     if (operation.AddsContent() && context_.has_content) {
       ZENITH_ASSIGN_OR_RETURN(content, LoadContent(operation));
     }
-    ZENITH_ASSIGN_OR_RETURN(const std::optional<TreePath> conflict,
-                            FindConflict(reader_, base_root_, head_root, operation, content));
+    std::vector<RevisionRecord> records;
+    if (operation.type == Type::kMerge) {
+      ZENITH_ASSIGN_OR_RETURN(records, ListConcurrentRevisions());
+    }
+    ZENITH_ASSIGN_OR_RETURN(
+        const std::optional<TreePath> conflict,
+        FindConflict(reader_, base_root_, head_root, operation, content, records));
     if (!conflict) return OkStatus();
     return AbortedError(
         "conflict: {} changed between revision {}, at which this change began, and revision {}; "
         "nothing was committed",
         Quote(FormatTreePath(*conflict)), context_.base_revision, context_.head.revision);
+  }
+
+  StatusOr<std::vector<RevisionRecord>> ListConcurrentRevisions() const {
+    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                            RevisionIndex::Open(reader_, context_.head.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(std::vector<RevisionRecord> records,
+                            index.ListRevisions(context_.head.revision - context_.base_revision));
+    std::erase_if(records, [this](const RevisionRecord& record) {
+      return record.revision <= context_.base_revision;
+    });
+    return records;
   }
 
   // Alone, each operation would rewrite and store every catalog above its path.

@@ -97,11 +97,11 @@ Status RunCommand(const TransactionOptions& options, const MountedPath& target,
   if (command.command_line.empty()) {
     const char* shell = std::getenv("SHELL");
     command.command_line = {shell != nullptr && *shell != 0 ? shell : "/bin/sh"};
-    command.is_interactive = isatty(STDIN_FILENO) != 0;
+    command.is_default_shell = true;
     fmt::print(stderr,
                "{} of revision {} is writable in this shell; to publish it, type `exit 0`{}\n",
                Quote(options.directory), work.base().revision,
-               command.is_interactive ? " and then `commit`" : "");
+               isatty(STDIN_FILENO) != 0 ? " and then `commit`" : "");
   }
   ZENITH_ASSIGN_OR_RETURN(const int exit_code, RunInWritableView(work, command));
   if (exit_code == 0) return OkStatus();

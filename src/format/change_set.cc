@@ -75,8 +75,9 @@ std::string DescribeOperation(const Operation& operation) {
     case Type::kRemove:
       return "remove " + path;
     case Type::kCopy:
-      if (operation.revision && operation.source_path == operation.path) {
-        return fmt::format("roll back {} to{}", path, revision);
+      if (operation.source_path == operation.path) {
+        return operation.revision ? fmt::format("roll back {} to{}", path, revision)
+                                  : "replace " + path;
       }
       return fmt::format("copy {}{}{} to {}", FormatTreePath(operation.source_path),
                          revision.empty() ? "" : " of", revision, path);

@@ -29,7 +29,7 @@ struct Operation {
     kRemove = 3,
     // Replaces `path` with `source_path` of `revision` or, without one, of the
     // tree as the preceding operations left it. A rollback copies a path onto
-    // itself.
+    // itself. Without `revision`, that marks a directory that a merge replaces.
     kCopy = 4,
     // Points `tag` at `revision` or, without one, at the new revision.
     kSetTag = 5,

@@ -4,10 +4,11 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <termios.h>
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -23,6 +24,7 @@ namespace {
 
 constexpr int kAnswerTimeoutMilliseconds = 60'000;
 constexpr int kMaxProcessDepth = 256;
+constexpr int kMaxSearchedDescriptorCount = 1024;
 constexpr int kSignalExitBase = 128;
 constexpr std::array kForwardedSignals = {SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -39,11 +41,32 @@ void ForwardSignal(int signal_number, siginfo_t* details, void* /*context*/) {
   errno = saved_errno;
 }
 
-// Returns 0 if `pid` has exited.
-pid_t ReadParentPid(pid_t pid) {
+// Returns "" if `pid` has exited.
+std::string ReadStatusField(pid_t pid, std::string_view name) {
   const std::string status =
       ReadFile(GetRealFileSystem(), fmt::format("/proc/{}/status", pid), kMiB).value_or("");
-  return static_cast<pid_t>(ParseUint64(GetProcessStatusField(status, "PPid")).value_or(0));
+  return std::string(GetProcessStatusField(status, name));
+}
+
+bool IsDescendant(pid_t pid) {
+  for (int depth = 0; depth < kMaxProcessDepth && pid > 1; ++depth) {
+    pid = static_cast<pid_t>(ParseUint64(ReadStatusField(pid, "PPid")).value_or(0));
+    if (pid == getpid()) return true;
+  }
+  return false;
+}
+
+// Uses a pidfd, because key agents make their /proc/PID/fd unreadable.
+bool HasListeningSocket(pid_t pid) {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  for (int number = 0; number < kMaxSearchedDescriptorCount; ++number) {
+    const FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+    int is_listening = 0;
+    socklen_t size = sizeof(is_listening);
+    getsockopt(copy.get(), SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &size);
+    if (is_listening != 0) return true;
+  }
+  return false;
 }
 
 // Returns the wait status of `pid`.
@@ -82,21 +105,30 @@ bool HasRunningChildren() {
   }
 }
 
-bool HasChildInSession() {
-  const auto names = GetRealFileSystem().ListDirectory("/proc");
-  return !names.ok() || std::ranges::any_of(*names, [](const std::string& name) {
+bool HasBackgroundJobs() {
+  if (!HasRunningChildren()) return false;
+  bool has_servers = false;
+  for (const std::string& name :
+       GetRealFileSystem().ListDirectory("/proc").value_or(std::vector<std::string>())) {
     const auto pid = static_cast<pid_t>(ParseUint64(name).value_or(0));
-    return pid > 0 && getsid(pid) == getsid(0) && ReadParentPid(pid) == getpid();
-  });
+    if (!IsDescendant(pid) || ReadStatusField(pid, "State").starts_with('Z')) continue;
+    if (getsid(pid) == getsid(0) || !HasListeningSocket(pid)) return true;
+    has_servers = true;
+  }
+  return !has_servers;
 }
 
-bool IsTerminalOwnedByDescendant() {
-  pid_t pid = tcgetpgrp(STDIN_FILENO);
-  if (pid == getpgrp()) return false;
-  for (int depth = 0; depth < kMaxProcessDepth && pid > 1 && pid != getpid(); ++depth) {
-    pid = ReadParentPid(pid);
-  }
-  return pid == getpid();
+bool IsTerminalOwnedByDescendant() { return IsDescendant(tcgetpgrp(STDIN_FILENO)); }
+
+bool IsTerminalRaw() {
+  termios settings{};
+  return tcgetpgrp(STDIN_FILENO) == getpgrp() && tcgetattr(STDIN_FILENO, &settings) == 0 &&
+         (settings.c_lflag & ISIG) == 0;
+}
+
+bool IsStandardErrorDisconnected() {
+  pollfd output{STDERR_FILENO, 0};
+  return poll(&output, 1, 0) > 0 && (output.revents & (POLLERR | POLLHUP)) != 0;
 }
 
 Status RequestCommitWord() {

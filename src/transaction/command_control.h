@@ -15,12 +15,20 @@ StatusOr<int> WaitForExitCode(pid_t pid);
 // Reaps the children that have ended, and returns whether one is left.
 bool HasRunningChildren();
 
-// True if a child is in this process's session, which a daemon would have left.
-bool HasChildInSession();
+// True if a descendant is running that is not a server, such as gpg-agent. A server has left this
+// process's session and has a listening socket, so it is taken to act only for its clients.
+bool HasBackgroundJobs();
 
 // True if a descendant leads the foreground process group of the terminal on standard input, as an
 // interactive shell or its job does.
 bool IsTerminalOwnedByDescendant();
+
+// True if this process is in the foreground, and the terminal on standard input passes on even
+// Ctrl-C as input, as it does for tmux or a full-screen editor.
+bool IsTerminalRaw();
+
+// True if standard error has lost its reader, as after the end of an SSH connection.
+bool IsStandardErrorDisconnected();
 
 // Asks on the terminal whether to publish. Fails unless the answer is the word "commit".
 Status RequestCommitWord();

@@ -71,6 +71,9 @@ class WritableView {
     auto result = std::async(std::launch::async, [&] {
       StatusOr<int> exit_code = ExecuteCommand(command);
       if (exit_code.ok()) WaitForWriters(command.background_timeout, *exit_code == 0);
+      // Checked while the view is served, because a job may exit at its first error afterwards.
+      has_daemons_ = HasRunningChildren();
+      has_background_jobs_ = HasBackgroundJobs();
       eventfd_write(exit_event.get(), 1);
       return exit_code;
     });
@@ -84,7 +87,11 @@ class WritableView {
     }
     if (exit_code != 0) return exit_code;
     ZENITH_RETURN_IF_ERROR(CheckWritersHaveEnded(command.background_timeout));
-    if (command.is_interactive || has_job_control_) ZENITH_RETURN_IF_ERROR(RequestCommitWord());
+    if (is_interactive_ || (command.is_default_shell && isatty(STDIN_FILENO) != 0)) {
+      ZENITH_RETURN_IF_ERROR(RequestCommitWord());
+    } else if (command.is_default_shell && IsStandardErrorDisconnected()) {
+      return FailedPreconditionError("the shell has lost its connection; nothing was published");
+    }
     return 0;
   }
 
@@ -93,12 +100,13 @@ class WritableView {
     const bool has_unmapped_groups = !ShowsRealOwners() && HasSupplementaryGroups();
     if (has_unmapped_groups && !command.depends_on_groups) HideSupplementaryGroups().IgnoreError();
     prctl(PR_SET_CHILD_SUBREAPER, 1);  // Background processes remain descendants.
+    const bool was_raw = IsTerminalRaw();
     const StatusOr<pid_t> pid = SpawnProcess(command.command_line, spawn_options_);
     if (!pid.ok()) return MakeStartError(pid.status());
     RaiseFileDescriptorLimit();  // One descriptor is open for each file that is open in the view.
-    const std::jthread terminal_watcher([this](const std::stop_token& stop_token) {
-      while (isatty(STDIN_FILENO) != 0 && !has_job_control_) {
-        has_job_control_ = IsTerminalOwnedByDescendant();
+    const std::jthread terminal_watcher([this, was_raw](const std::stop_token& stop_token) {
+      while (isatty(STDIN_FILENO) != 0 && !is_interactive_) {
+        is_interactive_ = IsTerminalOwnedByDescendant() || (!was_raw && IsTerminalRaw());
         if (!SleepUnlessStopped(kTerminalPollInterval, stop_token)) return;
       }
     });
@@ -128,25 +136,24 @@ class WritableView {
     }
   }
 
-  // Only idle daemons may remain: processes in other sessions that have changed nothing since the
-  // command ended.
+  // Only servers may remain, and only if nothing has changed since the command ended.
   Status CheckWritersHaveEnded(Duration timeout) const {
     const WriteActivity& activity = tree_->activity();
-    const bool has_processes = HasRunningChildren();
-    if (activity.writer_count > 0 ||
-        (has_processes &&
-         (activity.change_count != change_count_at_exit_ || HasChildInSession()))) {
+    if (activity.writer_count > 0 || has_background_jobs_ ||
+        (has_daemons_ && activity.change_count != change_count_at_exit_)) {
       return FailedPreconditionError(
           "a background process was still running or writing {} s after the command ended "
           "(--background-timeout); nothing was published",
           ToSeconds(timeout));
     }
-    if (has_processes)
+    if (has_daemons_)
       fmt::print(stderr, "warning: the daemons that the command started lose the view\n");
     return OkStatus();
   }
 
-  std::atomic<bool> has_job_control_ = false;  // The command has run an interactive shell.
+  std::atomic<bool> is_interactive_ = false;  // The command has taken control of the terminal.
+  bool has_daemons_ = false;
+  bool has_background_jobs_ = false;
   uint64_t change_count_at_exit_ = 0;
   std::unique_ptr<WorkLog> log_;
   std::unique_ptr<PublishedEntries> published_;
