@@ -1,7 +1,8 @@
-// Feeds the two parsers that speculation applies to file content: access profiles and ELF headers.
+// Feeds the parsers that prediction applies to file content: access profiles and ELF tables.
 #include <algorithm>
 
 #include "format/profile.h"
+#include "trace/offset_map.h"
 #include "worker/prefetch/heuristics/elf_dependencies.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
@@ -13,5 +14,6 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     return std::string(input.substr(std::min<uint64_t>(offset, input.size()), count));
   };
   if (const auto layout = zenith::ReadElfLayout(read)) zenith::ReadElfDependencies(*layout, read);
+  zenith::OffsetMap(size + 1, size, zenith::FindElfAnchors(read, read)).MapOffset(size / 2);
   return 0;
 }

@@ -2,9 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "catalog/listing_builder.h"
 #include "catalog/testing/memory_object_store.h"
-#include "trace/trace_mapping.h"
 
 namespace zenith {
 namespace {
@@ -53,21 +51,6 @@ TEST_F(BundleBuilderTest, BoundsThePacksOfATraceWithOneReport) {
   const Profile large = {{"data", uint64_t{30} * kBlockBytes, 0, uint64_t{30} * kBlockBytes}};
   EXPECT_EQ(CountPacks({established, {large}}), 1 + 16);
   EXPECT_EQ(CountPacks({established, {large, {.report_count = 2}}}), 1 + 30);
-}
-
-TEST_F(BundleBuilderTest, MappedRangesOfARebuiltFileAreDisjointExtents) {
-  const uint64_t old_size = uint64_t{6} * kBlockBytes;
-  const Trace trace{{{"library", old_size, kBlockBytes / 2, 1},
-                     {"library", old_size, kBlockBytes / 2 + 9, 1},
-                     {"library", old_size, 1, kBlockBytes}}};
-  const ObjectRef catalog = WriteRootCatalog(store_.GetWriter(), *root_).value();
-  const Trace mapped =
-      MapTraces(TreeReader(store_.GetLoader()), catalog, "", BuildTraceSet({&trace, 1}))->front();
-  Trace expected{.attributes = {.is_exact = false}};
-  for (const uint64_t index : {1, 0, 2}) {
-    expected.steps.push_back({"library", 2 * old_size, index * kBlockBytes, kBlockBytes});
-  }
-  EXPECT_EQ(mapped, expected);
 }
 
 }  // namespace

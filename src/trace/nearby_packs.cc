@@ -40,12 +40,6 @@ struct VisitedFile {
   std::set<ObjectRef> packs;
 };
 
-// Returns ".so" also for "libz.so.1.3".
-std::string GetExtension(std::string_view name) {
-  name = name.substr(0, name.find_last_not_of(".0123456789") + 1);
-  return std::string(name.substr(std::min(name.rfind('.'), name.size())));
-}
-
 // Estimates the probability that a job reads `file` from the nearest traced files of its kind.
 double EstimateReadProbability(const VisitedFile& file) {
   double weight = 1;
@@ -120,8 +114,8 @@ class PackPredictor {
 
   Status VisitFile(const Entry& entry, bool is_traced, VisitedDirectory* directory) {
     ZENITH_ASSIGN_OR_RETURN(const auto extents, reader_.GetExtents(entry, 0, kMaxVisitedFileBytes));
-    VisitedFile& file =
-        files_.emplace_back(VisitedFile{directory, GetExtension(entry.name), is_traced});
+    VisitedFile& file = files_.emplace_back(
+        VisitedFile{directory, std::string(GetExtension(entry.name)), is_traced});
     for (const auto& [file_offset, extent] : extents) {
       if (extent.block) file.packs.insert(extent.block->pack);
     }

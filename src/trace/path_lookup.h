@@ -1,6 +1,7 @@
 // The paths of traces: names separated by slashes, without a leading one. The root is "".
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,17 @@ inline std::string AppendName(std::string_view directory, std::string_view name)
 inline bool IsAtOrBelow(std::string_view path, std::string_view directory) {
   return directory.empty() || path == directory ||
          (path.starts_with(directory) && path[directory.size()] == '/');
+}
+
+// `path` is at or below `directory`.
+inline std::string_view GetRelativePath(std::string_view path, std::string_view directory) {
+  return directory.empty() ? path : path.substr(std::min(directory.size() + 1, path.size()));
+}
+
+// Returns ".so" also for "libz.so.1.3".
+inline std::string_view GetExtension(std::string_view name) {
+  name = name.substr(0, name.find_last_not_of(".0123456789") + 1);
+  return name.substr(std::min(name.rfind('.'), name.size()));
 }
 
 // Looks up many paths below one directory. `reader` must outlive it. Not thread-safe.

@@ -50,8 +50,10 @@ StatusOr<std::vector<Entry>> ListProfiles(const TreeReader& reader, const Entry&
 StatusOr<StepResolver::Directory> StepResolver::FindDirectory(const TreeReader& reader,
                                                               const std::string& prefix) {
   if (const Directory* cached = directories_.Find(prefix)) return *cached;
-  Directory directory;
-  ZENITH_ASSIGN_OR_RETURN(directory.entry, reader.LoadRoot(root_));
+  if (root_ == nullptr) {
+    ZENITH_ASSIGN_OR_RETURN(root_, reader.LoadRoot(root_catalog_));
+  }
+  Directory directory{.entry = root_};
   for (const std::string_view name : SplitText(prefix, '/')) {
     if (name.empty() || directory.entry == nullptr) break;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr child,
@@ -65,6 +67,15 @@ StatusOr<StepResolver::Directory> StepResolver::FindDirectory(const TreeReader& 
 
 StatusOr<std::optional<ResolvedStep>> StepResolver::Resolve(const TreeReader& reader,
                                                             const ProfileStep& step) {
+  ZENITH_ASSIGN_OR_RETURN(std::optional<ResolvedStep> result, ResolvePath(reader, step));
+  if (result && step.kind == StepKind::kRead && result->entry->size != step.file_size) {
+    ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *result->entry, result->step));
+  }
+  return result;
+}
+
+StatusOr<std::optional<ResolvedStep>> StepResolver::ResolvePath(const TreeReader& reader,
+                                                                const ProfileStep& step) {
   std::optional<std::string> path = JoinStepPath(release_, step.path);
   if (!path) return std::nullopt;
   if (step.kind == StepKind::kListing) path->push_back('/');
@@ -91,8 +102,6 @@ StatusOr<std::optional<ResolvedStep>> StepResolver::Resolve(const TreeReader& re
     return result;
   }
   if (!entry->is_file() || entry->size == 0) return std::nullopt;
-  if (entry->size != step.file_size)
-    ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *entry, result.step));
   return result;
 }
 

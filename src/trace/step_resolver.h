@@ -11,17 +11,13 @@
 #include "format/path.h"
 #include "format/profile.h"
 #include "trace/name_matcher.h"
+#include "trace/offset_map.h"
 
 namespace zenith {
 
 // Returns the path from the root of a step's `relative_path`, or std::nullopt if it leaves the
 // repository. Neither `release` nor the result has a leading slash.
 std::optional<std::string> JoinStepPath(std::string_view release, std::string_view relative_path);
-
-// Returns the offset at the same fraction of a file whose size has changed. `old_size` is not 0.
-inline uint64_t ScaleOffset(uint64_t offset, uint64_t old_size, uint64_t new_size) {
-  return static_cast<uint64_t>(static_cast<__uint128_t>(offset) * new_size / old_size);
-}
 
 // Returns the first files of the profile directory in `release`, if it has one.
 StatusOr<std::vector<Entry>> ListProfiles(const TreeReader& reader, const Entry& release);
@@ -36,10 +32,15 @@ struct ResolvedStep {
 class StepResolver {
  public:
   StepResolver(const ObjectRef& root, std::string release)
-      : root_(root), release_(std::move(release)) {}
+      : root_catalog_(root), release_(std::move(release)) {}
+  StepResolver(EntryPtr root, std::string release)
+      : root_(std::move(root)), release_(std::move(release)) {}
 
   // Returns std::nullopt if nothing corresponds to `step`.
   StatusOr<std::optional<ResolvedStep>> Resolve(const TreeReader& reader, const ProfileStep& step);
+  // Like Resolve, but copies the numbers of `step`.
+  StatusOr<std::optional<ResolvedStep>> ResolvePath(const TreeReader& reader,
+                                                    const ProfileStep& step);
 
  private:
   struct Directory {
@@ -49,7 +50,8 @@ class StepResolver {
 
   StatusOr<Directory> FindDirectory(const TreeReader& reader, const std::string& prefix);
 
-  const ObjectRef root_;
+  const ObjectRef root_catalog_;
+  EntryPtr root_;  // Loaded from root_catalog_ when it is first needed.
   const std::string release_;
   RecentMap<std::string, Directory> directories_{256};
   NameMatcher names_;

@@ -2,70 +2,222 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <algorithm>
+#include <array>
+#include <tuple>
 
 #include "base/thread_pool.h"
+#include "trace/new_files.h"
 #include "trace/path_lookup.h"
 #include "trace/step_resolver.h"
+#include "trace/trace_model.h"
 
 namespace zenith {
 namespace {
 
-constexpr int kMappingThreadCount = 4;
+// Code moves into the gaps between the ranges of a rebuilt file, so those up to this size are
+// filled. Unlike a margin, that adds nothing when it is repeated.
+constexpr uint64_t kMaxFilledGapBytes = 512 * kKiB;
+// An exact trace lacks the kernel's read-around, which gives the others this margin. It becomes
+// inexact, so it gets the margin once.
+constexpr uint64_t kExactMarginBytes = 64 * kKiB;
+// Only the largest rebuilt files are parsed. Filled gaps cover most of a small one.
+constexpr size_t kMaxAlignedFileCount = 256;
+constexpr uint64_t kMinAlignedFileBytes = 2 * kMaxFilledGapBytes;
+constexpr uint32_t kNoPath = UINT32_MAX;
 
-// The end offset of each disjoint range, by its begin offset.
-using RangeSet = std::map<uint64_t, uint64_t>;
-
-// Appends the parts of `read` that are not in `covered`, and adds them to it.
-void AppendUncoveredParts(const ProfileStep& read, RangeSet& covered, Profile& steps) {
-  const uint64_t end_offset = read.offset + read.length;
-  auto next = covered.upper_bound(read.offset);
-  uint64_t offset = std::max(read.offset, next == covered.begin() ? 0 : std::prev(next)->second);
-  while (offset < end_offset) {
-    const uint64_t gap_end = next == covered.end() ? end_offset : std::min(end_offset, next->first);
-    if (offset < gap_end) {
-      steps.push_back({read.path, read.file_size, offset, gap_end - offset});
-      covered.emplace(offset, gap_end);
-    }
-    offset = next == covered.end() ? end_offset : (next++)->second;
-  }
+uint64_t RoundToPage(uint64_t offset) {
+  return (offset + kTracePageBytes / 2) / kTracePageBytes * kTracePageBytes;
 }
 
-StatusOr<Trace> MapTrace(const TreeReader& reader, const ObjectRef& root,
-                         const std::string& release, const Trace& trace) {
-  StepResolver resolver(root, release);
-  Trace mapped{.attributes = trace.attributes};
-  absl::flat_hash_map<std::string, RangeSet> covered_ranges;  // Scaled ranges overlap.
-  size_t read_count = 0;
-  size_t mapped_read_count = 0;
-  for (const ProfileStep& original : trace.steps) {
-    ZENITH_ASSIGN_OR_RETURN(auto resolved, resolver.Resolve(reader, original));
-    if (original.kind == StepKind::kRead) ++read_count;
-    if (!resolved || !IsAtOrBelow(resolved->step.path, release)) continue;
-    ProfileStep& step = resolved->step;
-    if (step.kind == StepKind::kRead) ++mapped_read_count;
-    if (!release.empty()) step.path.erase(0, release.size() + 1);
-    if (step.kind == StepKind::kRead) {
-      AppendUncoveredParts(step, covered_ranges[step.path], mapped.steps);
-    } else {
-      mapped.steps.push_back(std::move(step));
+class TraceMapper {
+ public:
+  explicit TraceMapper(const MappingContext& context) : context_(context) {}
+
+  StatusOr<MappedTraceSet> MapSets(std::span<const TraceSet> sets) {
+    for (const TraceSet& set : sets) CopyTraces(set);
+    const size_t task_count = context_.thread_count;
+    ZENITH_RETURN_IF_ERROR(RunInParallel(task_count, context_.thread_count, [&](size_t task) {
+      return ResolvePaths(paths_.size() * task / task_count,
+                          paths_.size() * (task + 1) / task_count);
+    }));
+    ZENITH_RETURN_IF_ERROR(AlignRebuiltFiles());
+    std::vector<uint8_t> are_changed(result_.traces.size());
+    ZENITH_RETURN_IF_ERROR(
+        RunInParallel(result_.traces.size(), context_.thread_count, [&](size_t index) {
+          are_changed[index] = MapSteps(result_.traces[index]) ? 1 : 0;
+          return OkStatus();
+        }));
+    if (context_.predecessor) ZENITH_RETURN_IF_ERROR(AddNewFiles(context_, result_));
+    for (size_t index = 0; index < are_changed.size(); ++index) {
+      if (are_changed[index] != 0) result_.traces[index].attributes.is_exact = false;
+    }
+    return std::move(result_);
+  }
+
+ private:
+  struct PathState {
+    bool is_resolved = false;
+    bool is_renamed = false;
+    std::shared_ptr<const OffsetMap> offsets;  // Set for a rebuilt file.
+  };
+
+  // The paths of a set stay in their order, so that a resolver stays within few directories.
+  void CopyTraces(const TraceSet& set) {
+    std::vector<std::array<uint32_t, 4>> indexes(set.paths.size(),
+                                                 {kNoPath, kNoPath, kNoPath, kNoPath});
+    const auto get_index = [&](const TraceSet::Step& step) -> uint32_t& {
+      return indexes[step.path_index][static_cast<size_t>(step.kind)];
+    };
+    for (const TraceSet::Member& trace : set.traces) {
+      for (const TraceSet::Step& step : trace.steps) get_index(step) = 0;
+    }
+    for (uint32_t path_index = 0; path_index < set.paths.size(); ++path_index) {
+      for (const StepKind kind :
+           {StepKind::kRead, StepKind::kLookup, StepKind::kAbsent, StepKind::kListing}) {
+        uint32_t& index = get_index({path_index, kind});
+        if (index != kNoPath) index = AddPath(set.paths[path_index], kind);
+      }
+    }
+    for (const TraceSet::Member& trace : set.traces) {
+      for (TraceSet::Step& step : result_.traces.emplace_back(trace).steps) {
+        step.path_index = get_index(step);
+      }
     }
   }
-  if (4 * mapped_read_count <= read_count) mapped.steps.clear();
-  if (mapped.steps != trace.steps) mapped.attributes.is_exact = false;
-  return mapped;
-}
+
+  uint32_t AddPath(const TraceSet::Path& path, StepKind kind) {
+    const uint64_t size = kind == StepKind::kRead ? path.file_size : 0;
+    const auto [found, is_new] = path_indexes_.try_emplace({path.path, kind, size}, paths_.size());
+    if (is_new) {
+      paths_.push_back({.old_path = path.path, .kind = kind, .old_size = size});
+      states_.emplace_back();
+    }
+    return found->second;
+  }
+
+  // Each thread may wait for catalogs, one round trip at a time.
+  Status ResolvePaths(size_t index, size_t end_index) {
+    const auto& [reader, release, predecessor, predicted_files, aligner, thread_count] = context_;
+    StepResolver resolver(release.root, release.path);
+    std::optional<StepResolver> old_resolver;
+    if (predecessor) old_resolver.emplace(predecessor->root, predecessor->path);
+    for (; index < end_index; ++index) {
+      MappedPath& path = paths_[index];
+      const ProfileStep step{.path = std::string(path.old_path), .kind = path.kind};
+      ZENITH_ASSIGN_OR_RETURN(auto resolved, resolver.ResolvePath(reader, step));
+      if (!resolved) continue;
+      states_[index].is_resolved = true;
+      path.path = std::move(resolved->step.path);
+      states_[index].is_renamed = JoinStepPath(release.path, path.old_path) != path.path;
+      path.kind = resolved->step.kind;
+      if (path.kind != StepKind::kRead) continue;
+      path.size = resolved->entry->size;
+      // A copy does not keep its listing in memory.
+      path.entry = std::make_shared<Entry>(*resolved->entry);
+      if (!old_resolver) continue;
+      resolved = old_resolver->ResolvePath(reader, step).value_or(std::nullopt);
+      if (resolved) path.predecessor = std::make_shared<Entry>(*resolved->entry);
+    }
+    return OkStatus();
+  }
+
+  Status AlignRebuiltFiles() {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < paths_.size(); ++index) {
+      if (states_[index].is_resolved && paths_[index].IsRebuilt()) indexes.push_back(index);
+    }
+    std::ranges::stable_sort(indexes, std::greater(),
+                             [&](uint32_t index) { return paths_[index].size; });
+    return RunInParallel(indexes.size(), context_.thread_count, [&](size_t rank) {
+      const MappedPath& file = paths_[indexes[rank]];
+      const bool is_aligned = context_.aligner != nullptr && rank < kMaxAlignedFileCount &&
+                              file.size >= kMinAlignedFileBytes && file.predecessor != nullptr &&
+                              file.predecessor->size == file.old_size;
+      states_[indexes[rank]].offsets =
+          is_aligned ? context_.aligner->AlignFiles(*file.predecessor, *file.entry)
+                     : std::make_shared<OffsetMap>(file.old_size, file.size);
+      return OkStatus();
+    });
+  }
+
+  // Returns true if the steps have changed.
+  bool MapSteps(TraceSet::Member& trace) const {
+    auto& [steps, attributes] = trace;
+    const uint64_t margin_bytes = attributes.is_exact ? kExactMarginBytes : 0;
+    const auto read_count = std::ranges::count(steps, StepKind::kRead, &TraceSet::Step::kind);
+    const auto is_lost = [&](const TraceSet::Step& step) {
+      return !states_[step.path_index].is_resolved;
+    };
+    bool is_changed = std::erase_if(steps, is_lost) > 0;
+    if (4 * std::ranges::count(steps, StepKind::kRead, &TraceSet::Step::kind) <= read_count) {
+      steps.clear();
+    }
+    std::vector<TraceSet::Step*> moved_steps;
+    for (TraceSet::Step& step : steps) {
+      const MappedPath& path = paths_[step.path_index];
+      is_changed |= std::exchange(step.kind, path.kind) != path.kind || path.IsRebuilt() ||
+                    states_[step.path_index].is_renamed;
+      if (path.IsRebuilt()) moved_steps.push_back(&step);
+    }
+    MoveRanges(std::move(moved_steps), margin_bytes);
+    std::erase_if(steps, [](const TraceSet::Step& step) {
+      return step.kind == StepKind::kRead && step.length == 0;
+    });
+    return is_changed;
+  }
+
+  // Makes the ranges disjoint, which can leave a step with length 0. Workers load whole extents, so
+  // rounding to the nearest page loses nothing; rounding outward would accumulate.
+  void MoveRanges(std::vector<TraceSet::Step*> steps, uint64_t margin_bytes) const {
+    std::ranges::stable_sort(steps, {}, [](const TraceSet::Step* step) {
+      return std::pair(step->path_index, step->offset);
+    });
+    uint32_t previous_path_index = kNoPath;
+    uint64_t previous_end = 0;
+    for (TraceSet::Step* step : steps) {
+      const OffsetMap& offsets = *states_[step->path_index].offsets;
+      const uint64_t size = paths_[step->path_index].size;
+      uint64_t begin = std::min(RoundToPage(offsets.MapOffset(step->offset)),
+                                RoundUpToPage(size) - kTracePageBytes);
+      uint64_t end = offsets.MapOffset(step->offset + step->length);
+      if (end < size) end = std::max(RoundToPage(end), begin + kTracePageBytes);
+      begin -= std::min(begin, margin_bytes);
+      end = std::min(end + margin_bytes, size);
+      if (std::exchange(previous_path_index, step->path_index) == step->path_index &&
+          begin <= previous_end + kMaxFilledGapBytes) {
+        begin = previous_end;
+      }
+      previous_end = std::max(begin, end);
+      step->offset = begin;
+      step->length = previous_end - begin;
+    }
+  }
+
+  const MappingContext& context_;
+  MappedTraceSet result_;
+  std::vector<MappedPath>& paths_ = result_.paths;
+  std::vector<PathState> states_;  // By index in paths_.
+  absl::flat_hash_map<std::tuple<std::string_view, StepKind, uint64_t>, uint32_t> path_indexes_;
+};
 
 }  // namespace
 
-StatusOr<std::vector<Trace>> MapTraces(const TreeReader& reader, const ObjectRef& root,
-                                       const std::string& release, const TraceSet& set) {
-  std::vector<Trace> traces(set.traces.size());
-  ZENITH_RETURN_IF_ERROR(RunInParallel(traces.size(), kMappingThreadCount, [&](size_t index) {
-    ZENITH_ASSIGN_OR_RETURN(traces[index],
-                            MapTrace(reader, root, release, ExpandTrace(set, index)));
-    return OkStatus();
-  }));
+StatusOr<MappedTraceSet> MapTraces(const MappingContext& context, std::span<const TraceSet> sets) {
+  return TraceMapper(context).MapSets(sets);
+}
+
+std::vector<Trace> ExpandMappedTraces(const MappedTraceSet& mapped, std::string_view release) {
+  std::vector<Trace> traces;
+  for (const auto& [steps, attributes] : mapped.traces) {
+    Trace& trace = traces.emplace_back(Trace{.attributes = attributes});
+    for (const auto& [path_index, kind, offset, length] : steps) {
+      const MappedPath& path = mapped.paths[path_index];
+      if (!IsAtOrBelow(path.path, release)) continue;
+      trace.steps.push_back(
+          {std::string(GetRelativePath(path.path, release)), path.size, offset, length, kind});
+    }
+  }
   return traces;
 }
 

@@ -1,18 +1,66 @@
-// Maps traces to the content of another release.
+// Maps traces to the content of another release, for inheritance and for start packs.
+//
+// A replayed job reports the parts of a trace that were preloaded, used or not. Whatever a mapping
+// adds therefore returns in the input of the next one, which must not add to it again.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "catalog/tree_reader.h"
 #include "format/trace.h"
+#include "trace/file_aligner.h"
 
 namespace zenith {
 
-// Returns each trace of `set`, in order, with the names and sizes of `release` in the tree `root`.
-// One whose steps change is no longer exact. One that hardly fits the release has no steps.
-// `reader` must be thread-safe.
-StatusOr<std::vector<Trace>> MapTraces(const TreeReader& reader, const ObjectRef& root,
-                                       const std::string& release, const TraceSet& set);
+struct ReleaseLocation {
+  EntryPtr root;
+  std::string path;
+};
+
+// The files that a mapping has added to the traces of a release, by their path in it, each with the
+// estimated probability that a job reads it.
+using PredictedFiles = std::map<std::string, double, std::less<>>;
+
+struct MappingContext {
+  const TreeReader& reader;  // Thread-safe.
+  ReleaseLocation release;
+  // The release on which the traces were recorded. Without it, no files are added.
+  std::optional<ReleaseLocation> predecessor;
+  const PredictedFiles* predicted_files = nullptr;  // Of `predecessor`.
+  FileAligner* aligner = nullptr;                   // If null, offsets are only scaled.
+  int thread_count = 4;
+};
+
+// What a path of the traces corresponds to, for one kind of step.
+struct MappedPath {
+  bool IsRebuilt() const { return old_size != size; }
+
+  std::string_view old_path;  // In the traces; empty for an added file.
+  std::string path;           // From the root.
+  StepKind kind = StepKind::kRead;
+  uint64_t old_size = 0;
+  uint64_t size = 0;
+  EntryPtr entry;        // Only for kRead, and null for an added file.
+  EntryPtr predecessor;  // The file that `old_path` names, or null.
+};
+
+struct MappedTraceSet {
+  std::vector<MappedPath> paths;  // In no order. A path can occur several times.
+  // One per input trace. A trace whose steps change is no longer exact, and one that hardly fits
+  // the release has no steps.
+  std::vector<TraceSet::Member> traces;
+  PredictedFiles predicted_files;
+};
+
+// Replaces names as StepResolver does, moves the ranges of each file whose size has changed, and
+// adds the new files that the jobs will probably read. The result refers to `sets`.
+StatusOr<MappedTraceSet> MapTraces(const MappingContext& context, std::span<const TraceSet> sets);
+
+// Returns the traces of `mapped` without their steps outside `release`, and relative to it.
+std::vector<Trace> ExpandMappedTraces(const MappedTraceSet& mapped, std::string_view release);
 
 }  // namespace zenith

@@ -4,7 +4,6 @@
 #include "base/metrics.h"
 #include "trace/name_matcher.h"
 #include "trace/path_lookup.h"
-#include "trace/trace_mapping.h"
 
 namespace zenith {
 namespace {
@@ -16,12 +15,14 @@ constexpr int kMaxLateSuccessors = 2;
 }  // namespace
 
 TraceInheritance::TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
-                                   ReleaseTable& table)
+                                   ReleaseTable& table, BlockLoader load_block)
     : store_(store),
       tree_(tree),
       state_(state),
       table_(table),
-      finder_(tree.reader, std::bind_front(&TraceStore::ReadBundle, &store)) {}
+      finder_(tree.reader, std::bind_front(&TraceStore::ReadBundle, &store)),
+      aligner_(tree.reader, std::move(load_block)),
+      predicted_files_(store.directory() + "/predicted-files") {}
 
 Status TraceInheritance::ApplyCommit(const EntryPtr& old_root) {
   TreeChanges changes;
@@ -36,7 +37,8 @@ Status TraceInheritance::ApplyCommit(const EntryPtr& old_root) {
   RecordNewDirectories(changes.new_directories);
   ZENITH_ASSIGN_OR_RETURN(const auto successions,
                           finder_.FindSuccessors(tree_.root, changes, table_.releases()));
-  ApplySuccessions(successions);
+  predicted_files_.RemoveOtherReleases(table_.releases());
+  ApplySuccessions(successions, old_root);
   return OkStatus();
 }
 
@@ -118,20 +120,21 @@ Status TraceInheritance::PropagateReports(const std::set<std::string>& changed_r
   ZENITH_ASSIGN_OR_RETURN(
       const auto first_successions,
       finder_.SearchDirectories(tree_.root, paths, table_.releases(), is_first_report));
-  ApplySuccessions(successions);
-  ApplySuccessions(first_successions);
+  ApplySuccessions(successions, tree_.root);
+  ApplySuccessions(first_successions, tree_.root);
   return OkStatus();
 }
 
-void TraceInheritance::ApplySuccessions(const std::vector<Succession>& successions) {
+void TraceInheritance::ApplySuccessions(const std::vector<Succession>& successions,
+                                        const EntryPtr& old_root) {
   for (const Succession& succession : successions) {
-    if (const Status status = ApplySuccession(succession); !status.ok()) {
+    if (const Status status = ApplySuccession(succession, old_root); !status.ok()) {
       LogWarning("{} inherits no traces: {}", Quote("/" + succession.release), status);
     }
   }
 }
 
-Status TraceInheritance::ApplySuccession(const Succession& succession) {
+Status TraceInheritance::ApplySuccession(const Succession& succession, const EntryPtr& old_root) {
   static Counter& inheritance_count = GetCounter(
       "zenith_trace_inheritances_total", "Times that traces were mapped to a release's content.");
   const auto& [release, predecessor] = succession;
@@ -139,8 +142,17 @@ Status TraceInheritance::ApplySuccession(const Succession& succession) {
   const auto source = releases.find(predecessor);
   if (source == releases.end()) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, store_.LoadBundle(source->second.bundle));
-  ZENITH_ASSIGN_OR_RETURN(std::vector<Trace> traces,
-                          MapTraces(tree_.reader, tree_.root_catalog, release, bundle.set));
+  const PredictedFiles old_files = predicted_files_.LoadFiles(predecessor);
+  const MappingContext context{
+      .reader = tree_.reader,
+      .release = {tree_.root, release},
+      .predecessor = {{old_root == nullptr ? tree_.root : old_root, predecessor}},
+      .predicted_files = &old_files,
+      .aligner = &aligner_};
+  ZENITH_ASSIGN_OR_RETURN(MappedTraceSet mapped, MapTraces(context, {&bundle.set, 1}));
+  if (release != predecessor) mapped.predicted_files.merge(predicted_files_.LoadFiles(release));
+  predicted_files_.StoreFiles(release, mapped.predicted_files);
+  std::vector<Trace> traces = ExpandMappedTraces(mapped, release);
   const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
   const auto target = releases.find(release);
   std::optional<std::string> recorded_predecessor = predecessor;

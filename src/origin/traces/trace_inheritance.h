@@ -3,8 +3,10 @@
 
 #include <set>
 
+#include "origin/traces/predicted_file_store.h"
 #include "origin/traces/release_table.h"
 #include "trace/predecessor_finder.h"
+#include "trace/trace_mapping.h"
 
 namespace zenith {
 
@@ -12,7 +14,7 @@ namespace zenith {
 class TraceInheritance {
  public:
   TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
-                   ReleaseTable& table);
+                   ReleaseTable& table, BlockLoader load_block);
 
   // Call after the tree has changed. `old_root` is null if the previous tree is unknown.
   Status ApplyCommit(const EntryPtr& old_root);
@@ -27,14 +29,17 @@ class TraceInheritance {
   // Returns the revision that created `path`, or 0 if that was long ago.
   uint64_t GetCreationRevision(std::string_view path) const;
   StatusOr<std::vector<Succession>> FindLateSuccessors(const ReleaseMap& predecessors);
-  void ApplySuccessions(const std::vector<Succession>& successions);
-  Status ApplySuccession(const Succession& succession);
+  // `old_root` is the tree that the predecessors' bundles follow, or null if it is unknown.
+  void ApplySuccessions(const std::vector<Succession>& successions, const EntryPtr& old_root);
+  Status ApplySuccession(const Succession& succession, const EntryPtr& old_root);
 
   TraceStore& store_;
   const TracedTree& tree_;
   LearnerState& state_;
   ReleaseTable& table_;
   PredecessorFinder finder_;
+  FileAligner aligner_;
+  PredictedFileStore predicted_files_;
 };
 
 }  // namespace zenith

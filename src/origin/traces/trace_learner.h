@@ -44,7 +44,10 @@ class TraceLearner {
   TracedTree tree_;
   LearnerState state_;
   ReleaseTable table_{store_, tree_, state_, lifetime_.count()};
-  TraceInheritance inheritance_{store_, tree_, state_, table_};
+  TraceInheritance inheritance_{store_, tree_, state_, table_, [this](const BlockRef& block) {
+                                  return repository_.objects().ReadRange(
+                                      block.pack.hash, block.pack_offset, block.stored_size);
+                                }};
   std::optional<uint64_t> followed_revision_;
   RecentMap<size_t, Contribution> contributions_{65'536};  // By a hash of report id and release.
   RecentMap<std::string, TokenBucket> change_tokens_{kMaxTracedReleases};

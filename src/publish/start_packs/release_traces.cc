@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "base/thread_pool.h"
-#include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/read_mapping.h"
@@ -15,6 +14,7 @@ namespace {
 
 constexpr uint64_t kMaxModelMemoryBytes = 256 * kMiB;
 constexpr int kProfileThreadCount = 8;
+constexpr int kMappingThreadCount = 16;
 
 bool IsWritten(const std::string& release, std::span<const Operation> operations) {
   const StatusOr<TreePath> path = ParseTreePath(release);
@@ -69,7 +69,7 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
   const StatusOr<Entry> root = ApplyTreeOperations(
       {draft.reader(), draft.writer(), head, head.revision, head.root}, operations);
   if (!root.ok()) return releases;  // ReviewAndCommit decides whether that is an error.
-  ZENITH_ASSIGN_OR_RETURN(const ObjectRef new_root, WriteRootCatalog(draft.writer(), *root));
+  const EntryPtr new_root = std::make_shared<Entry>(*root);
 
   // For each release, the index entry whose traces it will have, or null.
   std::map<std::string, const TraceIndexEntry*> predecessors;
@@ -79,7 +79,7 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, draft.LookUpBase({}));
   const auto successions =
-      FindSuccessors(draft.reader(), old_root, std::make_shared<Entry>(*root), index,
+      FindSuccessors(draft.reader(), old_root, new_root, index,
                      std::bind_front(&OriginClient::GetObject, &draft.origin()));
   for (const auto& [release, predecessor] : successions.value_or(std::vector<Succession>())) {
     const auto entry = std::ranges::find(index, predecessor, &TraceIndexEntry::release);
@@ -92,14 +92,15 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
   for (const auto& [release, predecessor] : predecessors) {
     if (releases.size() == kMaxLaidOutReleases || memory_bytes > kMaxModelMemoryBytes) break;
     ZENITH_ASSIGN_OR_RETURN(std::vector<TraceSet> sets, ReadProfiles(draft, profiles[release]));
-    std::optional<ReleaseLocation> old_release;
+    MappingContext context{.reader = draft.reader(),
+                           .release = {new_root, release},
+                           .thread_count = kMappingThreadCount};
     if (predecessor != nullptr) {
-      old_release = {head.root, predecessor->release};
+      context.predecessor = {old_root, predecessor->release};
       StatusOr<TraceBundle> bundle = LoadBundle(draft.origin(), predecessor->bundle);
       if (bundle.ok()) sets.push_back(std::move(bundle->set));
     }
-    StatusOr<MappedTraces> result =
-        MapReads(draft.reader(), sets, old_release, {new_root, release});
+    StatusOr<MappedTraces> result = MapReads(context, std::move(sets));
     if (!result.ok()) {
       LogWarning("ignoring the traces of {}: {}", Quote("/" + release), result.status());
       continue;

@@ -1,9 +1,6 @@
 #include "worker/prefetch/heuristics/elf_dependencies.h"
 
-#include <elf.h>
-
 #include <algorithm>
-#include <cstring>
 
 #include "base/text.h"
 
@@ -14,14 +11,6 @@ constexpr uint64_t kMaxSegmentCount = 64;
 constexpr uint64_t kMaxDynamicEntryCount = 512;
 constexpr uint64_t kMaxNameBytes = 256;
 constexpr uint64_t kMaxSearchPathBytes = 4096;
-
-template <typename Record>
-std::vector<Record> ReadRecords(RangeReader read, uint64_t offset, uint64_t count) {
-  const std::string bytes = read(offset, count * sizeof(Record));
-  std::vector<Record> records(bytes.size() / sizeof(Record));
-  if (!records.empty()) std::memcpy(records.data(), bytes.data(), records.size() * sizeof(Record));
-  return records;
-}
 
 std::string ReadString(RangeReader read, uint64_t offset, uint64_t max_size) {
   std::string text = read(offset, max_size);
@@ -40,16 +29,11 @@ std::string ReplaceOrigin(std::string_view directory) {
 }  // namespace
 
 std::optional<ElfLayout> ReadElfLayout(RangeReader read) {
-  const std::vector<Elf64_Ehdr> headers = ReadRecords<Elf64_Ehdr>(read, 0, 1);
-  if (headers.empty()) return std::nullopt;
-  const Elf64_Ehdr& header = headers.front();
-  if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0 || header.e_ident[EI_CLASS] != ELFCLASS64 ||
-      header.e_ident[EI_DATA] != ELFDATA2LSB || header.e_phentsize != sizeof(Elf64_Phdr)) {
-    return std::nullopt;
-  }
+  const std::optional<Elf64_Ehdr> header = ReadElfHeader(read);
+  if (!header || header->e_phentsize != sizeof(Elf64_Phdr)) return std::nullopt;
   ElfLayout layout;
-  const uint64_t count = std::min<uint64_t>(header.e_phnum, kMaxSegmentCount);
-  for (const Elf64_Phdr& program : ReadRecords<Elf64_Phdr>(read, header.e_phoff, count)) {
+  const uint64_t count = std::min<uint64_t>(header->e_phnum, kMaxSegmentCount);
+  for (const Elf64_Phdr& program : ReadElfRecords<Elf64_Phdr>(read, header->e_phoff, count)) {
     const ElfSegment segment{program.p_offset, program.p_filesz, program.p_vaddr};
     if (program.p_type == PT_LOAD) layout.loaded_segments.push_back(segment);
     if (program.p_type == PT_DYNAMIC) layout.dynamic_segment = segment;
@@ -60,7 +44,7 @@ std::optional<ElfLayout> ReadElfLayout(RangeReader read) {
 ElfDependencies ReadElfDependencies(const ElfLayout& layout, RangeReader read) {
   ElfDependencies result;
   if (!layout.dynamic_segment) return result;
-  std::vector<Elf64_Dyn> entries = ReadRecords<Elf64_Dyn>(
+  std::vector<Elf64_Dyn> entries = ReadElfRecords<Elf64_Dyn>(
       read, layout.dynamic_segment->offset,
       std::min(layout.dynamic_segment->size / sizeof(Elf64_Dyn), kMaxDynamicEntryCount));
   entries.erase(std::ranges::find(entries, DT_NULL, &Elf64_Dyn::d_tag), entries.end());

@@ -1,12 +1,12 @@
 // Reads which shared libraries an ELF file needs.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "format/elf_records.h"
 
 namespace zenith {
 
@@ -26,9 +26,6 @@ struct ElfDependencies {
   // From DT_RUNPATH or DT_RPATH, with $ORIGIN replaced by ".".
   std::vector<std::string> search_directories;
 };
-
-// Returns up to `size` bytes at `offset`: fewer at the end of the file, and none after an error.
-using RangeReader = absl::FunctionRef<std::string(uint64_t offset, uint64_t size)>;
 
 // Returns std::nullopt unless the file is a 64-bit little-endian ELF file. Both functions accept
 // any bytes, and read a bounded number.
