@@ -47,6 +47,11 @@ def prefix_paths(directory, contents):
     return {f"{directory}/{name}": content for name, content in contents.items()}
 
 
+def delete_traces(cluster, *arguments, key=None, **options):
+    return run_zenith("profile", "delete", cluster.origin.url, *arguments,
+                      "--key", key or cluster.publisher_key, **options)
+
+
 def wait_for_learned_count(origin, count):
     wait_until(lambda: origin.get_metric("zenith_trace_learned_reports_total") >= count)
 
@@ -173,7 +178,60 @@ def test_a_flood_is_bounded_and_displaces_no_established_trace(cluster, traced_o
     wait_for_learned_count(traced_origin, statuses.count(202) + 1)
     traced_origin.restart()
     traces = list_releases(cluster)["/sw/app/v1"]["traces"]
-    assert sorted(trace["files"] for trace in traces) == [len(OLD)] + [20] * 15
+    assert sorted(trace["files"] for trace in traces) == [len(OLD)] + [20] * 31
+
+
+def test_a_scan_is_neither_kept_nor_inherited(cluster, origin):
+    data = {f"share/{index:03}.dat": str(index) for index in range(600)}
+    cluster.publish(data, "/sw/app/v1", "--overlay")
+    post_report(origin, list_reads("sw/app/v1", {**OLD, **data}))
+    post_report(origin, list_reads("sw/app/v1", OLD)[1:])
+    wait_for_release(cluster, "/sw/app/v1", lambda item: item["traces"][0]["files"] == len(OLD) - 1)
+    cluster.publish({**NEW, **data}, "/sw/app/v2")
+    assert len(wait_for_release(cluster, "/sw/app/v2")["traces"]) == 1
+
+
+def test_a_deleted_trace_is_not_served_or_inherited_again(cluster, origin):
+    def wait_for_traces(release, count, server=None):
+        return wait_for_release(cluster, release, lambda item: len(item["traces"]) == count,
+                                server)["traces"]
+
+    replica = cluster.start_replica()
+    reads = list_reads("sw/app/v1", OLD)
+    post_report(origin, reads[:4])
+    post_report(origin, reads[4:8])
+    wait_for_traces("/sw/app/v1", 2)
+    cluster.publish(NEW, "/sw/app/v2")
+    deleted, kept = wait_for_traces("/sw/app/v2", 2, replica)
+    result = delete_traces(cluster, "/sw/app/v2/", "--id", deleted["id"])
+    assert result.stdout == "deleted 1 trace\n"
+    origin.kill()
+    origin.start()
+    post_report(origin, reads[8:])
+    wait_for_traces("/sw/app/v1", 3)
+    origin.restart()
+    assert wait_for_traces("/sw/app/v2", 1)[0]["id"] == kept["id"]
+    wait_for_traces("/sw/app/v2", 1, replica)
+    delete_traces(cluster, "/sw", "--all")
+    assert not list_releases(cluster)
+
+
+def test_deletion_needs_the_key_of_the_path_and_a_selection(cluster, traced_origin, tmp_path):
+    def get_error(*arguments, key=None, exit_code=1):
+        return delete_traces(cluster, *arguments, key=key, expected_exit_code=exit_code).stderr
+
+    team_key = tmp_path / "team.key"
+    run_zenith("key", "generate", team_key)
+    assert "is not a publisher key" in get_error("/sw", "--all", key=team_key)
+    run_zenith("key", "add", traced_origin.url, tmp_path / "team.pub", "--publisher", "team",
+               "--prefix", "/sw/other", "--key", cluster.keys / "root.key")
+    assert "may not write" in get_error("/sw", "--all", key=team_key)
+    assert "may only change keys" in get_error("/sw", "--all", key=cluster.keys / "root.key")
+    assert "give either --id or --all" in get_error("/sw", exit_code=2)
+    assert "give either --id or --all" in get_error("/sw", "--id", "", exit_code=2)
+    assert 'has the trace "12"' in get_error("/sw", "--id", "12")
+    assert '"/sw/app/v" has traces' in get_error("/sw/app/v", "--all")
+    assert list(list_releases(cluster)) == ["/sw/app/v1"]
 
 
 def test_traces_expire(cluster, traced_origin):

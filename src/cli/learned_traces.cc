@@ -4,9 +4,11 @@
 #include <set>
 
 #include "cli/browse_options.h"
+#include "cli/commit_output.h"
 #include "cli/record_output.h"
 #include "trace/path_lookup.h"
 #include "trace/release_map.h"
+#include "trace/stored_trace.h"
 #include "worker/job/mounted_path.h"
 
 namespace zenith {
@@ -17,6 +19,13 @@ struct TraceOptions {
   std::string path;
   std::optional<uint64_t> trace_number;
   bool json = false;
+};
+
+struct DeleteOptions {
+  CommitOptions commit;
+  std::string path;
+  std::string digest;
+  bool deletes_all = false;
 };
 
 struct TraceSelection {
@@ -61,7 +70,8 @@ StatusOr<TraceBundle> FetchBundle(const TraceSelection& selection, const TraceIn
   return DecodeTraceBundle(*bytes);
 }
 
-nlohmann::json DescribeTrace(const TraceSet& set, const TraceSet::Member& trace) {
+nlohmann::json DescribeTrace(const TraceSet& set, size_t trace_index) {
+  const TraceSet::Member& trace = set.traces[trace_index];
   std::set<uint32_t> files;
   uint64_t byte_count = 0;
   std::string first_file;
@@ -71,7 +81,8 @@ nlohmann::json DescribeTrace(const TraceSet& set, const TraceSet::Member& trace)
     files.insert(step.path_index);
     byte_count += step.length;
   }
-  return {{"reports", trace.attributes.report_count},
+  return {{"id", ComputeTraceDigest(ExpandTrace(set, trace_index).steps)},
+          {"reports", trace.attributes.report_count},
           {"last_report", FormatUnixTime(trace.attributes.last_report_unix_seconds)},
           {"exact", trace.attributes.is_exact},
           {"steps", trace.steps.size()},
@@ -90,8 +101,8 @@ nlohmann::json DescribeRelease(const TraceIndexEntry& entry, const TraceBundle& 
                             {"traces", nlohmann::json::array()}};
   SetBytesMember(release, "release", "/" + entry.release);
   if (entry.predecessor) SetBytesMember(release, "predecessor", "/" + *entry.predecessor);
-  for (const TraceSet::Member& trace : bundle.set.traces) {
-    release["traces"].push_back(DescribeTrace(bundle.set, trace));
+  for (size_t index = 0; index < bundle.set.traces.size(); ++index) {
+    release["traces"].push_back(DescribeTrace(bundle.set, index));
   }
   return release;
 }
@@ -138,19 +149,52 @@ Status ShowRelease(const TraceOptions& options) {
     }
     text = EncodeProfile(ExpandTrace(bundle.set, *number - 1).steps);
   } else if (!options.json) {
-    constexpr std::string_view kRow = "{:>5}  {:>7}  {:<20}  {:<5}  {:>6}  {:>10}  {}\n";
+    constexpr std::string_view kRow = "{:>5}  {:<16}  {:>7}  {:<20}  {:<5}  {:>6}  {:>10}  {}\n";
     text = FormatRelease(entry, release) + "\n" +
-           fmt::format(kRow, "TRACE", "REPORTS", "LAST REPORT", "EXACT", "FILES", "READ",
+           fmt::format(kRow, "TRACE", "ID", "REPORTS", "LAST REPORT", "EXACT", "FILES", "READ",
                        "FIRST FILE");
     for (int row_number = 0; const nlohmann::json& trace : release["traces"]) {
-      text += fmt::format(kRow, ++row_number, trace["reports"].get<uint64_t>(),
-                          trace["last_report"].get<std::string>(), trace["exact"] ? "yes" : "no",
-                          trace["files"].get<uint64_t>(), FormatByteSize(trace["bytes"]),
+      text += fmt::format(kRow, ++row_number, trace["id"].get<std::string>(),
+                          trace["reports"].get<uint64_t>(), trace["last_report"].get<std::string>(),
+                          trace["exact"] ? "yes" : "no", trace["files"].get<uint64_t>(),
+                          FormatByteSize(trace["bytes"]),
                           QuoteIfNeeded(trace["first_file"].get<std::string>()));
     }
   }
   ZENITH_RETURN_IF_ERROR(WriteOutput(text));
   return FlushOutput();
+}
+
+Status DeleteTraces(const DeleteOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(options.path));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  ZENITH_ASSIGN_OR_RETURN(const auto reply, origin->DeleteTraces({path, options.digest}));
+  if (reply.trace_count == 0) {
+    return NotFoundError("no release at or below {} has {}; see `zenith profile list`",
+                         Quote(FormatTreePath(path)),
+                         options.deletes_all ? "traces" : "the trace " + Quote(options.digest));
+  }
+  ZENITH_RETURN_IF_ERROR(WriteOutput(
+      fmt::format("deleted {} trace{}\n", reply.trace_count, reply.trace_count == 1 ? "" : "s")));
+  return FlushOutput();
+}
+
+void DefineDeleteCommand(Command& command) {
+  auto options = std::make_shared<DeleteOptions>();
+  command.AddOption("ORIGIN_URL", options->commit.client.url, "Base URL of the origin")
+      .SetRequired();
+  command.AddOption("PATH", options->path, "A release, or a directory of releases").SetRequired();
+  command.AddOption("--key", options->commit.key_path, "Private key of a publisher of PATH")
+      .SetValueName("FILE")
+      .SetRequired();
+  command.AddOption("--id", options->digest, "The trace's ID, from `zenith profile show`");
+  command.AddFlag("--all", options->deletes_all, "Delete every trace");
+  command.SetValidator([options] {
+    if (options->deletes_all == options->digest.empty()) return OkStatus();
+    return InvalidArgumentError("give either --id or --all");
+  });
+  command.SetAction([options] { return DeleteTraces(*options); });
+  command.AddExample("zenith profile delete http://origin:8000 /app --all --key publisher.key");
 }
 
 std::shared_ptr<TraceOptions> AddSelectionOptions(Command& command) {
@@ -176,6 +220,8 @@ void AddLearnedTraceCommands(Command& profile) {
   show.SetAction([options] { return ShowRelease(*options); });
   show.AddExample("zenith profile show /sw/app/2.1");
   show.AddExample("zenith profile show http://replica:8000 app/2.1 --trace 1 --trust root.pub");
+
+  DefineDeleteCommand(profile.AddSubcommand("delete", "Delete learned traces at the origin"));
 }
 
 }  // namespace zenith

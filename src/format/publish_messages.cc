@@ -148,4 +148,30 @@ StatusOr<CollectReply> DecodeCollectReply(std::string_view bytes) {
   return FinishDecoding(reader, std::move(message), "garbage collection reply");
 }
 
+std::string EncodeMessage(const DeleteTracesMessage& message) {
+  ByteWriter writer;
+  WriteTreePath(writer, message.path);
+  writer.WriteString(message.digest);
+  return writer.TakeBytes();
+}
+
+StatusOr<DeleteTracesMessage> DecodeDeleteTracesMessage(std::string_view bytes) {
+  ByteReader reader(bytes);
+  DeleteTracesMessage message{ReadTreePath(reader)};
+  message.digest = reader.ReadString(2 * sizeof(Hash));
+  return FinishDecoding(reader, std::move(message), "request to delete traces");
+}
+
+std::string EncodeMessage(const DeleteTracesReply& message) {
+  ByteWriter writer;
+  writer.WriteVarint(message.trace_count);
+  return writer.TakeBytes();
+}
+
+StatusOr<DeleteTracesReply> DecodeDeleteTracesReply(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const DeleteTracesReply message{reader.ReadVarint()};
+  return FinishDecoding(reader, message, "reply to the deletion of traces");
+}
+
 }  // namespace zenith

@@ -76,12 +76,27 @@ struct CollectReply {
   bool operator==(const CollectReply&) const = default;
 };
 
+struct DeleteTracesMessage {
+  TreePath path;       // Selects the releases at and below it.
+  std::string digest;  // Of one trace, or empty for all.
+
+  bool operator==(const DeleteTracesMessage&) const = default;
+};
+
+struct DeleteTracesReply {
+  uint64_t trace_count = 0;
+
+  bool operator==(const DeleteTracesReply&) const = default;
+};
+
 std::string EncodeMessage(const BeginMessage& message);
 std::string EncodeMessage(const BeginReply& message);
 std::string EncodeMessage(const QueryMessage& message);
 std::string EncodeMessage(const QueryReply& message);
 std::string EncodeMessage(const CommitReply& message);
 std::string EncodeMessage(const CollectReply& message);
+std::string EncodeMessage(const DeleteTracesMessage& message);
+std::string EncodeMessage(const DeleteTracesReply& message);
 
 StatusOr<BeginMessage> DecodeBeginMessage(std::string_view bytes);
 StatusOr<BeginReply> DecodeBeginReply(std::string_view bytes);
@@ -89,5 +104,7 @@ StatusOr<QueryMessage> DecodeQueryMessage(std::string_view bytes);
 StatusOr<QueryReply> DecodeQueryReply(std::string_view bytes);
 StatusOr<CommitReply> DecodeCommitReply(std::string_view bytes);
 StatusOr<CollectReply> DecodeCollectReply(std::string_view bytes);
+StatusOr<DeleteTracesMessage> DecodeDeleteTracesMessage(std::string_view bytes);
+StatusOr<DeleteTracesReply> DecodeDeleteTracesReply(std::string_view bytes);
 
 }  // namespace zenith

@@ -75,6 +75,10 @@ TEST(PublishProtocolTest, MessagesMatchTheirGoldenFiles) {
                       CommitReply{CommitReply::State::kConfirmed, 42, true, false},
                       DecodeCommitReply);
   ExpectStableMessage("publish-collect-reply-v1", CollectReply{true, "report"}, DecodeCollectReply);
+  ExpectStableMessage("publish-delete-traces-v1", DeleteTracesMessage{{"app"}, "0123456789abcdef"},
+                      DecodeDeleteTracesMessage);
+  ExpectStableMessage("publish-delete-traces-reply-v1", DeleteTracesReply{2},
+                      DecodeDeleteTracesReply);
 }
 
 TEST(PublishProtocolTest, RequestMatchesItsGoldenFile) {

@@ -48,6 +48,7 @@ struct PublishRequest {
     kCommit = 4,          // ChangeSet, answered by CommitReply.
     kAbort = 5,           // No message and no reply.
     kCollectGarbage = 6,  // The collector's parameters, answered by CollectReply.
+    kDeleteTraces = 7,    // DeleteTracesMessage, answered by DeleteTracesReply.
   };
 
   Type type = Type::kBegin;

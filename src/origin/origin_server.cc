@@ -39,9 +39,10 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
   std::unique_ptr<OriginServer> server(new OriginServer(options));
   ZENITH_RETURN_IF_ERROR(server->OpenRepository(file_system, options));
   ZENITH_RETURN_IF_ERROR(server->StartReplication(options));
-  server->publish_service_ = std::make_unique<PublishService>(PublishService::Dependencies{
-      *server->repository_, *server->index_, *server->committer_, *server->replication_});
   server->traces_ = std::make_unique<TraceLearner>(*server->repository_, options.trace_lifetime);
+  server->publish_service_ = std::make_unique<PublishService>(
+      PublishService::Dependencies{*server->repository_, *server->index_, *server->committer_,
+                                   *server->replication_, *server->traces_});
   ZENITH_RETURN_IF_ERROR(server->StartHttpServer(options));
   return server;
 }

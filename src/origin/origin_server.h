@@ -58,8 +58,8 @@ class OriginServer {
   std::unique_ptr<ContentIndex> index_;
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Replication> replication_;
-  std::unique_ptr<PublishService> publish_service_;
   std::unique_ptr<TraceLearner> traces_;
+  std::unique_ptr<PublishService> publish_service_;
   std::unique_ptr<HttpServer> http_server_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "origin/index_rebuilder.h"
+#include "origin/traces/trace_learner.h"
 #include "replica/garbage_collector.h"
 
 namespace zenith {
@@ -61,6 +62,8 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
     case RequestType::kCollectGarbage:
       ZENITH_RETURN_IF_ERROR(AuthorizeGarbageCollection(principal));
       return CollectGarbage(*session, request.message);
+    case RequestType::kDeleteTraces:
+      return DeleteTraces(*session, principal, request.message);
     default:
       sessions_.RemoveSession(session->id);
       return "";
@@ -215,6 +218,20 @@ StatusOr<std::string> PublishService::RunCollection(const std::string& parameter
       std::bind_front(&ObjectStore::Contains, &storage_.objects), stop_token);
   if (!status.ok()) LogWarning("cannot compact the deduplication index: {}", status);
   return report;
+}
+
+StatusOr<std::string> PublishService::DeleteTraces(const PublishSession& session,
+                                                   const Principal& principal,
+                                                   std::string_view message) {
+  ZENITH_ASSIGN_OR_RETURN(const DeleteTracesMessage request, DecodeDeleteTracesMessage(message));
+  ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, request.path));
+  if (session.dry_run) return FailedPreconditionError("a dry run cannot delete traces");
+  const std::string path = FormatTreePath(request.path);
+  ZENITH_ASSIGN_OR_RETURN(const size_t trace_count,
+                          dependencies_.traces.DeleteTraces(path.substr(1), request.digest));
+  LogInfo("publisher {} deleted {} traces at and below {}", Quote(principal.name), trace_count,
+          Quote(path));
+  return EncodeMessage(DeleteTracesReply{trace_count});
 }
 
 void PublishService::CatchUpIndex(const std::stop_token& stop_token) {

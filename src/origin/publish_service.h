@@ -12,6 +12,8 @@
 
 namespace zenith {
 
+class TraceLearner;
+
 // Thread-safe. The references must outlive it.
 class PublishService {
  public:
@@ -20,6 +22,7 @@ class PublishService {
     ContentIndex& index;
     Committer& committer;
     Replication& replication;
+    TraceLearner& traces;
   };
 
   // Brings the deduplication index up to date in the background, once recovery has finished.
@@ -43,6 +46,8 @@ class PublishService {
                                        const std::string& parameters);
   StatusOr<std::string> RunCollection(const std::string& parameters,
                                       const std::stop_token& stop_token);
+  StatusOr<std::string> DeleteTraces(const PublishSession& session, const Principal& principal,
+                                     std::string_view message);
   void CatchUpIndex(const std::stop_token& stop_token);
 
   const Dependencies dependencies_;

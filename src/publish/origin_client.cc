@@ -158,6 +158,12 @@ class HttpOriginClient final : public OriginClient {
     return reply.report;
   }
 
+  StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) override {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                            Call(RequestType::kDeleteTraces, EncodeMessage(message), {}));
+    return DecodeDeleteTracesReply(bytes);
+  }
+
  private:
   struct CommitProgress {
     std::string message;

@@ -23,21 +23,47 @@ Footprint::Footprint(const Profile& steps, uint64_t region_bytes) {
   regions_.shrink_to_fit();
 }
 
-Footprint Footprint::Subtract(const Footprint& other) const {
-  Footprint difference;
-  std::ranges::set_difference(regions_, other.regions_, std::back_inserter(difference.regions_));
-  return difference;
+void Footprint::AddRegions(const Footprint& other) {
+  std::vector<uint64_t> merged;
+  merged.reserve(size() + other.size());
+  std::ranges::set_union(regions_, other.regions_, std::back_inserter(merged));
+  regions_ = std::move(merged);
+}
+
+size_t Footprint::CountCommonRegions(const Footprint& other) const {
+  size_t common_count = 0;
+  auto position = other.regions_.begin();
+  for (const uint64_t region : regions_) {
+    while (position != other.regions_.end() && *position < region) ++position;
+    if (position != other.regions_.end() && *position == region) ++common_count;
+  }
+  return common_count;
 }
 
 double Footprint::GetFractionIn(const Footprint& other) const {
   if (regions_.empty()) return 0;
-  return 1 - static_cast<double>(Subtract(other).size()) / static_cast<double>(size());
+  return static_cast<double>(CountCommonRegions(other)) / static_cast<double>(size());
 }
 
 double Footprint::GetSimilarity(const Footprint& other) const {
   if (regions_.empty()) return 0;
-  const size_t own_count = Subtract(other).size();
-  return static_cast<double>(size() - own_count) / static_cast<double>(other.size() + own_count);
+  const size_t common_count = CountCommonRegions(other);
+  return static_cast<double>(common_count) /
+         static_cast<double>(size() + other.size() - common_count);
+}
+
+Footprint Footprint::BuildSketch(size_t max_size) const {
+  Footprint sketch;
+  std::copy_n(regions_.begin(), std::min(max_size, size()), std::back_inserter(sketch.regions_));
+  return sketch;
+}
+
+double Footprint::EstimateSimilarity(const Footprint& other, size_t max_size) const {
+  Footprint merged = *this;
+  merged.AddRegions(other);
+  const Footprint sample = merged.BuildSketch(max_size);
+  // Each region of `sample` is in one of the two sketches or in both.
+  return sample.GetFractionIn(*this) + sample.GetFractionIn(other) - 1;
 }
 
 }  // namespace zenith

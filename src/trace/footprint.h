@@ -9,8 +9,8 @@
 namespace zenith {
 
 // A set of regions of files. Each region costs a cold worker about one request. Metadata steps are
-// ignored, because the kernel's caches hide them at random. Takes 8 bytes per region, at most 2
-// MiB.
+// ignored, because the kernel's caches hide them at random. Takes 8 bytes per region, at most 2 MiB
+// for one trace.
 class Footprint {
  public:
   static constexpr uint64_t kBlockRegionBytes = 128 * kKiB;
@@ -21,14 +21,23 @@ class Footprint {
 
   size_t size() const { return regions_.size(); }
 
-  // Returns the regions that `other` lacks.
-  Footprint Subtract(const Footprint& other) const;
+  void AddRegions(const Footprint& other);
+
+  // Returns the number of these regions that `other` has too.
+  size_t CountCommonRegions(const Footprint& other) const;
 
   // Returns the fraction of these regions that `other` has too, or 0 if there are none.
   double GetFractionIn(const Footprint& other) const;
 
   // Returns the size of the intersection divided by that of the union.
   double GetSimilarity(const Footprint& other) const;
+
+  // Returns a MinHash sketch: the `max_size` regions with the lowest hashes.
+  Footprint BuildSketch(size_t max_size) const;
+
+  // Estimates GetSimilarity of the footprints from which this and `other` were built with
+  // BuildSketch(`max_size`).
+  double EstimateSimilarity(const Footprint& other, size_t max_size) const;
 
  private:
   std::vector<uint64_t> regions_;  // Hashes that are valid in this process, in ascending order.

@@ -1,266 +1,372 @@
 #include "trace/release_history.h"
 
 #include <algorithm>
-#include <cmath>
+#include <set>
 
 #include "base/clock.h"
-#include "trace/trace_model.h"
 
 namespace zenith {
 namespace {
 
-// Fractions of a footprint. Runs of one program differ by up to kRunVariation.
-constexpr double kRunVariation = 0.03;
-constexpr double kMinSameProgramFraction = 0.9;
-constexpr double kMinUnknownFraction = 0.01;
+// A trace predicts a job that misses at most kMaxMissedFraction of its own reads in it, and skips
+// at most kMaxWastedFraction of the trace. Other traces cover all but kMaxUnknownFraction.
+constexpr double kMaxMissedFraction = 0.03;
+constexpr double kMaxWastedFraction = 0.1;
+constexpr double kMaxUnknownFraction = 0.01;
 // An inexact trace names some files that its job skips, and whole extents of rebuilt files.
 constexpr double kMinCorrectedFileFraction = 0.85;
 constexpr double kMinCorrectedRegionFraction = 0.5;
 constexpr double kMinPredictedFraction = 0.7;
-// Bounds how long past popularity protects a trace.
-constexpr uint32_t kMaxWeightedReportCount = 16;
-constexpr int64_t kHalfLivesPerLifetime = 10;
+// Workers ignore a trace that is more than this many times as large as the job's own.
+constexpr size_t kMaxSizeRatio = 4;
+// A partial report with fewer files gains nothing from a trace of its own.
+constexpr size_t kMinRecurringFileCount = 32;
 
-double GetWeight(const TraceAttributes& attributes, int64_t unix_seconds,
-                 int64_t lifetime_seconds) {
-  const double age_seconds = std::abs(static_cast<double>(unix_seconds) -
-                                      static_cast<double>(attributes.last_report_unix_seconds));
-  return std::min(attributes.report_count, kMaxWeightedReportCount) *
-         std::exp2(-age_seconds * kHalfLivesPerLifetime / static_cast<double>(lifetime_seconds));
+// Unconfirmed traces together add at most this multiple of the confirmed regions, or the minimum.
+constexpr size_t kUnconfirmedRegionRatio = 2;
+constexpr size_t kMinUnconfirmedRegionCount = 4096;
+// Every job decodes every step of the bundle.
+constexpr size_t kStepsPerRegion = 16;
+constexpr size_t kMaxLargeTraceCount = 16;
+constexpr size_t kMaxSmallSetSteps = 200'000;
+
+// These bound how long past popularity protects a trace.
+constexpr uint64_t kMaxTotalReportCount = 512;
+constexpr uint32_t kMaxInheritedReportCount = 16;
+constexpr double kRecencyPeriodsPerLifetime = 720;  // By default, a period is one hour.
+// A candidate needs this multiple of a trace's weight, so that equal programs do not alternate.
+constexpr double kAdmissionRatio = 1.5;
+// That of one report after a tenth of the lifetime.
+constexpr double kFirstReportWeight = 10 / kRecencyPeriodsPerLifetime;
+
+uint32_t GetReportCount(const StoredTrace& trace) { return trace.record.attributes.report_count; }
+
+bool IsConfirmed(const StoredTrace& trace) { return GetReportCount(trace) > 1; }
+
+bool IsContainedIn(const StoredTrace& trace, const StoredTrace& other, double tolerance) {
+  return trace.files.GetFractionIn(other.files) >= 1 - tolerance &&
+         trace.regions.GetFractionIn(other.regions) >= 1 - tolerance;
 }
 
-std::string_view GetFirstReadPath(const Profile& steps) {
-  const auto found = std::ranges::find(steps, StepKind::kRead, &ProfileStep::kind);
-  return found == steps.end() ? std::string_view() : found->path;
+bool IsPredictedBy(const StoredTrace& job, const StoredTrace& trace) {
+  return IsContainedIn(job, trace, kMaxMissedFraction) &&
+         IsContainedIn(trace, job, kMaxWastedFraction);
 }
 
-void AddVote(TraceAttributes& attributes, int64_t unix_seconds) {
-  if (attributes.report_count < UINT32_MAX) ++attributes.report_count;
-  attributes.last_report_unix_seconds = unix_seconds;
-}
-
-}  // namespace
-
-ReleaseHistory::Member::Member(Trace trace)
-    : record{.attributes = trace.attributes},
-      steps(std::move(trace.steps)),
-      regions(steps),
-      files(steps, Footprint::kWholeFileRegionBytes) {}
-
-ReleaseHistory::ReleaseHistory(int64_t lifetime_seconds, const TraceSet& traces,
-                               const std::vector<TraceRecord>& records)
-    : lifetime_seconds_(lifetime_seconds) {
-  for (size_t index = 0; index < traces.traces.size(); ++index) {
-    TraceRecord& record = members_.emplace_back(ExpandTrace(traces, index)).record;
-    record = records.size() == traces.traces.size()
-                 ? records[index]
-                 : TraceRecord{index, record.attributes, !record.attributes.is_exact};
-  }
-}
-
-bool ReleaseHistory::IsCorrection(const Member& report, const Member& inexact) {
+bool IsCorrection(const StoredTrace& report, const StoredTrace& inexact) {
   return inexact.files.GetFractionIn(report.files) >= kMinCorrectedFileFraction &&
          inexact.regions.GetFractionIn(report.regions) >= kMinCorrectedRegionFraction &&
          report.regions.GetFractionIn(inexact.regions) >= kMinPredictedFraction;
 }
 
-bool ReleaseHistory::IsCoveredBy(const Member& inexact, const Member& other) {
-  return inexact.files.GetFractionIn(other.files) >= 1 - kRunVariation &&
+bool IsCoveredBy(const StoredTrace& inexact, const StoredTrace& other) {
+  return inexact.files.GetFractionIn(other.files) >= 1 - kMaxMissedFraction &&
          inexact.regions.GetFractionIn(other.regions) >= kMinCorrectedRegionFraction;
 }
 
-bool ReleaseHistory::IsMoreReliable(const Member& report, const Member& member) {
-  return member.record.is_inherited ||
-         (report.record.attributes.is_exact && !member.record.attributes.is_exact);
+bool IsMoreReliable(const StoredTrace& report, const StoredTrace& trace) {
+  return trace.record.is_inherited ||
+         (report.record.attributes.is_exact && !trace.record.attributes.is_exact);
 }
 
-ReleaseHistory::Member* ReleaseHistory::FindTraceToReplace(const Member& report) {
-  Member* nearest = nullptr;
+void AddVotes(StoredTrace& trace, const TraceAttributes& votes) {
+  TraceAttributes& attributes = trace.record.attributes;
+  attributes.report_count += votes.report_count;
+  attributes.last_report_unix_seconds =
+      std::max(attributes.last_report_unix_seconds, votes.last_report_unix_seconds);
+}
+
+}  // namespace
+
+ReleaseHistory::ReleaseHistory(int64_t lifetime_seconds, const TraceSet& traces,
+                               const std::vector<TraceRecord>& records)
+    : lifetime_seconds_(lifetime_seconds) {
+  for (size_t index = 0; index < traces.traces.size(); ++index) {
+    TraceRecord& record = traces_.emplace_back(ExpandTrace(traces, index)).record;
+    record = records.size() == traces.traces.size()
+                 ? records[index]
+                 : TraceRecord{index, record.attributes, !record.attributes.is_exact};
+    last_id_ = std::max(last_id_, record.id);
+  }
+}
+
+StoredTrace* ReleaseHistory::FindTrace(uint64_t trace_id) {
+  const auto found = std::ranges::find_if(
+      traces_, [&](const StoredTrace& trace) { return trace.record.id == trace_id; });
+  return found == traces_.end() ? nullptr : &*found;
+}
+
+uint64_t ReleaseHistory::AllocateId() {
+  // The clock keeps the id of an evicted trace from being used again.
+  return last_id_ = std::max<uint64_t>(last_id_ + 1, GetUnixNanoseconds() / 1000);
+}
+
+ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
+                                                       std::optional<uint64_t> earlier_trace_id,
+                                                       bool may_change_steps) {
+  const auto list_contents = [this] {
+    std::vector<std::tuple<uint64_t, bool, bool>> contents;
+    for (const TraceRecord& record : ListRecords()) {
+      contents.emplace_back(record.id, record.is_inherited, record.attributes.is_exact);
+    }
+    return contents;
+  };
+  const auto old_contents = list_contents();
+  if (StoredTrace* const earlier = earlier_trace_id ? FindTrace(*earlier_trace_id) : nullptr) {
+    if (!may_change_steps) return {*earlier_trace_id};
+    --earlier->record.attributes.report_count;
+    std::erase_if(traces_, [](const StoredTrace& item) { return GetReportCount(item) == 0; });
+  } else if (earlier_trace_id) {
+    candidates_.WithdrawReport(*earlier_trace_id);
+  }
+
+  StoredTrace report(trace);
+  report.record.attributes.report_count = 1;
+  const uint64_t new_id = report.record.id = AllocateId();
+  const uint64_t trace_id = CountReport(std::move(report), may_change_steps);
+  if (may_change_steps) {
+    DemoteScans();
+    MergeDuplicates(trace_id);
+    DemoteUnconfirmedTraces();
+    DemoteLeastPopularTraces(new_id, trace.attributes.last_report_unix_seconds);
+  }
+  AgeReportCounts();
+  return {trace_id, list_contents() != old_contents, FindTrace(trace_id) == nullptr};
+}
+
+uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) {
+  const auto vote = [attributes = report.record.attributes](StoredTrace& trace) {
+    AddVotes(trace, attributes);
+    return trace.record.id;
+  };
+  StoredTrace* const container = FindContainingTrace(report);
+  const bool is_predicted = container != nullptr && IsPredictedBy(report, *container);
+  if (may_change_steps && (!is_predicted || IsMoreReliable(report, *container))) {
+    if (StoredTrace* const replaced = FindTraceToReplace(report)) {
+      report.record.id = replaced->record.id;
+      AddVotes(report, replaced->record.attributes);
+      return (*replaced = std::move(report)).record.id;
+    }
+  }
+  if (is_predicted) return vote(*container);
+
+  // A job with a warm page cache does not read the start of its trace. A smaller program does.
+  const bool is_partial = container != nullptr && !container->is_scan &&
+                          container->first_read_path != report.first_read_path;
+  if (is_partial && container->regions.size() <= kMaxSizeRatio * report.regions.size()) {
+    return vote(*container);
+  }
+  // A much larger trace can contain another program by chance. The same small part then recurs.
+  const bool is_small_part = is_partial && IsConfirmed(*container);
+  if (is_small_part && report.files.size() < kMinRecurringFileCount) return vote(*container);
+  report.record.attributes.report_count += candidates_.TakeReportCount(report);
+  if (may_change_steps && (!is_small_part || IsConfirmed(report))) {
+    return traces_.emplace_back(std::move(report)).record.id;
+  }
+  candidates_.AddCandidate(report);
+  return report.record.id;
+}
+
+StoredTrace* ReleaseHistory::FindTraceToReplace(const StoredTrace& report) {
+  StoredTrace* nearest = nullptr;
   double max_similarity = 0;
-  for (Member& member : members_) {
-    if (!IsMoreReliable(report, member) || !IsCorrection(report, member)) continue;
+  for (StoredTrace& trace : traces_) {
+    if (!IsMoreReliable(report, trace) || !IsCorrection(report, trace)) continue;
     const double similarity =
-        report.regions.GetSimilarity(member.regions) + report.files.GetSimilarity(member.files);
+        report.regions.GetSimilarity(trace.regions) + report.files.GetSimilarity(trace.files);
     if (similarity <= max_similarity) continue;
     max_similarity = similarity;
-    nearest = &member;
+    nearest = &trace;
   }
   return nearest;
 }
 
-ReleaseHistory::Member* ReleaseHistory::FindTraceToVoteFor(const Member& report) {
-  Footprint unknown = report.regions;
-  for (const Member& member : members_) unknown = unknown.Subtract(member.regions);
-  if (report.regions.GetFractionIn(unknown) >= kMinUnknownFraction) return nullptr;
-
-  Member* smallest = nullptr;
-  for (Member& member : members_) {
-    if (report.regions.GetFractionIn(member.regions) >= 1 - kRunVariation &&
-        (smallest == nullptr || member.regions.size() < smallest->regions.size())) {
-      smallest = &member;
+StoredTrace* ReleaseHistory::FindContainingTrace(const StoredTrace& report) {
+  StoredTrace* smallest = nullptr;
+  for (StoredTrace& trace : traces_) {
+    if ((smallest == nullptr || trace.regions.size() < smallest->regions.size()) &&
+        IsContainedIn(report, trace, kMaxMissedFraction)) {
+      smallest = &trace;
     }
   }
-  if (smallest == nullptr || report.files.GetFractionIn(smallest->files) < 1 - kRunVariation) {
-    return nullptr;
+  if (smallest == nullptr) return nullptr;
+  Footprint known_regions = smallest->regions;
+  for (const StoredTrace& trace : traces_) {
+    if (report.regions.GetFractionIn(known_regions) > 1 - kMaxUnknownFraction) break;
+    if (trace.regions.size() <= kMaxSizeRatio * smallest->regions.size()) {
+      known_regions.AddRegions(trace.regions);
+    }
   }
-  // Programs that share large libraries differ only in the pages that they touch.
-  if (report.record.attributes.is_exact &&
-      Footprint(report.steps, kTracePageBytes)
-              .GetFractionIn(Footprint(smallest->steps, kTracePageBytes)) < 1 - kRunVariation) {
-    return nullptr;
-  }
-  // A job with a warm page cache does not read the start of its trace. A smaller program does.
-  const bool is_partial = GetFirstReadPath(report.steps) != GetFirstReadPath(smallest->steps);
-  return is_partial || smallest->regions.GetFractionIn(report.regions) >= kMinSameProgramFraction
-             ? smallest
-             : nullptr;
+  return report.regions.GetFractionIn(known_regions) > 1 - kMaxUnknownFraction ? smallest : nullptr;
 }
 
-ReleaseHistory::ReportResult ReleaseHistory::AddReport(Trace trace,
-                                                       std::optional<uint64_t> earlier_trace_id,
-                                                       bool may_change_steps) {
-  const int64_t unix_seconds = trace.attributes.last_report_unix_seconds;
-  trace.attributes.report_count = 1;
-  Member report(std::move(trace));
-  ReportResult result;
-  const auto earlier = std::ranges::find_if(
-      members_, [&](const Member& member) { return member.record.id == earlier_trace_id; });
-  if (earlier != members_.end()) {
-    if (!may_change_steps) return {earlier_trace_id};
-    if (earlier->record.attributes.report_count > 1) {
-      --earlier->record.attributes.report_count;
+void ReleaseHistory::MergeDuplicates(uint64_t trace_id) {
+  StoredTrace* const winner = FindTrace(trace_id);
+  if (winner == nullptr || !IsConfirmed(*winner)) return;
+  std::set<uint64_t> merged_ids;
+  for (const StoredTrace& trace : traces_) {
+    if (&trace == winner || IsMoreReliable(trace, *winner) || !IsPredictedBy(trace, *winner) ||
+        trace.regions.GetFractionIn(winner->regions) <= 1 - kMaxUnknownFraction) {
+      continue;
+    }
+    AddVotes(*winner, trace.record.attributes);
+    merged_ids.insert(trace.record.id);
+  }
+  std::erase_if(traces_,
+                [&](const StoredTrace& trace) { return merged_ids.contains(trace.record.id); });
+}
+
+void ReleaseHistory::DemoteTraces(absl::FunctionRef<bool(const StoredTrace&)> is_demoted) {
+  std::erase_if(traces_, [&](const StoredTrace& trace) {
+    if (!is_demoted(trace)) return false;
+    candidates_.AddCandidate(trace);
+    return true;
+  });
+}
+
+// Workers predict a scan without a trace, and its trace would make every site fetch all that it
+// reads. So it stays only while it has more reports than all programs together.
+void ReleaseHistory::DemoteScans() {
+  uint64_t program_report_count = 0;
+  for (const StoredTrace& trace : traces_) {
+    if (!trace.is_scan) program_report_count += GetReportCount(trace);
+  }
+  DemoteTraces([&](const StoredTrace& trace) {
+    return trace.is_scan && GetReportCount(trace) <= program_report_count;
+  });
+}
+
+// A trace with one report has predicted nothing yet, and may be false. The oldest ones stay.
+void ReleaseHistory::DemoteUnconfirmedTraces() {
+  if (std::ranges::all_of(traces_, IsConfirmed)) return;
+  std::vector<const StoredTrace*> ordered;
+  for (const StoredTrace& trace : traces_) ordered.push_back(&trace);
+  std::ranges::sort(ordered, {}, [](const StoredTrace* trace) {
+    return std::pair(!IsConfirmed(*trace), trace->record.id);
+  });
+  Footprint kept_regions;
+  size_t remaining_cost = 0;
+  std::set<uint64_t> demoted_ids;
+  for (const StoredTrace* trace : ordered) {
+    const size_t cost = trace->regions.size() - trace->regions.CountCommonRegions(kept_regions) +
+                        trace->step_count / kStepsPerRegion;
+    if (IsConfirmed(*trace) || trace == ordered.front()) {
+      kept_regions.AddRegions(trace->regions);
+      remaining_cost =
+          std::max(kUnconfirmedRegionRatio * kept_regions.size(), kMinUnconfirmedRegionCount);
+    } else if (cost <= remaining_cost) {
+      kept_regions.AddRegions(trace->regions);
+      remaining_cost -= cost;
     } else {
-      members_.erase(earlier);
-      result.has_changed_steps = true;
+      demoted_ids.insert(trace->record.id);
     }
   }
-
-  Member* const equal = FindTraceToVoteFor(report);
-  Member* const nearest =
-      equal == nullptr || IsMoreReliable(report, *equal) ? FindTraceToReplace(report) : nullptr;
-  if (may_change_steps && nearest != nullptr &&
-      CountSteps() - nearest->steps.size() + report.steps.size() <= kMaxTraceSetSteps) {
-    report.record.id = nearest->record.id;
-    report.record.attributes.report_count = nearest->record.attributes.report_count;
-    AddVote(report.record.attributes, unix_seconds);
-    *nearest = std::move(report);
-    return {nearest->record.id, true};
-  }
-  if (equal != nullptr) {
-    AddVote(equal->record.attributes, unix_seconds);
-    result.trace_id = equal->record.id;
-    return result;
-  }
-  if (!may_change_steps) return result;
-  while (members_.size() >= kMaxTraceCount ||
-         CountSteps() + report.steps.size() > kMaxTraceSetSteps) {
-    if (!EvictTrace(unix_seconds)) return result;
-    result.has_changed_steps = true;
-  }
-  InsertMember(std::move(report));
-  return {members_.back().record.id, true};
+  DemoteTraces([&](const StoredTrace& trace) { return demoted_ids.contains(trace.record.id); });
 }
 
-void ReleaseHistory::InsertMember(Member member) {
-  // The clock keeps the id of an evicted trace from being used again.
-  member.record.id = GetUnixNanoseconds() / 1000;
-  for (const Member& other : members_) {
-    member.record.id = std::max(member.record.id, other.record.id + 1);
+void ReleaseHistory::DemoteLeastPopularTraces(uint64_t new_trace_id, int64_t unix_seconds) {
+  const auto get_weight = [&](const StoredTrace& trace) {
+    const double report_count = GetReportCount(trace);
+    // The present report does not count, so a flood of different ones evicts only idle traces.
+    if (trace.record.id == new_trace_id) {
+      return (report_count - 1) / kAdmissionRatio + kFirstReportWeight;
+    }
+    const double idle_seconds = std::abs(
+        static_cast<double>(unix_seconds - trace.record.attributes.last_report_unix_seconds));
+    return report_count /
+           (1 + idle_seconds * kRecencyPeriodsPerLifetime / static_cast<double>(lifetime_seconds_));
+  };
+  while (IsOverCapacity()) {
+    const uint64_t lightest_id = std::ranges::min_element(traces_, {}, get_weight)->record.id;
+    DemoteTraces([&](const StoredTrace& trace) { return trace.record.id == lightest_id; });
   }
-  members_.push_back(std::move(member));
 }
 
-bool ReleaseHistory::EvictTrace(int64_t unix_seconds) {
-  constexpr double kMinProtectedWeight = 0.5;  // One report within a half-life.
-  std::vector<TraceRecord> records = ListRecords();
-  std::ranges::sort(records, {}, &TraceRecord::id);
-  std::optional<std::pair<double, uint64_t>> lightest;
-  size_t protected_count = 0;
-  for (const TraceRecord& record : records) {
-    const double weight = GetWeight(record.attributes, unix_seconds, lifetime_seconds_);
-    if (weight >= kMinProtectedWeight && protected_count++ < kProtectedTraceCount) continue;
-    if (!lightest || weight < lightest->first) lightest = {weight, record.id};
+bool ReleaseHistory::IsOverCapacity() const {
+  size_t step_count = 0;
+  for (const StoredTrace& trace : traces_) step_count += trace.step_count;
+  return step_count > kMaxTraceSetSteps ||
+         traces_.size() > (step_count > kMaxSmallSetSteps ? kMaxLargeTraceCount : kMaxTraceCount);
+}
+
+void ReleaseHistory::AgeReportCounts() {
+  uint64_t total_count = 0;
+  for (const StoredTrace& trace : traces_) total_count += GetReportCount(trace);
+  if (total_count <= kMaxTotalReportCount) return;
+  for (StoredTrace& trace : traces_) {
+    trace.record.attributes.report_count = HalveReportCount(GetReportCount(trace));
   }
-  if (!lightest) return false;
-  std::erase_if(members_,
-                [&](const Member& member) { return member.record.id == lightest->second; });
-  return true;
+  candidates_.HalveReportCounts();
 }
 
 void ReleaseHistory::AddInheritedTraces(std::vector<Trace> traces) {
-  std::vector<Member> added;
+  std::vector<StoredTrace> added;
   for (Trace& trace : traces) {
     if (trace.steps.empty()) continue;
     trace.attributes.report_count =
-        std::min(trace.attributes.report_count, kMaxWeightedReportCount);
-    Member inherited(std::move(trace));
+        std::min(trace.attributes.report_count, kMaxInheritedReportCount);
+    StoredTrace inherited(trace);
     inherited.record.is_inherited = true;
-    std::erase_if(members_, [&](const Member& member) {
-      return member.record.is_inherited && IsCoveredBy(member, inherited);
+    std::erase_if(traces_, [&](const StoredTrace& other) {
+      return other.record.is_inherited && IsCoveredBy(other, inherited);
     });
-    const bool is_known = std::ranges::any_of(members_, [&](const Member& member) {
-      return !member.record.is_inherited && IsCoveredBy(inherited, member) &&
-             IsCorrection(member, inherited);
+    const bool is_known = std::ranges::any_of(traces_, [&](const StoredTrace& other) {
+      return !other.record.is_inherited && IsCoveredBy(inherited, other) &&
+             IsCorrection(other, inherited);
     });
     if (!is_known) added.push_back(std::move(inherited));
   }
-  for (Member& inherited : added) {
-    if (members_.size() < kProtectedTraceCount &&
-        CountSteps() + inherited.steps.size() <= kMaxTraceSetSteps) {
-      InsertMember(std::move(inherited));
-    }
+  for (StoredTrace& inherited : added) {
+    inherited.record.id = AllocateId();
+    traces_.push_back(std::move(inherited));
+    if (IsOverCapacity()) traces_.pop_back();
   }
+  DemoteScans();
 }
 
 void ReleaseHistory::ReplaceSteps(std::vector<Trace> traces) {
-  for (size_t index = 0; index < std::min(traces.size(), members_.size()); ++index) {
-    Member& member = members_[index];
-    if (traces[index].steps == member.steps) continue;
-    Member mapped(std::move(traces[index]));
-    mapped.record.id = member.record.id;
+  for (size_t index = 0; index < std::min(traces.size(), traces_.size()); ++index) {
+    StoredTrace mapped(traces[index]);
+    if (mapped.encoded_steps == traces_[index].encoded_steps) continue;
+    mapped.record.id = traces_[index].record.id;
     mapped.record.is_inherited = true;
-    member = std::move(mapped);
+    traces_[index] = std::move(mapped);
   }
-  std::erase_if(members_, [](const Member& member) { return member.steps.empty(); });
+  std::erase_if(traces_, [](const StoredTrace& trace) { return trace.step_count == 0; });
 }
 
 void ReleaseHistory::RemoveExpiredTraces(int64_t unix_seconds) {
-  std::erase_if(members_, [&](const Member& member) {
-    return member.record.attributes.last_report_unix_seconds < unix_seconds - lifetime_seconds_;
+  std::erase_if(traces_, [&](const StoredTrace& trace) {
+    return trace.record.attributes.last_report_unix_seconds < unix_seconds - lifetime_seconds_;
+  });
+}
+
+size_t ReleaseHistory::DeleteTraces(std::string_view digest) {
+  if (digest.empty()) candidates_ = {};
+  return std::erase_if(traces_, [&](const StoredTrace& trace) {
+    return digest.empty() || ComputeTraceDigest(trace.DecodeTrace().steps) == digest;
   });
 }
 
 std::vector<Trace> ReleaseHistory::ListTraces() const {
-  std::vector<Trace> traces;
-  traces.reserve(members_.size());
-  for (const Member& member : members_) traces.push_back({member.steps, member.record.attributes});
+  std::vector<Trace> traces(traces_.size());
+  std::ranges::transform(traces_, traces.begin(), &StoredTrace::DecodeTrace);
   return traces;
 }
 
 std::vector<TraceRecord> ReleaseHistory::ListRecords() const {
-  std::vector<TraceRecord> records(members_.size());
-  std::ranges::transform(members_, records.begin(), &Member::record);
+  std::vector<TraceRecord> records(traces_.size());
+  std::ranges::transform(traces_, records.begin(), &StoredTrace::record);
   return records;
 }
 
 void ReleaseHistory::SortTraces() {
-  std::ranges::stable_sort(members_, std::greater(), [](const Member& member) {
-    return member.record.attributes.report_count;
-  });
-}
-
-size_t ReleaseHistory::CountSteps() const {
-  size_t step_count = 0;
-  for (const Member& member : members_) step_count += member.steps.size();
-  return step_count;
+  std::ranges::stable_sort(traces_, std::greater(), GetReportCount);
 }
 
 uint64_t ReleaseHistory::EstimateMemoryBytes() const {
-  uint64_t byte_count = sizeof(*this);
-  for (const Member& member : members_) {
-    byte_count += sizeof(member) + (member.regions.size() + member.files.size()) * sizeof(uint64_t);
-    for (const ProfileStep& step : member.steps) byte_count += sizeof(step) + step.path.size();
-  }
+  uint64_t byte_count = sizeof(*this) + candidates_.EstimateMemoryBytes();
+  for (const StoredTrace& trace : traces_) byte_count += trace.EstimateMemoryBytes();
   return byte_count;
 }
 

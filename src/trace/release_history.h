@@ -1,52 +1,50 @@
 // The traces of one release, and the rules by which reports change them. See docs/traces.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
-#include "format/trace.h"
-#include "trace/footprint.h"
+#include "trace/candidate_table.h"
 
 namespace zenith {
 
-// What the origin knows of a trace, apart from its steps.
-struct TraceRecord {
-  uint64_t id = 0;  // Ascends with the time at which the release got the trace.
-  TraceAttributes attributes;
-  bool is_inherited = false;  // Mapped from other content, and not corrected by a report since.
-
-  friend bool operator==(const TraceRecord&, const TraceRecord&) = default;
-};
-
-// Not thread-safe.
+// A report votes for the smallest trace that predicts it, with few misses and little waste. Any
+// other report competes for a slot, with the votes that its program has collected as a candidate. A
+// trace is confirmed once it has two reports. Not thread-safe.
 class ReleaseHistory {
  public:
-  static constexpr size_t kMaxTraceCount = 16;
-  // No report evicts one of this many oldest traces that are still in use.
-  static constexpr size_t kProtectedTraceCount = 12;
+  static constexpr size_t kMaxTraceCount = kMaxTracesPerSet;
 
   // A trace expires `lifetime_seconds` after its last report. `records` belong to `traces`.
   ReleaseHistory(int64_t lifetime_seconds, const TraceSet& traces,
                  const std::vector<TraceRecord>& records);
 
   struct ReportResult {
-    std::optional<uint64_t> trace_id;  // Of the trace that counts the report.
+    uint64_t trace_id = 0;  // Of the trace or the candidate that counts the report.
     bool has_changed_steps = false;
+    bool is_candidate = false;
   };
 
   // `trace` carries the present time. `earlier_trace_id` is the result for a shorter report of the
   // same job, whose vote is withdrawn. Without `may_change_steps` a report can only vote.
-  ReportResult AddReport(Trace trace, std::optional<uint64_t> earlier_trace_id = std::nullopt,
+  ReportResult AddReport(const Trace& trace,
+                         std::optional<uint64_t> earlier_trace_id = std::nullopt,
                          bool may_change_steps = true);
 
-  // Adds those of `traces` that no present one resembles, as long as protected slots are free.
-  // They replace the inherited traces that they contain or correct.
+  // Adds those of `traces` that no present one resembles, as long as slots are free. They replace
+  // the inherited traces that they contain or correct.
   void AddInheritedTraces(std::vector<Trace> traces);
 
   // `traces` are those of ListTraces, mapped to the release's new content.
   void ReplaceSteps(std::vector<Trace> traces);
 
   void RemoveExpiredTraces(int64_t unix_seconds);
+
+  // Removes the trace whose ComputeTraceDigest is `digest`, or all if that is empty. Returns their
+  // number. Their programs start again without votes.
+  size_t DeleteTraces(std::string_view digest);
 
   // Both have the same order: the most reported trace as of the last SortTraces comes first.
   std::vector<Trace> ListTraces() const;
@@ -56,26 +54,27 @@ class ReleaseHistory {
   uint64_t EstimateMemoryBytes() const;
 
  private:
-  struct Member {
-    explicit Member(Trace trace);
+  StoredTrace* FindTrace(uint64_t trace_id);
+  uint64_t AllocateId();
+  // Returns the id of the trace or the candidate that counts `report`.
+  uint64_t CountReport(StoredTrace report, bool may_change_steps);
+  StoredTrace* FindTraceToReplace(const StoredTrace& report);
+  // Returns the smallest trace that `report` hardly misses, or null.
+  StoredTrace* FindContainingTrace(const StoredTrace& report);
 
-    TraceRecord record;
-    Profile steps;
-    Footprint regions;
-    Footprint files;
-  };
-
-  static bool IsCorrection(const Member& report, const Member& inexact);
-  static bool IsCoveredBy(const Member& inexact, const Member& other);
-  static bool IsMoreReliable(const Member& report, const Member& member);
-  Member* FindTraceToReplace(const Member& report);
-  Member* FindTraceToVoteFor(const Member& report);
-  void InsertMember(Member member);
-  bool EvictTrace(int64_t unix_seconds);
-  size_t CountSteps() const;
+  // These apply the rules that decide which traces stay.
+  void MergeDuplicates(uint64_t trace_id);
+  void DemoteScans();
+  void DemoteUnconfirmedTraces();
+  void DemoteLeastPopularTraces(uint64_t new_trace_id, int64_t unix_seconds);
+  void DemoteTraces(absl::FunctionRef<bool(const StoredTrace&)> is_demoted);
+  bool IsOverCapacity() const;
+  void AgeReportCounts();
 
   const int64_t lifetime_seconds_;
-  std::vector<Member> members_;
+  std::vector<StoredTrace> traces_;
+  CandidateTable candidates_;
+  uint64_t last_id_ = 0;
 };
 
 }  // namespace zenith

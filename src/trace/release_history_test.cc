@@ -2,13 +2,17 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace zenith {
 namespace {
 
 using testing::ElementsAre;
 using testing::Pair;
 
-constexpr int64_t kLifetimeSeconds = 1000;
+constexpr int64_t kHourSeconds = 3600;
+constexpr int64_t kLifetimeSeconds = 720 * kHourSeconds;
+constexpr int kSlotCount = ReleaseHistory::kMaxTraceCount;
 
 // Reads the files with the numbers from `begin` to `end`.
 Trace MakeTrace(int begin, int end, int64_t unix_seconds = 0, bool is_exact = true) {
@@ -17,6 +21,22 @@ Trace MakeTrace(int begin, int end, int64_t unix_seconds = 0, bool is_exact = tr
     trace.steps.push_back({std::to_string(index), 1, 0, 1});
   }
   return trace;
+}
+
+Trace Shuffle(Trace trace, int seed = 1) {
+  std::ranges::shuffle(trace.steps, std::mt19937(seed));
+  return trace;
+}
+
+// Lists the release, and then reads `file_count` files in no order.
+Trace MakeScan(int file_count) {
+  Trace trace = Shuffle(MakeTrace(0, file_count));
+  trace.steps.insert(trace.steps.begin(), {.kind = StepKind::kListing});
+  return trace;
+}
+
+Trace MakeProgram(int program, int64_t unix_seconds = 0) {
+  return MakeTrace(10 * program, 10 * program + 10, unix_seconds);
 }
 
 class ReleaseHistoryTest : public testing::Test {
@@ -32,6 +52,10 @@ class ReleaseHistoryTest : public testing::Test {
 
   bool HasTrace(const Trace& expected) const {
     return std::ranges::count(history_.ListTraces(), expected.steps, &Trace::steps) > 0;
+  }
+
+  void AddReports(const Trace& trace, int report_count) {
+    for (int count = 0; count < report_count; ++count) history_.AddReport(trace);
   }
 
   ReleaseHistory history_{kLifetimeSeconds, {}, {}};
@@ -75,24 +99,108 @@ TEST_F(ReleaseHistoryTest, KeepsAnInheritedTraceThatAReportTruncatesOrPads) {
   EXPECT_TRUE(HasTrace(MakeTrace(0, 100)));
 }
 
-TEST_F(ReleaseHistoryTest, ProtectsTheOldestTracesUntilTheyFallIdle) {
-  const auto add_programs = [&](int begin, int end, int64_t unix_seconds, int report_count) {
-    for (int program = begin; program < end; ++program) {
-      for (int count = 0; count < report_count; ++count) {
-        history_.AddReport(MakeTrace(10 * program, 10 * program + 10, unix_seconds));
+TEST_F(ReleaseHistoryTest, DropsAScanAtTheFirstProgram) {
+  for (const Trace& scan : {MakeScan(3000), MakeTrace(1000, 3000)}) {
+    history_.DeleteTraces("");
+    history_.AddReport(scan);
+    EXPECT_TRUE(HasTrace(scan));
+    history_.AddReport(MakeTrace(2000, 2100));
+    EXPECT_THAT(ListCounts(), ElementsAre(Pair(100, 1)));
+  }
+}
+
+TEST_F(ReleaseHistoryTest, KeepsARecurringScanOnlyAsTheMainJob) {
+  AddReports(MakeTrace(2000, 2100), 10);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_FALSE(history_.AddReport(MakeScan(3000)).has_changed_steps);
+  }
+  history_.AddReport(MakeScan(3000));
+  EXPECT_TRUE(HasTrace(MakeScan(3000)));
+}
+
+TEST_F(ReleaseHistoryTest, KeepsALargeProgramThatListsItsDirectories) {
+  AddReports(MakeTrace(0, 10), 100);
+  Trace program = MakeScan(2000);
+  for (int index = 0; index < 100; ++index) {
+    program.steps.push_back({.path = fmt::format("{}.so", index), .kind = StepKind::kAbsent});
+  }
+  history_.AddReport(program);
+  EXPECT_TRUE(HasTrace(program));
+}
+
+TEST_F(ReleaseHistoryTest, GivesAProgramInsideAMuchLargerTraceItsOwn) {
+  AddReports(Shuffle(MakeTrace(0, 3000)), 5);
+  history_.AddReport(MakeTrace(2000, 2100));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 5)));
+  history_.AddReport(MakeTrace(2000, 2100));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 5), Pair(100, 2)));
+}
+
+TEST_F(ReleaseHistoryTest, AdmitsALargeTraceOnlyAtItsSecondReport) {
+  const auto make_large_trace = [](int seed) {
+    // Half of the pages of each file.
+    Trace trace;
+    for (int file = 0; file < 8000; ++file) {
+      for (uint64_t offset = 0; offset < 32 * kKiB; offset += 4 * kKiB) {
+        trace.steps.push_back({std::to_string(file), 32 * kKiB, offset, 4 * kKiB});
       }
     }
+    trace = Shuffle(trace, seed);
+    trace.steps.resize(32'000);
+    return trace;
   };
-  add_programs(0, 12, 0, 1);
-  add_programs(12, 100, 1, 50);
-  EXPECT_EQ(history_.ListRecords().size(), ReleaseHistory::kMaxTraceCount);
-  for (int program = 0; program < 12; ++program) {
-    EXPECT_TRUE(HasTrace(MakeTrace(10 * program, 10 * program + 10)));
+  history_.AddReport(make_large_trace(0));
+  AddReports(MakeTrace(0, 400), 2);
+  for (int seed = 1; seed <= 6; ++seed) history_.AddReport(make_large_trace(seed));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 2)));
+  history_.AddReport(make_large_trace(3));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 2), Pair(32'000, 2)));
+}
+
+TEST_F(ReleaseHistoryTest, DoesNotConfirmACandidateByTheSameJob) {
+  AddReports(MakeTrace(0, 400), 2);
+  const Trace large = Shuffle(MakeTrace(0, 20'000));
+  const auto result = history_.AddReport(large);
+  EXPECT_TRUE(history_.AddReport(large, result.trace_id).is_candidate);
+}
+
+TEST_F(ReleaseHistoryTest, MergesATraceIntoAConfirmedOneWithoutItsHoles) {
+  AddReports(MakeTrace(0, 95, 0, /*is_exact=*/false), 5);
+  history_.AddReport(MakeTrace(0, 100, 0, /*is_exact=*/false));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(95, 5), Pair(100, 1)));
+  history_.AddReport(MakeTrace(0, 100, 0, /*is_exact=*/false));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(100, 7)));
+}
+
+TEST_F(ReleaseHistoryTest, LetsPopularProgramsDisplaceOldOnesWithinAnHour) {
+  for (int program = 0; program < kSlotCount; ++program) AddReports(MakeProgram(program), 200);
+  // Program 109 is the most popular. A proxy forwards one report per minute of each program.
+  for (int minute = 1; minute <= 60; ++minute) {
+    for (int rank = 1; rank <= 110; ++rank) {
+      if (minute % rank == 0) history_.AddReport(MakeProgram(110 - rank, 60 * minute));
+    }
   }
-  add_programs(100, 112, kLifetimeSeconds / 4, 1);
-  EXPECT_FALSE(HasTrace(MakeTrace(0, 10)));
+  EXPECT_EQ(history_.ListRecords().size(), kSlotCount);
+  for (int rank = 1; rank <= 16; ++rank) EXPECT_TRUE(HasTrace(MakeProgram(110 - rank))) << rank;
+}
+
+TEST_F(ReleaseHistoryTest, LetsSingleReportsEvictOnlyIdleTraces) {
+  for (int program = 0; program < 1000; ++program) {
+    history_.AddReport(MakeProgram(program, program < kSlotCount ? 0 : 24 * kHourSeconds));
+  }
+  for (int program = 0; program < kSlotCount; ++program)
+    EXPECT_TRUE(HasTrace(MakeProgram(program)));
+  for (int program = 1000; program < 1012; ++program) {
+    history_.AddReport(MakeProgram(program, kLifetimeSeconds / 4));
+  }
+  EXPECT_FALSE(HasTrace(MakeProgram(0)));
   history_.RemoveExpiredTraces(kLifetimeSeconds + 2);
   EXPECT_EQ(history_.ListRecords().size(), 12);
+}
+
+TEST_F(ReleaseHistoryTest, TakesFewBytesPerStep) {
+  history_.AddReport(Shuffle(MakeTrace(0, 10'000)));
+  EXPECT_LT(history_.EstimateMemoryBytes(), 30 * 10'000);
 }
 
 }  // namespace

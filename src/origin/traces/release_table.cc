@@ -9,7 +9,7 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kMaxHistoryBytes = 256 * kMiB;  // Of cached ones, and again of changed ones.
+constexpr uint64_t kMaxHistoryBytes = 32 * kMiB;  // Of cached ones, and again of changed ones.
 constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
 constexpr uint64_t kMaxTotalPathBytes = kMaxTraceMessageBytes / 2;
 constexpr int kBundleThreadCount = 4;
@@ -72,6 +72,7 @@ void ReleaseTable::RecordVotes(const std::string& release, const HistoryPtr& his
     RecordNewSteps(release, history);
   }
   found->second.records = std::move(records);
+  histories_.Insert(release, history, history->EstimateMemoryBytes());  // Candidates add to it.
 }
 
 void ReleaseTable::RecordNewSteps(const std::string& release, const HistoryPtr& history,
@@ -123,14 +124,44 @@ void ReleaseTable::Flush() {
     }
   }
   if (!is_index_changed_) return;
+  if (const Status status = StoreIndex(); !status.ok()) {
+    LogWarning("cannot store the trace index: {}", status);
+  }
+}
+
+Status ReleaseTable::StoreIndex() {
   EnforceLimits();
   is_index_changed_ = false;
   index_.version = std::max<uint64_t>(index_.version + 1, GetUnixNanoseconds() / 1'000'000);
   index_.revision = tree_.revision;
-  if (const Status status = store_.SetIndex(index_); !status.ok()) {
-    LogWarning("cannot store the trace index: {}", status);
-  }
+  const Status status = store_.SetIndex(index_);
   store_.RemoveSupersededBundles();
+  return status;
+}
+
+StatusOr<size_t> ReleaseTable::DeleteTraces(const std::string& directory, std::string_view digest) {
+  Flush();
+  size_t trace_count = 0;
+  ReleaseMap affected_releases;
+  for (const auto& [release, entry] : ReleaseMap(index_.releases)) {
+    if (!IsAtOrBelow(release, directory)) continue;
+    const HistoryPtr history = OpenHistory(release);
+    const size_t deleted_count = history->DeleteTraces(digest);
+    if (deleted_count == 0) continue;
+    trace_count += deleted_count;
+    affected_releases.emplace(release, entry);
+    RecordNewSteps(release, history);
+  }
+  Flush();
+  for (const auto& [release, old_entry] : affected_releases) {
+    const auto found = index_.releases.find(release);
+    if (found == index_.releases.end()) continue;
+    found->second.predecessor.reset();
+    // If Flush could not write the new bundle, the old one still has the deleted trace.
+    if (found->second.bundle == old_entry.bundle) RemoveRelease(release);
+  }
+  ZENITH_RETURN_IF_ERROR(StoreIndex());
+  return trace_count;
 }
 
 void ReleaseTable::RemoveRelease(const std::string& release) {

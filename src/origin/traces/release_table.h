@@ -19,7 +19,7 @@ struct TracedTree {
   EntryPtr root;  // Null while the origin has no manifest.
 };
 
-// Keeps up to 512 MiB of traces in memory. Not thread-safe. The references must outlive it.
+// Keeps up to 64 MiB of traces in memory. Not thread-safe. The references must outlive it.
 class ReleaseTable {
  public:
   using HistoryPtr = std::shared_ptr<ReleaseHistory>;
@@ -44,6 +44,10 @@ class ReleaseTable {
   // Drops expired traces, those of removed directories and those whose bundle is lost.
   void RemoveObsoleteTraces();
 
+  // Applies ReleaseHistory::DeleteTraces to the releases at and below `directory`, and stores the
+  // index. An affected release no longer inherits what its predecessor learns.
+  StatusOr<size_t> DeleteTraces(const std::string& directory, std::string_view digest);
+
  private:
   struct Change {
     HistoryPtr history;
@@ -54,6 +58,7 @@ class ReleaseTable {
   StatusOr<ObjectRef> WriteBundle(const std::string& release, ReleaseHistory& history);
   void RemoveRelease(const std::string& release);
   void EnforceLimits();
+  Status StoreIndex();
 
   TraceStore& store_;
   const TracedTree& tree_;

@@ -1,5 +1,7 @@
 #include "origin/traces/trace_learner.h"
 
+#include <malloc.h>
+
 #include "base/metrics.h"
 #include "http/protocol.h"
 #include "trace/release_splitter.h"
@@ -91,14 +93,26 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
     });
   }
   if (!is_state_changed_) return;
-  RunIfDue(next_save_time_, kMinSaveInterval, [&] {
-    is_state_changed_ = false;
-    FileSystem& file_system = GetRealFileSystem();
-    Status status = file_system.CreateDirectories(store_.directory());
-    if (status.ok())
-      status = WriteFileDurably(file_system, state_path_, EncodeLearnerState(state_));
-    LogFailure("store the state of the traces", status);
-  });
+  RunIfDue(next_save_time_, kMinSaveInterval,
+           [&] { LogFailure("store the state of the traces", SaveState()); });
+  // The expanded steps of a bundle take many times the memory that stays in use.
+  if (!is_state_changed_) RunIfDue(next_trim_time_, kMinSaveInterval, [] { malloc_trim(0); });
+}
+
+Status TraceLearner::SaveState() {
+  is_state_changed_ = false;
+  FileSystem& file_system = GetRealFileSystem();
+  ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(store_.directory()));
+  return WriteFileDurably(file_system, state_path_, EncodeLearnerState(state_));
+}
+
+StatusOr<size_t> TraceLearner::DeleteTraces(const std::string& directory, std::string_view digest) {
+  const MutexLock lock(mutex_);
+  ZENITH_RETURN_IF_ERROR(FollowHead());
+  if (tree_.root == nullptr) return UnavailableError("the origin has no revision yet");
+  ZENITH_ASSIGN_OR_RETURN(const size_t trace_count, table_.DeleteTraces(directory, digest));
+  ZENITH_RETURN_IF_ERROR(SaveState());
+  return trace_count;
 }
 
 Status TraceLearner::FollowHead() {
@@ -140,7 +154,7 @@ Status TraceLearner::LearnReport(TraceReport report) {
   return OkStatus();
 }
 
-void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, Trace trace) {
+void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, const Trace& trace) {
   Contribution contribution{.step_count = trace.steps.size()};
   for (const ProfileStep& step : trace.steps) contribution.byte_count += step.length;
   const size_t key = absl::HashOf(report_id, release);
@@ -157,13 +171,13 @@ void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, Tr
   const MonotonicTime now = GetMonotonicTime();
   const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
   const bool is_new_release = history->ListRecords().empty();
-  const auto [trace_id, has_changed_steps] =
-      history->AddReport(std::move(trace), contribution.trace_id, tokens.HasToken(now));
+  const auto [trace_id, has_changed_steps, is_candidate] =
+      history->AddReport(trace, contribution.trace_id, tokens.HasToken(now));
   contribution.trace_id = trace_id;
   contributions_.InsertOrAssign(key, contribution);
   if (!has_changed_steps) {
     table_.RecordVotes(release, history);
-    return CountLearnedReport(trace_id ? "vote" : "ignored");
+    return CountLearnedReport(is_candidate ? "candidate" : "vote");
   }
   tokens.TakeToken(now);
   changed_releases_.insert(release);

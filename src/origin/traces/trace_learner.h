@@ -19,6 +19,10 @@ class TraceLearner {
   // Answers `request` and returns true if it concerns traces. Never blocks.
   bool TryHandleRequest(HttpRequest& request, const HttpResponder& responder);
 
+  // Durably deletes the trace with `digest`, or all if that is empty, from the releases at and
+  // below `directory`. Returns the number of deleted traces. Blocks.
+  StatusOr<size_t> DeleteTraces(const std::string& directory, std::string_view digest);
+
  private:
   // What a job's last report did to one release.
   struct Contribution {
@@ -30,9 +34,10 @@ class TraceLearner {
   void RunUntilStopped(const std::stop_token& stop_token);
   void ConsumeReport(TraceReport report);
   void RunDueTasks(bool is_stopping) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status SaveState() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status FollowHead() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status LearnReport(TraceReport report) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void LearnTrace(uint64_t report_id, const std::string& release, Trace trace)
+  void LearnTrace(uint64_t report_id, const std::string& release, const Trace& trace)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Repository& repository_;
@@ -59,6 +64,7 @@ class TraceLearner {
   MonotonicTime next_propagation_time_;
   MonotonicTime next_expiry_time_;
   MonotonicTime next_save_time_;
+  MonotonicTime next_trim_time_;
 
   std::jthread thread_;  // Stops after the intake, and then stores what is pending.
   ReportIntake intake_{

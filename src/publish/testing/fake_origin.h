@@ -30,6 +30,9 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> CollectGarbage(std::string_view /*parameters*/) override {
     return UnimplementedError("FakeOrigin collects no garbage");
   }
+  StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& /*message*/) override {
+    return UnimplementedError("FakeOrigin deletes no traces");
+  }
 
   // Returns the entry at `path` in the current revision, or null.
   EntryPtr FindEntry(std::string_view path);
