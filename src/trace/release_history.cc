@@ -30,6 +30,9 @@ constexpr size_t kStepsPerRegion = 16;
 constexpr size_t kMaxLargeTraceCount = 16;
 constexpr size_t kMaxSmallSetSteps = 200'000;
 
+// Workers may still start to replay a bundle this long after it was replaced.
+constexpr int64_t kMaxBundleAgeSeconds = 120;
+
 // These bound how long past popularity protects a trace.
 constexpr uint64_t kMaxTotalReportCount = 512;
 constexpr uint32_t kMaxInheritedReportCount = 16;
@@ -111,6 +114,7 @@ ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
     }
     return contents;
   };
+  const int64_t unix_seconds = trace.attributes.last_report_unix_seconds;
   const auto old_contents = list_contents();
   if (StoredTrace* const earlier = earlier_trace_id ? FindTrace(*earlier_trace_id) : nullptr) {
     if (!may_change_steps) return {*earlier_trace_id};
@@ -125,10 +129,10 @@ ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
   const uint64_t new_id = report.record.id = AllocateId();
   const uint64_t trace_id = CountReport(std::move(report), may_change_steps);
   if (may_change_steps) {
-    DemoteScans();
+    DemoteScans(new_id, unix_seconds);
     MergeDuplicates(trace_id);
     DemoteUnconfirmedTraces();
-    DemoteLeastPopularTraces(new_id, trace.attributes.last_report_unix_seconds);
+    DemoteLeastPopularTraces(new_id, unix_seconds);
   }
   AgeReportCounts();
   return {trace_id, list_contents() != old_contents, FindTrace(trace_id) == nullptr};
@@ -225,14 +229,25 @@ void ReleaseHistory::DemoteTraces(absl::FunctionRef<bool(const StoredTrace&)> is
 }
 
 // Workers predict a scan without a trace, and its trace would make every site fetch all that it
-// reads. So it stays only while it has more reports than all programs together.
-void ReleaseHistory::DemoteScans() {
+// reads. So it stays only while it is confirmed and has most of the reports.
+void ReleaseHistory::DemoteScans(uint64_t new_trace_id, int64_t unix_seconds) {
   uint64_t program_report_count = 0;
   for (const StoredTrace& trace : traces_) {
     if (!trace.is_scan) program_report_count += GetReportCount(trace);
   }
   DemoteTraces([&](const StoredTrace& trace) {
-    return trace.is_scan && GetReportCount(trace) <= program_report_count;
+    if (!trace.is_scan || GetReportCount(trace) > std::max<uint64_t>(program_report_count, 1)) {
+      return false;
+    }
+    if (trace.record.id != new_trace_id) last_scan_ = {trace.record.id, unix_seconds};
+    return true;
+  });
+  // A job that replays a scan reports files that it skipped, and later jobs would repeat those.
+  if (!last_scan_ || unix_seconds > last_scan_->demotion_unix_seconds + kMaxBundleAgeSeconds)
+    return;
+  DemoteTraces([&](const StoredTrace& trace) {
+    return trace.record.id > last_scan_->trace_id && !trace.record.attributes.is_exact &&
+           !trace.record.is_inherited;
   });
 }
 
@@ -321,7 +336,6 @@ void ReleaseHistory::AddInheritedTraces(std::vector<Trace> traces) {
     traces_.push_back(std::move(inherited));
     if (IsOverCapacity()) traces_.pop_back();
   }
-  DemoteScans();
 }
 
 void ReleaseHistory::ReplaceSteps(std::vector<Trace> traces) {

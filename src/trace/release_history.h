@@ -54,6 +54,11 @@ class ReleaseHistory {
   uint64_t EstimateMemoryBytes() const;
 
  private:
+  struct DemotedScan {
+    uint64_t trace_id = 0;
+    int64_t demotion_unix_seconds = 0;
+  };
+
   StoredTrace* FindTrace(uint64_t trace_id);
   uint64_t AllocateId();
   // Returns the id of the trace or the candidate that counts `report`.
@@ -64,7 +69,7 @@ class ReleaseHistory {
 
   // These apply the rules that decide which traces stay.
   void MergeDuplicates(uint64_t trace_id);
-  void DemoteScans();
+  void DemoteScans(uint64_t new_trace_id, int64_t unix_seconds);
   void DemoteUnconfirmedTraces();
   void DemoteLeastPopularTraces(uint64_t new_trace_id, int64_t unix_seconds);
   void DemoteTraces(absl::FunctionRef<bool(const StoredTrace&)> is_demoted);
@@ -74,6 +79,7 @@ class ReleaseHistory {
   const int64_t lifetime_seconds_;
   std::vector<StoredTrace> traces_;
   CandidateTable candidates_;
+  std::optional<DemotedScan> last_scan_;
   uint64_t last_id_ = 0;
 };
 

@@ -99,14 +99,20 @@ TEST_F(ReleaseHistoryTest, KeepsAnInheritedTraceThatAReportTruncatesOrPads) {
   EXPECT_TRUE(HasTrace(MakeTrace(0, 100)));
 }
 
-TEST_F(ReleaseHistoryTest, DropsAScanAtTheFirstProgram) {
-  for (const Trace& scan : {MakeScan(3000), MakeTrace(1000, 3000)}) {
-    history_.DeleteTraces("");
-    history_.AddReport(scan);
-    EXPECT_TRUE(HasTrace(scan));
-    history_.AddReport(MakeTrace(2000, 2100));
-    EXPECT_THAT(ListCounts(), ElementsAre(Pair(100, 1)));
-  }
+TEST_F(ReleaseHistoryTest, DoesNotStoreASingleScan) {
+  EXPECT_TRUE(history_.AddReport(MakeScan(3000)).is_candidate);
+  EXPECT_TRUE(history_.AddReport(MakeTrace(1000, 3000)).is_candidate);
+  EXPECT_THAT(ListCounts(), ElementsAre());
+}
+
+TEST_F(ReleaseHistoryTest, DropsAScanWithTheReportsOfJobsThatReplayedIt) {
+  AddReports(MakeScan(3000), 2);
+  EXPECT_TRUE(HasTrace(MakeScan(3000)));
+  AddReports(MakeTrace(2000, 2130, 0, /*is_exact=*/false), 3);
+  EXPECT_THAT(ListCounts(), ElementsAre());
+  history_.AddReport(MakeTrace(2000, 2100));
+  history_.AddReport(MakeTrace(0, 10, kHourSeconds, /*is_exact=*/false));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(100, 1), Pair(10, 1)));
 }
 
 TEST_F(ReleaseHistoryTest, KeepsARecurringScanOnlyAsTheMainJob) {
@@ -121,7 +127,7 @@ TEST_F(ReleaseHistoryTest, KeepsARecurringScanOnlyAsTheMainJob) {
 TEST_F(ReleaseHistoryTest, KeepsALargeProgramThatListsItsDirectories) {
   AddReports(MakeTrace(0, 10), 100);
   Trace program = MakeScan(2000);
-  for (int index = 0; index < 100; ++index) {
+  for (int index = 0; index < 200; ++index) {
     program.steps.push_back({.path = fmt::format("{}.so", index), .kind = StepKind::kAbsent});
   }
   history_.AddReport(program);

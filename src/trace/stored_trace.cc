@@ -1,6 +1,5 @@
 #include "trace/stored_trace.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -13,40 +12,34 @@ namespace zenith {
 namespace {
 
 constexpr size_t kMinScannedPathCount = 512;
-constexpr double kMinScannedFraction = 0.9;
-// Loaders, compilers and interpreters search for their files, so they look up absent names.
-constexpr double kMaxAbsentFraction = 0.01;
+constexpr double kMinListedFraction = 0.9;
+constexpr double kMinAscendingFraction = 0.97;
+// Loaders, compilers and interpreters search for their files, so they look up absent names. The
+// report of a scan has only those that its worker has inferred from their traces.
+constexpr double kMaxAbsentFraction = 0.05;
 
-// A scanner finds its paths in listings. The kernel's cache can hide those, but then the paths of
-// each directory still ascend. That order means nothing in an inexact trace, whose worker sorts it.
+// A scanner finds its paths in listings. The kernel's cache can hide those, but then the paths
+// still ascend. That order means nothing in an inexact trace, which its worker has partly sorted.
 bool IsScan(const Trace& trace) {
   absl::flat_hash_set<std::string_view> listed_directories;
   for (const ProfileStep& step : trace.steps) {
     if (step.kind == StepKind::kListing) listed_directories.insert(step.path);
   }
   absl::flat_hash_set<std::string_view> paths;
-  absl::flat_hash_map<std::string_view, std::string_view> last_paths;  // By directory.
+  std::string_view last_path;
   double absent_count = 0;
   double listed_count = 0;
-  double pair_count = 0;
   double ascending_count = 0;
   for (const ProfileStep& step : trace.steps) {
     if (!paths.insert(step.path).second) continue;
-    const std::string_view directory = GetDirectoryPath(step.path);
     absent_count += step.kind == StepKind::kAbsent ? 1 : 0;
-    listed_count += listed_directories.contains(directory) ? 1 : 0;
-    const std::string_view last_path = std::exchange(last_paths[directory], step.path);
-    if (last_path.empty()) continue;
-    ++pair_count;
-    ascending_count += last_path < step.path ? 1 : 0;
+    listed_count += listed_directories.contains(GetDirectoryPath(step.path)) ? 1 : 0;
+    ascending_count += std::exchange(last_path, step.path) < step.path ? 1 : 0;
   }
   const auto path_count = static_cast<double>(paths.size());
-  if (path_count < kMinScannedPathCount || absent_count > kMaxAbsentFraction * path_count) {
-    return false;
-  }
-  return listed_count >= kMinScannedFraction * path_count ||
-         (trace.attributes.is_exact && 2 * pair_count >= path_count &&
-          ascending_count >= kMinScannedFraction * pair_count);
+  return path_count >= kMinScannedPathCount && absent_count <= kMaxAbsentFraction * path_count &&
+         (listed_count >= kMinListedFraction * path_count ||
+          (trace.attributes.is_exact && ascending_count >= kMinAscendingFraction * path_count));
 }
 
 }  // namespace

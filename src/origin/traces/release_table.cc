@@ -55,11 +55,16 @@ ReleaseTable::HistoryPtr ReleaseTable::OpenHistory(const std::string& release) {
   if (!bundle.ok()) return history;
   state.bundle = found->second.bundle;
   state.records = history->ListRecords();
-  histories_.Insert(release, history, history->EstimateMemoryBytes());
+  CacheHistory(release, history);
   return history;
 }
 
+void ReleaseTable::CacheHistory(const std::string& release, const HistoryPtr& history) {
+  histories_.Insert(release, history, release.size() + history->EstimateMemoryBytes());
+}
+
 void ReleaseTable::RecordVotes(const std::string& release, const HistoryPtr& history) {
+  CacheHistory(release, history);  // It may have candidates without having a trace.
   const auto found = state_.releases.find(release);
   if (found == state_.releases.end() || changes_.contains(release)) return;
   // Every site that runs the release fetches a new bundle, so its attributes are only approximate.
@@ -72,7 +77,6 @@ void ReleaseTable::RecordVotes(const std::string& release, const HistoryPtr& his
     RecordNewSteps(release, history);
   }
   found->second.records = std::move(records);
-  histories_.Insert(release, history, history->EstimateMemoryBytes());  // Candidates add to it.
 }
 
 void ReleaseTable::RecordNewSteps(const std::string& release, const HistoryPtr& history,
@@ -114,13 +118,14 @@ void ReleaseTable::Flush() {
       histories_.Erase(release);
     } else if (bundle->size == 0) {
       RemoveRelease(release);
+      if (change.history->ListRecords().empty()) CacheHistory(release, change.history);
     } else {
       TraceIndexEntry& entry = index_.releases[release];
       const TraceIndexEntry updated{release, *bundle,
                                     change.predecessor ? change.predecessor : entry.predecessor};
       is_index_changed_ |= std::exchange(entry, updated) != updated;
       state_.releases[release] = {*bundle, change.history->ListRecords()};
-      histories_.Insert(release, change.history, change.history->EstimateMemoryBytes());
+      CacheHistory(release, change.history);
     }
   }
   if (!is_index_changed_) return;

@@ -56,6 +56,7 @@ class ReleaseTable {
 
   // Returns a reference of size 0 if the release has no trace left.
   StatusOr<ObjectRef> WriteBundle(const std::string& release, ReleaseHistory& history);
+  void CacheHistory(const std::string& release, const HistoryPtr& history);
   void RemoveRelease(const std::string& release);
   void EnforceLimits();
   Status StoreIndex();

@@ -93,8 +93,10 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
     });
   }
   if (!is_state_changed_) return;
-  RunIfDue(next_save_time_, kMinSaveInterval,
-           [&] { LogFailure("store the state of the traces", SaveState()); });
+  RunIfDue(next_save_time_, kMinSaveInterval, [&] {
+    mutex_.AssumeHeld();
+    LogFailure("store the state of the traces", SaveState());
+  });
   // The expanded steps of a bundle take many times the memory that stays in use.
   if (!is_state_changed_) RunIfDue(next_trim_time_, kMinSaveInterval, [] { malloc_trim(0); });
 }
