@@ -66,6 +66,7 @@ def test_ignored_error_on_a_full_disk_publishes_nothing(cluster, release, small_
         "timeout 600 sh -c 'sleep 500; echo 1 >late'",
         "cd /; setsid timeout 600 sh -c 'sleep 500; echo 1 >$0/late' $0",
         f"{SERVER} 'while True: time.sleep(0.05); os.utime(\"etc\")'",
+        f"{SERVER.removeprefix('setsid ')} 'time.sleep(500)'",
         f"{SERVER} 'os.system(\"sleep 30; echo 1 >late\")'",
     ],
 )
@@ -163,6 +164,21 @@ def test_concurrent_change_is_a_conflict(cluster, release, ours, theirs):
         run_transaction(cluster, release, theirs)
         errors = process.communicate("")[1]
     assert process.returncode == EXIT_CONFLICT, errors
+
+
+@needs_root
+def test_overlay_does_not_undo_a_concurrent_owner_change(cluster, release):
+    run_transaction(cluster, release, "chown 100 bin/tool")
+    with pytest.raises(AssertionError, match='conflict: "/sw/v1/bin/tool"'):
+        cluster.publish({"bin/tool": "tool\n"}, "sw/v1", "--overlay", "--base-revision=1")
+
+
+def test_writeback_keeps_an_mtime_that_was_set_after_the_store(cluster, release):
+    program = ("import mmap, os; pages = mmap.mmap(os.open('bin/tool', os.O_RDWR), 0); "
+               "pages[:4] = b'TOOL'; os.utime('bin/tool', (5, 5)); pages.flush()")
+    run_transaction(cluster, release, f'{sys.executable} -c "{program}"')
+    assert read_published(cluster, "bin/tool") == "TOOL\n"
+    assert describe_published_tree(cluster, "sw/v1")[b"./bin/tool"][3] == 5 * 10**9
 
 
 def test_replacement_conflicts_only_with_earlier_work_inside_it(cluster, release):
