@@ -1,18 +1,22 @@
 #include "base/compression.h"
 
+#define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_c_literalCompressionMode.
 #include <zstd.h>
 
 #include <memory>
 
 namespace zenith {
 
-std::string Compress(std::string_view data, int level) {
+std::string Compress(std::string_view data, int level, bool has_raw_literals) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   const size_t capacity = ZSTD_compressBound(data.size());
   const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_literalCompressionMode,
+                         has_raw_literals ? ZSTD_ps_disable : ZSTD_ps_auto);
   const size_t size =
-      ZSTD_compressCCtx(context.get(), buffer.get(), capacity, data.data(), data.size(), level);
+      ZSTD_compress2(context.get(), buffer.get(), capacity, data.data(), data.size());
   ZENITH_CHECK(!ZSTD_isError(size));
   return {buffer.get(), size};
 }

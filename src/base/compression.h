@@ -9,8 +9,9 @@
 
 namespace zenith {
 
-// Returns `data` as one zstd frame.
-std::string Compress(std::string_view data, int level);
+// Returns `data` as one zstd frame. `has_raw_literals` omits the Huffman stage, which makes the
+// frame larger and faster to decompress; every zstd decoder reads it.
+std::string Compress(std::string_view data, int level, bool has_raw_literals = false);
 
 // Fills `output` exactly. A malformed frame, or content of another size, is kDataLoss.
 Status DecompressInto(std::string_view frame, std::span<char> output);

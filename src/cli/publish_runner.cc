@@ -154,6 +154,8 @@ void AddTuningOptions(Command& command, PublishOptions& options) {
   options.thread_count = std::min(GetCoreCount(), kMaxDefaultThreadCount);
   command.AddOption("--threads", options.thread_count, "Threads that hash and compress");
   command.AddOption("--compression-level", options.layout.zstd_level, "zstd level, from 1 to 19");
+  command.AddFlag("--fast-decompression", options.layout.has_raw_literals,
+                  "Store about 10% more bytes, which workers decompress about 20% faster");
   command.AddByteSizeOption("--block-size", options.layout.block_bytes,
                             "Content per block, the unit that a worker fetches");
   command.AddByteSizeOption("--pack-size", options.layout.pack_bytes,

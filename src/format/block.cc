@@ -17,8 +17,8 @@ Status ValidateBlockRef(const BlockRef& block) {
   return OkStatus();
 }
 
-std::string EncodeBlock(std::string_view content, int zstd_level) {
-  std::string stored = Compress(content, zstd_level);
+std::string EncodeBlock(std::string_view content, int zstd_level, bool has_raw_literals) {
+  std::string stored = Compress(content, zstd_level, has_raw_literals);
   if (stored.size() >= content.size()) stored = content;
   return stored;
 }

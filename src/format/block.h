@@ -27,7 +27,7 @@ struct BlockRef {
 Status ValidateBlockRef(const BlockRef& block);
 
 // Returns the stored bytes for `content`: a zstd frame, or `content` if that is no larger.
-std::string EncodeBlock(std::string_view content, int zstd_level);
+std::string EncodeBlock(std::string_view content, int zstd_level, bool has_raw_literals = false);
 
 // Returns kDataLoss unless `stored` has the size and hash of `block`.
 Status VerifyBlock(const BlockRef& block, std::string_view stored);

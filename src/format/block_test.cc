@@ -21,6 +21,18 @@ TEST(BlockTest, DecodesCompressedAndRawBlocksOfGoldenPack) {
             incompressible);
 }
 
+TEST(BlockTest, RawLiteralsApplyOnlyToTheirOwnBlock) {
+  std::string digits;
+  for (int index = 0; index < 200; ++index) digits += ComputeHash(digits).ToHex();
+  const std::string content = digits + digits;
+  const std::string raw = EncodeBlock(content, 3, /*has_raw_literals=*/true);
+  EXPECT_LT(EncodeBlock(content, 3).size(), raw.size() * 3 / 4);
+  const BlockRef block{MakeObjectRef(raw), 0, static_cast<uint32_t>(raw.size()),
+                       static_cast<uint32_t>(content.size()), ComputeHash(raw)};
+  EXPECT_TRUE(block.IsCompressed());
+  EXPECT_EQ(*DecodeBlock(block, raw), content);
+}
+
 TEST(BlockTest, RefusesChangedBytesAndWrongContentSize) {
   std::string stored = EncodeBlock(std::string(10000, 'a'), 3);
   const BlockRef block{MakeObjectRef(stored), 0, static_cast<uint32_t>(stored.size()), 10001,

@@ -92,7 +92,7 @@ void PackWriter::CompressBlock(Stream& stream, OpenBlock open_block) {
   compressing_blocks_.push_back({&stream, std::exchange(stream.boundary, Boundary::kNone),
                                  open_block.block, stored->get_future()});
   pool_.Submit([this, stored, input = std::move(open_block)] {
-    std::string bytes = EncodeBlock(input.content, options_.zstd_level);
+    std::string bytes = EncodeBlock(input.content, options_.zstd_level, options_.has_raw_literals);
     input.block->ref.content_size = input.content.size();
     input.block->ref.stored_size = bytes.size();
     input.block->ref.hash = ComputeHash(bytes);

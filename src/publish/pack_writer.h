@@ -18,6 +18,9 @@ struct LayoutOptions {
   uint64_t block_bytes = 128 * kKiB;  // Of content; also the mean size of a large file's chunks.
   uint64_t pack_bytes = 2 * kMiB;     // Stored.
   int zstd_level = 3;
+  // Workers decompress real software 22% faster at level 3, but fetch 10% more bytes, so it is off.
+  // It suits workers with few cores on a fast network (journal/cold-start-cpu.md).
+  bool has_raw_literals = false;
 };
 
 // A block whose pack may be incomplete. Only its PackWriter uses the fields.
