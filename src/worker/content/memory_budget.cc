@@ -31,6 +31,6 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
 
 uint64_t GetShareBytes(MemoryShare share) { return ComputeShareBytes(share, GetMemoryLimit()); }
 
-uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / 4; }
+uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / 16; }
 
 }  // namespace zenith

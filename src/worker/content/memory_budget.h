@@ -29,7 +29,8 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes);
 uint64_t GetShareBytes(MemoryShare share);
 
 // Returns how much page cache may be filled ahead of jobs. Those pages count against the mount's
-// cgroup, whose reclaim would evict a longer lookahead before its use.
+// cgroup, which also holds the pages that jobs have read, their inodes and the disk cache's writes.
+// Its reclaim would evict a longer lookahead before its use.
 uint64_t GetPageCacheLookaheadBytes();
 
 }  // namespace zenith

@@ -118,9 +118,11 @@ void JobReplay::Refill() {
 }
 
 void JobReplay::RefillQueue(const Queue& queue, Release& release) {
-  // A later miss must overtake the predictions for this one, so few urgent ones are queued.
+  // A later miss must overtake the predictions for this one, so few urgent ones are queued. Queued
+  // steps keep their catalogs in memory.
   const uint64_t max_queued_bytes =
-      queue.stream->is_urgent ? 2 * kMaxNearbyChunkBytes : kMaxQueuedReplayBytes;
+      queue.stream->is_urgent ? 2 * kMaxNearbyChunkBytes
+                              : std::min(kMaxQueuedReplayBytes, context_.max_lookahead_bytes / 4);
   while (*queue.queued_bytes < std::min(queue.stream->GetAvailableBytes(), max_queued_bytes)) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
     if (units.empty()) return;
