@@ -124,9 +124,12 @@ class Zenith(ZenithClient):
         self.root_key = self.repository / "keys" / "root.pub"
 
     def _start_origin(self, group: ProcessGroup, namespace: Namespace, directory: Path) -> None:
-        group.start_server("origin", namespace.wrap_command([
-            self.binary, "origin", directory / "origin", "--listen", f"127.0.0.1:{ORIGIN_PORT}",
-            "--key", directory / "keys" / "signing.key"]))
+        command: Command = [self.binary, "origin", directory / "origin", "--listen",
+                            f"127.0.0.1:{ORIGIN_PORT}", "--key", directory / "keys" / "signing.key"]
+        # `directory` is a clone, and a copied origin takes no publish until it has a new number.
+        if "--next-revision" in run_checked([self.binary, "origin", "--help"]):
+            run_checked([*command, f"--next-revision={time.time_ns() // 1_000_000}"])
+        group.start_server("origin", namespace.wrap_command(command))
 
     def _start_replica(self, group: ProcessGroup, namespace: Namespace, directory: Path) -> None:
         """Returns once the replica serves the origin's revision."""
