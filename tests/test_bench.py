@@ -98,3 +98,18 @@ def test_storm_roles_report_every_worker_and_its_bound(tmp_path):
     assert storm["proxies"][0]["metrics"]["proxy_upstream_bytes"] > 100_000
     assert len(storm["bounds"]) == 2
     assert all(bound["local_s"] * bound["download_bytes_per_s"] > 0 for bound in storm["bounds"])
+
+
+@needs_namespaces
+def test_week_measures_each_day_and_a_clean_history(tmp_path):
+    output = run_checked(ROOT / "bench/run", "week", "--days=2", "--publishes-per-day=2",
+                         "--jobs-per-publish=2", "--noise=0.25", "--files=100", "--tree-files=600",
+                         "--wan-rtt-ms=5", "--work-directory", tmp_path,
+                         "--json", tmp_path / "results", text=True)
+    records = list(map(json.loads, (tmp_path / "results").read_text().splitlines()))
+    jobs = {day: [(record["job"], record["worker"]) for record in records
+                  if record["day"] == day and "job" in record] for day in ("1", "2", "clean")}
+    assert len(jobs["1"]) == 4 and jobs["2"] == jobs["clean"]
+    assert all(record["lan_bytes"] > 0 for record in records if record.get("worker") == "cold")
+    assert [record["day"] for record in records if record.get("origin_bytes")] == list(jobs)
+    assert output.count("2 / clean") == 2

@@ -121,9 +121,13 @@ class ProcessGroup:
 
     def get_peak_memory_bytes(self) -> dict[str, int]:
         """Returns the sum of the peak resident set sizes by role."""
+        return self.get_memory_bytes("VmHWM")
+
+    def get_memory_bytes(self, field: str) -> dict[str, int]:
+        """Returns the sum of `field` in /proc/PID/status by role."""
         totals: dict[str, int] = {}
         for pid, role in self._list_processes():
             for line in read_process_file(pid, "status").splitlines():
-                if line.startswith("VmHWM:"):
+                if line.startswith(f"{field}:"):
                     totals[role] = totals.get(role, 0) + int(line.split()[1]) * 1024
         return totals
