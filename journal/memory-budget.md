@@ -1,0 +1,37 @@
+# One memory budget
+
+## Problem
+
+Every cache and window of a mount had its own constant, about 450 MiB in all. With six jobs of 20,000 files under a cgroup limit of 256 MiB,
+the kernel killed the daemon, and the jobs took 15.0 s against 6.1 s without a limit. Under 64 MiB on Linux 6.1, the kills never ended.
+
+## Decision
+
+`content/memory_budget.h` lists each user of memory with its full size. One factor scales all of them. It comes from the lowest limit of the
+cgroup and its ancestors, and is read once, when the daemon starts.
+
+Rejected on paper: following the limit at run time. Each cache would need a way to shrink, also in the preload process, for an event that
+`zenith reload` covers. A daemon that is killed after its limit was lowered restarts with the right budget.
+
+## Steps
+
+The six jobs, on a machine at a load of 30 to 60, so differences under a third are noise. Each figure is one run.
+
+| Step | No limit | 256 MiB | 128 MiB |
+|---|---|---|---|
+| Scaled caches, with the replay of 514d599 | 3.7 s | 8.8 s | |
+| The new replay, with a quarter of the limit as its lookahead | 5.0 s | 14.1 and 17.6 s | Killed, with 110 MB of heap |
+| Queued steps bounded too; an eighth of the limit | 4.1 and 4.5 s | 9.1 s | |
+| **A sixteenth** | | 7.4 s | 18.3 s, not killed |
+| A thirty-second | | 8.3 s | |
+| A sixteenth, and one malloc arena | | 10.5 s, and no less heap | |
+
+- We guessed that a quarter of the limit could hold pages ahead of the jobs. The cgroup also holds the pages that the jobs have read, their
+  inodes and the disk cache's writes, so the jobs requested 760 MB again after 910 MB had been stored.
+- A queued step holds its entry, and with it a whole decoded catalog that the cache has long evicted. No share covered that.
+
+## The endless loop
+
+The daemon sets `PR_SET_IO_FLUSHER`, so that its reclaim never waits for a page that it has yet to read. The preload process inherited the flag,
+and then could not reclaim the inodes that its own lookups create. Clearing the flag needs `CAP_SYS_RESOURCE`, so the process now forks before
+the daemon drops its privileges, clears the flag, and drops its own. Under 64 MiB on Linux 6.1 that gave no kill, with 42 MiB of reclaimable slab.
