@@ -45,7 +45,9 @@ void TraceReplay::ObserveFile(uint32_t path_index) {
   }
   if (!is_unordered && ordered_trace >= 0 && leader != ordered_trace &&
       (old_selection.agreeing_traces >> leader & 1) == 0) {
-    slow_start_ = {chunks_[static_cast<size_t>(Kind::kOrdered)].size(), 0, kSlowStartBytes};
+    slow_start_ = {.earlier_traces = 1U << ordered_trace,
+                   .first_chunk_index = chunks_[static_cast<size_t>(Kind::kOrdered)].size(),
+                   .max_new_bytes = kSlowStartBytes};
   }
   if (has_new_selection) {
     unordered_cursor_ = {.end_index = static_cast<uint32_t>(states_.size())};
@@ -79,18 +81,23 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   if (std::exchange(chunks[index].is_read, true)) return;
   if (state.chunk_kind == static_cast<uint32_t>(Kind::kOrdered) &&
       index >= slow_start_.first_chunk_index) {
-    slow_start_.allowed_bytes += std::max(slow_start_.taken_bytes, kSlowStartBytes);
+    slow_start_.max_new_bytes += std::max(slow_start_.new_bytes, kSlowStartBytes);
   }
   // A chunk of a union also holds the files of other programs.
   const int best_reader = ranking_.FindBestReader(model_.units()[read_unit].path_index);
   const TraceMask traces = 1U << (best_reader < 0 ? ranking_.leader() : best_reader);
-  size_t first_index = index;
-  size_t last_index = index;
-  for (size_t distance = 1; distance <= kMaxInferredGap + 1; ++distance) {
-    if (index >= distance && chunks[index - distance].is_read) first_index = index - distance;
-    if (index + distance < chunks.size() && chunks[index + distance].is_read)
-      last_index = index + distance;
-  }
+  // Returns the index of the nearest read chunk in the direction `step`, or else `index`.
+  const auto find_read_chunk = [&](int step) {
+    size_t gap_count = 0;
+    for (size_t other = index + step; other < chunks.size() && gap_count <= kMaxInferredGap;
+         other += step) {
+      if (chunks[other].is_read) return other;
+      if (chunks[other].has_content) ++gap_count;
+    }
+    return index;
+  };
+  const size_t first_index = find_read_chunk(-1);
+  const size_t last_index = find_read_chunk(1);
   for (Chunk& chunk : std::span(chunks).subspan(first_index, last_index + 1 - first_index)) {
     for (const uint32_t unit : std::exchange(chunk.units, {})) {
       progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
@@ -190,6 +197,7 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
     states_[unit].chunk_number = chunks.size();
     states_[unit].chunk_kind = static_cast<uint32_t>(kind);
     chunks.back().units.push_back(unit);
+    chunks.back().has_content |= model_.units()[unit].kind == StepKind::kRead;
     remaining_bytes -= static_cast<int64_t>(model_.GetCostBytes(unit, unit + 1));
   }
 }
@@ -204,10 +212,17 @@ std::vector<uint32_t> TraceReplay::TakeChunk(Kind kind) {
                                          kMinChunkBytes, kMaxChunkBytes));
   int64_t remaining_bytes = chunk_bytes;
   if (kind == Kind::kOrdered &&
-      (is_unordered || slow_start_.taken_bytes < slow_start_.allowed_bytes)) {
+      (is_unordered || slow_start_.new_bytes < slow_start_.max_new_bytes)) {
     TakeUnits(ordered_cursor_, kind, remaining_bytes);
     if (is_unordered) TakeUnits(unordered_cursor_, kind, remaining_bytes);
-    slow_start_.taken_bytes += chunk_bytes - remaining_bytes;
+    for (const uint32_t unit : chunks.back().units) {
+      const TraceUnit& item = model_.units()[unit];
+      const uint64_t cost_bytes = model_.GetCostBytes(unit, unit + 1);
+      slow_start_.taken_bytes += cost_bytes;
+      // Names cost no bytes, and no read confirms them.
+      if (item.kind == StepKind::kRead && (item.traces & slow_start_.earlier_traces) == 0)
+        slow_start_.new_bytes += cost_bytes;
+    }
   }
   while (kind == Kind::kNearby && remaining_bytes > 0 && !nearby_cursors_.empty()) {
     Cursor& cursor = nearby_cursors_.front();

@@ -48,6 +48,7 @@ class TraceReplay {
   };
   struct Chunk {
     std::vector<uint32_t> units;  // Empty once they are inferred.
+    bool has_content = false;
     bool is_read = false;
   };
   // The units from `index` to `end_index`, in the order of `trace` or, if that is -1, of the model.
@@ -85,11 +86,13 @@ class TraceReplay {
   Cursor ordered_cursor_;
   Cursor unordered_cursor_;
   bool was_unordered_ = false;
-  // One file can make another trace lead, so the predictions from its order start slowly.
+  // One file can make another trace lead, so what only the new leader predicts starts slowly.
   struct SlowStart {
+    TraceMask earlier_traces = UINT32_MAX;
     size_t first_chunk_index = 0;
     uint64_t taken_bytes = 0;
-    uint64_t allowed_bytes = UINT64_MAX / 2;
+    uint64_t new_bytes = 0;  // The part of `taken_bytes` that `earlier_traces` lack.
+    uint64_t max_new_bytes = UINT64_MAX / 2;
   };
   SlowStart slow_start_;
   uint64_t progress_bytes_ = 0;  // The cost of the observed and the inferred units.

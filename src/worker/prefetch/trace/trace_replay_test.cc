@@ -159,6 +159,37 @@ TEST(TraceReplayTest, ASkippedCheckpointLeavesNoHoleInTheReport) {
   EXPECT_LT(SimulatedJob({trace}).Run(job).unreported_count, job.steps.size() / 100);
 }
 
+TEST(TraceReplayTest, OneFileOfAnotherProgramCostsLittle) {
+  Trace job = kPrograms[2];
+  job.steps.resize(1000);
+  for (const Trace& part : {MakeTrace({"d"}), MakeTrace({"c"}, 1)}) {
+    job.steps.insert(job.steps.end(), part.steps.begin(), part.steps.end());
+  }
+  EXPECT_LT(SimulatedJob(kPrograms).Run(job).wasted_count, 200);
+}
+
+TEST(TraceReplayTest, NamesNeedNoCheckpoint) {
+  Trace trace = MakeTrace({"a"}, 100);
+  for (int index = 0; index < 5000; ++index) {
+    trace.steps.push_back({.path = fmt::format("include/{}", index), .kind = StepKind::kLookup});
+  }
+  const Trace end = MakeTrace({"z"}, 100);
+  trace.steps.insert(trace.steps.end(), end.steps.begin(), end.steps.end());
+  const TraceModel model(BuildTraceSet({{trace}}));
+  TraceReplay replay(model);
+  std::vector<uint32_t> inferred_units;
+  for (const char* path : {"a/0", "a/99", "z/0"}) {
+    const uint32_t path_index = model.FindPath(path).value();
+    replay.ObserveFile(path_index);
+    replay.ObserveUnit(model.FindPathUnits(path_index).first, inferred_units);
+    while (!replay.TakeChunk(TraceReplay::Kind::kOrdered).empty()) {
+    }
+  }
+  EXPECT_EQ(std::ranges::count(inferred_units, StepKind::kLookup,
+                               [&](uint32_t unit) { return model.units()[unit].kind; }),
+            5000);
+}
+
 TEST(TraceReplayTest, FalseTracesCannotDisplaceATrueOne) {
   std::vector<Trace> traces;
   for (int index = 0; index < 11; ++index) {
