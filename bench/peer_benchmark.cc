@@ -99,7 +99,7 @@ Status RunJob(const Options& options, const std::vector<Pack>& packs, int varian
           packs[index].object, {block}, FetchPriority::kSpeculative,
           [&](const StatusOr<FetchedBytes>& result) {
             const Status outcome =
-                result.ok() ? cache.Put(block.hash, result->bytes->substr(
+                result.ok() ? cache.Put(block.hash, result->bytes.view.substr(
                                                         block.offset - result->offset, block.size))
                             : result.status();
             const std::lock_guard result_lock(mutex);
