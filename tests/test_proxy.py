@@ -6,9 +6,10 @@ import signal
 
 import pytest
 
-from harness import describe_tree, run_zenith, write_tree
+from harness import describe_tree, run_zenith, wait_until, write_tree
 from harness.counting_server import CountingServer
 from harness.peers import start_introduced_mount
+from harness.repositories import get_status
 
 CONTENTS = {f"lib/{index:02}": random.Random(index).randbytes(500_000) for index in range(60)}
 TOTAL_BYTES = sum(map(len, CONTENTS.values()))
@@ -34,10 +35,27 @@ def read_concurrently(mounts):
         return list(executor.map(lambda mount: describe_tree(mount.path / "release"), mounts))
 
 
+def wait_for_root_catalogs(proxies, upstream):
+    """Every proxy fetches the root catalog and the key list by itself. Those are not counted."""
+    wait_until(lambda: all(get_status(proxy)["cache_objects"] == 2 for proxy in proxies))
+    upstream.request_counts.clear()
+
+
+def test_a_new_mount_needs_no_upstream_object_and_leaves_a_paused_proxy(cluster, upstream):
+    proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(2)]
+    wait_for_root_catalogs(proxies, upstream)
+    for proxy in proxies:
+        proxy.send_signal(signal.SIGSTOP)
+        cluster.start_mount(sources=[upstream]).stop()
+        proxy.send_signal(signal.SIGCONT)
+    assert not upstream.get_object_request_counts()
+
+
 @pytest.mark.sanitizers
 def test_each_object_crosses_the_wan_once_with_several_proxies(cluster, expected, upstream):
     upstream.object_delay_seconds = 0.05
     proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(3)]
+    wait_for_root_catalogs(proxies, upstream)
     mounts = [cluster.start_mount(sources=[upstream]) for _ in range(6)]
     assert read_concurrently(mounts) == [expected] * len(mounts)
     counts = upstream.get_object_request_counts()
@@ -98,6 +116,7 @@ def test_hot_packs_spread_to_siblings_without_crossing_the_wan_again(cluster, ex
     for proxy in proxies:
         proxy.arguments += ["--hot-rate", "1", "--sibling", ",".join(p.url for p in proxies)]
         proxy.restart()
+    wait_for_root_catalogs(proxies, upstream)
     mounts = [cluster.start_mount("--no-prefetch", sources=[upstream]) for _ in range(8)]
     assert read_concurrently(mounts) == [expected] * len(mounts)
     assert sum(proxy.get_metric("zenith_proxy_sibling_fetches_total") for proxy in proxies) > 0

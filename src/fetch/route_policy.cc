@@ -10,6 +10,9 @@ namespace {
 
 using namespace fetch_tuning;
 
+// A proxy that has never responded to this node is demoted after this time if another one has.
+constexpr Duration kFirstResponseTimeout = 100ms;
+
 MonotonicTime GetAttemptProgressTime(const RouteAttempt& attempt, MonotonicTime now) {
   if (attempt.is_verifying) return now;
   return std::max(attempt.upstream_progress_time, attempt.call->GetProgress().body_time);
@@ -112,6 +115,8 @@ void RoutePolicy::StartAttempt(Route route) {
         request.headers);
   }
   if (request_.IsAuxiliary()) driver_.ScheduleTimer(kAuxiliaryHedgeDelay);
+  if (selector_.proxy_count() > 1 && !selector_.HasProxyAnswered(route.proxy))
+    driver_.ScheduleTimer(kFirstResponseTimeout);
   attempt->call = driver_.StartRequest(attempt, std::move(request));
   attempts_.push_back(attempt);
 }
@@ -142,10 +147,10 @@ bool RoutePolicy::HandleResponse(const AttemptPointer& attempt,
     HandleTransportError(attempt, response.status());
     return false;
   }
-  if (request_.IsAuxiliary()) return true;
   const Route route = attempt->route;
   if (route.proxy != kDirect)
     selector_.ReportProxyKind(route.proxy, IsFromZenithProxy(response->headers));
+  if (request_.IsAuxiliary()) return true;
   request_.has_seen_cache |= HasPassedCache(response->headers);
   if (response->status == 200 || response->status == 206) {
     attempt->is_range &= response->status == 206;
@@ -339,7 +344,21 @@ bool RoutePolicy::IsStalled(const RouteAttempt& attempt, MonotonicTime now) cons
                           kStallRoundTrips * selector_.GetReplicaLatency(attempt.route.replica);
 }
 
+// A Zenith proxy responds at once, also during a miss. Any other may have to ask the replica first.
+bool RoutePolicy::HasSilentProxy(const RouteAttempt& attempt, MonotonicTime now) const {
+  const auto [proxy, replica] = attempt.route;
+  const int round_trip_count = selector_.IsZenithProxy(proxy) ? 0 : kStallRoundTrips;
+  return selector_.IsProxySilent(proxy) && !attempt.call->GetProgress().time_to_first_byte &&
+         now - attempt.start_time >=
+             kFirstResponseTimeout + round_trip_count * selector_.GetReplicaLatency(replica);
+}
+
 void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
+  if (HasSilentProxy(attempt, now)) {
+    selector_.ReportProxySilence(attempt.route.proxy, now);
+    attempt.is_hedged = true;
+    return StartHedge(std::array{planner_.RankProxies().front()}, {&attempt.route.replica, 1});
+  }
   if (request_.IsAuxiliary()) {
     attempt.is_hedged = now - attempt.start_time >= kAuxiliaryHedgeDelay;
     return RetryOrFail();

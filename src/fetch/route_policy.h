@@ -96,6 +96,7 @@ class RoutePolicy {
   void ScheduleRound();
 
   bool IsStalled(const RouteAttempt& attempt, MonotonicTime now) const;
+  bool HasSilentProxy(const RouteAttempt& attempt, MonotonicTime now) const;
   void HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now);
   void StartHedge(std::span<const int> proxies, std::span<const int> replicas);
   Comparison MakeComparison(const RouteAttempt& attempt, MonotonicTime now) const;

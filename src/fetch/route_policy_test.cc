@@ -242,6 +242,43 @@ TEST_F(RouteHedgeTest, ComparisonsThatFindNoFasterRouteBecomeRare) {
   EXPECT_THAT(ListDemotedSources(), IsEmpty());
 }
 
+TEST_F(RouteHedgeTest, LeavesAProxyThatHasNeverRespondedAfter100MillisecondsIfAnotherHas) {
+  selector_.ReportProxyKind(1, true);
+  for (const auto kind : {TransferKind::kObject, TransferKind::kManifest}) {
+    StartTransfer({.kind = kind});
+    AdvanceTime(100ms);
+    EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy0"));
+    EXPECT_EQ(ListStartedRoutes().back(), (Route{1, 0}));
+    selector_.ReportProxyAlive(0, now_ + 1h);
+  }
+}
+
+TEST_F(RouteHedgeTest, TheFirstResponseOfALateProxyRestoresItsRank) {
+  selector_.ReportProxyKind(1, true);
+  StartTransfer();
+  AdvanceTime(100ms);
+  selector_.ReportProxyKind(0, true);
+  EXPECT_THAT(ListDemotedSources(), IsEmpty());
+  StartTransfer();
+  AdvanceTime(1s);
+  EXPECT_EQ(attempts_.size(), 1);
+}
+
+TEST_F(RouteHedgeTest, AProxyIsNotSilentWhileItMayWaitForTheReplica) {
+  selector_.ReportReplicaLatency(0, 100ms);
+  selector_.ReportProxyKind(1, true);
+  StartTransfer();
+  GetCall(0).progress.time_to_first_byte = 1ms;
+  AdvanceTime(1s);
+  EXPECT_EQ(attempts_.size(), 1);
+  selector_.ReportProxyKind(1, false);
+  StartTransfer();
+  AdvanceTime(300ms);
+  EXPECT_EQ(attempts_.size(), 1);
+  AdvanceTime(100ms);
+  EXPECT_EQ(attempts_.size(), 2);
+}
+
 TEST_F(RouteHedgeTest, AnAuxiliaryRequestTriesEachProxyOnceAndDemotesNone) {
   StartTransfer({.kind = TransferKind::kAuxiliary,
                  .only_replica = 0,

@@ -25,6 +25,7 @@ void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime no
                                            Duration first_backoff, FailureKind kind) {
   status.last_error = GetMessage(error);
   manifest_failure_proxy.reset();
+  is_silent = false;
   // Concurrent requests that fail together are one failure.
   if (!status.is_healthy && now < backoff_end) return;
   status.is_healthy = false;
@@ -143,15 +144,41 @@ bool SourceSelector::IsHotObject(const Hash& object) const {
   return hot_objects_.contains(object);
 }
 
+bool SourceSelector::HasProxyAnswered(int proxy) const {
+  const std::lock_guard lock(mutex_);
+  return proxy == kDirect || proxies_[proxy].has_answered;
+}
+
+bool SourceSelector::IsProxySilent(int proxy) const {
+  const std::lock_guard lock(mutex_);
+  return proxy != kDirect && !proxies_[proxy].has_answered &&
+         std::ranges::any_of(proxies_, [](const Source& other) {
+           return other.has_answered && other.status.is_healthy;
+         });
+}
+
+void SourceSelector::ReportProxySilence(int proxy, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  Source& source = proxies_[proxy];
+  if (source.has_answered || !source.status.is_healthy) return;
+  source.RecordFailure(DeadlineExceededError("{}: no response", source.status.url), now,
+                       kFirstProxyBackoff, FailureKind::kError);
+  source.is_silent = true;
+}
+
 void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
   const std::lock_guard lock(mutex_);
-  proxies_[proxy].is_kind_known = true;
+  proxies_[proxy].has_answered = true;
+  if (std::exchange(proxies_[proxy].is_silent, false)) {
+    proxies_[proxy].RecordDelivery();
+    proxies_[proxy].status.last_error.clear();
+  }
   proxies_[proxy].status.is_zenith_proxy = is_zenith_proxy;
   // A site's proxies are usually alike. Otherwise a new mount would fetch whole packs, without
   // hints, spreading or peers, from each one until it had answered. A wrong guess lasts for one
   // response.
   for (Source& other : proxies_) {
-    if (!other.is_kind_known) other.status.is_zenith_proxy = is_zenith_proxy;
+    if (!other.has_answered) other.status.is_zenith_proxy = is_zenith_proxy;
   }
 }
 

@@ -69,6 +69,12 @@ class SourceSelector {
   void ReportHotObject(const Hash& object);
   bool IsHotObject(const Hash& object) const;
 
+  bool HasProxyAnswered(int proxy) const;
+  // True if `proxy` has never responded to this node, and a healthy proxy has.
+  bool IsProxySilent(int proxy) const;
+  // Demotes a silent proxy like a failed one, but only until its first response.
+  void ReportProxySilence(int proxy, MonotonicTime now);
+  // Call for each response.
   void ReportProxyKind(int proxy, bool is_zenith_proxy);
   void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now,
                           FailureKind kind = FailureKind::kError);
@@ -91,8 +97,8 @@ class SourceSelector {
  private:
   struct Source {
     SourceStatus status;
-    bool is_kind_known = false;  // Proxies only.
-    bool has_answered = false;   // Replicas only: with a manifest, verified or not.
+    bool has_answered = false;  // A replica: with a manifest, verified or not.
+    bool is_silent = false;  // Only ReportProxySilence has demoted it.
     int failure_count = 0;       // Since the last verified object.
     bool is_slow = false;
     std::optional<int> manifest_failure_proxy;  // If that failure alone has demoted it.

@@ -18,6 +18,9 @@ class AllowList {
   // Returns the normalized URL of `path` on `origin` ("http://host:port"), or std::nullopt if it is
   // not allowed. Its scheme and authority come from the list, never from the request.
   std::optional<std::string> ResolveUrl(std::string_view origin, std::string_view path) const;
+  bool IsAllowed(const Url& url) const {
+    return ResolveUrl(Url{url.scheme, url.authority}.ToString(), url.path).has_value();
+  }
 
  private:
   struct Rule {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "format/manifest.h"
 #include "format/signed_timestamp.h"
 #include "http/manifest_evidence.h"
 #include "proxy/metrics.h"
@@ -28,13 +27,20 @@ constexpr milliseconds kProbeMargin{200};
 // A starting mount waits for every replica, so one that has been unresponsive gets only this long.
 constexpr milliseconds kWaitAfterTimeout{500};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
-constexpr seconds kMinPollingPeriod{120};  // Polling lasts this long after a worker's request.
+// Polling lasts this long after a worker's request, and kFollowingPeriod for up to
+// kMaxFollowedUpstreams repositories below the allowed URLs.
+constexpr seconds kMinPollingPeriod{120};
+constexpr seconds kFollowingPeriod = std::chrono::days(14);
+constexpr size_t kMaxFollowedUpstreams = 128;
+// After a failure. An allowed URL need not be a repository, so status 404 is repeated less often.
+constexpr seconds kRetryInterval{3};
+constexpr seconds kNotFoundRetryInterval{60};
 
 struct ManifestCopy {
   Duration GetAge() const { return GetMonotonicTime() - receive_time + initial_age; }
 
   HttpBody body;
-  std::string repository_name;
+  Manifest manifest;
   ManifestEvidence evidence;
   std::optional<uint64_t> revision;  // Unset if the manifest is corrupt or of a newer format.
   seconds lifetime = kMinPollInterval;
@@ -47,7 +53,7 @@ ManifestCopy MakeCopy(HttpClientResponse response) {
   if (const StatusOr<Manifest> manifest = DecodeManifest(response.body); manifest.ok()) {
     const std::optional<uint64_t> max_age =
         ParseUint64(response.headers.GetCacheDirective("max-age").value_or(""));
-    copy.repository_name = manifest->repository_name;
+    copy.manifest = *manifest;
     copy.revision = manifest->revision;
     copy.lifetime = seconds(std::min(manifest->lifetime_seconds, max_age.value_or(UINT64_MAX)));
   }
@@ -67,7 +73,16 @@ struct ManifestCache::Waiter {
 };
 
 struct ManifestCache::Upstream {
-  bool IsFresh() const { return last_result.ok() && copy && copy->GetAge() < copy->lifetime; }
+  bool IsFresh() const {
+    return last_result.ok() && !needs_fetch && copy && copy->GetAge() < copy->lifetime;
+  }
+  // False for an allowed URL that is only the parent of repositories.
+  bool IsInUse() const { return copy || has_request; }
+
+  void RecordLatency(const StatusOr<HttpClientResponse>& result) {
+    if (!result.ok()) return;
+    latency = std::min<Duration>(latency.value_or(Duration::max()), result->time_to_first_byte);
+  }
 
   // Sends the copy whatever its age, or the last error.
   void Respond(const Waiter& waiter) const {
@@ -90,7 +105,9 @@ struct ManifestCache::Upstream {
   std::optional<ManifestCopy> copy;
   Status last_result = UnavailableError("the manifest has not been fetched yet");
   std::optional<Duration> latency;
-  MonotonicTime last_request_time;
+  bool is_configured = false;
+  bool has_request = false;
+  MonotonicTime last_request_time = GetMonotonicTime();  // Or when it was added.
   uint64_t missed_revision =
       0;  // The highest that other upstreams got while this one was unresponsive.
 
@@ -98,11 +115,13 @@ struct ManifestCache::Upstream {
   MonotonicTime next_timestamp_time;
 
   bool is_fetching = false;
+  bool needs_fetch = false;  // `copy` is not served until a fetch has ended.
   bool has_timed_out = false;  // The last fetch or poll got no answer.
   std::vector<Waiter> fetch_waiters;
   std::vector<Waiter> no_cache_waiters;  // They need a fetch that starts after they arrived.
 
   bool is_polling = false;  // A poll is in progress or scheduled.
+  bool holds_polls = true;  // False if it answered the last one at once, like a static server.
   std::shared_ptr<HttpCall> poll_call;
   std::map<uint64_t, Waiter> long_polls;  // Of workers, by serial number.
 };
@@ -114,6 +133,11 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   const std::lock_guard lock(mutex_);
   const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
   if (!upstream) return responder.Send(MakeTextResponse(503, "too many repositories are in use"));
+  // The copy from a static server may be kMinPollInterval behind, which only a busy site accepts.
+  const Duration idle_time = GetMonotonicTime() - upstream->last_request_time;
+  upstream->needs_fetch |=
+      !upstream->holds_polls && (!upstream->has_request || idle_time > kMinPollingPeriod);
+  upstream->has_request = true;
   upstream->last_request_time = GetMonotonicTime();
 
   if (upstream->has_timed_out && !poll) {
@@ -143,11 +167,26 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   upstream->IsFresh() ? StartPoll(upstream) : StartFetch(upstream);
 }
 
+void ManifestCache::FollowUpstream(const std::string& upstream_url, bool is_configured) {
+  const std::lock_guard lock(mutex_);
+  const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
+  if (!upstream) return;
+  upstream->is_configured |= is_configured;
+  if (!upstream->is_configured) followed_urls_.insert(upstream_url);
+  StartPoll(upstream);
+}
+
+std::vector<std::string> ManifestCache::ListFollowedUrls() const {
+  const std::lock_guard lock(mutex_);
+  return {followed_urls_.begin(), followed_urls_.end()};
+}
+
 std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() const {
   const std::lock_guard lock(mutex_);
   std::vector<UpstreamStatus> statuses;
   for (const auto& [url, upstream] : upstreams_) {
-    statuses.push_back({url, upstream->copy ? upstream->copy->repository_name : "",
+    if (!upstream->IsInUse()) continue;
+    statuses.push_back({url, upstream->copy ? upstream->copy->manifest.repository_name : "",
                         upstream->copy ? upstream->copy->revision : std::nullopt,
                         upstream->last_result});
   }
@@ -162,8 +201,8 @@ void ManifestCache::Stop() {
 ManifestCache::UpstreamPointer ManifestCache::FindOrAddUpstream(const std::string& url) {
   if (const auto found = upstreams_.find(url); found != upstreams_.end()) return found->second;
   if (upstreams_.size() >= kMaxUpstreams) {
-    std::erase_if(upstreams_, [](const auto& item) {
-      return !item.second->is_fetching && !item.second->is_polling;
+    std::erase_if(upstreams_, [this](const auto& item) {
+      return !item.second->is_fetching && !item.second->is_polling && !NeedsPolling(*item.second);
     });
     if (upstreams_.size() >= kMaxUpstreams) return nullptr;
   }
@@ -191,48 +230,68 @@ void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
   client_.Start(std::move(request), [this, upstream, start_time = GetMonotonicTime()](
                                         StatusOr<HttpClientResponse> result) {
     const std::lock_guard lock(mutex_);
-    upstream->is_fetching = false;
-    if (result.ok()) {
-      upstream->latency = std::min<Duration>(upstream->latency.value_or(Duration::max()),
-                                             result->time_to_first_byte);
-    }
+    upstream->is_fetching = upstream->needs_fetch = false;
+    upstream->RecordLatency(result);
     RecordResult(upstream, start_time, std::move(result));
     for (const Waiter& waiter : std::exchange(upstream->fetch_waiters, {}))
       upstream->Respond(waiter);
     if (!upstream->no_cache_waiters.empty()) StartFetch(upstream);
-    StartPoll(upstream);
+    if (upstream->last_result.ok()) StartPoll(upstream);
   });
 }
 
-void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
-  if (is_stopped_ || upstream->is_polling || !upstream->last_result.ok()) return;
-  const ManifestCopy& copy = *upstream->copy;
-  const MonotonicTime start_time = GetMonotonicTime();
-  if (start_time - upstream->last_request_time > std::max(kMinPollingPeriod, 2 * copy.lifetime)) {
-    return;
+bool ManifestCache::NeedsPolling(Upstream& upstream) {
+  const Duration idle_time = GetMonotonicTime() - upstream.last_request_time;
+  if (idle_time > kFollowingPeriod || absl::IsNotFound(upstream.last_result)) {
+    followed_urls_.erase(upstream.url);
   }
-  const LongPoll poll{copy.revision.value_or(0),
-                      std::clamp(copy.lifetime / 2, kMinPollInterval, kMaxPollWait)};
+  return upstream.is_configured || followed_urls_.contains(upstream.url) ||
+         (upstream.last_result.ok() &&
+          idle_time <= std::max(kMinPollingPeriod, 2 * upstream.copy->lifetime));
+}
+
+void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
+  if (is_stopped_ || upstream->is_polling || !NeedsPolling(*upstream)) return;
   upstream->is_polling = true;
-  const auto handle_result = [this, upstream, start_time,
-                              old_revision = copy.revision](StatusOr<HttpClientResponse> result) {
+  HttpClientRequest request{.url = upstream->url + std::string(kManifestUrlPath),
+                            .max_response_bytes = kMaxManifestBytes,
+                            .total_timeout = kFetchTimeout};
+  const std::optional<uint64_t> old_revision =
+      upstream->last_result.ok() ? upstream->copy->revision : std::nullopt;
+  if (old_revision) {
+    const LongPoll poll{*old_revision,
+                        std::clamp(upstream->copy->lifetime / 2, kMinPollInterval, kMaxPollWait)};
+    request.url = upstream->url + MakeLongPollUrlPath(poll);
+    request.total_timeout += poll.wait;
+  }
+  const auto handle_result = [this, upstream, old_revision, start_time = GetMonotonicTime()](
+                                 StatusOr<HttpClientResponse> result) {
     const std::lock_guard lock(mutex_);
-    if (!absl::IsCancelled(result.status())) RecordResult(upstream, start_time, std::move(result));
-    const Duration delay = upstream->copy->revision > old_revision
-                               ? Duration(0)
-                               : start_time + kMinPollInterval - GetMonotonicTime();
-    client_.Schedule(ceil<milliseconds>(delay), [this, upstream] {
-      const std::lock_guard poll_lock(mutex_);
-      upstream->is_polling = false;
-      StartPoll(upstream);
-    });
+    if (!old_revision) upstream->RecordLatency(result);
+    // The result of a plain request is obsolete if a fetch has succeeded since its start.
+    const bool is_obsolete =
+        absl::IsCancelled(result.status()) ||
+        (!old_revision && upstream->copy && upstream->copy->receive_time > start_time);
+    if (!is_obsolete) RecordResult(upstream, start_time, std::move(result));
+    const Duration elapsed_time = GetMonotonicTime() - start_time;
+    Duration delay{0};
+    if (!upstream->last_result.ok()) {
+      delay = absl::IsNotFound(upstream->last_result) ? kNotFoundRetryInterval : kRetryInterval;
+    } else if (upstream->copy->revision <= old_revision) {
+      upstream->holds_polls = is_obsolete || 2 * elapsed_time > kMinPollInterval;
+      delay = kMinPollInterval - elapsed_time;
+    }
+    // A successful fetch must be able to start the next poll before a retry is due.
+    upstream->is_polling = upstream->last_result.ok();
+    client_.Schedule(ceil<milliseconds>(delay),
+                     [this, upstream, call = upstream->poll_call] {
+                       const std::lock_guard poll_lock(mutex_);
+                       if (upstream->poll_call != call) return;
+                       upstream->is_polling = false;
+                       StartPoll(upstream);
+                     });
   };
-  const std::string path =
-      copy.revision ? MakeLongPollUrlPath(poll) : std::string(kManifestUrlPath);
-  upstream->poll_call = client_.Start({.url = upstream->url + path,
-                                       .max_response_bytes = kMaxManifestBytes,
-                                       .total_timeout = poll.wait + kFetchTimeout},
-                                      handle_result);
+  upstream->poll_call = client_.Start(std::move(request), handle_result);
 }
 
 void ManifestCache::FetchTimestampIfDue(const UpstreamPointer& upstream) {
@@ -265,10 +324,18 @@ void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime 
     upstream->copy = copy;
     upstream->missed_revision = 0;
     if (copy.revision && copy.evidence.timestamp.empty()) FetchTimestampIfDue(upstream);
-    if (is_newer) ProbeLaggingUpstreams(copy.repository_name, *copy.revision);
-  } else {
+    if (copy.revision && !upstream->is_configured && followed_urls_.size() < kMaxFollowedUpstreams)
+      followed_urls_.insert(upstream->url);
+    if (is_newer) {
+      on_revision_(upstream->url, copy.manifest);
+      ProbeLaggingUpstreams(copy.manifest.repository_name, *copy.revision);
+    }
+  } else if (upstream->IsInUse()) {
     ProxyMetrics::Get().fetch_failures.Increment();
-    if (upstream->last_result.code() != status.code() || !upstream->copy) LogWarning("{}", status);
+    if (upstream->last_result.code() != status.code() ||
+        (!upstream->copy && !upstream->fetch_waiters.empty())) {
+      LogWarning("{}", status);
+    }
     upstream->latency.reset();
   }
   upstream->last_result = status;
@@ -280,7 +347,7 @@ void ManifestCache::ProbeLaggingUpstreams(const std::string& repository_name, ui
   for (const auto& item : upstreams_) {
     const UpstreamPointer& upstream = item.second;
     const std::optional<ManifestCopy>& copy = upstream->copy;
-    if (!copy || copy->repository_name != repository_name || copy->revision >= revision) continue;
+    if (!copy || copy->manifest.repository_name != repository_name || copy->revision >= revision) continue;
     StartFetch(upstream);
     const Duration timeout = 2 * upstream->latency.value_or(Duration(0)) + kProbeMargin;
     client_.Schedule(ceil<milliseconds>(timeout),

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,11 +14,12 @@
 #include "http/client.h"
 #include "http/protocol.h"
 #include "http/server.h"
+#include "format/manifest.h"
 
 namespace zenith {
 
-// Keeps one manifest per base URL, and long-polls that upstream for as long as workers ask for it,
-// so that their polls are answered from memory and are at most one WAN trip behind. A copy is
+// Keeps one manifest per base URL, and long-polls that upstream whether or not workers ask for it,
+// so that their requests are answered from memory and are at most one WAN trip behind. A copy is
 // served with its Age until its lifetime ends or a poll fails. It is not authenticated here:
 // workers do that. Its ManifestEvidence is passed on, with the timestamp file of a static server.
 //
@@ -28,7 +30,16 @@ namespace zenith {
 // Thread-safe. Call Stop, then stop `client`, before destroying it.
 class ManifestCache {
  public:
-  explicit ManifestCache(HttpClient* client) : client_(*client) {}
+  // Receives each new, unverified revision of an upstream. Must not block or call this object.
+  using RevisionObserver = std::function<void(const std::string& upstream_url, const Manifest&)>;
+
+  ManifestCache(HttpClient* client, RevisionObserver on_revision)
+      : client_(*client), on_revision_(std::move(on_revision)) {}
+
+  // Starts to poll `upstream_url` without a worker's request. If `is_configured`, that never ends.
+  void FollowUpstream(const std::string& upstream_url, bool is_configured);
+  // Returns the other upstreams that are polled while no worker asks for them.
+  std::vector<std::string> ListFollowedUrls() const;
 
   // Answers a request for the manifest of `upstream_url`. Never blocks.
   void HandleRequest(const std::string& upstream_url, const HttpRequest& request,
@@ -52,6 +63,7 @@ class ManifestCache {
   // These require `mutex_`.
   UpstreamPointer FindOrAddUpstream(const std::string& url);
   void ServeWaiter(const UpstreamPointer& upstream, Waiter waiter);
+  bool NeedsPolling(Upstream& upstream);
   void StartFetch(const UpstreamPointer& upstream);
   void StartPoll(const UpstreamPointer& upstream);
   void FetchTimestampIfDue(const UpstreamPointer& upstream);
@@ -61,8 +73,10 @@ class ManifestCache {
   void ReleaseLongPolls(const UpstreamPointer& upstream);
 
   HttpClient& client_;
+  const RevisionObserver on_revision_;
   mutable std::mutex mutex_;  // Guards the members below and every Upstream.
   std::map<std::string, UpstreamPointer> upstreams_;
+  std::set<std::string> followed_urls_;  // Excludes the configured ones.
   uint64_t long_poll_count_ = 0;
   bool is_stopped_ = false;
 };

@@ -8,6 +8,12 @@ class ManifestCacheTest : public ProxyFixture {
  protected:
   static constexpr uint64_t kLifetimeSeconds = 3600;
 
+  // The counts of requests include the one with which the proxy starts.
+  void SetUp() override {
+    ProxyFixture::SetUp();
+    ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(path_) == 1; }));
+  }
+
   std::string MakeManifest(uint64_t revision, const std::string& name = "test") const {
     const ObjectRef object = MakeObjectRef("object");
     return EncodeManifest({name, revision, object, 0, kLifetimeSeconds, object, 1, object}, key_);
@@ -37,10 +43,41 @@ class ManifestCacheTest : public ProxyFixture {
 TEST_F(ManifestCacheTest, AnswersFromMemoryAndFollowsTheUpstreamByLongPoll) {
   StartPolling(1);
   for (int index = 0; index < 50; ++index) EXPECT_EQ(Get(url_).body, MakeManifest(1));
-  EXPECT_EQ(first_.CountRequests(path_), 2);
+  EXPECT_EQ(first_.CountRequests(path_), 3);
   Publish(2);
   EXPECT_TRUE(WaitUntil([&] { return Get(url_).body == MakeManifest(2); }));
   EXPECT_EQ(Get(second_.url() + path_).status, 404);
+}
+
+TEST_F(ManifestCacheTest, FollowsTheManifestAndTheRootCatalogWithoutAnyRequest) {
+  Publish(1);
+  RestartProxy();
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path_) == 1; }));
+  const std::string root_path = first_.AddObject("root");
+  const std::string manifest = EncodeManifest(
+      {"test", 2, MakeObjectRef("root"), 0, kLifetimeSeconds, MakeObjectRef("keys"), 1,
+       MakeObjectRef("index")}, key_);
+  first_.SetResponse(path_, {200, {}, HttpBody::FromString(manifest)});
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(root_path) == 1; }));
+  EXPECT_EQ(Get(url_).body, manifest);
+  EXPECT_EQ(Get(first_.url() + root_path).body, "root");
+  EXPECT_EQ(first_.CountRequests(root_path), 1);
+}
+
+TEST_F(ManifestCacheTest, ResumesPollingAfterAnOutageWithoutAnyRequest) {
+  StartPolling(1);
+  first_.SetResponse(path_, MakeTextResponse(503, "catching up"));
+  Publish(2);
+  EXPECT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path_) == 1; }));
+}
+
+TEST_F(ManifestCacheTest, FollowsARepositoryBelowAnAllowedUrlAgainAfterARestart) {
+  const std::string path = "/repository" + path_;
+  first_.SetResponse(path, {200, {}, HttpBody::FromString(MakeManifest(1))});
+  ASSERT_EQ(Get(first_.url() + path).status, 200);
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path) == 1; }));
+  RestartProxy();
+  EXPECT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path) == 2; }));
 }
 
 TEST_F(ManifestCacheTest, HoldsAWorkersLongPollUntilANewRevisionOrItsTimeout) {
@@ -57,13 +94,13 @@ TEST_F(ManifestCacheTest, AddsToTheUpstreamsAgeAndRefetchesAnExpiredCopy) {
   EXPECT_GE(Get(url_).headers.GetNumber("Age"), kLifetimeSeconds);
   ASSERT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path_) == 1; }));
   Get(url_);
-  EXPECT_EQ(first_.CountRequests(path_), 3);
+  EXPECT_EQ(first_.CountRequests(path_), 4);
 }
 
 TEST_F(ManifestCacheTest, NoCacheReachesTheUpstream) {
   StartPolling(1);
   EXPECT_EQ(Get(url_, MakeHeaders("Cache-Control", "no-cache")).body, MakeManifest(1));
-  EXPECT_EQ(first_.CountRequests(path_), 3);
+  EXPECT_EQ(first_.CountRequests(path_), 4);
 }
 
 TEST_F(ManifestCacheTest, ReportsAFailedUpstreamUnlessStaleIsAcceptedAndThenRecovers) {

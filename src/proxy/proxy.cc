@@ -16,6 +16,7 @@
 #include "proxy/peer_tracker.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
+#include "proxy/repository_list.h"
 
 namespace zenith {
 namespace {
@@ -64,9 +65,11 @@ class SiteProxy final : public Proxy {
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
         object_client_(std::move(object_client)),
+        repositories_(options.cache_directory + "/repositories"),
         traces_(options, cache_, misses_, std::move(trace_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     for (const Url& upstream : options.allowed_upstreams) {
+      manifests_.FollowUpstream(upstream.ToString(), /*is_configured=*/true);
       KeepConnectionsOpen(*client_, {upstream.ToString()});
       const bool warms_up = options.warms_up_connections;
       KeepConnectionsOpen(*object_client_,
@@ -76,6 +79,12 @@ class SiteProxy final : public Proxy {
           *object_client_,
           {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kMetadata),
            warms_up ? kMetadataPaddingBytes : 0, static_cast<int>(ObjectClass::kMetadata)});
+    }
+    for (const std::string& text : repositories_.initial_urls()) {
+      const StatusOr<Url> url = ParseUrl(text);
+      if (!url.ok() || !allow_list_.IsAllowed(*url)) continue;
+      manifests_.FollowUpstream(text, /*is_configured=*/false);
+      traces_.FollowRepository(text);
     }
     ReportCacheMetrics({});
   }
@@ -105,6 +114,13 @@ class SiteProxy final : public Proxy {
   std::string url() const override { return server_->url(); }
 
  private:
+  // Every proxy of a site fetches what a new mount needs, so each can replace one that has failed.
+  void HandleRevision(const std::string& upstream_url, const Manifest& manifest) {
+    misses_.Prefetch(upstream_url, {{manifest.key_list, manifest.root}},
+                     FetchPriority::kSpeculative);
+    repositories_.Save([this] { return manifests_.ListFollowedUrls(); });
+  }
+
   void RouteRequest(HttpRequest request, const HttpResponder& responder) {
     if (request.origin.empty() && request.method == "POST" && request.path == kPeersUrlPath) {
       return responder.Send(peer_tracker_.HandleRequest(request));
@@ -278,8 +294,9 @@ class SiteProxy final : public Proxy {
   const std::unique_ptr<HttpClient> client_;
   // Separate, so that no long poll occupies a connection that has left slow start.
   const std::unique_ptr<HttpClient> object_client_;
-  ManifestCache manifests_{client_.get()};
+  ManifestCache manifests_{client_.get(), std::bind_front(&SiteProxy::HandleRevision, this)};
   MissCollapser misses_{&cache_, object_client_.get()};
+  RepositoryList repositories_;
   SiteTraces traces_;
   std::unique_ptr<HttpServer> server_;
 };
@@ -291,8 +308,7 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
                                                        .max_bytes = options.cache_bytes,
                                                        .max_entries = 14'000'000}));
   const auto check_redirect = [list = AllowList(options.allowed_upstreams)](const Url& target) {
-    if (list.ResolveUrl(Url{target.scheme, target.authority}.ToString(), target.path))
-      return OkStatus();
+    if (list.IsAllowed(target)) return OkStatus();
     return PermissionDeniedError("it is not below an --allow URL of this proxy");
   };
   const HttpClientOptions client_options{

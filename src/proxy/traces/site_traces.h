@@ -23,6 +23,9 @@ class SiteTraces {
 
   void Stop();
 
+  // Starts to follow the index of a repository below an allowed URL, before any request for it.
+  void FollowRepository(const std::string& url) { FindOrAddUpstream(url, false); }
+
   // Answers a GET or POST of the traces of `upstream_url`. Never blocks.
   void HandleRequest(const std::string& upstream_url, HttpRequest request,
                      const HttpResponder& responder);
