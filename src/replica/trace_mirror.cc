@@ -1,5 +1,7 @@
 #include "replica/trace_mirror.h"
 
+#include <netinet/in.h>
+
 #include "base/logging.h"
 #include "http/protocol.h"
 #include "trace/service/index_follower.h"
@@ -8,6 +10,7 @@
 namespace zenith {
 namespace {
 
+constexpr std::string_view kRealAddressHeader = "X-Real-IP";
 constexpr int kParallelRequestCount = 16;
 constexpr Duration kRevisionCheckInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxRevisionWait = std::chrono::seconds(10);
@@ -26,6 +29,12 @@ TraceMirror::TraceMirror(Repository& repository, HttpClient& http,
 }
 
 bool TraceMirror::TryHandleRequest(HttpRequest& request, const HttpResponder& responder) {
+  // A web server on this host names its client, so that each has its own limit on reports.
+  const std::optional<std::string_view> address = request.headers.Get(kRealAddressHeader);
+  if (address && request.path == kTracesUrlPath &&
+      (request.client_address == "127.0.0.1" || request.client_address == "::1")) {
+    request.client_address = address->substr(0, INET6_ADDRSTRLEN);
+  }
   return intake_.TryHandleRequest(request, responder) ||
          store_.TryHandleRequest(request, responder);
 }

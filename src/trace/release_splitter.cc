@@ -14,6 +14,9 @@ namespace {
 
 // A job that reads from this many subdirectories uses their parent as a whole.
 constexpr size_t kMinWideChildCount = 8;
+// A job reads a larger release for longer than its own bundle takes to load.
+constexpr uint64_t kMaxPackageBytes = 64 * kMiB;
+constexpr size_t kMaxPackageSteps = 2048;
 
 // A directory in or below which the job has read files.
 struct UsedDirectory {
@@ -104,6 +107,34 @@ std::set<std::string, std::less<>> SelectReleases(const UsedDirectory& root) {
   return releases;
 }
 
+bool IsSmallPackage(const Profile& steps) {
+  uint64_t byte_count = 0;
+  for (const ProfileStep& step : steps) byte_count += step.length;
+  return byte_count <= kMaxPackageBytes && steps.size() <= kMaxPackageSteps;
+}
+
+// Returns the innermost directory with three quarters of the small releases below it, if they are
+// at least kMinTreePackageCount.
+std::optional<std::string> FindPackageTree(const std::map<std::string, Profile>& pieces) {
+  std::map<std::string_view, size_t> package_counts;
+  for (const auto& [release, steps] : pieces) {
+    if (!IsSmallPackage(steps)) continue;
+    for (std::string_view path = release; !path.empty();) {
+      ++package_counts[path = GetDirectoryPath(path)];
+    }
+  }
+  std::optional<std::string> tree;
+  for (const auto& [path, count] : package_counts) {
+    if (count >= kMinTreePackageCount && 4 * count >= 3 * package_counts.at("")) tree = path;
+  }
+  return tree;
+}
+
+void AppendStep(ProfileStep step, const std::string& release, Profile& piece) {
+  if (!release.empty()) step.path.erase(0, release.size() + 1);
+  piece.push_back(std::move(step));
+}
+
 }  // namespace
 
 bool IsVersionName(std::string_view name) {
@@ -142,17 +173,34 @@ StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& rea
                                                            const EntryPtr& root, Profile steps) {
   ZENITH_ASSIGN_OR_RETURN(const auto directories, ListUsedDirectories(reader, root, steps));
   const auto releases = SelectReleases(directories.at(""));
-  std::map<std::string, Profile> pieces;
-  for (ProfileStep& step : steps) {
-    std::string_view directory =
-        step.kind == StepKind::kListing ? step.path : GetDirectoryPath(step.path);
+  const auto get_directory = [](const ProfileStep& step) -> std::string_view {
+    return step.kind == StepKind::kListing ? std::string_view(step.path) : GetDirectoryPath(step.path);
+  };
+  const auto find_release = [&](const ProfileStep& step) -> const std::string* {
+    std::string_view directory = get_directory(step);
     while (!directory.empty() && !releases.contains(directory)) {
       directory = GetDirectoryPath(directory);
     }
     const auto release = releases.find(directory);
-    if (release == releases.end()) continue;
-    if (!release->empty()) step.path.erase(0, release->size() + 1);
-    pieces[*release].push_back(std::move(step));
+    return release == releases.end() ? nullptr : &*release;
+  };
+  std::map<std::string, Profile> pieces;
+  for (const ProfileStep& step : steps) {
+    if (const std::string* release = find_release(step)) AppendStep(step, *release, pieces[*release]);
+  }
+  const std::optional<std::string> tree = FindPackageTree(pieces);
+  if (!tree) return pieces;
+  std::set<std::string_view> large_releases;
+  for (const auto& [release, piece] : pieces) {
+    if (release != *tree && !IsSmallPackage(piece)) large_releases.insert(release);
+  }
+  Profile& tree_steps = pieces[*tree] = {};
+  for (ProfileStep& step : steps) {
+    const std::string* release = find_release(step);
+    if (IsAtOrBelow(get_directory(step), *tree) &&
+        (release == nullptr || !large_releases.contains(*release))) {
+      AppendStep(std::move(step), *tree, tree_steps);
+    }
   }
   return pieces;
 }

@@ -10,6 +10,8 @@
 namespace zenith {
 
 inline constexpr size_t kMaxReleasesPerTrace = 512;
+// A job that uses this many small releases below one directory also has a trace of that directory.
+inline constexpr size_t kMinTreePackageCount = 8;
 
 // True for names such as "3.12", "v2", "nightly-20270108" and "zlib-1.3-q2w3e4r".
 bool IsVersionName(std::string_view name);
@@ -18,7 +20,8 @@ bool IsVersionName(std::string_view name);
 StatusOr<bool> IsInstallPrefix(const TreeReader& reader, const Entry& directory);
 
 // Returns the steps of each release, with paths relative to it. `steps` have passed ValidateTrace.
-// Steps outside every release are left out.
+// Steps outside every release are left out. If the job spans a package tree, the result also has
+// that directory, with the steps of all its small releases in the job's order.
 StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& reader,
                                                            const EntryPtr& root, Profile steps);
 

@@ -46,6 +46,24 @@ TEST(ReleaseSplitterTest, SplitsAVersionedStackIntoItsPackages) {
               ElementsAre(base + "hdf5-1.14-abc", base + "zlib-1.3-def"));
 }
 
+TEST(ReleaseSplitterTest, AJobThatSpansManySmallPackagesKeepsItsOrderInATraceOfTheirTree) {
+  Paths paths = {"other/v1/lib/a.so", "spack/gcc/large-1.0/lib/a.so"};
+  Paths expected_paths;
+  for (const char* name : {"a.so", "b.so"}) {
+    for (int index = 8; index > 0; --index) {
+      expected_paths.push_back(fmt::format("p{}-1.0/lib/{}", index, name));
+      paths.push_back("spack/gcc/" + expected_paths.back());
+    }
+  }
+  const TestTree tree(paths);
+  Profile steps = MakeReads(paths);
+  steps[1].length = kGiB;
+  const auto pieces = SplitIntoReleases(tree.reader, tree.root, steps).value();
+  EXPECT_EQ(pieces.size(), 11);
+  EXPECT_EQ(pieces.at("spack/gcc"), MakeReads(expected_paths));
+  EXPECT_EQ(pieces.at("spack/gcc/p1-1.0"), MakeReads({"lib/a.so", "lib/b.so"}));
+}
+
 TEST(ReleaseSplitterTest, KeepsHundredsOfPackageDirectoriesTogether) {
   EXPECT_THAT(FindReleases(ListPackageFiles("release-0001/")), ElementsAre("release-0001"));
   EXPECT_THAT(FindReleases(ListPackageFiles("sw/app/")), ElementsAre("sw/app"));

@@ -1,4 +1,4 @@
-// How servers follow each other's trace index. See docs/traces.md.
+// How nodes request the trace index. See docs/trace-protocol.md.
 #pragma once
 
 #include <string_view>
@@ -15,5 +15,13 @@ inline constexpr std::string_view kTraceBaseHeader = "Zenith-Trace-Base";
 inline constexpr std::string_view kTraceChecksumHeader = "Zenith-Trace-Checksum";
 // "1" if the origin itself responds.
 inline constexpr std::string_view kTraceOriginHeader = "Zenith-Trace-Origin";
+
+// The query parameter that requests the IndexPage of a directory: a slash and its encoded path.
+inline constexpr std::string_view kTracePathParameter = "path";
+// On such a page: how many names of that path IndexPage::scope has. Without it, the response is the
+// whole index.
+inline constexpr std::string_view kTraceDepthHeader = "Zenith-Trace-Depth";
+// "1" if IndexPage::is_partial.
+inline constexpr std::string_view kTracePartialHeader = "Zenith-Trace-Partial";
 
 }  // namespace zenith

@@ -4,6 +4,7 @@
 
 #include "http/protocol.h"
 #include "trace/service/index_protocol.h"
+#include "trace/service/index_page.h"
 
 namespace zenith {
 namespace {
@@ -49,7 +50,14 @@ HttpResponse TraceIndexServer::MakeResponse(const VersionedIndex& index, std::st
   return response;
 }
 
-HttpResponse TraceIndexServer::BuildResponse(std::optional<uint64_t> known_version) {
+HttpResponse TraceIndexServer::BuildResponse(const Waiter& waiter) {
+  if (waiter.directory && index_->releases.size() > kMaxPageReleases) {
+    const IndexPage page = SelectIndexPage(index_->releases, *waiter.directory);
+    HttpResponse response = MakeResponse(*index_, EncodeReleaseMap(page.releases));
+    AddPageHeaders(page, response.headers);
+    return response;
+  }
+  const std::optional<uint64_t>& known_version = waiter.known_version;
   if (!known_version) return whole_response_;
   if (const auto found = responses_by_base_.find(*known_version);
       found != responses_by_base_.end()) {
@@ -75,12 +83,20 @@ HttpResponse TraceIndexServer::BuildResponse(std::optional<uint64_t> known_versi
 
 void TraceIndexServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
   const std::optional<LongPoll> poll = ParseLongPoll(request);
-  const Waiter waiter{responder, poll ? std::optional(poll->after_revision) : std::nullopt};
+  Waiter waiter{responder, poll ? std::optional(poll->after_revision) : std::nullopt};
+  if (const auto path = request.GetQueryParameter(kTracePathParameter); path.has_value()) {
+    waiter.directory = PercentDecode(*path);
+    if (!waiter.directory || !waiter.directory->starts_with('/')) {
+      return responder.Send(
+          MakeTextResponse(400, "the parameter path must be percent-encoded and start with /"));
+    }
+    waiter.directory->erase(0, 1);
+  }
   MutexLock lock(mutex_);
   std::chrono::seconds wait = has_index_ ? std::chrono::seconds(0) : kFirstIndexTimeout;
   if (has_index_ && poll && poll->after_revision == index_->version) wait = poll->wait;
   if (wait.count() == 0) {
-    HttpResponse response = BuildResponse(waiter.known_version);
+    HttpResponse response = BuildResponse(waiter);
     lock.unlock();
     return responder.Send(std::move(response));
   }
@@ -91,7 +107,7 @@ void TraceIndexServer::HandleRequest(const HttpRequest& request, const HttpRespo
     MutexLock timeout_lock(mutex_);
     const auto expired = waiters_.extract(id);
     if (!expired) return;
-    HttpResponse response = BuildResponse(expired.mapped().known_version);
+    HttpResponse response = BuildResponse(expired.mapped());
     timeout_lock.unlock();
     expired.mapped().responder.Send(std::move(response));
   });
@@ -112,7 +128,7 @@ void TraceIndexServer::SetIndex(VersionedIndex index) {
   }
   std::vector<std::pair<HttpResponder, HttpResponse>> responses;
   for (const auto& [id, waiter] : std::exchange(waiters_, {})) {
-    responses.emplace_back(waiter.responder, BuildResponse(waiter.known_version));
+    responses.emplace_back(waiter.responder, BuildResponse(waiter));
   }
   lock.unlock();
   for (auto& [responder, response] : responses) responder.Send(std::move(response));

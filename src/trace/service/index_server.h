@@ -1,4 +1,4 @@
-// Serves the trace index from memory: whole, or as the changes since a version.
+// Serves the trace index from memory: whole, as the changes since a version, or as a page.
 #pragma once
 
 #include <deque>
@@ -27,13 +27,14 @@ class TraceIndexServer {
   struct Waiter {
     HttpResponder responder;
     std::optional<uint64_t> known_version;
+    std::optional<std::string> directory;  // Whose page is requested.
   };
   struct Change {
     uint64_t old_version = 0;
     std::vector<std::string> releases;
   };
 
-  HttpResponse BuildResponse(std::optional<uint64_t> known_version)
+  HttpResponse BuildResponse(const Waiter& waiter)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   HttpResponse MakeResponse(const VersionedIndex& index, std::string body) const;
 

@@ -9,9 +9,7 @@ constexpr size_t kMaxDeferredAccesses = 256;
 constexpr std::chrono::milliseconds kMaxDeferralTime{1500};
 // A job that reads this many files in a row that no trace holds has left its traces.
 constexpr int kMaxUntracedFiles = 16;
-// Lookups precede a job's first read by several round trips, in which its traces can load.
-constexpr size_t kMaxReleasesBeforeJob = 2;
-constexpr size_t kMaxReleases = 512;
+constexpr size_t kMaxUntracedSteps = 32;
 constexpr size_t kMaxStepsBeforeJob = 1024;
 constexpr size_t kMinReportedSteps = 8;
 // Each exact page costs a request, so a job spends at most about 0.3 s on them.
@@ -19,78 +17,44 @@ constexpr size_t kMaxExactPageCount = 4096;
 
 }  // namespace
 
-JobPlanner::JobPlanner(const PrefetchContext& context, TraceSource& source, const Options& options)
+JobPlanner::JobPlanner(const PrefetchContext& context, const Options& options)
     : context_(context),
-      source_(source),
       options_(options),
       replay_(context, options.tree,
               options.is_profiled ? PrefetchTarget::kWorker : PrefetchTarget::kPageCache) {
   if (options.should_record) recorder_.emplace();
 }
 
-void JobPlanner::Start() {
-  {
-    const MutexLock lock(mutex_);
-    heuristics_.emplace(HeuristicContext{context_, weak_from_this()});
-    replay_.SetRoomCallback([weak = weak_from_this()] {
-      const auto self = weak.lock();
-      if (self == nullptr) return;
-      const MutexLock replay_lock(self->mutex_);
-      self->replay_.Refill();
-    });
-  }
-  source_.LoadIndex([weak = weak_from_this()](const BundleMapPtr& bundles) {
+std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, TraceSource& source,
+                                               const Options& options) {
+  std::shared_ptr<JobPlanner> planner(new JobPlanner(context, options));
+  const std::weak_ptr<JobPlanner> weak = planner;
+  planner->search_ = std::make_shared<TraceSearch>(
+      source, options.tree.revision.root, [weak](const ReleaseTracesPtr& traces) {
+        if (const auto self = weak.lock()) self->HandleSearchProgress(traces);
+      });
+  const MutexLock lock(planner->mutex_);
+  planner->heuristics_.emplace(HeuristicContext{context, weak});
+  planner->replay_.SetRoomCallback([weak] {
     const auto self = weak.lock();
     if (self == nullptr) return;
-    Tasks tasks;
-    MutexLock lock(self->mutex_);
-    self->bundles_ = bundles;
-    for (auto& [access, path] : self->deferred_accesses_) {
-      access.path = path;
-      self->SearchTraces(access, tasks);
-    }
-    if (--self->load_count_ == 0) self->PlanDeferredAccesses();
-    lock.unlock();
-    for (const auto& task : tasks) task();
+    const MutexLock replay_lock(self->mutex_);
+    self->replay_.Refill();
   });
+  return planner;
 }
 
-TraceSource::LoadCallback JobPlanner::BeginLoad() {
-  if (load_count_++ == 0) deferral_start_time_ = GetMonotonicTime();
-  return [weak = weak_from_this()](const ReleaseTracesPtr& traces) {
-    const auto self = weak.lock();
-    if (self == nullptr) return;
-    const MutexLock lock(self->mutex_);
-    if (traces != nullptr) self->replay_.AddTraces(traces);
-    if (--self->load_count_ == 0 || (traces != nullptr && traces->is_profile)) {
-      self->PlanDeferredAccesses();
-    }
-  };
-}
-
-void JobPlanner::SearchTraces(const Access& access, Tasks& tasks) {
-  const bool is_read = is_running_job_ && access.kind == Access::Kind::kRead;
-  const bool may_load_bundle =
-      bundles_ != nullptr && !bundles_->empty() &&
-      loaded_releases_.size() < (is_read ? kMaxReleases : kMaxReleasesBeforeJob);
-  if (!is_read && !may_load_bundle) return;
-  for (std::string directory(access.path); !directory.empty();) {
-    const size_t slash = directory.rfind('/');
-    directory.resize(slash == std::string::npos ? 0 : slash);
-    if (is_read && searched_directories_.Insert(absl::HashOf(directory))) {
-      tasks.emplace_back(
-          [&source = source_, root = options_.tree.revision.root, directory,
-           callback = BeginLoad()] { source.LoadProfiles(root, directory, callback); });
-    }
-    if (!may_load_bundle) continue;
-    if (const auto found = bundles_->find(directory);
-        found != bundles_->end() && loaded_releases_.insert(directory).second) {
-      tasks.emplace_back(
-          [&source = source_, directory, bundle = found->second, callback = BeginLoad()] {
-            source.LoadBundle(directory, bundle, callback);
-          });
+void JobPlanner::HandleSearchProgress(const ReleaseTracesPtr& traces) {
+  const MutexLock lock(mutex_);
+  if (traces != nullptr) {
+    replay_.AddTraces(traces);
+    for (ProfileStep& step : std::exchange(untraced_steps_, {})) {
+      if (!traces->FindPath(step.path) || !ReplayStep(step))
+        untraced_steps_.push_back(std::move(step));
     }
   }
+  if (traces != nullptr ? traces->is_profile : !search_->ShouldDeferHeuristics())
+    PlanDeferredAccesses();
 }
 
 bool JobPlanner::IsRecording() const {
@@ -102,7 +66,6 @@ void JobPlanner::ObserveAccess(const Access& access) {
   if (access.kind == Access::Kind::kRead) {
     context_.executor.ConfirmRead(*access.entry, access.offset, access.length);
   }
-  Tasks tasks;
   MutexLock lock(mutex_);
   last_access_time_ = GetMonotonicTime();
   if (access.kind == Access::Kind::kRead && !is_running_job_) {
@@ -111,15 +74,20 @@ void JobPlanner::ObserveAccess(const Access& access) {
   }
   if (access.length == kTracePageBytes) ++exact_page_count_;
   if (IsRecording()) recorder_->RecordStep(MakeStep(access));
-  SearchTraces(access, tasks);
-  if (load_count_ == 0) return PlanAccess(access);
+  const bool is_running_job = is_running_job_;
+  lock.unlock();
+  search_->ObserveAccess(access, is_running_job);
+  lock.lock();
+  if (!search_->ShouldDeferHeuristics()) {
+    PlanDeferredAccesses();
+    return PlanAccess(access);
+  }
+  if (deferred_accesses_.empty()) deferral_start_time_ = last_access_time();
   deferred_accesses_.push_back({access, std::string(access.path)});
   if (deferred_accesses_.size() == kMaxDeferredAccesses ||
       last_access_time() - deferral_start_time_ > kMaxDeferralTime) {
     PlanDeferredAccesses();
   }
-  lock.unlock();
-  for (const auto& task : tasks) task();
 }
 
 void JobPlanner::PlanDeferredAccesses() {
@@ -130,25 +98,37 @@ void JobPlanner::PlanDeferredAccesses() {
 }
 
 void JobPlanner::PlanAccess(const Access& access) {
-  Profile inferred_steps;
   if (is_running_job_ && first_read_) {
     replay_.StartContent();
-    replay_.ObserveStep(*std::exchange(first_read_, std::nullopt), inferred_steps);
+    ReplayStep(*std::exchange(first_read_, std::nullopt));
   }
   const bool is_read = access.kind == Access::Kind::kRead;
-  const bool is_predicted =
-      (is_running_job_ || !is_read) && replay_.ObserveStep(MakeStep(access), inferred_steps);
-  if (is_predicted && is_read) remaining_untraced_files_ = kMaxUntracedFiles;
-  if (!is_predicted && is_read && access.offset == 0 && remaining_untraced_files_ > 0)
-    --remaining_untraced_files_;
-  // Another thread of the job can get here before Start has run.
-  if (!is_predicted && heuristics_)
-    heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
-  for (const ProfileStep& step : inferred_steps) {
+  if (is_running_job_ || !is_read) {
+    ProfileStep step = MakeStep(access);
+    if (ReplayStep(step)) {
+      if (is_read) remaining_untraced_files_ = kMaxUntracedFiles;
+      return;
+    }
+    if (search_->IsLoading()) {
+      // The job has entered a release whose traces are late, so the earlier ones say nothing here.
+      remaining_untraced_files_ = 0;
+      untraced_steps_.push_back(std::move(step));
+      if (untraced_steps_.size() > kMaxUntracedSteps) untraced_steps_.pop_front();
+    }
+  }
+  if (is_read && access.offset == 0 && remaining_untraced_files_ > 0) --remaining_untraced_files_;
+  heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
+}
+
+bool JobPlanner::ReplayStep(const ProfileStep& step) {
+  Profile inferred_steps;
+  const bool is_traced = replay_.ObserveStep(step, inferred_steps);
+  for (const ProfileStep& inferred_step : inferred_steps) {
     if (options_.is_profiled || !IsRecording()) continue;
-    recorder_->RecordStep(step);
+    recorder_->RecordStep(inferred_step);
     is_exact_ = false;
   }
+  return is_traced;
 }
 
 bool JobPlanner::NeedsExactPages(const Access& read) {

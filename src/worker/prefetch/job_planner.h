@@ -11,12 +11,12 @@
 #include "worker/prefetch/heuristics/heuristics.h"
 #include "worker/prefetch/trace/job_replay.h"
 #include "worker/prefetch/trace/trace_recorder.h"
-#include "worker/prefetch/trace/trace_source.h"
+#include "worker/prefetch/trace/trace_search.h"
 
 namespace zenith {
 
 // Traces predict what they can, and the heuristics see the other reads. Thread-safe; never blocks.
-class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
+class JobPlanner {
  public:
   struct Options {
     MountedTree tree;
@@ -26,10 +26,8 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
     bool is_profiled = false;
   };
 
-  JobPlanner(const PrefetchContext& context, TraceSource& source, const Options& options);
-
-  // Call once, before ObserveAccess.
-  void Start();
+  static std::shared_ptr<JobPlanner> Create(const PrefetchContext& context, TraceSource& source,
+                                            const Options& options);
 
   void ObserveAccess(const Access& access);
   bool NeedsExactPages(const Access& read);
@@ -46,18 +44,19 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
     Access access;  // Its path is `path`.
     std::string path;
   };
-  using Tasks = std::vector<std::function<void()>>;
 
-  // Appends the loads to start, once mutex_ is released, for the directories of `access`.
-  void SearchTraces(const Access& access, Tasks& tasks) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  TraceSource::LoadCallback BeginLoad() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  JobPlanner(const PrefetchContext& context, const Options& options);
+
+  void HandleSearchProgress(const ReleaseTracesPtr& traces);
   void PlanDeferredAccesses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void PlanAccess(const Access& access) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns true if a trace holds `step`.
+  bool ReplayStep(const ProfileStep& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsRecording() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const PrefetchContext& context_;
-  TraceSource& source_;
   const Options options_;
+  std::shared_ptr<TraceSearch> search_;  // Constant after Create.
   std::atomic<MonotonicTime> last_access_time_ = GetMonotonicTime();
 
   mutable Mutex mutex_;
@@ -65,13 +64,12 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
   bool is_running_job_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<ProfileStep> first_read_ ABSL_GUARDED_BY(mutex_);  // Until it is replayed.
 
-  BundleMapPtr bundles_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_set<std::string> loaded_releases_ ABSL_GUARDED_BY(mutex_);
-  RecentSet<size_t> searched_directories_ ABSL_GUARDED_BY(mutex_){4096};  // For profiles.
-  // While traces are loading, accesses wait here, so that no heuristic guesses what they know.
-  size_t load_count_ ABSL_GUARDED_BY(mutex_) = 1;
-  MonotonicTime deferral_start_time_ ABSL_GUARDED_BY(mutex_) = GetMonotonicTime();
+  // While the first traces are loading, accesses wait here, so that no heuristic guesses what they
+  // know.
   std::vector<DeferredAccess> deferred_accesses_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime deferral_start_time_ ABSL_GUARDED_BY(mutex_);
+  // The last steps that the heuristics got during a load. The traces that arrive start from them.
+  std::deque<ProfileStep> untraced_steps_ ABSL_GUARDED_BY(mutex_);
 
   JobReplay replay_ ABSL_GUARDED_BY(mutex_);
   std::optional<Heuristics> heuristics_ ABSL_GUARDED_BY(mutex_);

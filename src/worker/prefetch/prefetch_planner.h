@@ -18,9 +18,9 @@ class PrefetchPlanner final : public AccessObserver {
   // context.pool is idle. If `recorder` is set, it observes every access, and none is hidden.
   PrefetchPlanner(const PrefetchContext& context, bool should_report, AccessObserver* recorder);
 
-  // Starts to fetch the trace index, so that the first job need not wait for it.
+  // Starts to fetch the root page of the trace index, so that the first job need not wait for it.
   void LoadIndex() {
-    source_.LoadIndex([](const BundleMapPtr&) {});
+    source_.index().FetchPage("", [] {});
   }
 
   void ObserveAccess(const Access& access) override;

@@ -27,6 +27,8 @@ struct ReleaseTraces {
   const std::vector<ObjectRef> catalogs;
   // Path indexes by the hash of the masked path, where that is unique.
   const absl::flat_hash_map<size_t, std::optional<uint32_t>> masked_paths;
+  const uint64_t memory_bytes =
+      kKiB + model.EstimateMemoryBytes() + catalogs.size() * sizeof(ObjectRef);
 };
 
 using ReleaseTracesPtr = std::shared_ptr<const ReleaseTraces>;

@@ -1,69 +1,28 @@
 #include "worker/prefetch/trace/trace_source.h"
 
 #include "base/logging.h"
-#include "http/protocol.h"
 #include "trace/step_resolver.h"
 
 namespace zenith {
-namespace {
-
-constexpr std::chrono::seconds kIndexLifetime{2};
-constexpr size_t kMaxIndexCallbacks = 1024;
-
-}  // namespace
-
-void TraceSource::LoadIndex(std::function<void(const BundleMapPtr&)> callback) {
-  MutexLock lock(mutex_);
-  if ((index_time_ && GetMonotonicTime() - *index_time_ < kIndexLifetime) ||
-      index_callbacks_.size() == kMaxIndexCallbacks) {
-    const BundleMapPtr index = index_;
-    lock.unlock();
-    return callback(index);
-  }
-  index_callbacks_.push_back(std::move(callback));
-  if (index_callbacks_.size() > 1) return;
-  lock.unlock();
-  const HttpClientRequest request{.url = std::string(kTracesUrlPath),
-                                  .max_response_bytes = kMaxTraceMessageBytes,
-                                  .stall_timeout = kIndexLifetime};
-  context_.fetcher.SendRequest(request, [this](StatusOr<HttpClientResponse> response) {
-    const Status status = response.ok() ? response->ToStatus() : response.status();
-    const auto bytes = status.ok() ? StatusOr<std::string>(std::move(response->body)) : status;
-    const auto finish = [this, bytes] { FinishIndexFetch(bytes); };
-    if (!bytes.ok() || !context_.pool.TrySubmit(finish)) finish();
-  });
-}
-
-void TraceSource::FinishIndexFetch(const StatusOr<std::string>& bytes) {
-  const StatusOr<TraceIndex> entries = bytes.ok() ? DecodeTraceIndex(*bytes) : bytes.status();
-  const auto bundles = std::make_shared<absl::flat_hash_map<std::string, ObjectRef>>();
-  if (entries.ok()) {
-    for (const TraceIndexEntry& entry : *entries) bundles->emplace(entry.release, entry.bundle);
-  } else {
-    LogDebug("no trace index: {}", entries.status());
-  }
-  MutexLock lock(mutex_);
-  if (entries.ok()) index_ = bundles;
-  index_time_ = GetMonotonicTime();
-  const BundleMapPtr index = index_;
-  const auto callbacks = std::exchange(index_callbacks_, {});
-  lock.unlock();
-  for (const auto& callback : callbacks) callback(index);
-}
 
 void TraceSource::LoadTraces(size_t key, Builder build, LoadCallback callback) {
-  if (const auto cached = cache_.Find(key)) return callback(*cached);
-  const auto attempt = [this, key, build = std::move(build)](const TreeReader&,
+  if (const ReleaseTracesPtr cached = cache_->Find(key))
+    return callback(cache_->Acquire(key, cached));
+  const auto result = std::make_shared<ReleaseTracesPtr>();
+  const auto attempt = [this, key, result, build = std::move(build)](const TreeReader&,
                                                              LoadContext& loads) -> Status {
     const MutexLock lock(decoding_mutex_);
-    if (cache_.Contains(key)) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(const ReleaseTracesPtr traces, build(loads));
-    cache_.Insert(key, traces, kKiB + traces->model.EstimateMemoryBytes());
-    return OkStatus();
+    ReleaseTracesPtr traces = cache_->Find(key);
+    if (traces == nullptr) {
+      ZENITH_ASSIGN_OR_RETURN(traces, build(loads));
+      cache_->Insert(key, traces);
+    }
+    *result = cache_->Acquire(key, traces);
+    return *result ? OkStatus() : ResourceExhaustedError("other jobs use the memory for traces");
   };
-  const auto finish = [this, key, callback = std::move(callback)](const Status& status) {
+  const auto finish = [result, callback = std::move(callback)](const Status& status) {
     if (!status.ok()) LogDebug("cannot load traces: {}", status);
-    callback(cache_.Find(key).value_or(nullptr));
+    callback(std::exchange(*result, nullptr));
   };
   // A job's start waits for this as for a read.
   const auto start = [=, this] {

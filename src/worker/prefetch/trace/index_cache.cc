@@ -1,0 +1,84 @@
+#include "worker/prefetch/trace/index_cache.h"
+
+#include "base/logging.h"
+#include "trace/path_lookup.h"
+
+namespace zenith {
+namespace {
+
+// The bounds of a page's max-age. Only the whole index of an older server exceeds the lower one.
+constexpr uint64_t kMinLifetimeSeconds = 2;
+constexpr uint64_t kMaxPageLifetimeSeconds = 60;
+constexpr std::chrono::seconds kStallTimeout{2};
+constexpr uint64_t kEntryOverheadBytes = 192;
+
+uint64_t EstimateMemoryBytes(const IndexPage& page) {
+  uint64_t byte_count = 2 * (kEntryOverheadBytes + page.scope.size());
+  for (const auto& [release, entry] : page.releases) {
+    byte_count += kEntryOverheadBytes + 2 * release.size() + entry.predecessor.value_or("").size();
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+std::shared_ptr<const IndexPage> TraceIndexCache::FindPage(std::string_view directory,
+                                                           MonotonicTime min_expiry_time) {
+  for (std::string_view scope = directory;; scope = GetDirectoryPath(scope)) {
+    const std::optional<CachedPage> cached = pages_.Find(std::string(scope));
+    if (cached && cached->expiry_time > min_expiry_time && cached->page->CoversDirectory(directory))
+      return cached->page;
+    if (scope.empty()) return nullptr;
+  }
+}
+
+std::string TraceIndexCache::SelectScope(std::string_view directory) {
+  if (const auto expired = FindPage(directory, MonotonicTime::min())) return expired->scope;
+  // The first response tells whether the server sends pages at all.
+  return std::string(has_page_ ? directory : "");
+}
+
+void TraceIndexCache::FetchPage(const std::string& scope, std::function<void()> on_done) {
+  MutexLock lock(mutex_);
+  std::vector<std::function<void()>>& callbacks = callbacks_[scope];
+  callbacks.push_back(std::move(on_done));
+  if (callbacks.size() > 1) return;
+  lock.unlock();
+  const HttpClientRequest request{.url = MakePageUrlPath(scope),
+                                  .max_response_bytes = kMaxTraceMessageBytes,
+                                  .stall_timeout = kStallTimeout};
+  context_.fetcher.SendRequest(request, [this, scope](StatusOr<HttpClientResponse> response) {
+    const bool has_response = response.ok();
+    const auto finish = [this, scope, response = std::move(response)] {
+      FinishFetch(scope, response);
+    };
+    if (!has_response || !context_.pool.TrySubmit(finish)) finish();
+  });
+}
+
+void TraceIndexCache::FinishFetch(const std::string& scope,
+                                  const StatusOr<HttpClientResponse>& response) {
+  StatusOr<IndexPage> decoded =
+      response.ok() ? DecodeIndexPage(scope, *response) : response.status();
+  std::shared_ptr<const IndexPage> page;
+  uint64_t lifetime_seconds = kMinLifetimeSeconds;
+  if (decoded.ok()) {
+    page = std::make_shared<IndexPage>(*std::move(decoded));
+    const auto max_age = ParseUint64(response->headers.GetCacheDirective("max-age").value_or(""));
+    lifetime_seconds = std::clamp(max_age.value_or(0), kMinLifetimeSeconds, kMaxPageLifetimeSeconds);
+    if (page->scope != scope) pages_.Erase(scope);
+  } else {
+    LogDebug("no trace index for {}: {}", Quote("/" + scope), decoded.status());
+    page = FindPage(scope, MonotonicTime::min());
+    if (page == nullptr) page = std::make_shared<IndexPage>(IndexPage{scope});
+  }
+  pages_.Insert(page->scope, {page, GetMonotonicTime() + std::chrono::seconds(lifetime_seconds)},
+                EstimateMemoryBytes(*page));
+  has_page_ = true;
+  MutexLock lock(mutex_);
+  const auto callbacks = std::move(callbacks_.extract(scope).mapped());
+  lock.unlock();
+  for (const auto& callback : callbacks) callback();
+}
+
+}  // namespace zenith

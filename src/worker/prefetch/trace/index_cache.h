@@ -1,0 +1,48 @@
+// The pages of the trace index that the jobs of one mount use.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/lru_cache.h"
+#include "trace/service/index_page.h"
+#include "worker/content/memory_budget.h"
+#include "worker/prefetch/prefetch_context.h"
+
+namespace zenith {
+
+// Thread-safe; no method blocks.
+class TraceIndexCache {
+ public:
+  explicit TraceIndexCache(const PrefetchContext& context) : context_(context) {}
+
+  // Returns a page that covers `directory` and expires after `min_expiry_time`, or null. So a job
+  // that passes its start time fetches each page at most once.
+  std::shared_ptr<const IndexPage> FindPage(std::string_view directory,
+                                            MonotonicTime min_expiry_time);
+
+  // Returns the directory whose page is most likely to cover `directory`.
+  std::string SelectScope(std::string_view directory);
+
+  // Concurrent calls for one `scope` share a request. If it fails, the expired page is renewed, or
+  // an empty one stands in. `on_done` runs once, on any thread, possibly inside the call.
+  void FetchPage(const std::string& scope, std::function<void()> on_done);
+
+ private:
+  struct CachedPage {
+    std::shared_ptr<const IndexPage> page;
+    MonotonicTime expiry_time;
+  };
+
+  void FinishFetch(const std::string& scope, const StatusOr<HttpClientResponse>& response);
+
+  const PrefetchContext& context_;
+  LruCache<std::string, CachedPage> pages_{GetShareBytes(kTraceMemory) / 8};  // By scope.
+  std::atomic<bool> has_page_ = false;
+
+  Mutex mutex_;
+  // By scope. The limits on jobs and on their pending requests bound it.
+  absl::flat_hash_map<std::string, std::vector<std::function<void()>>> callbacks_
+      ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace zenith

@@ -1,0 +1,150 @@
+#include "worker/prefetch/trace/trace_search.h"
+
+#include "trace/path_lookup.h"
+#include "trace/release_splitter.h"
+
+namespace zenith {
+namespace {
+
+// Lookups precede a job's first read by several round trips, in which its traces can load. These
+// limits keep a walk of the tree from loading more.
+constexpr size_t kMaxReleasesBeforeJob = 2;
+constexpr size_t kMaxPageRequestsBeforeJob = 32;
+constexpr size_t kMaxPageRequests = 4 * kMaxReleasesPerTrace;
+constexpr size_t kMaxPendingPages = 8;
+constexpr size_t kMaxWaitingVisits = 64;
+constexpr size_t kMaxDeferringReleases = 4;
+
+}  // namespace
+
+void TraceSearch::ObserveAccess(const Access& access, bool is_running_job) {
+  const std::string_view directory =
+      IsDirectory(access.entry.get()) ? access.path : GetDirectoryPath(access.path);
+  const bool is_job_read = is_running_job && access.kind == Access::Kind::kRead;
+  Tasks tasks;
+  MutexLock lock(mutex_);
+  if (is_job_read) SearchProfiles(directory, tasks);
+  if (!IsKnownToTree(access.path) &&
+      visited_directories_.Insert(absl::HashOf(directory, is_job_read))) {
+    Visit visit{std::string(access.path), std::string(directory), is_job_read};
+    if (!SearchBundles(visit, tasks)) waiting_visits_.push_back(std::move(visit));
+  }
+  if (waiting_visits_.size() > kMaxWaitingVisits) {
+    const Visit& oldest = waiting_visits_.front();
+    visited_directories_.Erase(absl::HashOf(oldest.directory, oldest.is_job_read));
+    waiting_visits_.pop_front();
+  }
+  lock.unlock();
+  for (const auto& task : tasks) task();
+}
+
+bool TraceSearch::IsLoading() const {
+  const MutexLock lock(mutex_);
+  return load_count_ > 0;
+}
+
+bool TraceSearch::ShouldDeferHeuristics() const {
+  const MutexLock lock(mutex_);
+  return load_count_ > 0 && tree_traces_.empty() &&
+         requested_releases_.size() <= kMaxDeferringReleases &&
+         page_request_count_ <= kMaxPageRequestsBeforeJob;
+}
+
+bool TraceSearch::IsKnownToTree(std::string_view path) const {
+  return std::ranges::any_of(tree_traces_, [&](const ReleaseTracesPtr& traces) {
+    return traces->FindPath(path).has_value();
+  });
+}
+
+void TraceSearch::SearchProfiles(std::string_view directory, Tasks& tasks) {
+  // Every ancestor of a searched directory was searched with it.
+  while (profile_directories_.Insert(absl::HashOf(directory))) {
+    tasks.emplace_back(
+        [this, release = std::string(directory), callback = BeginLoad(LoadKind::kProfiles, "")] {
+          source_.LoadProfiles(root_, release, callback);
+        });
+    directory = GetDirectoryPath(directory);
+  }
+}
+
+bool TraceSearch::SearchBundles(const Visit& visit, Tasks& tasks) {
+  if (IsKnownToTree(visit.path)) return true;
+  const auto is_above = [&](const std::string& tree) { return IsAtOrBelow(visit.path, tree); };
+  if (std::ranges::any_of(pending_trees_, is_above)) return false;
+  const auto page = source_.index().FindPage(visit.directory, start_time_);
+  if (page == nullptr) {
+    if (page_request_count_ >= (visit.is_job_read ? kMaxPageRequests : kMaxPageRequestsBeforeJob))
+      return true;
+    RequestPage(visit, tasks);
+    return false;
+  }
+  if (requested_releases_.size() >= (visit.is_job_read ? kMaxReleasesPerTrace : kMaxReleasesBeforeJob))
+    return true;
+  std::vector<const TraceIndexEntry*> packages;  // Innermost first.
+  for (std::string_view path = visit.directory;; path = GetDirectoryPath(path)) {
+    const auto found = page->releases.find(path);
+    const bool is_release = found != page->releases.end();
+    if (is_release && !page->IsPackageTree(found->first)) {
+      packages.push_back(&found->second);
+    } else if (is_release && (visit.is_job_read || !packages.empty())) {
+      const std::string_view package =
+          packages.empty() ? visit.directory : packages.back()->release;
+      const size_t first_package =
+          first_packages_.emplace(absl::HashOf(path), absl::HashOf(package)).first->second;
+      if ((package == path || absl::HashOf(package) != first_package) &&
+          RequestBundle(found->second, LoadKind::kTreeBundle, tasks)) {
+        return false;
+      }
+    }
+    if (path.empty()) break;
+  }
+  for (const TraceIndexEntry* entry : packages) RequestBundle(*entry, LoadKind::kBundle, tasks);
+  return true;
+}
+
+void TraceSearch::RequestPage(const Visit& visit, Tasks& tasks) {
+  std::string scope = source_.index().SelectScope(visit.directory);
+  if (pending_scopes_.size() == kMaxPendingPages || !pending_scopes_.insert(scope).second) return;
+  ++page_request_count_;
+  tasks.emplace_back([this, scope, callback = BeginLoad(LoadKind::kPage, scope)] {
+    source_.index().FetchPage(scope, [callback] { callback(nullptr); });
+  });
+}
+
+// Returns false if the bundle was requested before.
+bool TraceSearch::RequestBundle(const TraceIndexEntry& entry, LoadKind kind, Tasks& tasks) {
+  if (!requested_releases_.insert(absl::HashOf(entry.release)).second) return false;
+  if (kind == LoadKind::kTreeBundle) pending_trees_.insert(entry.release);
+  tasks.emplace_back([this, entry, callback = BeginLoad(kind, entry.release)] {
+    source_.LoadBundle(entry.release, entry.bundle, callback);
+  });
+  return true;
+}
+
+TraceSource::LoadCallback TraceSearch::BeginLoad(LoadKind kind, std::string key) {
+  ++load_count_;
+  return [weak = weak_from_this(), kind, key = std::move(key)](const ReleaseTracesPtr& traces) {
+    if (const auto self = weak.lock()) self->FinishLoad(kind, key, traces);
+  };
+}
+
+void TraceSearch::FinishLoad(LoadKind kind, const std::string& key,
+                             const ReleaseTracesPtr& traces) {
+  if (traces != nullptr) on_progress_(traces);
+  Tasks tasks;
+  MutexLock lock(mutex_);
+  --load_count_;
+  if (kind == LoadKind::kPage) pending_scopes_.erase(key);
+  if (kind == LoadKind::kTreeBundle) pending_trees_.erase(key);
+  if (kind == LoadKind::kTreeBundle && traces != nullptr) tree_traces_.push_back(traces);
+  if (kind == LoadKind::kPage || kind == LoadKind::kTreeBundle) {
+    for (Visit& visit : std::exchange(waiting_visits_, {})) {
+      if (!SearchBundles(visit, tasks)) waiting_visits_.push_back(std::move(visit));
+    }
+  }
+  lock.unlock();
+  for (const auto& task : tasks) task();
+  on_progress_(nullptr);
+}
+
+}  // namespace zenith

@@ -1,0 +1,136 @@
+"""What the trace index and the bundles cost a job in a tree with many packages, in counts."""
+
+import contextlib
+import http.client
+import random
+import re
+import subprocess
+import time
+
+import pytest
+
+from harness import find_free_port, wait_until
+from harness.cluster import sum_metric
+from harness.shell import Shell
+from harness.third_party import run_squid
+from harness.traces import encode_report, list_reads, list_releases, post_report, wait_for_release
+
+TREE = "spack/gcc-12.2.0"
+PAGE_LIFETIME_SECONDS = 2
+
+
+def make_packages(count, version=1, file_names=("lib/main.so",), file_bytes=100):
+    """Returns the files in the order of a job that enters every package once for each name."""
+    generator = random.Random(1)
+    names = ["".join(generator.choices("ghijklmnopqrstuvwxyz", k=8)) for _ in range(count)]
+    return {
+        f"{name}-1.{version}/{file_name}": random.randbytes(file_bytes + index)
+        for file_name in file_names for index, name in enumerate(names)
+    }
+
+
+def learn_packages(cluster, contents):
+    cluster.publish(contents, f"/{TREE}")
+    steps = list_reads(TREE, contents)
+    for index in range(0, len(steps), 500):
+        assert post_report(cluster.origin, steps[index:index + 500])[0] == 202
+    package_count = len({name.split("/")[0] for name in contents})
+    wait_until(lambda: len(list_releases(cluster)) == package_count + 1)
+
+
+def get_metric(port, name):
+    return sum_metric(send_request(port, "GET", "/metrics")[1].decode(), name)
+
+
+def send_request(port, method, url, body=None, headers=None):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=60)) as client:
+        client.request(method, url, body, headers or {})
+        response = client.getresponse()
+        return response, response.read()
+
+
+def list_loaded_releases(mount):
+    return re.findall(r'learned traces of "/(.*)"', mount.read_log())
+
+
+def run_job(mount, names, tree=TREE):
+    subprocess.run(["cat", *names], cwd=mount.path / tree, stdout=subprocess.DEVNULL, check=True,
+                   start_new_session=True)
+
+
+def test_a_job_fetches_only_the_index_pages_and_the_bundle_of_its_package(cluster):
+    cluster.start_origin()
+    contents = make_packages(1000)
+    learn_packages(cluster, contents)
+    index_bytes = len(send_request(cluster.origin.port, "GET", "/traces")[1])
+    proxy = cluster.start_proxy()
+    mount = cluster.start_mount("--no-trace-reports")
+    name = next(iter(contents))
+    wait_until(lambda: run_job(mount, [name]) or list_loaded_releases(mount))
+    assert list_loaded_releases(mount) == [f"{TREE}/{name.split('/')[0]}"]
+
+    time.sleep(PAGE_LIFETIME_SECONDS)
+    sent_bytes = proxy.get_metric("zenith_http_response_bytes_total")
+    with subprocess.Popen(["cat", f"{name}.absent"], cwd=mount.path / TREE, start_new_session=True):
+        time.sleep(1)
+    assert proxy.get_metric("zenith_http_response_bytes_total") - sent_bytes < index_bytes / 2
+
+
+@pytest.mark.parametrize("tree, version", [(TREE, 1), (TREE, 2), ("spack/gcc-13.1.0", 2)],
+                         ids=["same", "successors-beside", "successor-tree"])
+def test_a_job_that_spans_many_packages_is_replayed_as_a_whole(cluster, tree, version):
+    cluster.start_origin()
+    file_names = ("lib/main.so", "lib/python/module.py")
+    contents = make_packages(150, 1, file_names, 20_000)
+    learn_packages(cluster, contents)
+    if version > 1:
+        old_bundle = wait_for_release(cluster, f"/{TREE}")["bundle"]
+        contents = make_packages(150, version, file_names, 21_000)
+        cluster.publish(contents, f"/{tree}", "--overlay")
+        wait_for_release(cluster, f"/{tree}", lambda item: item["bundle"] != old_bundle)
+    cluster.start_proxy()
+    port = find_free_port()
+    mount = cluster.start_mount("--no-trace-reports", "--metrics-listen", f"127.0.0.1:{port}")
+
+    # The job pauses in its third package, so that the counts do not depend on its speed.
+    with Shell("setsid", cwd=mount.path / tree) as job:
+        names = list(contents)
+        job.run(f"cat {' '.join(names[:2])} > /dev/null")
+        wait_until(lambda: tree in list_loaded_releases(mount))
+        job.run(f"cat {names[2]} > /dev/null")
+        total_bytes = sum(map(len, contents.values()))
+        wait_until(lambda: get_metric(port, "zenith_client_prefetched_bytes_total") > 0.8 * total_bytes)
+        job.run(f"cat {' '.join(names)} > /dev/null")
+    assert len(list_loaded_releases(mount)) <= 3
+    assert get_metric(port, "zenith_client_read_misses_total") < len(contents) / 10
+
+
+@pytest.mark.parametrize("query", ["", "?path=/spack"], ids=["whole", "page"])
+def test_reports_do_not_purge_the_index_from_squid(cluster, tmp_path, query):
+    cluster.start_origin()
+    port = find_free_port()
+    url = f"{cluster.origin.url}/traces"
+    with run_squid([cluster.origin.port], tmp_path / "cache", port):
+        def is_cached_across_a_report():
+            send_request(port, "GET", url + query)
+            send_request(port, "POST", url, encode_report(list_reads("", {"a": "a"})))
+            return send_request(port, "GET", url + query)[0].getheader("Age") is not None
+
+        assert any(is_cached_across_a_report() for _ in range(10))
+        assert send_request(port, "POST", f"{cluster.origin.url}/x?/traces", b"")[0].status == 403
+
+
+def test_a_local_web_server_names_the_address_whose_reports_are_limited(cluster):
+    cluster.start_origin()
+    replica = cluster.start_replica()
+
+    def count_refusals(get_address):
+        # The sizes differ, because each size class has a limit too.
+        return sum(
+            send_request(replica.port, "POST", "/traces", bytes(int(100 * 1.05 ** (index % 60))),
+                         {"X-Real-IP": get_address(index)})[0].status == 429
+            for index in range(600)
+        )
+
+    assert count_refusals(lambda index: f"192.0.2.{index % 100}") == 0
+    assert count_refusals(lambda _: "192.0.2.200") > 0
