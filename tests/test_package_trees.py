@@ -13,7 +13,14 @@ from harness import find_free_port, wait_until
 from harness.cluster import sum_metric
 from harness.shell import Shell
 from harness.third_party import run_squid
-from harness.traces import encode_report, list_reads, list_releases, post_report, wait_for_release
+from harness.traces import (
+    encode_report,
+    list_reads,
+    list_releases,
+    list_trace_paths,
+    post_report,
+    wait_for_release,
+)
 
 TREE = "spack/gcc-12.2.0"
 PAGE_LIFETIME_SECONDS = 2
@@ -98,11 +105,20 @@ def test_a_job_that_spans_many_packages_is_replayed_as_a_whole(cluster, tree, ve
         job.run(f"cat {' '.join(names[:2])} > /dev/null")
         wait_until(lambda: tree in list_loaded_releases(mount))
         job.run(f"cat {names[2]} > /dev/null")
-        total_bytes = sum(map(len, contents.values()))
-        wait_until(lambda: get_metric(port, "zenith_client_prefetched_bytes_total") > 0.8 * total_bytes)
+        min_bytes = 0.8 * sum(map(len, contents.values()))
+        wait_until(lambda: get_metric(port, "zenith_client_prefetched_bytes_total") > min_bytes)
         job.run(f"cat {' '.join(names)} > /dev/null")
     assert len(list_loaded_releases(mount)) <= 3
     assert get_metric(port, "zenith_client_read_misses_total") < len(contents) / 10
+
+
+def test_an_unrelated_new_package_does_not_change_the_jobs_of_its_tree(cluster):
+    cluster.start_origin()
+    contents = make_packages(20)
+    learn_packages(cluster, contents)
+    cluster.publish({"unrelated-1.1/lib/main.so": "new"}, f"/{TREE}", "--overlay")
+    wait_until(lambda: cluster.origin.get_metric("zenith_trace_inheritance_seconds_count") == 2)
+    assert list_trace_paths(cluster, f"/{TREE}") == list(contents)
 
 
 @pytest.mark.parametrize("query", ["", "?path=/spack"], ids=["whole", "page"])

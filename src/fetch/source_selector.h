@@ -98,8 +98,8 @@ class SourceSelector {
   struct Source {
     SourceStatus status;
     bool has_answered = false;  // A replica: with a manifest, verified or not.
-    bool is_silent = false;  // Only ReportProxySilence has demoted it.
-    int failure_count = 0;       // Since the last verified object.
+    bool is_silent = false;     // Only ReportProxySilence has demoted it.
+    int failure_count = 0;      // Since the last verified object.
     bool is_slow = false;
     std::optional<int> manifest_failure_proxy;  // If that failure alone has demoted it.
     MonotonicTime backoff_end;

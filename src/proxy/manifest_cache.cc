@@ -115,7 +115,7 @@ struct ManifestCache::Upstream {
   MonotonicTime next_timestamp_time;
 
   bool is_fetching = false;
-  bool needs_fetch = false;  // `copy` is not served until a fetch has ended.
+  bool needs_fetch = false;    // `copy` is not served until a fetch has ended.
   bool has_timed_out = false;  // The last fetch or poll got no answer.
   std::vector<Waiter> fetch_waiters;
   std::vector<Waiter> no_cache_waiters;  // They need a fetch that starts after they arrived.
@@ -283,13 +283,12 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
     }
     // A successful fetch must be able to start the next poll before a retry is due.
     upstream->is_polling = upstream->last_result.ok();
-    client_.Schedule(ceil<milliseconds>(delay),
-                     [this, upstream, call = upstream->poll_call] {
-                       const std::lock_guard poll_lock(mutex_);
-                       if (upstream->poll_call != call) return;
-                       upstream->is_polling = false;
-                       StartPoll(upstream);
-                     });
+    client_.Schedule(ceil<milliseconds>(delay), [this, upstream, call = upstream->poll_call] {
+      const std::lock_guard poll_lock(mutex_);
+      if (upstream->poll_call != call) return;
+      upstream->is_polling = false;
+      StartPoll(upstream);
+    });
   };
   upstream->poll_call = client_.Start(std::move(request), handle_result);
 }
@@ -347,7 +346,8 @@ void ManifestCache::ProbeLaggingUpstreams(const std::string& repository_name, ui
   for (const auto& item : upstreams_) {
     const UpstreamPointer& upstream = item.second;
     const std::optional<ManifestCopy>& copy = upstream->copy;
-    if (!copy || copy->manifest.repository_name != repository_name || copy->revision >= revision) continue;
+    if (!copy || copy->manifest.repository_name != repository_name || copy->revision >= revision)
+      continue;
     StartFetch(upstream);
     const Duration timeout = 2 * upstream->latency.value_or(Duration(0)) + kProbeMargin;
     client_.Schedule(ceil<milliseconds>(timeout),

@@ -11,10 +11,10 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "format/manifest.h"
 #include "http/client.h"
 #include "http/protocol.h"
 #include "http/server.h"
-#include "format/manifest.h"
 
 namespace zenith {
 

@@ -54,9 +54,10 @@ TEST_F(ManifestCacheTest, FollowsTheManifestAndTheRootCatalogWithoutAnyRequest) 
   RestartProxy();
   ASSERT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path_) == 1; }));
   const std::string root_path = first_.AddObject("root");
-  const std::string manifest = EncodeManifest(
-      {"test", 2, MakeObjectRef("root"), 0, kLifetimeSeconds, MakeObjectRef("keys"), 1,
-       MakeObjectRef("index")}, key_);
+  const std::string manifest =
+      EncodeManifest({"test", 2, MakeObjectRef("root"), 0, kLifetimeSeconds, MakeObjectRef("keys"),
+                      1, MakeObjectRef("index")},
+                     key_);
   first_.SetResponse(path_, {200, {}, HttpBody::FromString(manifest)});
   ASSERT_TRUE(WaitUntil([&] { return first_.CountRequests(root_path) == 1; }));
   EXPECT_EQ(Get(url_).body, manifest);

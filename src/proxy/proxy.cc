@@ -14,9 +14,9 @@
 #include "proxy/metrics.h"
 #include "proxy/miss_collapser.h"
 #include "proxy/peer_tracker.h"
+#include "proxy/repository_list.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
-#include "proxy/repository_list.h"
 
 namespace zenith {
 namespace {

@@ -15,7 +15,7 @@ constexpr uint64_t kMinUnconfirmedPackBytes = 256 * kMiB;
 }  // namespace
 
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
-                                  std::span<const Trace> traces) {
+                                  std::span<const Trace> traces, bool may_add_nearby_packs) {
   TraceBundle bundle{.set = BuildTraceSet(traces)};
   absl::flat_hash_set<ObjectRef> listed_objects;
   // A reader with an empty cache loads exactly the catalogs that a cold worker needs.
@@ -54,7 +54,8 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
       max_unconfirmed_bytes = std::max(pack_bytes, kMinUnconfirmedPackBytes);
     }
   }
-  if (std::ranges::any_of(traces, [](const Trace& trace) { return !trace.attributes.is_exact; })) {
+  if (may_add_nearby_packs &&
+      std::ranges::any_of(traces, [](const Trace& trace) { return !trace.attributes.is_exact; })) {
     ZENITH_RETURN_IF_ERROR(AppendNearbyPacks(reader, release, bundle));
   }
   return bundle;

@@ -8,8 +8,8 @@
 namespace zenith {
 
 // Returns `traces`, which fit the directory `release`, with the objects below it that they need.
-// If one is inexact, both lists end with objects that it has probably missed.
+// If one is inexact and `may_add_nearby_packs`, both lists end with objects that it probably lacks.
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
-                                  std::span<const Trace> traces);
+                                  std::span<const Trace> traces, bool may_add_nearby_packs = true);
 
 }  // namespace zenith

@@ -30,9 +30,20 @@ inline auto FindReleasesBelow(const ReleaseMap& releases, const std::string& dir
   return std::pair(releases.lower_bound(directory + '/'), releases.lower_bound(directory + '0'));
 }
 
-inline bool HasReleaseBelow(const ReleaseMap& releases, const std::string& directory) {
-  const auto [begin, end] = FindReleasesBelow(releases, directory);
-  return begin != end;
+// Takes time in proportion to `min_count`, not to the number of releases below `directory`.
+inline bool HasReleaseBelow(const ReleaseMap& releases, const std::string& directory,
+                            size_t min_count = 1) {
+  auto [position, end] = FindReleasesBelow(releases, directory);
+  return std::ranges::advance(position, static_cast<ptrdiff_t>(min_count), end) == 0;
+}
+
+// A job that uses this many small releases below one directory also has a trace of that directory.
+inline constexpr size_t kMinTreePackageCount = 8;
+
+// The traces of a package tree are those of jobs that span many releases below it. The other files
+// of the tree say nothing about those jobs.
+inline bool IsPackageTree(const ReleaseMap& releases, const std::string& directory) {
+  return HasReleaseBelow(releases, directory, kMinTreePackageCount);
 }
 
 // The origin numbers the versions of the index in ascending order. Version 0 is empty.

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "trace/path_lookup.h"
+#include "trace/release_map.h"
 
 namespace zenith {
 namespace {
@@ -174,7 +175,8 @@ StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& rea
   ZENITH_ASSIGN_OR_RETURN(const auto directories, ListUsedDirectories(reader, root, steps));
   const auto releases = SelectReleases(directories.at(""));
   const auto get_directory = [](const ProfileStep& step) -> std::string_view {
-    return step.kind == StepKind::kListing ? std::string_view(step.path) : GetDirectoryPath(step.path);
+    return step.kind == StepKind::kListing ? std::string_view(step.path)
+                                           : GetDirectoryPath(step.path);
   };
   const auto find_release = [&](const ProfileStep& step) -> const std::string* {
     std::string_view directory = get_directory(step);
@@ -186,7 +188,8 @@ StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& rea
   };
   std::map<std::string, Profile> pieces;
   for (const ProfileStep& step : steps) {
-    if (const std::string* release = find_release(step)) AppendStep(step, *release, pieces[*release]);
+    if (const std::string* release = find_release(step))
+      AppendStep(step, *release, pieces[*release]);
   }
   const std::optional<std::string> tree = FindPackageTree(pieces);
   if (!tree) return pieces;

@@ -10,8 +10,6 @@
 namespace zenith {
 
 inline constexpr size_t kMaxReleasesPerTrace = 512;
-// A job that uses this many small releases below one directory also has a trace of that directory.
-inline constexpr size_t kMinTreePackageCount = 8;
 
 // True for names such as "3.12", "v2", "nightly-20270108" and "zlib-1.3-q2w3e4r".
 bool IsVersionName(std::string_view name);

@@ -94,7 +94,9 @@ StatusOr<ObjectRef> ReleaseTable::WriteBundle(const std::string& release, Releas
   history.SortTraces();
   const std::vector<Trace> traces = history.ListTraces();
   if (traces.empty() || !IsDirectory(directory.get())) return ObjectRef();
-  ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, BuildBundle(tree_.loader, directory, traces));
+  ZENITH_ASSIGN_OR_RETURN(
+      const TraceBundle bundle,
+      BuildBundle(tree_.loader, directory, traces, !IsPackageTree(index_.releases, release)));
   const std::string bytes = EncodeTraceBundle(bundle);
   ZENITH_RETURN_IF_ERROR(DecodeTraceBundle(bytes).status());  // Checks the format's limits.
   return store_.WriteBundle(bytes);

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "trace/name_matcher.h"
+#include "trace/package_renaming.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
@@ -39,6 +40,31 @@ Status TraceInheritance::ApplyCommit(const EntryPtr& old_root) {
                           finder_.FindSuccessors(tree_.root, changes, table_.releases()));
   predicted_files_.RemoveOtherReleases(table_.releases());
   ApplySuccessions(successions, old_root);
+  for (const std::string& release : changes.changed_releases) {
+    if (const Status status = AddSuccessorJobs(release, successions); !status.ok()) {
+      LogWarning("the new packages in {} inherit no job: {}", Quote("/" + release), status);
+    }
+  }
+  return OkStatus();
+}
+
+Status TraceInheritance::AddSuccessorJobs(const std::string& release,
+                                          std::span<const Succession> successions) {
+  const auto is_new_package = [&](const Succession& succession) {
+    return succession.release != succession.predecessor && IsAtOrBelow(succession.release, release);
+  };
+  const auto entry = table_.releases().find(release);
+  if (entry == table_.releases().end() || !IsPackageTree(table_.releases(), release) ||
+      std::cmp_less(std::ranges::count_if(successions, is_new_package), kMinTreePackageCount)) {
+    return OkStatus();
+  }
+  ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, store_.LoadBundle(entry->second.bundle));
+  const TraceSet renamed = RenamePackages(bundle.set, release, successions);
+  ZENITH_ASSIGN_OR_RETURN(const MappedTraceSet mapped,
+                          MapTraces({tree_.reader, {tree_.root, release}}, {&renamed, 1}));
+  const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
+  history->AddInheritedTraces(ExpandMappedTraces(mapped, release));
+  table_.RecordNewSteps(release, history);
   return OkStatus();
 }
 
@@ -143,12 +169,14 @@ Status TraceInheritance::ApplySuccession(const Succession& succession, const Ent
   if (source == releases.end()) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, store_.LoadBundle(source->second.bundle));
   const PredictedFiles old_files = predicted_files_.LoadFiles(predecessor);
-  const MappingContext context{
+  MappingContext context{
       .reader = tree_.reader,
       .release = {tree_.root, release},
       .predecessor = {{old_root == nullptr ? tree_.root : old_root, predecessor}},
       .predicted_files = &old_files,
       .aligner = &aligner_};
+  // A new package beside the traced ones is not a new file of their jobs.
+  if (release == predecessor && IsPackageTree(releases, release)) context.predecessor.reset();
   ZENITH_ASSIGN_OR_RETURN(MappedTraceSet mapped, MapTraces(context, {&bundle.set, 1}));
   if (release != predecessor) mapped.predicted_files.merge(predicted_files_.LoadFiles(release));
   predicted_files_.StoreFiles(release, mapped.predicted_files);

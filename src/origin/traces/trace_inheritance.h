@@ -32,6 +32,8 @@ class TraceInheritance {
   // `old_root` is the tree that the predecessors' bundles follow, or null if it is unknown.
   void ApplySuccessions(const std::vector<Succession>& successions, const EntryPtr& old_root);
   Status ApplySuccession(const Succession& succession, const EntryPtr& old_root);
+  // If `release` is a package tree, adds its jobs as they would run on the packages' successors.
+  Status AddSuccessorJobs(const std::string& release, std::span<const Succession> successions);
 
   TraceStore& store_;
   const TracedTree& tree_;

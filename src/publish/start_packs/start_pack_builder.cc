@@ -12,6 +12,7 @@
 #include "publish/start_packs/fragment_writer.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/source_outline.h"
+#include "trace/release_map.h"
 
 namespace zenith {
 namespace {
@@ -42,8 +43,12 @@ Status StartPackBuilder::LoadTraces(std::vector<Operation> operations,
     return OkStatus();
   }
   auto profiles = survey.TakeProfiles();
-  const TraceIndex index =
+  TraceIndex index =
       DecodeTraceIndex(draft_.origin().GetTraceIndex().value_or("")).value_or(TraceIndex());
+  // Each package has its own layout. Mapping its tree's traces would load every package's catalogs.
+  std::erase_if(index, [releases = BuildReleaseMap(index)](const TraceIndexEntry& entry) {
+    return IsPackageTree(releases, entry.release);
+  });
   if (index.empty() && profiles.empty()) return OkStatus();
   for (auto operation = operations.begin(); const std::unique_ptr<Source>& source : sources) {
     ObjectRef& root_catalog = operation++->root_catalog;

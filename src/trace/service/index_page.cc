@@ -2,17 +2,10 @@
 
 #include "http/protocol.h"
 #include "trace/path_lookup.h"
-#include "trace/release_splitter.h"
 #include "trace/service/index_protocol.h"
 
 namespace zenith {
 namespace {
-
-// Takes time in proportion to `count`, not to the size of `releases`.
-bool HasReleasesBelow(const ReleaseMap& releases, const std::string& directory, size_t count) {
-  auto [position, end] = FindReleasesBelow(releases, directory);
-  return std::ranges::advance(position, static_cast<ptrdiff_t>(count), end) == 0;
-}
 
 // Returns the child of `ancestor` that `path` lies at or below, or `path` if they are equal.
 std::string_view GetNextAncestor(std::string_view path, std::string_view ancestor) {
@@ -26,8 +19,7 @@ bool IndexPage::CoversDirectory(std::string_view directory) const {
 }
 
 bool IndexPage::IsPackageTree(const std::string& release) const {
-  return is_partial || !IsAtOrBelow(release, scope) ||
-         HasReleasesBelow(releases, release, kMinTreePackageCount);
+  return is_partial || !IsAtOrBelow(release, scope) || zenith::IsPackageTree(releases, release);
 }
 
 IndexPage SelectIndexPage(const ReleaseMap& releases, std::string_view directory) {
@@ -36,7 +28,7 @@ IndexPage SelectIndexPage(const ReleaseMap& releases, std::string_view directory
     if (const auto found = releases.find(page.scope); found != releases.end()) {
       page.releases.insert(*found);
     }
-    page.is_partial = HasReleasesBelow(releases, page.scope, kMaxPageReleases + 1);
+    page.is_partial = HasReleaseBelow(releases, page.scope, kMaxPageReleases + 1);
     if (!page.is_partial || page.scope == directory) break;
   }
   const auto [begin, end] = FindReleasesBelow(releases, page.scope);

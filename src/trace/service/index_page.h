@@ -15,8 +15,7 @@ inline constexpr size_t kMaxPageReleases = 128;
 struct IndexPage {
   // True if the page has every release at or above `directory`.
   bool CoversDirectory(std::string_view directory) const;
-  // True if `release`, which the page has, is a package tree: its traces are those of jobs that
-  // span many releases below it.
+  // Like the function of that name, for a release of this page.
   bool IsPackageTree(const std::string& release) const;
 
   std::string scope;

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "http/protocol.h"
-#include "trace/service/index_protocol.h"
 #include "trace/service/index_page.h"
+#include "trace/service/index_protocol.h"
 
 namespace zenith {
 namespace {

@@ -34,8 +34,7 @@ class TraceIndexServer {
     std::vector<std::string> releases;
   };
 
-  HttpResponse BuildResponse(const Waiter& waiter)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  HttpResponse BuildResponse(const Waiter& waiter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   HttpResponse MakeResponse(const VersionedIndex& index, std::string body) const;
 
   const bool is_origin_;

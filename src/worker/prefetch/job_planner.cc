@@ -29,10 +29,11 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
                                                const Options& options) {
   std::shared_ptr<JobPlanner> planner(new JobPlanner(context, options));
   const std::weak_ptr<JobPlanner> weak = planner;
-  planner->search_ = std::make_shared<TraceSearch>(
-      source, options.tree.revision.root, [weak](const ReleaseTracesPtr& traces) {
-        if (const auto self = weak.lock()) self->HandleSearchProgress(traces);
-      });
+  planner->search_ = std::make_shared<TraceSearch>(source, options.tree.revision.root,
+                                                   [weak](const ReleaseTracesPtr& traces) {
+                                                     if (const auto self = weak.lock())
+                                                       self->HandleSearchProgress(traces);
+                                                   });
   const MutexLock lock(planner->mutex_);
   planner->heuristics_.emplace(HeuristicContext{context, weak});
   planner->replay_.SetRoomCallback([weak] {

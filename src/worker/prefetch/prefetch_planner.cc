@@ -67,10 +67,11 @@ std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
         jobs_, {}, [](const auto& item) { return item.second->last_access_time(); }));
   }
 
-  auto planner = JobPlanner::Create(context_, source_, {.tree = requester.tree,
-                                                       .random_id = random_(),
-                                                       .should_record = should_report_,
-                                                       .is_profiled = recorder_ != nullptr});
+  auto planner = JobPlanner::Create(context_, source_,
+                                    {.tree = requester.tree,
+                                     .random_id = random_(),
+                                     .should_record = should_report_,
+                                     .is_profiled = recorder_ != nullptr});
   jobs_.emplace(job, planner);
   const bool is_scheduled = std::exchange(is_maintenance_scheduled_, true);
   lock.unlock();

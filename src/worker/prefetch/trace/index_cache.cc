@@ -65,7 +65,8 @@ void TraceIndexCache::FinishFetch(const std::string& scope,
   if (decoded.ok()) {
     page = std::make_shared<IndexPage>(*std::move(decoded));
     const auto max_age = ParseUint64(response->headers.GetCacheDirective("max-age").value_or(""));
-    lifetime_seconds = std::clamp(max_age.value_or(0), kMinLifetimeSeconds, kMaxPageLifetimeSeconds);
+    lifetime_seconds =
+        std::clamp(max_age.value_or(0), kMinLifetimeSeconds, kMaxPageLifetimeSeconds);
     if (page->scope != scope) pages_.Erase(scope);
   } else {
     LogDebug("no trace index for {}: {}", Quote("/" + scope), decoded.status());

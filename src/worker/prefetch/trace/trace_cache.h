@@ -20,8 +20,9 @@ class TraceCache : public std::enable_shared_from_this<TraceCache> {
   ReleaseTracesPtr Find(size_t key);
   void Insert(size_t key, ReleaseTracesPtr traces);
 
-  // Returns `traces`, or the cached ones of `key`, for one job. They are charged until the last copy
-  // of the result is destroyed. Returns null if that exceeds the capacity, unless none are in use.
+  // Returns `traces`, or the cached ones of `key`, for one job. They are charged until the last
+  // copy of the result is destroyed. Returns null if that exceeds the capacity, unless none are in
+  // use.
   ReleaseTracesPtr Acquire(size_t key, const ReleaseTracesPtr& traces);
 
  private:

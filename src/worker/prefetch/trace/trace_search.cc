@@ -24,14 +24,13 @@ void TraceSearch::ObserveAccess(const Access& access, bool is_running_job) {
   Tasks tasks;
   MutexLock lock(mutex_);
   if (is_job_read) SearchProfiles(directory, tasks);
-  if (!IsKnownToTree(access.path) &&
-      visited_directories_.Insert(absl::HashOf(directory, is_job_read))) {
-    Visit visit{std::string(access.path), std::string(directory), is_job_read};
+  const size_t key = absl::HashOf(directory, directory == access.path, is_job_read);
+  if (!IsKnownToTree(access.path) && visited_directories_.Insert(key)) {
+    Visit visit{std::string(access.path), std::string(directory), is_job_read, key};
     if (!SearchBundles(visit, tasks)) waiting_visits_.push_back(std::move(visit));
   }
   if (waiting_visits_.size() > kMaxWaitingVisits) {
-    const Visit& oldest = waiting_visits_.front();
-    visited_directories_.Erase(absl::HashOf(oldest.directory, oldest.is_job_read));
+    visited_directories_.Erase(waiting_visits_.front().key);
     waiting_visits_.pop_front();
   }
   lock.unlock();
@@ -78,10 +77,12 @@ bool TraceSearch::SearchBundles(const Visit& visit, Tasks& tasks) {
     RequestPage(visit, tasks);
     return false;
   }
-  if (requested_releases_.size() >= (visit.is_job_read ? kMaxReleasesPerTrace : kMaxReleasesBeforeJob))
+  if (requested_releases_.size() >=
+      (visit.is_job_read ? kMaxReleasesPerTrace : kMaxReleasesBeforeJob))
     return true;
+  // The lookup of a release's own directory, as by `ls -l`, fetches its page but not its bundle.
   std::vector<const TraceIndexEntry*> packages;  // Innermost first.
-  for (std::string_view path = visit.directory;; path = GetDirectoryPath(path)) {
+  for (std::string_view path = GetDirectoryPath(visit.path);; path = GetDirectoryPath(path)) {
     const auto found = page->releases.find(path);
     const bool is_release = found != page->releases.end();
     if (is_release && !page->IsPackageTree(found->first)) {

@@ -36,6 +36,7 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
     std::string path;
     std::string directory;  // `path` if that is a directory, or else its parent.
     bool is_job_read = false;
+    size_t key = 0;  // In visited_directories_.
   };
   enum class LoadKind { kPage, kBundle, kTreeBundle, kProfiles };
   using Tasks = std::vector<std::function<void()>>;

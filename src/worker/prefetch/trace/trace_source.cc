@@ -10,7 +10,7 @@ void TraceSource::LoadTraces(size_t key, Builder build, LoadCallback callback) {
     return callback(cache_->Acquire(key, cached));
   const auto result = std::make_shared<ReleaseTracesPtr>();
   const auto attempt = [this, key, result, build = std::move(build)](const TreeReader&,
-                                                             LoadContext& loads) -> Status {
+                                                                     LoadContext& loads) -> Status {
     const MutexLock lock(decoding_mutex_);
     ReleaseTracesPtr traces = cache_->Find(key);
     if (traces == nullptr) {
