@@ -74,8 +74,11 @@ def test_only_executing_a_program_prefetches_its_catalogs(running_cluster, tmp_p
     source = write_tree(tmp_path / "source", files)
     (source / "bin/job").chmod(0o755)
     running_cluster.publish(source, "/app")
+    running_cluster.publish({"file": "another job's"}, "/other")
     _, reading_mount = start_cold_site(running_cluster)
     _, executing_mount = start_cold_site(running_cluster)
+    for mount in (reading_mount, executing_mount):  # The miss shows that the site is cold.
+        subprocess.run(["cat", mount.path / "other/file"], check=True, start_new_session=True)
     (reading_mount.path / "app/bin/job").read_bytes()
     subprocess.run([executing_mount.path / "app/bin/job"], check=True)
     min_catalog_bytes = 32 * 2000  # One content hash per file.

@@ -142,8 +142,9 @@ def test_traces_pass_through_a_plain_http_cache(site, run_cache, tmp_path):
         wait_for_release(site, "/app/v2", server=replica)
         mount = site.start_mount(proxies=[f"http://127.0.0.1:{port}"])
         wait_until(lambda: "/app/v2" in run_zenith("profile", "list", mount.path).stdout)
-        log = run_job(site, "app/v2", proxies=[f"http://127.0.0.1:{port}"])
-    assert 'learned traces of "/app/v2"' in log
+        # The cache may still hold the previous page of the index.
+        wait_until(lambda: 'learned traces of "/app/v2"' in run_job(
+            site, "app/v2", "--no-trace-reports", proxies=[f"http://127.0.0.1:{port}"]))
 
 
 def test_a_worker_can_use_traces_without_reporting(site):
