@@ -105,3 +105,29 @@ def test_read_ahead_in_an_outage_delays_no_other_user_and_fails_no_read(cluster,
         output = user.communicate(timeout=TIMEOUT_SECONDS)[0]
         assert list(map(int, output.split())) == list(range(PAGE_COUNT))
     assert mount.get_status()["io_errors"] == 0
+
+
+def test_mkdir_in_the_revisions_directory_in_an_outage_delays_no_job_start(cluster):
+    cluster.start_origin()
+    revision = cluster.publish({"file": "content"}, "/app")["revision"]
+    mount = cluster.start_mount("--timeout", f"{10 * TIMEOUT_SECONDS}s", "--no-prefetch")
+    assert (mount.path / "app/file").read_text() == "content"
+    cluster.origin.send_signal(signal.SIGSTOP)
+    # The threads hold the directory's lock in turn, for as long as a LOOKUP takes.
+    statement = """
+barrier = threading.Barrier(201)
+def make_directories(index):
+    barrier.wait()
+    for number in (0, 900 + index):
+        libc.mkdir(f".zenith/revisions/{number}".encode(), 0)
+start_threads(make_directories, 200)
+barrier.wait()
+"""
+    try:
+        with start_user(mount, statement):
+            job = run_zenith("run", mount.path, "--", "cat", mount.path / ".zenith/revision")
+            assert job.stdout == f"{revision}\n"
+    finally:
+        cluster.origin.send_signal(signal.SIGCONT)
+    assert (mount.path / ".zenith/revisions/0").is_dir()
+    assert not (mount.path / ".zenith/revisions/900").exists()

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.fault_relay import FaultRelay
 from harness.processes import TIMEOUT_SECONDS
 from harness.worker_node import publish_during_job
 
@@ -105,11 +106,53 @@ def test_srun_gives_a_lagging_node_the_revision_of_the_first(nodes, arguments):
 
 def test_step_waits_for_a_revision_that_its_node_cannot_fetch_yet(nodes):
     login, first, _ = nodes
-    login.write_script("job", f'SLURM_ZENITH_PINS="$SLURM_JOB_ID /mnt/sw 2" srun {READ}')
+    login.write_script("job", f'SLURM_ZENITH_PINS="$SLURM_JOB_ID /mnt/sw 2" srun {READ} 2>errors')
     job = login.start("$AS_USER salloc --quiet -w first ./job")
     wait_until(lambda: first.run("cat /run/zenith-slurm/* || true") == "1 /mnt/sw 2")
     first.cluster.publish({"file": "two\n"}, "/app")
     assert job.communicate(timeout=TIMEOUT_SECONDS)[0] == "two\n"
+
+
+@pytest.mark.parametrize("fault", ["refused", "silent", "lagging"])
+def test_node_without_the_revision_starts_tasks_and_only_their_reads_wait(nodes, fault):
+    login, first, second = nodes
+    cluster = first.cluster
+    replica = cluster.start_replica()
+    replica.wait_for_revision(1)
+    with FaultRelay(cluster.origin.port) as relay:
+        if fault == "lagging":
+            replica = cluster.start_replica(upstreams=[relay])
+            replica.wait_for_revision(1)
+        second.run(f"""
+            umount /mnt/sw; mkdir /mnt/app
+            zenith mount {replica.url} /mnt/sw --trust {cluster.trust_key} --cache /run/cache
+            mount --bind /mnt/sw/app /mnt/app; mount -t tmpfs tmpfs /mnt/sw/app/site
+            echo local >/mnt/sw/app/site/file; {READ}
+        """)
+        relay.is_cut = True
+        if fault != "lagging":
+            replica.kill() if fault == "refused" else replica.send_signal(signal.SIGSTOP)
+        first.wait_for_revision(cluster.publish({"file": "two\n", "site": None}, "/app",
+                                                wait=False)["revision"])
+        assert login.run("$AS_USER srun --quiet -N2 hostname 2>errors") == "localhost localhost"
+        assert "reads wait for the job's revision 2" in login.run("cat errors")
+
+        readers = [READ, "cat /mnt/app/file", "cat /mnt/app/site/file", "ls /mnt/sw",
+                   "cat /mnt/sw/.zenith/revision", "stat -c %Y /mnt/app", "stat -c %Y /mnt/sw",
+                   f"zenith run /mnt/sw --tag stable -- {READ}"]
+        login.write_script("task", "mkdir $SLURMD_NODENAME; cd $SLURMD_NODENAME\n" + "".join(
+            f"{reader} >{index} 2>&1 &\n" for index, reader in enumerate(readers)) + "wait")
+        job = login.start("$AS_USER srun --quiet -N2 ./task")
+        wait_until(lambda: (login.shared_directory / f"second/{len(readers) - 1}").exists())
+        time.sleep(5)  # Longer than a search for the revision takes to fail.
+        assert login.run("cat second/*") == "" and job.poll() is None
+        assert fault != "lagging" or second.run("zenith status /mnt/sw --json | grep -c 'problem\": *\"\"'")
+        relay.is_cut = False
+        replica.start() if fault == "refused" else replica.send_signal(signal.SIGCONT)
+        job.communicate(timeout=TIMEOUT_SECONDS)
+    assert login.run("cat second/[01234] second/7") == "two two local app 2 one"
+    assert login.run("cat second/6") == login.run("cat first/6")
+    assert login.run("cat second/5") == first.run("stat -c %Y /mnt/sw/app")
 
 
 def test_tasks_get_the_revision_of_their_srun_and_later_steps_that_of_the_job(nodes):

@@ -3,28 +3,24 @@
 #include "cli/command.h"
 #include "pin/mount_info.h"
 #include "worker/job/node_mounts.h"
-#include "worker/job/revision_wait.h"
 
 namespace zenith {
 namespace {
 
 struct PinsOptions {
   bool lists_own_pins = false;
-  std::string awaited_pins;
-  Duration timeout = kRevisionTimeout;
+  std::string expected_pins;
 };
 
-Status WaitForPins(const Pins& pins, MonotonicTime deadline) {
-  if (pins.empty()) return InvalidArgumentError("--wait needs a mount point and a revision");
-  for (const auto& [mount_point, revision] : pins)
-    ZENITH_RETURN_IF_ERROR(WaitForRevision(mount_point, revision, deadline));
+Status ExpectPins(const Pins& pins) {
+  if (pins.empty()) return InvalidArgumentError("--expect needs a mount point and a revision");
+  for (const auto& [mount_point, revision] : pins) ExpectRevision(mount_point, revision);
   return OkStatus();
 }
 
 // The Slurm plugin parses this output.
 Status RunPins(const PinsOptions& options) {
-  if (!options.awaited_pins.empty())
-    return WaitForPins(ParsePins(options.awaited_pins), GetMonotonicTime() + options.timeout);
+  if (!options.expected_pins.empty()) return ExpectPins(ParsePins(options.expected_pins));
   ZENITH_ASSIGN_OR_RETURN(const Pins pins,
                           options.lists_own_pins
                               ? ListMountedPins(ReadMountTable().value_or(MountTable()))
@@ -42,12 +38,12 @@ const CommandRegistration kRegistration(
                       "List the revisions that the caller is pinned to");
       command
           .AddOption(
-              "--wait", options->awaited_pins,
-              "List nothing; wait until jobs can get these revisions, written as in the list")
+              "--expect", options->expected_pins,
+              "List nothing; let jobs start with these revisions of another node, written as in "
+              "the list")
           .SetValueName("PINS");
-      command.AddOption("--timeout", options->timeout, "How long --wait waits");
       command.AddExample("zenith pins");
-      command.AddExample("zenith pins --wait '/sw 42'");
+      command.AddExample("zenith pins --expect '/sw 42'");
       command.SetAction([options] { return RunPins(*options); });
     });
 

@@ -15,6 +15,9 @@ namespace zenith {
 
 // The directory of a Zenith file system that holds the tree of each revision.
 inline constexpr std::string_view kRevisionsRoot = "/.zenith/revisions";
+// The name of a thread while it mounts revisions. If no source answers, the mount daemon gives such
+// a thread the directories that it needs without their content.
+inline constexpr const char* kPinningThreadName = "zenith-pinning";
 // A job's pin on a bind mount replaces that mount. It lies on a tmpfs whose source is this prefix
 // and the replaced mount's `root`.
 inline constexpr std::string_view kReplacedMountPrefix = "zenith-bind:";

@@ -1,7 +1,6 @@
 // The revisions that a job has, and their text form.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -19,9 +18,6 @@ using Pins = std::map<std::string, uint64_t>;
 inline constexpr uint64_t kNoRevision = UINT64_MAX;
 // The path has no Zenith mount, and the job does not receive a later one.
 inline constexpr uint64_t kNotMounted = UINT64_MAX - 1;
-
-// How long a node waits, for all its mounts together, for the revisions of the job's first node.
-inline constexpr std::chrono::seconds kRevisionTimeout{60};
 
 inline bool IsRevision(uint64_t value) { return value < kNotMounted; }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -201,7 +202,8 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   FileDescriptor tree;
   if (IsRevision(revision)) {
     const std::string tree_path = std::string(kRevisionsPath) + "/" + number;
-    tree = OpenPath(root.get(), tree_path);
+    // The lookup of a revision always succeeds, so "." tests whether it exists.
+    tree = OpenPath(root.get(), tree_path + "/.");
     if (!tree.is_valid()) return DescribeErrno("open " + mount_point + "/" + tree_path);
     const MountInfo* source = FindMountOfDescriptor(*table, tree.get());
     if (source == nullptr || source->device_number != named->device_number)
@@ -255,9 +257,14 @@ std::optional<std::string> MountRevisions(const Pins& pins) {
       file_system.f_type == kFuseSuperMagic) {
     return "the working directory was removed or unmounted, or its path is too long";
   }
-  for (const auto& [mount_point, revision] : pins) {
-    if (auto error = MountRevision(mount_point, revision, working_directory)) return error;
-  }
+  std::array<char, 16> thread_name = {};
+  prctl(PR_GET_NAME, thread_name.data());
+  prctl(PR_SET_NAME, kPinningThreadName);
+  std::optional<std::string> error;
+  for (auto pin = pins.begin(); pin != pins.end() && !error; ++pin)
+    error = MountRevision(pin->first, pin->second, working_directory);
+  prctl(PR_SET_NAME, thread_name.data());
+  if (error) return error;
   // If the namespace ended when the job leaves it, /proc/self/exe would lose the mount point from
   // its path. A relocated Apptainer depends on that path.
   if (!PassToJob(FileDescriptor(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)).get()))

@@ -113,21 +113,12 @@ std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
   return record;
 }
 
-// Returns `revision` once this node has it. A task that does not read the mount must still run if
-// the node cannot get it, so the result is then kNoRevision.
-uint64_t AwaitRevision(const char* zenith_path, const std::string& mount_point, uint64_t revision,
-                       std::chrono::steady_clock::time_point deadline) {
-  const auto remaining_time =
-      std::chrono::ceil<std::chrono::seconds>(deadline - std::chrono::steady_clock::now());
-  const std::string timeout = std::to_string(std::max<int64_t>(remaining_time.count(), 1)) + "s";
-  std::string cause;
+// Prepares the mount for `revision`, which another node has selected. Never waits for the network.
+void ExpectRevision(const char* zenith_path, const std::string& mount_point, uint64_t revision) {
+  std::string output;
   const std::string pin = FormatPins({{mount_point, revision}});
-  if (RunCommand({zenith_path, "pins", "--wait", pin.c_str(), "--timeout", timeout.c_str()}, {},
-                 cause))
-    return revision;
-  step.warnings.push_back("zenith: warning: " + mount_point +
-                          " is empty for this step: " + cause.substr(0, cause.find('\n')));
-  return kNoRevision;
+  RunCommand({zenith_path, "pins", "--expect", pin.c_str()}, {}, output);
+  if (output.starts_with("zenith")) step.warnings.push_back(output.substr(0, output.find('\n')));
 }
 
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.
@@ -149,10 +140,11 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   selected.insert(record->pins.begin(), record->pins.end());
   // The user controls `selected`, so it provides revisions but never paths.
   step.pins = node_pins;
-  const auto deadline = std::chrono::steady_clock::now() + kRevisionTimeout;
   for (auto& [mount_point, revision] : step.pins) {
-    if (IsRevision(revision) && selected[mount_point] != revision)
-      revision = AwaitRevision(zenith_path, mount_point, selected[mount_point], deadline);
+    if (IsRevision(revision) && selected[mount_point] != revision) {
+      revision = IsRevision(selected[mount_point]) ? selected[mount_point] : kNoRevision;
+      ExpectRevision(zenith_path, mount_point, revision);
+    }
     if (IsRevision(revision))
       step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   }

@@ -90,6 +90,19 @@ void LoadContext::WaitUntilReady() {
   future.wait();
 }
 
+void LoadContext::Interrupt() {
+  MutexLock lock(mutex_);
+  was_interrupted_ = true;
+  const std::function<void()> continuation = std::exchange(continuation_, nullptr);
+  lock.unlock();
+  if (continuation) continuation();
+}
+
+bool LoadContext::WasInterrupted() const {
+  const MutexLock lock(mutex_);
+  return was_interrupted_;
+}
+
 bool LoadContext::HasTransientFailure() const {
   const MutexLock lock(mutex_);
   return has_transient_failure_;

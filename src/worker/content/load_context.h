@@ -65,6 +65,9 @@ class LoadContext : public std::enable_shared_from_this<LoadContext> {
   void SetContinuation(std::function<void()> continuation);
   // Blocks instead.
   void WaitUntilReady();
+  // Runs the continuation now, if one is set. The waits continue.
+  void Interrupt();
+  bool WasInterrupted() const;
 
   // True if a load failed for a reason that may pass: no source answered.
   bool HasTransientFailure() const;
@@ -85,6 +88,7 @@ class LoadContext : public std::enable_shared_from_this<LoadContext> {
   std::function<void()> continuation_ ABSL_GUARDED_BY(mutex_);
   std::map<BlockRef, Outcome> load_outcomes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, TaskOutcome> task_outcomes_ ABSL_GUARDED_BY(mutex_);
+  bool was_interrupted_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_transient_failure_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

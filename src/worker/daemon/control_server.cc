@@ -69,10 +69,11 @@ nlohmann::json ParseCommand(const ControlMessage& message) {
 
 // Reply IDs start at the monotonic time, so that those of an earlier daemon are not found.
 ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher,
-                             SwitchPolicy* policy, ControlHooks hooks)
+                             SwitchPolicy* policy, PinnedTrees* pinned_trees, ControlHooks hooks)
     : context_(*context),
       switcher_(*switcher),
       policy_(*policy),
+      pinned_trees_(*pinned_trees),
       hooks_(std::move(hooks)),
       next_reply_id_(GetMonotonicTime().time_since_epoch().count()),
       long_replies_(kMaxLongReplyBytes) {}
@@ -130,6 +131,11 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
   if (name == "pin") return PinRevision(command, node, caller.uid);
+  if (const auto number = command.find("number");
+      name == "expect" && number != command.end() && number->is_number_unsigned()) {
+    pinned_trees_.ExpectRevision(number->get<uint64_t>());
+    return nlohmann::json{{"adopted_revision", context_.client.GetAdoptedRevision().number}};
+  }
   if (name != "switch" && (name != "reload" || !hooks_.request_reload)) {
     return InvalidArgumentError("unknown control command {}", Quote(name));
   }

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "base/lru_cache.h"
 #include "worker/daemon/switch_policy.h"
+#include "worker/vfs/pinned_trees.h"
 
 namespace zenith {
 
@@ -18,12 +19,12 @@ struct ControlHooks {
 };
 
 // Answers the control channel (see control_message.h). Any user who can open the mount may send
-// "status", "metrics" and "pin"; only an ordinary user who has mounted it, and root with
+// "status", "metrics", "pin" and "expect"; only an ordinary user who has mounted it, and root with
 // CAP_SYS_ADMIN, may send "switch" and "reload", and see the errors of other users. Thread-safe.
 class ControlServer {
  public:
   ControlServer(MountContext* context, RevisionSwitcher* switcher, SwitchPolicy* policy,
-                ControlHooks hooks);
+                PinnedTrees* pinned_trees, ControlHooks hooks);
 
   // An error while the live revision is voided, reads fail, the tag cannot be followed, or a newer
   // revision cannot be adopted or switched to. Also updates the metric. Never blocks.
@@ -45,6 +46,7 @@ class ControlServer {
   MountContext& context_;
   RevisionSwitcher& switcher_;
   SwitchPolicy& policy_;
+  PinnedTrees& pinned_trees_;
   const ControlHooks hooks_;
   std::atomic<uint64_t> next_reply_id_;
   // Replies that need more than one message, by reply ID and user ID.

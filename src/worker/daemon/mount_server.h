@@ -65,6 +65,7 @@ class MountServer {
   RevisionSwitcher switcher_;
   SwitchPolicy policy_;
   RevisionReaper reaper_;
+  PinnedTrees pinned_trees_;
   ControlServer control_;
   RequestDispatcher dispatcher_;
   RequestLoop loop_;

@@ -4,12 +4,9 @@
 
 #include <cerrno>
 
-#include "base/file_system.h"
 #include "base/metrics.h"
-#include "pin/mount_info.h"
 #include "worker/daemon/control_message.h"
 #include "worker/fuse/request_timeout.h"
-#include "worker/privilege/broker_client.h"
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/sparse_file.h"
@@ -22,7 +19,6 @@ namespace {
 // daemon serve a connection whose INIT it has not seen.
 constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
-constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;
 constexpr uint32_t kBlockBytes = 4096;
 
 fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer) {
@@ -63,7 +59,14 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
   if (call.is_first_attempt()) CountRequest(request.header().opcode);
   if (HandleWithoutNode(request)) return OkStatus();
   ObserveWalk(context_, request);
-  return HandleWithNode(request, GetNode(request), call);
+  Node node = GetNode(request);
+  // statfs is part of listing all mounts, as by df, and the live tree's counts serve it as well.
+  if (!IsResolved(node.revision) && request.header().opcode == FUSE_STATFS)
+    node = context_.table.GetNode(kRootNodeId);
+  Status status = IsResolved(node.revision) ? OkStatus() : pinned_trees_.ResolveNode(node, call);
+  if (status.ok()) status = HandleWithNode(request, node, call);
+  if (status.ok() || node.is_live()) return status;
+  return pinned_trees_.HandleFailedAttempt(request, node, call, status);
 }
 
 bool RequestDispatcher::IsPinnedRequest(const Request& request) {
@@ -71,18 +74,14 @@ bool RequestDispatcher::IsPinnedRequest(const Request& request) {
   const Node node = GetNode(request);
   if (!node.is_live() || node.kind != NodeKind::kFile) return !node.is_live();
   // The trees share the inode of an unchanged file, so the requester's mounts decide.
-  const std::string path = fmt::format("/proc/{}/mountinfo", request.header().pid);
-  const MountTable mounts =
-      ParseMountTable(ReadFile(GetProcFileSystem(), path, kMaxMountTableBytes).value_or(""));
-  return std::ranges::any_of(mounts, [this](const MountInfo& mount) {
-    return mount.device_number == device_number_ &&
-           mount.root.starts_with(fmt::format("/{}/", kRevisionsDirectoryPath));
-  });
+  return pinned_trees_.HasMountedTree(request, /*number=*/std::nullopt);
 }
 
 void RequestDispatcher::FailRequest(const Request& request, const Status& error) {
-  if (!context_.preloader.IsOwnRequest(request)) {
-    const std::string path = GetNode(request).path;
+  const Node node = GetNode(request);
+  const bool is_absent_revision = !IsResolved(node.revision) && absl::IsNotFound(error);
+  if (!context_.preloader.IsOwnRequest(request) && !is_absent_revision) {
+    const std::string& path = node.path;
     const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
     context_.client.ReportIoError("/" + (is_lookup ? JoinPath(path, request.GetName()) : path),
                                   error, request.header().uid);
@@ -171,7 +170,7 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
   switch (opcode) {
     case FUSE_LOOKUP:
       if (node.is_live() && node.path == kRevisionsDirectoryPath)
-        return LookUpRevision(request, node, call);
+        return pinned_trees_.LookUpRoot(request, node);
       return LookUp(request, node, call);
     case FUSE_GETATTR:
       return GetAttributes(request, node, call);
@@ -212,33 +211,6 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
                           TrySendLookupReply(context_, request, parent, directory, entry));
   return is_sent ? OkStatus() : DelayWalk(call);
-}
-
-Status RequestDispatcher::LookUpRevision(const Request& request, const Node& parent,
-                                         RequestContext& call) {
-  const std::optional<uint64_t> number = ParseUint64(request.GetName());
-  StatusOr<Revision> revision = parent.revision;
-  // A directory cannot have two names, so "07" is not revision 7.
-  if (!number || std::to_string(*number) != request.GetName()) {
-    revision = NotFoundError("not a revision number");
-  } else if (*number != revision->number) {
-    revision = context_.FindRevision(*number, call);
-  }
-  if (absl::IsNotFound(revision.status())) {
-    context_.channel.SendError(request, ENOENT);
-    return OkStatus();
-  }
-  ZENITH_RETURN_IF_ERROR(revision.status());
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root,
-                          TreeView(call.reader(), *revision, /*is_live=*/false).FindEntry(""));
-  reaper_.RecordUse(revision->number);
-  const NodeId id = context_.table.AddRevisionLookup(*revision);
-  if (id == 0) return ResourceExhaustedError("the inode table is full");
-  const Node node = context_.table.GetNode(id);
-  const fuse_entry_out reply =
-      context_.attributes.EncodeEntry(*root, node.key, {id, true, true, node.inode_number});
-  context_.channel.SendReply(request, GetStructureBytes(reply));
-  return OkStatus();
 }
 
 Status RequestDispatcher::RunControlCommand(const Request& request, const Node& node,

@@ -4,7 +4,7 @@
 #include "worker/fuse/pending_requests.h"
 #include "worker/vfs/directory_lister.h"
 #include "worker/vfs/mount_context.h"
-#include "worker/vfs/revision_reaper.h"
+#include "worker/vfs/pinned_trees.h"
 
 namespace zenith {
 
@@ -12,16 +12,12 @@ namespace zenith {
 // getxattr, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher final : public RequestHandler {
  public:
-  RequestDispatcher(MountContext* context, RevisionReaper* reaper, ControlServer* control,
-                    dev_t device_number)
-      : context_(*context),
-        reaper_(*reaper),
-        control_(*control),
-        device_number_(device_number),
-        lister_(context) {}
+  RequestDispatcher(MountContext* context, PinnedTrees* pinned_trees, ControlServer* control)
+      : context_(*context), pinned_trees_(*pinned_trees), control_(*control), lister_(context) {}
 
   Status HandleRequest(const Request& request, RequestContext& call) override;
   bool IsPinnedRequest(const Request& request) override;
+  bool IsUrgentRequest(const Request& request) override { return IsPinningRequest(request); }
   void FailRequest(const Request& request, const Status& error) override;
 
  private:
@@ -33,7 +29,6 @@ class RequestDispatcher final : public RequestHandler {
   // Each of these sends the reply unless it returns an error.
   Status HandleWithNode(const Request& request, const Node& node, RequestContext& call);
   Status LookUp(const Request& request, const Node& parent, RequestContext& call);
-  Status LookUpRevision(const Request& request, const Node& parent, RequestContext& call);
   Status RunControlCommand(const Request& request, const Node& node, RequestContext& call);
   Status GetAttributes(const Request& request, const Node& node, RequestContext& call);
   Status GetFileSystemStatistics(const Request& request, const Node& node, RequestContext& call);
@@ -42,9 +37,8 @@ class RequestDispatcher final : public RequestHandler {
   Status DelayWalk(RequestContext& call);
 
   MountContext& context_;
-  RevisionReaper& reaper_;
+  PinnedTrees& pinned_trees_;
   ControlServer& control_;
-  const dev_t device_number_;
   DirectoryLister lister_;
   ThreadPool delay_thread_{"fuse-delay", 1};
   UserThreadPools local_control_pools_{"fuse-control", 2};

@@ -14,6 +14,7 @@ namespace {
 constexpr int kMaxContinuationThreads = 6;
 constexpr std::chrono::milliseconds kMonitorInterval{200};
 constexpr std::chrono::seconds kRetryInterval{1};
+constexpr std::chrono::seconds kUrgentWaitTime{2};
 constexpr std::chrono::seconds kLongWaitTime{20};
 // For the time that a request spends in the kernel's queue, and for a late monitor.
 constexpr uint64_t kTimeoutMarginSeconds = 5;
@@ -158,12 +159,18 @@ void PendingRequests::HandleResult(const PendingPtr& pending, const Status& resu
     return pending->call.loads().SetContinuation([this, pending] { ResumeRequest(pending); });
   }
   if (result.ok()) return ReleaseRequest(pending);
-  const bool may_retry = pending->call.loads().HasTransientFailure() &&
-                         GetMonotonicTime() - pending->start_time < client_.GetPinnedRetryTime();
-  if (may_retry && (pending->is_pinned || handler_.IsPinnedRequest(pending->request))) {
+  const RequestContext& call = pending->call;
+  if (GetMonotonicTime() - pending->start_time < client_.GetPinnedRetryTime() &&
+      (call.is_retry_allowed() ||
+       (call.loads().HasTransientFailure() &&
+        (pending->is_pinned || handler_.IsPinnedRequest(pending->request))))) {
     pending->is_pinned = true;
-    client_.ReportStall(/*has_failed=*/true);
-    ChangeState(*pending, State::kRunning, State::kFailed);
+    // A revision that no source has is no fault of the mount, and any user can wait for one.
+    const bool is_absent = call.is_retry_allowed() && absl::IsNotFound(result);
+    if (!is_absent) client_.ReportStall(/*has_failed=*/true);
+    const MutexLock lock(mutex_);
+    pending->is_absent = is_absent;
+    pending->state = State::kFailed;
     return;
   }
   handler_.FailRequest(pending->request, result);
@@ -236,8 +243,14 @@ void PendingRequests::InspectRequest(const PendingPtr& pending, bool is_killed) 
   // Read-ahead outlives its thread. Its running loads may serve others, but it starts no more.
   if (HasExited(header.pid))
     return CancelRequest(pending, {kQueued, kFailed}, CancelCause::kNoCaller);
-  if (header.opcode != FUSE_IOCTL && now - pending->start_time >= kLongWaitTime)
-    client_.ReportStall(/*has_failed=*/false);
+  if (header.opcode != FUSE_IOCTL && now - pending->start_time >= kLongWaitTime) {
+    MutexLock lock(mutex_);
+    const bool is_absent = pending->is_absent;
+    lock.unlock();
+    if (!is_absent) client_.ReportStall(/*has_failed=*/false);
+  }
+  if (now - pending->start_time >= kUrgentWaitTime && handler_.IsUrgentRequest(pending->request))
+    pending->call.loads().Interrupt();
   if (now - pending->retry_time < kRetryInterval || !ChangeState(*pending, kFailed, kWaiting))
     return;
   pending->retry_time = now;

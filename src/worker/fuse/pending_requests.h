@@ -26,6 +26,8 @@ class RequestHandler {
   virtual Status HandleRequest(const Request& request, RequestContext& call) = 0;
   // True if a job sent `request` through a pinned tree. May read /proc.
   virtual bool IsPinnedRequest(const Request& request) = 0;
+  // If true, the loads of `request` are interrupted once it has waited for 2 s. May read /proc.
+  virtual bool IsUrgentRequest(const Request& /*request*/) { return false; }
   // Sends the reply for `error`.
   virtual void FailRequest(const Request& request, const Status& error) = 0;
 };
@@ -69,6 +71,7 @@ class PendingRequests {
     MonotonicTime retry_time = start_time;  // Used by the monitor only.
     State state = State::kRunning;          // Guarded by mutex_.
     bool is_pinned = false;
+    bool is_absent = false;  // It last failed with kNotFound. Guarded by mutex_.
   };
   using PendingPtr = std::shared_ptr<Pending>;
 

@@ -47,9 +47,14 @@ class RequestContext {
 
   // Forgets all outcomes, so that the next attempt repeats the loads that failed.
   void ResetLoads() {
+    is_retry_allowed_ = false;
     loads_ = LoadContext::Create();
     reader_ = client_->MakeReader(*loads_);
   }
+
+  // Makes the error of this attempt repeat the request, like a pinned read in an outage.
+  void AllowRetry() { is_retry_allowed_ = true; }
+  bool is_retry_allowed() const { return is_retry_allowed_; }
 
   bool is_first_attempt() const { return is_first_attempt_; }
   void EndAttempt() { is_first_attempt_ = false; }
@@ -65,6 +70,7 @@ class RequestContext {
   TreeReader reader_ = client_->MakeReader(*loads_);
   bool is_first_attempt_ = true;
   bool is_observed_ = false;
+  bool is_retry_allowed_ = false;
 };
 
 }  // namespace zenith

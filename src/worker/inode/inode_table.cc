@@ -1,7 +1,6 @@
 #include "worker/inode/inode_table.h"
 
 #include <atomic>
-#include <cstring>
 #include <thread>
 
 #include "worker/fuse/request.h"
@@ -20,6 +19,11 @@ constexpr uint64_t kPageBytes = 4096;
 // After this many nodes, which take a few milliseconds, waiting requests get the mutex.
 constexpr size_t kNodesPerLock = 16384;
 constexpr std::chrono::microseconds kLockPause{200};
+
+// The second word is 0 for an unresolved `revision`.
+NodeKey ComputeRevisionKey(const Revision& revision) {
+  return {MixBits(revision.number + 1), revision.root.hash.GetPrefix()};
+}
 
 }  // namespace
 
@@ -51,7 +55,8 @@ Node InodeTable::MakeNode(NodeId id) const {
   node.revision_id = record.kind == NodeKind::kRevision ? id : record.revision_id;
   node.sequence = storage_.sequence;
   node.revision =
-      node.is_live() ? GetHistoryEntry(node.sequence) : GetStoredRevision(node.revision_id);
+      node.is_live() ? GetHistoryEntry(node.sequence) : graph_.GetStoredRevision(node.revision_id);
+  node.has_number_keys = !node.is_live() && graph_.GetRecord(node.revision_id).key[1] == 0;
   if (record.kind == NodeKind::kFile) {
     node.layout_digest = record.layout_digest;
   } else {
@@ -142,9 +147,22 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
 
 NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
   const MutexLock lock(mutex_);
-  const NodeId id = FindOrAddRevision(revision);
+  // If the revalidation of a root returned another node, the kernel would detach the mounts in it.
+  NodeId id = 0;
+  for (const NodeId known_id : graph_.revision_ids()) {
+    if (IsResolved(revision)) break;
+    if (graph_.GetRecord(known_id).lookup_count > 0 &&
+        graph_.GetStoredRevision(known_id).number == revision.number)
+      id = known_id;
+  }
+  if (id == 0) id = FindOrAddRevision(revision);
   if (id != 0) ++graph_.GetRecord(id).lookup_count;
   return id;
+}
+
+void InodeTable::ResolveRevision(const Revision& revision) {
+  const MutexLock lock(mutex_);
+  ResolveNumberedRoot(revision);
 }
 
 bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key) {
@@ -218,7 +236,7 @@ std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t vers
 std::vector<Revision> InodeTable::ListRevisions() const {
   const MutexLock lock(mutex_);
   std::vector<Revision> revisions;
-  for (const NodeId id : graph_.revision_ids()) revisions.push_back(GetStoredRevision(id));
+  for (const NodeId id : graph_.revision_ids()) revisions.push_back(graph_.GetStoredRevision(id));
   return revisions;
 }
 
@@ -347,16 +365,18 @@ const Revision& InodeTable::GetHistoryEntry(uint32_t sequence) const {
   return storage_.history[sequence % NodeStorage::kHistorySize];
 }
 
-Revision InodeTable::GetStoredRevision(NodeId revision_id) const {
-  Revision revision;
-  std::memcpy(&revision, graph_.GetRecord(revision_id).name().data(), sizeof(revision));
-  return revision;
+NodeId InodeTable::ResolveNumberedRoot(const Revision& revision) {
+  const NodeId id = graph_.FindNode(ComputeRevisionKey({.number = revision.number}));
+  if (id == 0 || !IsResolved(revision)) return id;
+  if (!IsResolved(graph_.GetStoredRevision(id))) graph_.StoreRevision(id, revision);
+  return graph_.GetStoredRevision(id) == revision ? id : 0;
 }
 
 NodeId InodeTable::FindOrAddRevision(const Revision& revision) {
+  if (const NodeId id = ResolveNumberedRoot(revision)) return id;
   NodeRecord initial = {};
   initial.kind = NodeKind::kRevision;
-  initial.key = {MixBits(revision.number + 1), revision.root.hash.GetPrefix()};
+  initial.key = ComputeRevisionKey(revision);
   return graph_.FindOrAddNode(initial, GetStructureBytes(revision));
 }
 

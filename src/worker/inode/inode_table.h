@@ -29,6 +29,8 @@ struct Node {
   uint32_t previous_listing_version = 0;
   uint32_t layout_digest = 0;  // Of a file. See NodeRecord.
   bool is_switching = false;
+  // Its tree was first looked up unresolved, so the keys of its directories omit the root's hash.
+  bool has_number_keys = false;
 
   bool is_live() const { return revision_id == 0; }
 };
@@ -89,8 +91,10 @@ class InodeTable {
   LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
                          const NodeKey& key, bool is_regular_file = false,
                          uint32_t layout_digest = 0);
-  // Counts one lookup of the root of a pinned tree.
+  // Counts one lookup of the root of a pinned tree. `revision` may be unresolved.
   NodeId AddRevisionLookup(const Revision& revision);
+  // Stores `revision` in the unresolved root that has its number, if there is one.
+  void ResolveRevision(const Revision& revision);
   // Returns true if the kernel may cache the absence of the child `name`.
   bool AddNegativeLookup(const Node& parent, std::string_view name, const NodeKey& key);
   // Counts one more lookup of `id`, which may be free. Returns false if the kernel holds none.
@@ -141,7 +145,8 @@ class InodeTable {
  private:
   Node MakeNode(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const Revision& GetHistoryEntry(uint32_t sequence) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Revision GetStoredRevision(NodeId revision_id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the root that was looked up by `revision.number` alone, after resolving it, or 0.
+  NodeId ResolveNumberedRoot(const Revision& revision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   NodeId FindOrAddRevision(const Revision& revision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsCacheable(const Node& node) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   KnownChild MakeKnownChild(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

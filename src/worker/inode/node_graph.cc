@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
+#include <cstring>
 #include <utility>
 
 namespace zenith {
@@ -91,6 +93,21 @@ void NodeGraph::SetRevision(NodeId id, NodeId revision_id) {
   FreeIfUnused(old_revision_id);
 }
 
+Revision NodeGraph::GetStoredRevision(NodeId id) const {
+  Revision revision;
+  std::memcpy(&revision, GetRecord(id).name().data(), sizeof(revision));
+  return revision;
+}
+
+void NodeGraph::StoreRevision(NodeId id, const Revision& revision) {
+  auto& stored = *reinterpret_cast<Revision*>(&GetRecord(id) + 1);
+  stored.root.hash = revision.root.hash;
+  stored.publish_unix_seconds = revision.publish_unix_seconds;
+  // The size is stored last, so that a partly written revision is still unresolved.
+  std::atomic_ref(stored.root.size).store(revision.root.size, std::memory_order_release);
+  revision_ids_.insert(id);
+}
+
 void NodeGraph::FreeIfUnused(NodeId id) {
   absl::InlinedVector<NodeId, 8> candidate_ids = {id};
   while (!candidate_ids.empty()) {
@@ -137,7 +154,8 @@ void NodeGraph::IndexNode(NodeId id) {
   AttachToParent(id);
   if (record.revision_id != 0) ++GetRecord(record.revision_id).reference_count;
   if (record.kind == NodeKind::kNegative) ++negative_count_;
-  if (record.kind == NodeKind::kRevision) revision_ids_.insert(id);
+  if (record.kind == NodeKind::kRevision && IsResolved(GetStoredRevision(id)))
+    revision_ids_.insert(id);
 }
 
 void NodeGraph::AttachToParent(NodeId id) {

@@ -33,6 +33,9 @@ class NodeGraph {
   NodeId FindOrAddNode(NodeRecord record, std::string_view name);
   void SetParent(NodeId id, NodeId parent_id);
   void SetRevision(NodeId id, NodeId revision_id);
+  // These two take a kRevision node. Only an unresolved revision may be replaced.
+  Revision GetStoredRevision(NodeId id) const;
+  void StoreRevision(NodeId id, const Revision& revision);
 
   // Frees the node if nothing refers to it, and then the nodes that only it referred to.
   void FreeIfUnused(NodeId id);
@@ -44,6 +47,7 @@ class NodeGraph {
   // Returns true if a directory or link of the live tree was freed since the last call.
   bool TakeFreedPathNodeFlag() { return std::exchange(has_freed_path_node_, false); }
 
+  // The kRevision nodes that are resolved.
   const absl::flat_hash_set<NodeId>& revision_ids() const { return revision_ids_; }
   size_t node_count() const { return ids_by_key_.size(); }
   size_t negative_count() const { return negative_count_; }

@@ -12,8 +12,8 @@
 #include "base/text.h"
 #include "pin/mount_info.h"
 #include "worker/job/automount_maps.h"
+#include "worker/job/control_client.h"
 #include "worker/job/pinned_mount.h"
-#include "worker/job/revision_wait.h"
 
 namespace zenith {
 namespace {
@@ -125,6 +125,21 @@ Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
   return pins;
 }
 
+void ExpectRevision(const std::string& mount_point, uint64_t revision) {
+  if (!IsRevision(revision))
+    return PrintWarning(mount_point, "the job's first node could not read it");
+  // After an error, the mounting of the revision reports the cause.
+  const StatusOr<nlohmann::json> reply =
+      SendControlRequest(mount_point, {{"command", "expect"}, {"number", revision}});
+  const uint64_t adopted_number =
+      reply.ok() ? reply->value("adopted_revision", revision) : revision;
+  if (adopted_number >= revision) return;
+  fmt::print(stderr,
+             "zenith: warning: the newest revision of {} on this node is {}, so reads wait for the "
+             "job's revision {}\n",
+             Quote(mount_point), adopted_number, revision);
+}
+
 Pins MatchPins(const Pins& expected) {
   const MountTable table = ReadMountTable().value_or(MountTable());
   Pins own_pins = ListMountedPins(table);
@@ -139,14 +154,12 @@ Pins MatchPins(const Pins& expected) {
   }
   Pins pins;
   std::set<dev_t> device_numbers;
-  const MonotonicTime deadline = GetMonotonicTime() + kRevisionTimeout;
   for (const auto& [mount_point, own_revision] : own_pins) {
     const dev_t device_number = FindTopMount(table, mount_point)->device_number;
     const uint64_t revision = expected_revisions.emplace(device_number, kNoRevision).first->second;
     if (revision == own_revision || !device_numbers.insert(device_number).second) continue;
-    const Status status = WaitForRevision(mount_point, revision, deadline);
-    if (!status.ok()) PrintWarning(mount_point, GetMessage(status));
-    pins[mount_point] = status.ok() ? revision : kNoRevision;
+    pins[mount_point] = IsRevision(revision) ? revision : kNoRevision;
+    ExpectRevision(mount_point, revision);
   }
   return pins;
 }

@@ -19,9 +19,12 @@ StatusOr<Pins> SelectNodeRevisions();
 // could arrive later. The entries that bind its directories are mounted first.
 Pins MakeSinglePin(const std::string& mount_point, uint64_t revision);
 
+// Lets a job start with `revision`, which another node has selected, whether or not this node can
+// get it now. Prints a warning if the job's reads will wait, or `revision` is kNoRevision.
+void ExpectRevision(const std::string& mount_point, uint64_t revision);
+
 // Returns the pins that give a pinned caller the revisions `expected`, which another node has
-// selected. A mount gets kNoRevision and a warning if `expected` lacks it, or this node cannot get
-// its revision.
+// selected. A mount gets kNoRevision and a warning if `expected` lacks it.
 Pins MatchPins(const Pins& expected);
 
 }  // namespace zenith

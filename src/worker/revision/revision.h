@@ -14,6 +14,9 @@ struct Revision {
   friend bool operator==(const Revision&, const Revision&) = default;
 };
 
+// False if only the number of `revision` is known. See PinnedTrees.
+inline bool IsResolved(const Revision& revision) { return revision.root.size != 0; }
+
 // One of the trees that a mount shows.
 struct MountedTree {
   Revision revision;

@@ -49,7 +49,12 @@ std::vector<Revision> ListOtherRevisions(const InodeTable& table, const Node& no
   if (separator != std::string::npos) {
     const std::string_view directory_path = std::string_view(node.path).substr(0, separator);
     std::erase_if(revisions, [&](const Revision& revision) {
-      return table.FindNode(ComputeDirectoryKey(directory_path, revision, /*is_live=*/false)) == 0;
+      // See Node::has_number_keys.
+      return std::ranges::all_of(
+          std::array{revision, Revision{revision.number}}, [&](const Revision& key_revision) {
+            return table.FindNode(
+                       ComputeDirectoryKey(directory_path, key_revision, /*is_live=*/false)) == 0;
+          });
     });
   }
   for (uint32_t age = 0; age <= std::min(node.sequence, kMaxPastLiveRevisionCount); ++age) {

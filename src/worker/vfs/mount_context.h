@@ -66,8 +66,10 @@ inline Access MakeAccess(Access::Kind kind, const Request& request, const Node& 
 
 inline NodeKey ComputeChildKey(const Node& parent, const Entry& entry) {
   const std::string path = JoinPath(parent.path, entry.name);
-  return entry.is_directory() ? ComputeDirectoryKey(path, parent.revision, parent.is_live())
-                              : ComputeFileKey(path, entry);
+  if (!entry.is_directory()) return ComputeFileKey(path, entry);
+  return ComputeDirectoryKey(
+      path, parent.has_number_keys ? Revision{parent.revision.number} : parent.revision,
+      parent.is_live());
 }
 
 }  // namespace zenith

@@ -1,0 +1,134 @@
+#include "worker/vfs/pinned_trees.h"
+
+#include <cerrno>
+
+#include "base/file_system.h"
+#include "pin/mount_info.h"
+#include "worker/privilege/broker_client.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;
+
+std::string ReadSenderFile(const Request& request, std::string_view name) {
+  const std::string path = fmt::format("/proc/{}/{}", request.header().pid, name);
+  return ReadFile(GetProcFileSystem(), path, kMaxMountTableBytes).value_or("");
+}
+
+}  // namespace
+
+bool IsPinningRequest(const Request& request) {
+  const uint32_t opcode = request.header().opcode;
+  return (opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR) &&
+         ReadSenderFile(request, "comm") == fmt::format("{}\n", kPinningThreadName);
+}
+
+Status PinnedTrees::LookUpRoot(const Request& request, const Node& parent) {
+  const std::optional<uint64_t> number = ParseUint64(request.GetName());
+  // A directory cannot have two names, so "07" is not revision 7.
+  if (!number || std::to_string(*number) != request.GetName()) {
+    context_.channel.SendError(request, ENOENT);
+    return OkStatus();
+  }
+  Revision revision = {.number = *number};
+  for (const Revision& known : {context_.client.GetAdoptedRevision(), parent.revision}) {
+    if (known.number == *number) revision = known;
+  }
+  const NodeId id = context_.table.AddRevisionLookup(revision);
+  if (id == 0) return ResourceExhaustedError("the inode table is full");
+  const Node node = context_.table.GetNode(id);
+  EntryPtr root;
+  if (IsResolved(node.revision)) {
+    reaper_.RecordUse(*number);
+    root = context_.client.GetMemoryReader().LoadRoot(node.revision.root).value_or(nullptr);
+  }
+  const fuse_entry_out reply =
+      context_.attributes.EncodeEntry(root != nullptr ? *root : MakeDirectoryEntry(""), node.key,
+                                      {id, true, root != nullptr, node.inode_number});
+  context_.channel.SendReply(request, GetStructureBytes(reply));
+  return OkStatus();
+}
+
+Status PinnedTrees::ResolveNode(Node& node, RequestContext& call) {
+  ZENITH_ASSIGN_OR_RETURN(const Revision revision,
+                          context_.FindRevision(node.revision.number, call));
+  reaper_.RecordUse(revision.number);
+  context_.table.ResolveRevision(revision);
+  node = context_.table.GetNode(node.id);
+  return OkStatus();
+}
+
+Status PinnedTrees::HandleFailedAttempt(const Request& request, const Node& node,
+                                        RequestContext& call, const Status& status) {
+  if (MayReplyProvisionally(request, node, call, status)) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_sent, TryReplyProvisionally(request, node, call));
+    if (is_sent) return OkStatus();
+  }
+  if (IsPending(status) || IsResolved(node.revision)) return status;
+  const uint64_t number = node.revision.number;
+  // The mounts of a sender outside the daemon's PID namespace are unknown.
+  const bool is_job = request.header().pid == 0 ? expected_numbers_.Contains(number)
+                                                : HasMountedTree(request, number);
+  if (!absl::IsNotFound(status)) {
+    if (is_job) call.AllowRetry();
+    return status;
+  }
+  if (is_job && number > context_.client.GetAdoptedRevision().number) {
+    call.AllowRetry();
+    return status;
+  }
+  // ENOENT would tell a job that its revision lacks the file.
+  context_.channel.SendError(request, is_job ? EIO : ENOENT);
+  return OkStatus();
+}
+
+bool PinnedTrees::HasMountedTree(const Request& request, std::optional<uint64_t> number) const {
+  const std::string prefix =
+      number ? fmt::format("{}/{}/", kRevisionsRoot, *number) : fmt::format("{}/", kRevisionsRoot);
+  return std::ranges::any_of(
+      ParseMountTable(ReadSenderFile(request, "mountinfo")), [&](const MountInfo& mount) {
+        return mount.device_number == device_number_ && mount.root != kRevisionsRoot &&
+               (mount.root + "/").starts_with(prefix);
+      });
+}
+
+bool PinnedTrees::MayReplyProvisionally(const Request& request, const Node& node,
+                                        const RequestContext& call, const Status& status) const {
+  if (IsPending(status) && !call.loads().WasInterrupted() &&
+      !provisional_thread_ids_.Contains(request.header().pid)) {
+    return false;
+  }
+  const bool may_be_mistyped = absl::IsNotFound(status) ||
+                               node.revision.number > context_.client.GetAdoptedRevision().number;
+  return (!may_be_mistyped || expected_numbers_.Contains(node.revision.number)) &&
+         IsPinningRequest(request);
+}
+
+StatusOr<bool> PinnedTrees::TryReplyProvisionally(const Request& request, const Node& node,
+                                                  RequestContext& call) {
+  if (node.kind == NodeKind::kFile) return false;
+  const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
+  const std::string path = is_lookup ? JoinPath(node.path, request.GetName()) : node.path;
+  const TreeView live_tree(call.reader(), context_.table.GetLiveRevision(), /*is_live=*/true);
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, live_tree.FindEntry(path));
+  if (directory == nullptr || !directory->is_directory()) return false;
+  provisional_thread_ids_.Insert(request.header().pid, {}, /*cost=*/1);
+  if (!is_lookup) {
+    context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
+                                            *directory, node.inode_number, /*may_cache=*/false)));
+    return true;
+  }
+  const NodeKey key = ComputeChildKey(node, *directory);
+  LookupResult result = context_.table.AddLookup(node, directory->name, NodeKind::kDirectory, key);
+  if (result.id == 0) return ResourceExhaustedError("the inode table is full");
+  // Every revision has the reserved directories, and a failed revalidation would detach the job's
+  // mount on them.
+  result.may_cache_entry = IsReservedPath(path);
+  result.may_cache_attributes = false;
+  context_.channel.SendReply(
+      request, GetStructureBytes(context_.attributes.EncodeEntry(*directory, key, result)));
+  return true;
+}
+
+}  // namespace zenith
