@@ -15,6 +15,11 @@ constexpr uint64_t kFixedBytes = 32 * kMiB;
 constexpr uint64_t kFullBudgetBytes = 768 * kMiB;
 // Below this budget, a share could not hold one request.
 constexpr uint64_t kMinBudgetBytes = 32 * kMiB;
+// An inode's record, its index entries, and its part of a switch plan and of the files that are
+// held open during a drop.
+constexpr uint64_t kInodeBytes = 200;
+// The inode table is full at 13 million of the longest names.
+constexpr uint64_t kMaxInodeCount = 8'000'000;
 
 uint64_t GetMemoryLimit() {
   static const uint64_t kLimitBytes = ReadMemoryLimit();
@@ -30,6 +35,12 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
 }
 
 uint64_t GetShareBytes(MemoryShare share) { return ComputeShareBytes(share, GetMemoryLimit()); }
+
+uint64_t ComputeMaxInodeCount(uint64_t limit_bytes) {
+  return std::min(limit_bytes / 4 / kInodeBytes, kMaxInodeCount);
+}
+
+uint64_t GetMaxInodeCount() { return ComputeMaxInodeCount(GetMemoryLimit()); }
 
 uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / 16; }
 

@@ -28,6 +28,11 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes);
 // Like ComputeShareBytes, for the limit that this process had at its first call. Thread-safe.
 uint64_t GetShareBytes(MemoryShare share);
 
+// Returns how many inodes a mount with `limit_bytes` lets the kernel keep.
+uint64_t ComputeMaxInodeCount(uint64_t limit_bytes);
+// Likewise, for the limit of GetShareBytes.
+uint64_t GetMaxInodeCount();
+
 // Returns how much page cache may be filled ahead of jobs. Those pages count against the mount's
 // cgroup, which also holds the pages that jobs have read, their inodes and the disk cache's writes.
 // Its reclaim would evict a longer lookahead before its use.

@@ -21,6 +21,7 @@ TEST(MemoryBudgetTest, AllSharesTogetherFitEveryLimit) {
       total_bytes += ComputeShareBytes(share, limit_bytes);
     }
     EXPECT_LE(total_bytes + 24 * kMiB + limit_bytes / 4, limit_bytes);
+    EXPECT_LE(total_bytes + 24 * kMiB + 200 * ComputeMaxInodeCount(limit_bytes), limit_bytes);
   }
 }
 

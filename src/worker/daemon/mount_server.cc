@@ -1,5 +1,7 @@
 #include "worker/daemon/mount_server.h"
 
+#include <pthread.h>
+
 #include <functional>
 
 #include "base/logging.h"
@@ -12,8 +14,6 @@
 namespace zenith {
 namespace {
 
-// The inodes may be in use, or their FORGET requests still queued.
-constexpr Duration kMinInodeDropInterval = std::chrono::seconds(30);
 // Each held file costs a descriptor and its path for the duration of a drop.
 constexpr size_t kMaxHeldFileCount = 500'000;
 // No settings have this digest, so a daemon that is killed in ApplyVariants leaves it to the next.
@@ -26,6 +26,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
     : options_(std::move(options)),
       device_number_(state->device_number),
       variant_digest_(state->variant_digest),
+      inode_limit_(options_.max_inode_count),
       context_{*client,
                options_.variants,
                Channel(device_descriptor),
@@ -40,11 +41,11 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       reaper_(client->GetAdoptedRevision().number),
       pinned_trees_(&context_, &reaper_, device_number_),
       control_(&context_, &switcher_, &policy_, &pinned_trees_, options_.hooks),
-      dispatcher_(&context_, &pinned_trees_, &control_),
+      dispatcher_(&context_, &pinned_trees_, &control_, [this] { CheckInodeCount(); }),
       loop_(context_.channel, context_.preloader, &state->journal, options_.scheduling, *client,
             dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
-      inode_thread_("fuse-inodes", /*max_threads=*/1, /*max_queued_tasks=*/1) {
+      inode_thread_(std::bind_front(&MountServer::RunInodeThread, this)) {
   if (variant_digest_ != options_.variants.ComputeDigest()) {
     variant_digest_ = kMixedVariantsDigest;
     context_.has_outdated_symlinks = true;
@@ -98,17 +99,34 @@ void MountServer::RunMaintenance() {
   revision.Set(static_cast<double>(live.number));
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
   if (policy_.NeedsUpdate() || context_.negatives.HasExcessEntries()) ScheduleBackgroundWork();
-  if (HasExcessInodes()) inode_thread_.TrySubmit([this] { DropExcessInodes(); });
+  CheckInodeCount();
 }
 
-bool MountServer::HasExcessInodes() const {
-  return (context_.table.GetNodeCount() > options_.max_inode_count ||
-          reaper_.HasExcessTrees(context_.client.GetAdoptedRevision().number)) &&
-         GetMonotonicTime() >= next_inode_drop_time_.load();
+bool MountServer::HasExcessInodes() {
+  return inode_limit_.IsDropDue(context_.table.GetNodeCount(),
+                                reaper_.HasExcessTrees(context_.client.GetAdoptedRevision().number),
+                                GetMonotonicTime());
+}
+
+void MountServer::CheckInodeCount() {
+  if (HasExcessInodes() && !is_drop_requested_.exchange(true)) is_drop_requested_.notify_one();
+}
+
+void MountServer::RunInodeThread(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "fuse-inodes");
+  const std::stop_callback wake_on_stop(stop, [this] {
+    is_drop_requested_ = true;
+    is_drop_requested_.notify_one();
+  });
+  while (!stop.stop_requested()) {
+    is_drop_requested_.wait(false);
+    if (!stop.stop_requested()) DropExcessInodes();
+    is_drop_requested_ = false;
+  }
 }
 
 void MountServer::DropExcessInodes() {
-  if (!HasExcessInodes()) return;  // The task was queued during the previous drop.
+  if (!HasExcessInodes()) return;  // The request was decided during the previous drop.
   const size_t inode_count = context_.table.GetNodeCount();
   reaper_.RecordDrop(context_.client.GetAdoptedRevision().number);
   // The held files and their directories must leave the inode count well below its limit.
@@ -121,7 +139,7 @@ void MountServer::DropExcessInodes() {
   const StatusOr<FileDescriptor> root = OpenMount();
   const Status status = root.ok() ? RunWithFilesHeld(*root, paths, drop_inodes) : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
-  next_inode_drop_time_ = GetMonotonicTime() + kMinInodeDropInterval;
+  inode_limit_.RecordDrop(context_.table.GetNodeCount(), GetMonotonicTime());
 }
 
 void MountServer::ScheduleBackgroundWork() {

@@ -5,9 +5,11 @@
 #include <string>
 
 #include "base/thread_pool.h"
+#include "worker/content/memory_budget.h"
 #include "worker/daemon/request_dispatcher.h"
 #include "worker/daemon/request_loop.h"
 #include "worker/daemon/shared_state.h"
+#include "worker/vfs/inode_limit.h"
 
 namespace zenith {
 
@@ -19,9 +21,9 @@ struct MountServerOptions {
   SchedulingOptions scheduling;
   Duration drain_time = std::chrono::milliseconds(200);  // See LinkGate.
   bool fail_pending_requests = false;                    // See RequestLoop::Start.
-  // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when memory is
-  // short, which on a large machine is after the inode table is full (13 million longest names).
-  size_t max_inode_count = 8'000'000;
+  // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when the
+  // cgroups of the jobs, which are charged for its part of them, are short of memory.
+  size_t max_inode_count = GetMaxInodeCount();
   std::function<Status()> drop_unused_inodes;  // By default, DropUnusedInodes.
   ControlHooks hooks;
   std::function<void()> on_unmount = [] {};  // Runs on a reader thread.
@@ -53,13 +55,16 @@ class MountServer {
   void StartPreloading();
   void ApplyVariants();
   void ScheduleBackgroundWork();
-  bool HasExcessInodes() const;
+  bool HasExcessInodes();
+  void CheckInodeCount();
   void DropExcessInodes();
+  void RunInodeThread(const std::stop_token& stop);
 
   const MountServerOptions options_;
   const dev_t device_number_;
   const std::atomic_ref<uint32_t> variant_digest_;  // In the shared state.
-  std::atomic<MonotonicTime> next_inode_drop_time_ = MonotonicTime();
+  InodeLimit inode_limit_;
+  std::atomic<bool> is_drop_requested_ = false;  // Wakes inode_thread_.
   MountContext context_;
   WalkMonitor walk_monitor_;
   RevisionSwitcher switcher_;
@@ -72,7 +77,7 @@ class MountServer {
   // After loop_, because a switch in progress needs the requests in flight to be answered.
   std::jthread walk_thread_;
   ThreadPool background_thread_;
-  ThreadPool inode_thread_;  // Separate, because a drop takes half a minute and switches go on.
+  std::jthread inode_thread_;  // Separate, because a drop takes half a minute and switches go on.
 };
 
 }  // namespace zenith

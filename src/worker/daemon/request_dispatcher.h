@@ -12,8 +12,14 @@ namespace zenith {
 // getxattr, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher final : public RequestHandler {
  public:
-  RequestDispatcher(MountContext* context, PinnedTrees* pinned_trees, ControlServer* control)
-      : context_(*context), pinned_trees_(*pinned_trees), control_(*control), lister_(context) {}
+  // `check_inode_count` is called after every few requests, and must not block.
+  RequestDispatcher(MountContext* context, PinnedTrees* pinned_trees, ControlServer* control,
+                    std::function<void()> check_inode_count)
+      : context_(*context),
+        pinned_trees_(*pinned_trees),
+        control_(*control),
+        check_inode_count_(std::move(check_inode_count)),
+        lister_(context) {}
 
   Status HandleRequest(const Request& request, RequestContext& call) override;
   bool IsPinnedRequest(const Request& request) override;
@@ -39,6 +45,7 @@ class RequestDispatcher final : public RequestHandler {
   MountContext& context_;
   PinnedTrees& pinned_trees_;
   ControlServer& control_;
+  const std::function<void()> check_inode_count_;
   DirectoryLister lister_;
   ThreadPool delay_thread_{"fuse-delay", 1};
   UserThreadPools local_control_pools_{"fuse-control", 2};

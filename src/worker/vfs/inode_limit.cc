@@ -1,0 +1,26 @@
+#include "worker/vfs/inode_limit.h"
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+constexpr Duration kPeriodicDropInterval = std::chrono::seconds(30);
+
+}  // namespace
+
+bool InodeLimit::IsDropDue(size_t inode_count, bool has_excess_trees, MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  min_inode_count_ = std::min(min_inode_count_, inode_count);
+  const bool is_over_limit = inode_count > max_inode_count_;
+  if (now >= next_periodic_drop_time_) return is_over_limit || has_excess_trees;
+  return is_over_limit && inode_count - min_inode_count_ > max_inode_count_ / 4;
+}
+
+void InodeLimit::RecordDrop(size_t inode_count, MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  min_inode_count_ = inode_count;
+  next_periodic_drop_time_ = now + kPeriodicDropInterval;
+}
+
+}  // namespace zenith

@@ -1,0 +1,84 @@
+"""The kernel never kills a mount for exceeding its cgroup's memory limit."""
+
+import contextlib
+import os
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness.processes import TIMEOUT_SECONDS
+
+LIMIT_BYTES = 128 << 20
+
+
+@contextlib.contextmanager
+def create_memory_cgroup():
+    """Yields the directory of a new cgroup with LIMIT_BYTES, below that of this process."""
+    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    is_version_1 = "memory" in paths
+    parent = f"/sys/fs/cgroup/memory{paths['memory']}" if is_version_1 else (
+        f"/sys/fs/cgroup{paths.get('', '/absent')}")
+    directory = Path(parent, f"zenith-test-{os.getpid()}")
+    try:
+        directory.mkdir()
+    except OSError as error:
+        pytest.skip(f"cannot create a cgroup: {error}")
+    try:
+        limit_path = directory / ("memory.limit_in_bytes" if is_version_1 else "memory.max")
+        if not limit_path.exists():
+            pytest.skip("the memory controller is not delegated to this cgroup")
+        limit_path.write_text(str(LIMIT_BYTES))
+        yield directory
+    finally:
+        wait_until(lambda: subprocess.run(["rmdir", directory], capture_output=True).returncode == 0)
+
+
+@pytest.fixture
+def limited_mount(cluster, tmp_path):
+    if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True) == "tmpfs\n":
+        pytest.skip("a cache in tmpfs counts against the limit")
+    cluster.start_origin()
+    with create_memory_cgroup() as cgroup:
+        mount = cluster.start_mount()
+        mount.stop()
+        mount.binary = tmp_path / "limited-zenith"
+        mount.binary.write_text(
+            f'#!/bin/sh\necho $$ >{cgroup}/cgroup.procs\nexec {ZENITH_BINARY} "$@"\n')
+        mount.binary.chmod(0o755)
+        try:
+            yield mount.start()
+            assert mount.get_status()["restart_count"] == 0
+            events = [cgroup / name for name in ("memory.oom_control", "memory.events")]
+            assert "oom_kill 0\n" in next(filter(Path.exists, events)).read_text()
+        finally:
+            mount.stop()
+
+
+@pytest.mark.parametrize("name_length, copy_count", [(8, 64), (250, 16)])
+def test_walk_and_removal_of_a_tree_whose_inodes_exceed_the_limit(
+        cluster, limited_mount, name_length, copy_count):
+    names = [f"{index // 100}/{index:0{name_length}}" for index in range(20_000)]
+    cluster.publish(dict.fromkeys(names, ""), "/nightly/0")
+    for index in range(1, copy_count):
+        cluster.run_publisher_command("cp", "nightly/0", f"nightly/{index}")
+    limited_mount.wait_for_revision(copy_count)
+    walk = subprocess.run("ls | xargs -P 4 -n 1 du -a | wc -l", shell=True, text=True,
+                          cwd=limited_mount.path / "nightly", capture_output=True,
+                          timeout=10 * TIMEOUT_SECONDS)
+    assert (walk.stdout, walk.stderr) == (f"{copy_count * (len(names) + 201)}\n", "")
+    cluster.run_publisher_command("rm", "nightly", "--force")
+    limited_mount.wait_for_revision(copy_count + 1)
+    assert os.listdir(limited_mount.path) == []
+
+
+def test_jobs_that_read_more_than_the_limit(cluster, limited_mount):
+    contents = {f"{job}/{index}": random.Random(job * 1000 + index).randbytes(200_000)
+                for job in range(4) for index in range(250)}
+    limited_mount.wait_for_revision(cluster.publish(contents, "/app")["revision"])
+    script = "seq 0 3 | xargs -P 4 -I @ diff -r $0/@ $1/@"
+    for _ in range(2):
+        run_zenith("run", limited_mount.path, "--", "sh", "-c", script,
+                   limited_mount.path / "app", cluster.directory / "source1")
