@@ -6,7 +6,7 @@ import heapq
 import math
 from typing import Iterator, Union
 
-from .events import Job, Observation, RevisionRead, Session, SwitchCommand, Upgrade
+from .events import Job, Observation, RevisionRead, Session, SwitchCommand
 from .probes import ANSWER_ERRORS, Probe, is_failure
 from .timeline import Counts, Timeline, Violation, group_by
 
@@ -52,8 +52,7 @@ def _check_live_mount(
     state_losses = collections.deque(timeline.list_state_losses(mount))
     unfinished: list[tuple[float, int]] = []
     floor = highest_read = -1
-    upgrade_time = max((upgrade.time for upgrade in timeline.history.get_events(Upgrade)
-                        if upgrade.node == mount), default=-math.inf)
+    upgrade_time = timeline.get_upgrade_time(mount)
     for read in sorted(reads, key=lambda read: read.start):
         while state_losses and state_losses[0] <= read.start:
             state_losses.popleft()
@@ -163,3 +162,20 @@ def check_manual_switches(timeline: Timeline, counts: Counts) -> Iterator[Violat
             if not any(start <= last_end and old.start <= end for start, end in switch_points):
                 yield Violation("switch points", f"{mount} moved from revision {old.revision} to "
                                 f"{new.revision} at {new.start} without `zenith switch`")
+        yield from _check_manual_jobs(timeline, mount, reads, counts)
+
+
+def _check_manual_jobs(
+    timeline: Timeline, mount: str, reads: list[RevisionRead], counts: Counts,
+) -> Iterator[Violation]:
+    """Checks that no job is ahead of the first of the sorted `reads` that began after its end."""
+    for job in group_by(timeline.history.get_events(Job), "mount")[mount]:
+        index = bisect.bisect_right(reads, job.end, key=lambda read: read.start)
+        if (job.requested_revision is not None or job.start < timeline.get_upgrade_time(mount)
+                or index == len(reads)
+                or timeline.get_session_start(mount, reads[index].start) > job.start):
+            continue
+        counts["manual_jobs"] += 1
+        if job.revisions[0] > reads[index].revision:
+            yield Violation("switch points", f"job on {mount} at {job.start} got revision "
+                            f"{job.revisions[0]} before the mount showed {reads[index].revision}")

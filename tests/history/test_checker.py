@@ -8,8 +8,8 @@ from . import model
 from .checker import check_history, measure_visibility
 from .events import (
     EventLog, Fault, History, Job, Observation, Phase, ProcessFailure, ReadFailure, Restart,
-    RevisionRead, Route, ServedManifest, Session, StoredRevision, SwitchCommand, Update, Upgrade,
-    load_history,
+    RevisionRead, Route, ServedManifest, Session, StatusReport, StoredRevision, SwitchCommand,
+    Update, Upgrade, load_history,
 )
 from .probes import Probe, list_probes
 
@@ -76,6 +76,8 @@ def replace_result(observation, result):
 FOURTH_PUBLISH = [Update(40, 41, "publish", True, 4, area=0, version=4), make_stored(4, 4),
                   make_served(40, 4)]
 
+MANUAL_SWITCHES = [Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True),
+                   SwitchCommand("mount", 31, 31.5, True)]
 PLANTED_VIOLATIONS = {
     "wrong bytes": ("integrity", [
         replace_result(make_observation(25, 2, 2, READ_VERSION, 2), "f 644 0 40 bad")]),
@@ -116,6 +118,9 @@ PLANTED_VIOLATIONS = {
     "job behind its mount": ("monotonic revision", [make_job(23, 1)]),
     "manual mount that moves by itself": ("switch points", [
         Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True)]),
+    "job ahead of its manual mount": ("switch points", [*MANUAL_SWITCHES, make_job(17, 2)]),
+    "late adoption by a manual mount": ("freshness", [
+        *MANUAL_SWITCHES, *FOURTH_PUBLISH, StatusReport("mount", 46, 46.1, 3, 60, "")]),
     "partial publish": ("atomic publish", [
         dataclasses.replace(make_stored(4, 3), tree_digests=["1 entries 0"])]),
     "refused publish that took effect": ("atomic publish", [
@@ -169,9 +174,7 @@ PERMITTED_BEHAVIOURS = {
         Update(40, 50, "publish", True, 1004, area=0, version=4), make_stored(4, 4),
         make_stored(1003, 3), make_stored(1004, 4)],
     "rollback": [Update(40, 41, "rollback", True, 4, target_revision=1), make_stored(4, 1)],
-    "manual switches": [
-        Session("mount", 11, manual_switch=True), SwitchCommand("mount", 21, 21.5, True),
-        SwitchCommand("mount", 31, 31.5, True)],
+    "manual switches": MANUAL_SWITCHES,
 }
 
 

@@ -2,9 +2,10 @@
 
 import bisect
 import collections
+import math
 from typing import Iterable, NamedTuple, Optional, TypeVar
 
-from .events import Fault, History, Restart, Session, StoredRevision
+from .events import Fault, History, Restart, Session, StoredRevision, Upgrade
 from .probes import Probe, list_probes
 
 ItemT = TypeVar("ItemT")
@@ -66,6 +67,11 @@ class Timeline:
         starts = self._session_starts.get(mount, [])
         index = bisect.bisect_right(starts, time)
         return starts[index - 1] if index else 0.0
+
+    def get_upgrade_time(self, node: str) -> float:
+        """Returns the time until which `node` may have run an earlier release."""
+        return max((upgrade.time for upgrade in self.history.get_events(Upgrade)
+                    if upgrade.node == node), default=-math.inf)
 
     def list_state_losses(self, mount: str) -> list[float]:
         """Returns the start of each session that followed a loss of the mount's stored state."""
