@@ -1,5 +1,6 @@
 """Unchanged jobs of an ordinary user under Slurm, on two workers that have the package."""
 
+import json
 import signal
 import time
 
@@ -9,6 +10,7 @@ from harness import wait_until
 from harness.fault_relay import FaultRelay
 from harness.processes import TIMEOUT_SECONDS
 from harness.worker_node import publish_during_job
+from test_mount_preload import DEVICE_HOLDER
 
 CONFIGURATION = """
 ClusterName=test
@@ -117,12 +119,9 @@ def test_step_waits_for_a_revision_that_its_node_cannot_fetch_yet(nodes):
 def test_node_without_the_revision_starts_tasks_and_only_their_reads_wait(nodes, fault):
     login, first, second = nodes
     cluster = first.cluster
-    replica = cluster.start_replica()
-    replica.wait_for_revision(1)
     with FaultRelay(cluster.origin.port) as relay:
-        if fault == "lagging":
-            replica = cluster.start_replica(upstreams=[relay])
-            replica.wait_for_revision(1)
+        replica = cluster.start_replica(upstreams=[relay])
+        replica.wait_for_revision(1)
         second.run(f"""
             umount /mnt/sw; mkdir /mnt/app
             zenith mount {replica.url} /mnt/sw --trust {cluster.trust_key} --cache /run/cache
@@ -146,7 +145,8 @@ def test_node_without_the_revision_starts_tasks_and_only_their_reads_wait(nodes,
         wait_until(lambda: (login.shared_directory / f"second/{len(readers) - 1}").exists())
         time.sleep(5)  # Longer than a search for the revision takes to fail.
         assert login.run("cat second/*") == "" and job.poll() is None
-        assert fault != "lagging" or second.run("zenith status /mnt/sw --json | grep -c 'problem\": *\"\"'")
+        if fault == "lagging":
+            assert json.loads(second.run("zenith status /mnt/sw --json"))["problem"] == ""
         relay.is_cut = False
         replica.start() if fault == "refused" else replica.send_signal(signal.SIGCONT)
         job.communicate(timeout=TIMEOUT_SECONDS)
@@ -224,14 +224,14 @@ def test_node_without_its_proxy_runs_the_tasks_but_shows_no_other_revision(nodes
     login, first, second = nodes
     proxy = first.cluster.start_proxy(allowed=[first.cluster.origin])
     second.run("umount /mnt/sw")
-    second.mount_repository(options=f"--proxy {proxy.url}")
+    second.mount_repository(options=f"--proxy {proxy.url} --timeout 3s")
     assert second.run(READ) == "one"
     proxy.send_signal(signal_number)
     try:
         first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
         job = f"$AS_USER srun --quiet -N2 sh -c '{READ} || true' 2>errors"
         assert login.run(job) == "two"
-        assert "no proxy or replica has delivered" in login.run("cat errors")
+        assert "app/file: Input/output error" in login.run("cat errors")
     finally:
         proxy.kill()
 
@@ -353,6 +353,25 @@ def test_dead_mount_is_empty_and_the_others_are_pinned(nodes):
     assert "is empty for new jobs" in login.run("cat errors")
     first.run("umount --lazy /mnt/dead /mnt/sw")
     assert login.run("$AS_USER srun --quiet --nodelist first echo unmounted") == "unmounted"
+
+
+def test_job_fails_if_a_blocked_store_keeps_its_killed_mount_connected(nodes):
+    login, first, _ = nodes
+    (login.shared_directory / "holder.py").write_text(DEVICE_HOLDER)
+    assert login.run("$AS_USER srun --quiet -w first ls /mnt/sw/.zenith") == "revision"
+    assert first.run("pgrep -c zenith-watch", expected_exit_code=1) == "0"
+    login.write_script("job", f"wait_for_publish; {READ}")
+    job = login.start("$AS_USER srun --quiet -w first ./job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    # The node has its own PID namespace, so these are the processes of its mount.
+    first.run("""
+        pids=$(pgrep -x 'zenith|zenith-broker|zenith-preload')
+        python3 holder.py $(pgrep -ox zenith) >/dev/null 2>&1 &
+        until grep -q '^State:.Z' /proc/$!/status; do sleep 0.05; done
+        kill -STOP $pids; kill -KILL $pids; touch published
+    """)
+    output = job.communicate(timeout=TIMEOUT_SECONDS)[0]
+    assert "not connected" in output or "connection abort" in output
 
 
 def test_plugin_names_a_release_that_departs_from_slurm_s_schedule(start_worker_node):

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "pin/mount_info.h"
+#include "worker/job/mount_hold.h"
 #include "worker/job/node_mounts.h"
 
 namespace zenith {
@@ -10,6 +11,7 @@ namespace {
 struct PinsOptions {
   bool lists_own_pins = false;
   std::string expected_pins;
+  std::string watched_pins;
 };
 
 Status ExpectPins(const Pins& pins) {
@@ -20,6 +22,7 @@ Status ExpectPins(const Pins& pins) {
 
 // The Slurm plugin parses this output.
 Status RunPins(const PinsOptions& options) {
+  if (!options.watched_pins.empty()) WatchMounts(ParsePins(options.watched_pins));
   if (!options.expected_pins.empty()) return ExpectPins(ParsePins(options.expected_pins));
   ZENITH_ASSIGN_OR_RETURN(const Pins pins,
                           options.lists_own_pins
@@ -41,6 +44,11 @@ const CommandRegistration kRegistration(
               "--expect", options->expected_pins,
               "List nothing; let jobs start with these revisions of another node, written as in "
               "the list")
+          .SetValueName("PINS");
+      command
+          .AddOption("--watch", options->watched_pins,
+                     "For root: list nothing; until standard input ends, make the reads of these "
+                     "mounts fail if all their processes are killed")
           .SetValueName("PINS");
       command.AddExample("zenith pins");
       command.AddExample("zenith pins --expect '/sw 42'");

@@ -40,6 +40,7 @@ struct Step {
   std::optional<std::string> error;
   std::vector<std::string> warnings;
   std::vector<FileDescriptor> mount_roots;  // Keep the host's mounts from being unmounted.
+  BackgroundCommand watcher;  // Ends the reads of a mount whose processes were all killed.
 } step;
 
 // Reads the environment of the job, in srun or in slurmstepd. An unset variable is empty.
@@ -151,6 +152,8 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   for (const std::string& path :
        ListExpiringMounts(ReadMountTable().value_or(MountTable()), step.pins))
     step.mount_roots.emplace_back(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (const Pins readable = GetReadablePins(step.pins); !readable.empty())
+    step.watcher.Start({zenith_path, "pins", "--watch", FormatPins(readable).c_str()});
   spank_unsetenv(spank, kCallerPinsVariable);
   spank_unsetenv(spank, "ZENITH_REVISION");
   if (const Pins readable = GetReadablePins(step.pins); readable.size() == 1)
@@ -246,6 +249,11 @@ int slurm_spank_local_user_init(spank_t spank, int, char**) {
   const std::optional<std::string> error = zenith::SynchronizeRecords();
   if (error) zenith::LogFailure(*error);
   return error ? zenith::kSpankFailure : zenith::kSpankSuccess;
+}
+
+int slurm_spank_exit(spank_t, int, char**) {
+  zenith::step.watcher.Stop();
+  return zenith::kSpankSuccess;
 }
 
 int slurm_spank_job_epilog(spank_t spank, int, char**) {

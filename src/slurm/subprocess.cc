@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,8 +10,6 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
-
-#include "base/file_descriptor.h"
 
 namespace zenith {
 namespace {
@@ -56,6 +55,32 @@ bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> env
     output.append(buffer.data(), size);
   int wait_status = -1;
   return TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) == pid && wait_status == 0;
+}
+
+void BackgroundCommand::Start(std::vector<const char*> arguments) {
+  arguments.push_back(nullptr);
+  // Unlike a pipe, a socket can be shut down while forked processes have copies of it.
+  std::array<int, 2> sockets = {};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) return;
+  const FileDescriptor reader(sockets[0]);
+  input_ = FileDescriptor(sockets[1]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, reader.get(), STDIN_FILENO);
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_addopen(&actions, descriptor, "/dev/null", O_WRONLY, 0);
+  std::array<char*, 1> environment = {};
+  if (posix_spawn(&pid_, arguments[0], &actions, nullptr, const_cast<char**>(arguments.data()),
+                  environment.data()) != 0)
+    pid_ = 0;
+  posix_spawn_file_actions_destroy(&actions);
+}
+
+void BackgroundCommand::Stop() {
+  if (pid_ == 0) return;
+  shutdown(input_.get(), SHUT_RDWR);
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+  pid_ = 0;
 }
 
 bool RunAuxiliaryStep(const std::string& job_id, const std::vector<const char*>& arguments,

@@ -1,8 +1,12 @@
 // The child processes of the Slurm plugin.
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 #include <vector>
+
+#include "base/file_descriptor.h"
 
 namespace zenith {
 
@@ -12,6 +16,18 @@ inline constexpr const char* kAuxiliaryStepVariable = "SLURM_ZENITH_AUXILIARY_ST
 // Returns true if the command succeeds. `output` receives its standard output and standard error.
 bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
                 std::string& output);
+
+// A command that runs until the end of its standard input. Its failure is ignored.
+class BackgroundCommand {
+ public:
+  void Start(std::vector<const char*> arguments);
+  // Ends the input and waits for the exit. Does nothing unless Start has succeeded.
+  void Stop();
+
+ private:
+  FileDescriptor input_;
+  pid_t pid_ = 0;
+};
 
 // Like RunCommand, for a step of job `job_id` that takes no resources from the job's own steps.
 // `arguments` are further options of srun and the command. The calling process must be srun.

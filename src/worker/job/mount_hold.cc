@@ -33,6 +33,13 @@ void WaitUntilReadable(int descriptor) {
   TEMP_FAILURE_RETRY(poll(&event, 1, -1));
 }
 
+void StartAbortThreads(const MountTable& table, const Pins& pins) {
+  for (const MountInfo& mount : table) {
+    if (geteuid() == 0 && mount.is_zenith() && GetReadablePins(pins).contains(mount.mount_point))
+      std::thread(AbortMountWhenAbandoned, mount.mount_point, mount.device_number).detach();
+  }
+}
+
 // The job has the other end of `pipe_reader`, and closes it along with its other descriptors.
 void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_path,
                int pipe_reader) {
@@ -46,10 +53,7 @@ void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_pa
   const MountTable table = ReadMountTable().value_or(MountTable());
   for (const std::string& path : ListExpiringMounts(table, pins))
     files.emplace_back(open(path.c_str(), O_PATH));
-  for (const MountInfo& mount : table) {
-    if (geteuid() == 0 && mount.is_zenith() && GetReadablePins(pins).contains(mount.mount_point))
-      std::thread(AbortMountWhenAbandoned, mount.mount_point, mount.device_number).detach();
-  }
+  StartAbortThreads(table, pins);
   WaitUntilReadable(STDIN_FILENO);
   // An exiting process has left its mount namespace by the time that its pipes are released.
   if (!FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid()) return;
@@ -82,6 +86,14 @@ Status StartHolder(const Pins& pins) {
 }
 
 }  // namespace
+
+void WatchMounts(const Pins& pins) {
+  prctl(PR_SET_NAME, "zenith-watch");
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  StartAbortThreads(ReadMountTable().value_or(MountTable()), pins);
+  WaitUntilReadable(STDIN_FILENO);
+  _exit(EXIT_SUCCESS);
+}
 
 Status HoldMounts(const Pins& pins) {
   ZENITH_RETURN_IF_ERROR(StartHolder(pins));

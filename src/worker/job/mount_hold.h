@@ -16,4 +16,7 @@ namespace zenith {
 // The process must have one thread, and must not have left the host's mount namespace.
 Status HoldMounts(const Pins& pins);
 
+// Aborts each mount of `pins` that becomes abandoned, and exits once standard input is readable.
+[[noreturn]] void WatchMounts(const Pins& pins);
+
 }  // namespace zenith
