@@ -82,3 +82,11 @@ def test_jobs_that_read_more_than_the_limit(cluster, limited_mount):
     for _ in range(2):
         run_zenith("run", limited_mount.path, "--", "sh", "-c", script,
                    limited_mount.path / "app", cluster.directory / "source1")
+
+
+def test_lookups_of_absent_names_of_every_length(cluster, limited_mount):
+    limited_mount.wait_for_revision(cluster.publish({"file": "content"}, "/app")["revision"])
+    for length in range(255, 190, -8):
+        for index in range(60_000):
+            assert not os.access(f"{limited_mount.path}/app/{index:0{length}}", os.F_OK)
+    assert (limited_mount.path / "app/file").read_text() == "content"

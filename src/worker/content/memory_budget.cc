@@ -18,7 +18,7 @@ constexpr uint64_t kMinBudgetBytes = 32 * kMiB;
 // An inode's record, its index entries, and its part of a switch plan and of the files that are
 // held open during a drop.
 constexpr uint64_t kInodeBytes = 200;
-// The inode table is full at 13 million of the longest names.
+// A drop of this many takes half a minute.
 constexpr uint64_t kMaxInodeCount = 8'000'000;
 
 uint64_t GetMemoryLimit() {

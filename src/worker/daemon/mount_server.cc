@@ -30,7 +30,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       context_{*client,
                options_.variants,
                Channel(device_descriptor),
-               InodeTable(&state->nodes, first_revision),
+               InodeTable(&state->nodes, first_revision, options_.max_inode_count),
                LinkGate(options_.mount_point, options_.drain_time, MakePendingRequestLister()),
                ReplyBarrier(MakePendingRequestLister()),
                {},
@@ -103,7 +103,7 @@ void MountServer::RunMaintenance() {
 }
 
 bool MountServer::HasExcessInodes() {
-  return inode_limit_.IsDropDue(context_.table.GetNodeCount(),
+  return inode_limit_.IsDropDue(context_.table.GetWeightedNodeCount(),
                                 reaper_.HasExcessTrees(context_.client.GetAdoptedRevision().number),
                                 GetMonotonicTime());
 }
@@ -139,7 +139,7 @@ void MountServer::DropExcessInodes() {
   const StatusOr<FileDescriptor> root = OpenMount();
   const Status status = root.ok() ? RunWithFilesHeld(*root, paths, drop_inodes) : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
-  inode_limit_.RecordDrop(context_.table.GetNodeCount(), GetMonotonicTime());
+  inode_limit_.RecordDrop(context_.table.GetWeightedNodeCount(), GetMonotonicTime());
 }
 
 void MountServer::ScheduleBackgroundWork() {

@@ -15,6 +15,7 @@ namespace {
 // the old revision, so the third is the first that is safe.
 constexpr int kSettlingRequestCount = 3;
 constexpr size_t kMaxAttributeRequestCounts = 65536;
+constexpr size_t kTypicalRecordBytes = 96;
 constexpr uint64_t kPageBytes = 4096;
 // After this many nodes, which take a few milliseconds, waiting requests get the mutex.
 constexpr size_t kNodesPerLock = 16384;
@@ -27,8 +28,12 @@ NodeKey ComputeRevisionKey(const Revision& revision) {
 
 }  // namespace
 
-InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision)
-    : storage_(*storage), has_unlisted_path_node_(storage->end_id != 0), graph_(storage) {
+InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision,
+                       size_t max_weighted_count)
+    : max_weighted_count_(max_weighted_count),
+      storage_(*storage),
+      has_unlisted_path_node_(storage->end_id != 0),
+      graph_(storage) {
   if (GetHistoryEntry(storage_.sequence).root.size == 0) storage_.history[0] = first_revision;
 }
 
@@ -100,6 +105,11 @@ size_t InodeTable::GetNodeCount() const {
   return graph_.node_count();
 }
 
+size_t InodeTable::GetWeightedNodeCount() const {
+  const MutexLock lock(mutex_);
+  return std::max(graph_.node_count(), graph_.record_bytes() / kTypicalRecordBytes);
+}
+
 size_t InodeTable::GetNegativeCount() const {
   const MutexLock lock(mutex_);
   return graph_.negative_count();
@@ -169,7 +179,12 @@ bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, co
   if (!parent.is_live()) return true;
   const MutexLock lock(mutex_);
   if (!IsCacheable(parent)) return false;
-  if (graph_.negative_count() >= kMaxNegativeCount && graph_.FindNode(key) == 0) return false;
+  const bool is_storage_full =
+      storage_.end_id * sizeof(uint64_t) / kTypicalRecordBytes > max_weighted_count_ &&
+      !graph_.HasFreeRecord(name.size());
+  if ((graph_.negative_count() >= kMaxNegativeCount || is_storage_full) &&
+      graph_.FindNode(key) == 0)
+    return false;
   NodeRecord initial = {};
   initial.kind = NodeKind::kNegative;
   initial.key = key;

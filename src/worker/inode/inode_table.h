@@ -70,8 +70,10 @@ class InodeTable {
   // Beyond this many recorded absent names, further ones are not cached.
   static constexpr size_t kMaxNegativeCount = 1 << 18;
 
-  // `first_revision` becomes the live one if `storage` is empty.
-  InodeTable(NodeStorage* storage, const Revision& first_revision);
+  // `first_revision` becomes the live one if `storage` is empty. Absent names, whose lengths any
+  // user chooses, do not grow `storage` beyond the size of `max_weighted_count` typical nodes.
+  InodeTable(NodeStorage* storage, const Revision& first_revision,
+             size_t max_weighted_count = UINT32_MAX);
 
   Node GetNode(NodeId id) const;
   Revision GetLiveRevision() const;
@@ -85,6 +87,8 @@ class InodeTable {
   // Returns the inode number of the node with `key`, or the one that it will most likely get.
   uint64_t FindInodeNumber(const NodeKey& key) const;
   size_t GetNodeCount() const;
+  // Like GetNodeCount, but nodes with long names count as several.
+  size_t GetWeightedNodeCount() const;
   size_t GetNegativeCount() const;
 
   // Counts one lookup of the child `name`. The ID is 0 if the table is full.
@@ -152,6 +156,7 @@ class InodeTable {
   KnownChild MakeKnownChild(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MarkDirectoryChanged(NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  const size_t max_weighted_count_;
   mutable Mutex mutex_;
   NodeStorage& storage_ ABSL_GUARDED_BY(mutex_);
   bool has_unlisted_path_node_ ABSL_GUARDED_BY(mutex_);  // See CommitSwitch.

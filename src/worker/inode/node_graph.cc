@@ -130,6 +130,7 @@ void NodeGraph::FreeIfUnused(NodeId id) {
     }
     if (record.kind == NodeKind::kRevision) revision_ids_.erase(id);
     ids_by_key_.erase(id);
+    record_bytes_ -= record.word_count * sizeof(uint64_t);
     DetachFromParent(id);
     if (record.revision_id != 0) --GetRecord(record.revision_id).reference_count;
     candidate_ids.push_back(record.parent_id);
@@ -151,6 +152,7 @@ bool NodeGraph::FreeDeferredNodes(size_t max_count) {
 void NodeGraph::IndexNode(NodeId id) {
   const NodeRecord& record = GetRecord(id);
   ids_by_key_.insert(id);
+  record_bytes_ += record.word_count * sizeof(uint64_t);
   AttachToParent(id);
   if (record.revision_id != 0) ++GetRecord(record.revision_id).reference_count;
   if (record.kind == NodeKind::kNegative) ++negative_count_;

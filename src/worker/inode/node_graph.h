@@ -20,6 +20,7 @@ class NodeGraph {
   explicit NodeGraph(NodeStorage* storage);
 
   NodeRecord& GetRecord(NodeId id) const { return allocator_.GetRecord(id); }
+  bool HasFreeRecord(size_t name_size) const { return allocator_.HasFreeRecord(name_size); }
   uint64_t GetInodeNumber(NodeId id) const;
   // Returns the path from the root of the node's tree, without a leading slash.
   std::string BuildPath(NodeId id) const;
@@ -50,6 +51,7 @@ class NodeGraph {
   // The kRevision nodes that are resolved.
   const absl::flat_hash_set<NodeId>& revision_ids() const { return revision_ids_; }
   size_t node_count() const { return ids_by_key_.size(); }
+  size_t record_bytes() const { return record_bytes_; }
   size_t negative_count() const { return negative_count_; }
 
  private:
@@ -80,6 +82,7 @@ class NodeGraph {
   NodeAllocator allocator_;
   absl::flat_hash_set<NodeId, KeyTraits, KeyTraits> ids_by_key_;
   absl::flat_hash_set<NodeId> revision_ids_;
+  size_t record_bytes_ = 0;
   size_t negative_count_ = 0;
   bool frees_deferred_ = false;
   bool has_freed_path_node_ = false;

@@ -5,6 +5,11 @@
 #include <utility>
 
 namespace zenith {
+namespace {
+
+uint8_t CountWords(size_t name_size) { return (sizeof(NodeRecord) + name_size + 7) / 8; }
+
+}  // namespace
 
 NodeAllocator::NodeAllocator(NodeStorage* storage) : storage_(*storage) {
   if (storage_.end_id == 0) storage_.end_id = kRootNodeId;
@@ -22,8 +27,12 @@ std::vector<NodeId> NodeAllocator::ListRecords() const {
   return ids;
 }
 
+bool NodeAllocator::HasFreeRecord(size_t name_size) const {
+  return !free_ids_by_word_count_[CountWords(name_size)].empty();
+}
+
 NodeId NodeAllocator::AllocateRecord(NodeRecord record, std::string_view name) {
-  record.word_count = static_cast<uint8_t>((sizeof(NodeRecord) + name.size() + 7) / 8);
+  record.word_count = CountWords(name.size());
   record.name_size = static_cast<uint8_t>(name.size());
   std::vector<NodeId>& free_ids = free_ids_by_word_count_[record.word_count];
   if (free_ids.empty()) {

@@ -108,6 +108,8 @@ class NodeAllocator {
   }
   // Returns the IDs of all records in use.
   std::vector<NodeId> ListRecords() const;
+  // True if a record with a name of `name_size` bytes needs no new storage.
+  bool HasFreeRecord(size_t name_size) const;
   // Stores a copy of `record` and `name` (at most 255 bytes). Returns 0 if the storage is full.
   NodeId AllocateRecord(NodeRecord record, std::string_view name);
   void FreeRecord(NodeId id);
