@@ -33,7 +33,7 @@ def create_memory_cgroup():
         limit_path.write_text(str(LIMIT_BYTES))
         yield directory
     finally:
-        wait_until(lambda: subprocess.run(["rmdir", directory], capture_output=True).returncode == 0)
+        wait_until(lambda: subprocess.call(["rmdir", directory], stderr=subprocess.DEVNULL) == 0)
 
 
 @pytest.fixture

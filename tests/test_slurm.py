@@ -143,6 +143,7 @@ def test_node_without_the_revision_starts_tasks_and_only_their_reads_wait(nodes,
             f"{reader} >{index} 2>&1 &\n" for index, reader in enumerate(readers)) + "wait")
         job = login.start("$AS_USER srun --quiet -N2 ./task")
         wait_until(lambda: (login.shared_directory / f"second/{len(readers) - 1}").exists())
+        second.run("zenith reload /mnt/sw")
         time.sleep(5)  # Longer than a search for the revision takes to fail.
         assert login.run("cat second/*") == "" and job.poll() is None
         if fault == "lagging":

@@ -43,16 +43,19 @@ Status PinnedTrees::LookUpRoot(const Request& request, const Node& parent) {
     reaper_.RecordUse(*number);
     root = context_.client.GetMemoryReader().LoadRoot(node.revision.root).value_or(nullptr);
   }
-  const fuse_entry_out reply =
-      context_.attributes.EncodeEntry(root != nullptr ? *root : MakeDirectoryEntry(""), node.key,
-                                      {id, true, root != nullptr, node.inode_number});
+  // An older mount daemon cannot resolve a root, so after a downgrade it must get a new LOOKUP.
+  const fuse_entry_out reply = context_.attributes.EncodeEntry(
+      root != nullptr ? *root : MakeDirectoryEntry(""), node.key,
+      {id, IsResolved(node.revision), root != nullptr, node.inode_number});
   context_.channel.SendReply(request, GetStructureBytes(reply));
   return OkStatus();
 }
 
 Status PinnedTrees::ResolveNode(Node& node, RequestContext& call) {
-  ZENITH_ASSIGN_OR_RETURN(const Revision revision,
-                          context_.FindRevision(node.revision.number, call));
+  Revision revision = context_.table.GetLiveRevision();
+  if (revision.number != node.revision.number) {
+    ZENITH_ASSIGN_OR_RETURN(revision, context_.FindRevision(node.revision.number, call));
+  }
   reaper_.RecordUse(revision.number);
   context_.table.ResolveRevision(revision);
   node = context_.table.GetNode(node.id);
