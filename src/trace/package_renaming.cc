@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "trace/name_matcher.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
@@ -11,7 +12,9 @@ TraceSet RenamePackages(const TraceSet& set, const std::string& tree,
                         std::span<const Succession> successions) {
   absl::flat_hash_map<std::string_view, std::string_view> successors;
   for (const auto& [release, predecessor] : successions) {
-    if (release != predecessor && IsAtOrBelow(release, tree) && IsAtOrBelow(predecessor, tree))
+    // An unrelated package with similar files also inherits, but no job uses it instead.
+    if (release != predecessor && MaskVersions(release) == MaskVersions(predecessor) &&
+        IsAtOrBelow(release, tree) && IsAtOrBelow(predecessor, tree))
       successors[GetRelativePath(predecessor, tree)] = GetRelativePath(release, tree);
   }
   std::vector<Trace> traces;
