@@ -104,8 +104,15 @@ void Slice::TakeCheckpoint(uint64_t random_number) {
                                              GetEndOffset);
   checkpoint = item->extent.block;
   if (!checkpoint) return;
-  const uint64_t begin_offset = RoundDown(item->file_offset, getpagesize());
-  const uint64_t end_offset = RoundUp(GetEndOffset(*item), getpagesize());
+  // The READ of a page that two extents share would also load and decompress the other's block.
+  uint64_t begin_offset = RoundUp(item->file_offset, getpagesize());
+  uint64_t end_offset = GetEndOffset(*item);
+  if (end_offset < position->end_offset) end_offset = RoundDown(end_offset, getpagesize());
+  if (std::max(begin_offset, position->begin_offset) >=
+      std::min(end_offset, position->end_offset)) {
+    begin_offset = RoundDown(item->file_offset, getpagesize());
+    end_offset = RoundUp(GetEndOffset(*item), getpagesize());
+  }
   const PageRange range = std::move(*position);
   position = ranges.erase(position);
   for (const auto& [begin, end] :
