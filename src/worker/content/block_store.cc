@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/buffer_pool.h"
 #include "worker/content/memory_budget.h"
 
 namespace zenith {
@@ -16,13 +17,19 @@ constexpr std::chrono::seconds kMaxDiskLatency{1};
 constexpr int kDiskThreadsPerPool = 4;
 constexpr size_t kMaxQueuedDiskReads = 16384;
 
+// The memory window then needs no heap beside the pool, and the preload process no further copy.
+SharedBytes CopyToResponseBuffer(std::string_view bytes) {
+  const std::shared_ptr<char[]> buffer = AllocateResponseBuffer(bytes.size());
+  return {buffer, {buffer.get(), bytes.copy(buffer.get(), bytes.size())}};
+}
+
 StatusOr<SharedBytes> ExtractBlock(const BlockRef& block, const SharedBytes& pack) {
   const SharedBytes bytes =
       pack.GetSlice(std::min<size_t>(block.pack_offset, pack.view.size()), block.stored_size);
   if (block.hash == block.pack.hash && bytes.view.size() == pack.view.size()) return bytes;
   ZENITH_RETURN_IF_ERROR(VerifyBlock(block, bytes.view));
   // A copy, because whoever holds the block does not account for the memory of its pack.
-  return SharedBytes::FromString(std::string(bytes.view));
+  return CopyToResponseBuffer(bytes.view);
 }
 
 // `outcome` has the hash of `block`, but a malformed catalog may give that another size.
@@ -165,7 +172,7 @@ void BlockStore::ReadFromDisk(const TransferPtr& transfer) {
     if (GetMonotonicTime() - transfer->start_time < kMaxDiskLatency) is_disk_unresponsive_ = false;
   }
   if (!bytes) return StartFetch(transfer);
-  FinishTransfer(transfer, SharedBytes::FromString(*std::move(bytes)), /*is_whole_pack=*/false);
+  FinishTransfer(transfer, CopyToResponseBuffer(*bytes), /*is_whole_pack=*/false);
 }
 
 void BlockStore::CheckDiskReads() {
