@@ -64,10 +64,12 @@ bool JobPlanner::IsRecording() const {
 }
 
 void JobPlanner::ObserveAccess(const Access& access) {
-  if (access.kind == Access::Kind::kRead) {
-    context_.executor.ConfirmRead(*access.entry, access.offset, access.length);
-  }
+  const uint64_t fetch_cost_bytes =
+      access.kind == Access::Kind::kRead
+          ? context_.executor.ConfirmRead(*access.entry, access.offset, access.length)
+          : 0;
   MutexLock lock(mutex_);
+  replay_.RecordFetch(fetch_cost_bytes);
   last_access_time_ = GetMonotonicTime();
   if (access.kind == Access::Kind::kRead && !is_running_job_) {
     if (!first_read_) first_read_ = MakeStep(access);

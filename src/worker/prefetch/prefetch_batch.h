@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -23,7 +24,9 @@ enum class PrefetchTarget {
 
 // One predictor's predictions for one job. The executor drops the batches of a destroyed stream.
 struct PrefetchStream {
-  uint64_t GetAvailableBytes() const { return budget->GetAvailableBytes(limits); }
+  uint64_t GetAvailableBytes() const {
+    return std::min(budget->GetAvailableBytes(limits), fetch_budget->GetAvailableBytes(limits));
+  }
 
   PrefetchTarget target = PrefetchTarget::kWorker;
   // The executor spends it, and confirms what the job reads. Streams may share it.
@@ -31,6 +34,9 @@ struct PrefetchStream {
   WasteBudget::Limits limits;  // Without limits, a stream is not charged and has no checkpoints.
   // The job is about to read these bytes, so they overtake those of other streams.
   bool is_urgent = false;
+  // Like `budget`, but counts only the cost of fetched blocks. Content that compresses well earns
+  // `budget` far more than its fetch has cost, so that alone does not bound the waste on the LAN.
+  std::shared_ptr<WasteBudget> fetch_budget = std::make_shared<WasteBudget>();
 };
 using PrefetchStreamPtr = std::shared_ptr<const PrefetchStream>;
 

@@ -51,26 +51,32 @@ bool PrefetchExecutor::Submit(const PrefetchStreamPtr& stream, PrefetchBatch bat
   return true;
 }
 
-void PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint64_t length) {
+uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint64_t length) {
   static Counter& confirmed_bytes =
       GetCounter("zenith_client_replayed_used_bytes_total",
                  "An estimate, from samples, of the replayed content that jobs then read.");
   const auto extents = catalogs_.memory_reader().GetExtents(file, offset, length);
-  if (!extents.ok()) return;
+  if (!extents.ok()) return 0;
+  uint64_t missed_bytes = 0;
   bool is_confirmed = false;
   for (const BlockRef& block : ListBlocks(*extents)) {
+    if (blocks_.Locate(block) == BlockStore::Location::kAbsent)
+      missed_bytes += GetFetchCostBytes(block);
     const MutexLock lock(mutex_);
     const std::vector<Charge>* charges = charges_.Find(block.hash);
     if (charges == nullptr) continue;
-    for (const auto& [key, cost_bytes, position] : *charges) {
-      if (const PrefetchStreamPtr stream = key.lock())
+    for (const auto& [key, cost_bytes, position, fetch_cost_bytes] : *charges) {
+      if (const PrefetchStreamPtr stream = key.lock()) {
         stream->budget->Confirm(cost_bytes, position);
+        stream->fetch_budget->Confirm(fetch_cost_bytes, 0);
+      }
       confirmed_bytes.Increment(static_cast<double>(cost_bytes));
     }
     charges_.Erase(block.hash);
     is_confirmed = true;
   }
   if (is_confirmed) Resume();
+  return missed_bytes;
 }
 
 void PrefetchExecutor::Resume() {
@@ -175,14 +181,17 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks) {
 void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored) {
   static Counter& requested_bytes = GetCounter(
       "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
-  const auto charge = [&](uint64_t cost_bytes, const std::optional<BlockRef>& checkpoint) {
+  const auto charge = [&](uint64_t cost_bytes, uint64_t fetch_cost_bytes,
+                          const std::optional<BlockRef>& checkpoint) {
+    stream->fetch_budget->Spend(fetch_cost_bytes);
     const uint64_t position = stream->budget->Spend(cost_bytes);
     if (!checkpoint) return;
     requested_bytes.Increment(static_cast<double>(cost_bytes));
     const MutexLock lock(mutex_);
     charges_.Insert(checkpoint->hash);
     std::vector<Charge>& charges = *charges_.Find(checkpoint->hash);
-    if (charges.size() < kMaxChargesPerBlock) charges.push_back({stream, cost_bytes, position});
+    if (charges.size() < kMaxChargesPerBlock)
+      charges.push_back({stream, cost_bytes, position, fetch_cost_bytes});
   };
   const bool is_limited = stream->limits.initial_bytes != WasteBudget::Limits::kUnlimitedBytes;
   uint64_t fetched_bytes = 0;
@@ -191,7 +200,8 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
     if (location == BlockStore::Location::kAbsent) {
       fetched_bytes += GetFetchCostBytes(block);
       // The job's read of every such block is visible.
-      if (!is_stored && is_limited) charge(GetFetchCostBytes(block), block);
+      if (!is_stored && is_limited)
+        charge(GetFetchCostBytes(block), GetFetchCostBytes(block), block);
     }
     return !is_stored && location == BlockStore::Location::kLocal;
   });
@@ -199,7 +209,7 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   const uint64_t cost_bytes =
       std::max(fetched_bytes, slice.CountClaimedBytes()) + kStepCostBytes * slice.steps.size();
   slice.TakeCheckpoint(random_());
-  charge(cost_bytes, slice.checkpoint);
+  charge(cost_bytes, fetched_bytes, slice.checkpoint);
 }
 
 void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target,

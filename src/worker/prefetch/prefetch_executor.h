@@ -45,8 +45,9 @@ class PrefetchExecutor {
   // Returns false, and drops `batch` without a callback, if it would exceed kMaxQueuedSteps or the
   // executor has stopped.
   bool Submit(const PrefetchStreamPtr& stream, PrefetchBatch batch);
-  // Call for each read of a job.
-  void ConfirmRead(const Entry& file, uint64_t offset, uint64_t length);
+  // Call for each read of a job, before its loads start. Returns the cost of the blocks that the
+  // read has to fetch itself.
+  uint64_t ConfirmRead(const Entry& file, uint64_t offset, uint64_t length);
   // Call after a budget has grown or a stream was destroyed.
   void Resume();
 
@@ -68,6 +69,7 @@ class PrefetchExecutor {
     StreamKey stream;
     uint64_t cost_bytes = 0;
     uint64_t position = 0;
+    uint64_t fetch_cost_bytes = 0;
   };
 
   // Returns null unless the target is available.

@@ -102,9 +102,13 @@ TEST_F(PrefetchExecutorTest, AStreamWaitsForItsBudgetAndSparesOthers) {
   EXPECT_TRUE(
       WaitUntil([&] { return WasRequested(GetBlocks("large").at(read_bytes / kBlockBytes + 1)); }));
   wait_for_budget();
+  // This batch is larger than the window, so it is still queued when `stream` is dropped.
+  const PrefetchStreamPtr other_stream = MakeStream({});
+  std::future<Status> other = StartBatch(other_stream, {MakeRange("large", 16 * kMiB)});
   stream.reset();
   executor_->Resume();
   EXPECT_TRUE(absl::IsCancelled(limited.get()));
+  EXPECT_OK(other.get());
   EXPECT_FALSE(WasRequested(GetBlocks("large").at(8 * kMiB / kBlockBytes)));
 }
 

@@ -41,6 +41,7 @@ class SliceBuilder {
   void AddBlock(const BlockRef& block) {
     if (!added_blocks_.insert(block.hash).second) return;
     slice.blocks.push_back(block);
+    slice.stored_bytes += block.stored_size;
     cost_bytes += block.content_size;
   }
 
@@ -95,15 +96,19 @@ uint64_t Slice::CountClaimedBytes() const {
 
 void Slice::TakeCheckpoint(uint64_t random_number) {
   if (blocks.empty() || ranges.empty()) return;
-  uint64_t offset = random_number % CountClaimedBytes();
-  auto position = ranges.begin();
-  for (; offset >= position->end_offset - position->begin_offset; ++position) {
-    offset -= position->end_offset - position->begin_offset;
+  uint64_t offset = random_number % stored_bytes;
+  auto block = blocks.begin();
+  for (; offset >= block->stored_size; ++block) offset -= block->stored_size;
+  checkpoint = *block;
+  // Each of `blocks` was added for an extent of `ranges`.
+  std::vector<std::pair<std::vector<PageRange>::iterator, const FileExtent*>> candidates;
+  for (auto range = ranges.begin(); range != ranges.end(); ++range) {
+    for (const FileExtent& item : range->extents) {
+      if (item.extent.block && item.extent.block->hash == block->hash)
+        candidates.emplace_back(range, &item);
+    }
   }
-  const auto item = std::ranges::upper_bound(position->extents, position->begin_offset + offset, {},
-                                             GetEndOffset);
-  checkpoint = item->extent.block;
-  if (!checkpoint) return;
+  auto [position, item] = candidates.at(offset % candidates.size());
   // The READ of a page that two extents share would also load and decompress the other's block.
   uint64_t begin_offset = RoundUp(item->file_offset, getpagesize());
   uint64_t end_offset = GetEndOffset(*item);
@@ -136,6 +141,7 @@ Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t ma
     const bool may_share_blocks = index > first_index && position.step_offset == 0 &&
                                   HaveSameDirectory(step.path, batch.steps[index - 1].path);
     if (builder.cost_bytes >= (may_share_blocks ? 3 * max_bytes : max_bytes)) break;
+    if (builder.slice.stored_bytes >= max_bytes) break;  // Bounds the overdraft of a budget.
     uint64_t remaining_bytes = 0;
     if (step.kind == PrefetchStep::Kind::kRange && step.entry->is_file() &&
         step.offset < step.entry->size) {

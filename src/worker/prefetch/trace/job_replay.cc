@@ -24,8 +24,9 @@ JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, Pr
     : context_(context),
       tree_(tree),
       queues_{{{TraceReplay::Kind::kNearby,
-                MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true})},
-               {TraceReplay::Kind::kOrdered, MakeStream({target, budget_, kOrderedLimits})}}} {}
+                MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true, fetch_budget_})},
+               {TraceReplay::Kind::kOrdered, MakeStream({target, budget_, kOrderedLimits,
+                                                         /*is_urgent=*/false, fetch_budget_})}}} {}
 
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   if (model_bytes_ > 2 * GetShareBytes(kTraceMemory) || traces->model.trace_count() == 0) return;

@@ -1,0 +1,206 @@
+"""The misses, requests and LAN bytes of jobs that replay traces. No test measures a time.
+
+A job that overtakes its replay has more misses. So each job here pauses, and the replay must
+continue without it.
+"""
+
+import os
+import random
+import time
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.cluster import sum_metric
+from harness.traces import list_reads, post_report, wait_for_release
+
+KIB, MIB = 1 << 10, 1 << 20
+BLOCK_BYTES = 128 * KIB
+PACKAGE_COUNT, DIRECTORY_COUNT, FILE_COUNT, FILE_BYTES = 40, 4, 16, 24 * KIB
+COMPRESSION_RATIO = 3
+INITIAL_WASTE_BYTES = 64_000_000
+UNUSED_BLOCK_COUNT = 1200
+LAN_BYTES = "zenith_fetch_bytes_total"
+LAN_REQUESTS = "zenith_fetch_requests_total"
+MISSES = "zenith_client_read_misses_total"
+PRELOADED_BYTES = "zenith_mount_preloaded_bytes_total"
+KERNEL_READS = 'zenith_mount_requests_total{operation="read"}'
+KERNEL_LOOKUPS = 'zenith_mount_requests_total{operation="lookup"}'
+KERNEL_LISTINGS = 'zenith_mount_requests_total{operation="readdirplus"}'
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) == 1,
+                                reason="preloading needs root and two cores")
+
+
+def get_metric(mount, name):
+    return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
+
+
+def wait_for_final_value(mount, name):
+    """Returns the metric once it has stopped growing. On a loaded machine it may be too low."""
+    previous_value = None
+    while (value := get_metric(mount, name)) != previous_value:
+        previous_value = value
+        time.sleep(0.1)
+    return value
+
+
+def generate_content(seed, size, compression_ratio=1):
+    return random.Random(seed).randbytes(size // compression_ratio).ljust(size, b"x")
+
+
+def generate_release(version):
+    """Returns 60 MiB of files. No two versions share any content."""
+    names = [f"lib/package{package}/part{directory}/module{file}"
+             for package in range(PACKAGE_COUNT) for directory in range(DIRECTORY_COUNT)
+             for file in range(FILE_COUNT)]
+    return {name: generate_content(f"{version}{name}", FILE_BYTES, COMPRESSION_RATIO)
+            for name in ["bin/job", *names]}
+
+
+def list_variant(seed):
+    """Returns 95% of the files, in an order of packages, directories and files that `seed` sets."""
+    generator = random.Random(seed)
+
+    def shuffle_range(count):
+        return generator.sample(range(count), count)
+
+    return ["bin/job"] + [
+        f"lib/package{package}/part{directory}/module{file}"
+        for package in shuffle_range(PACKAGE_COUNT) for directory in shuffle_range(DIRECTORY_COUNT)
+        for file in shuffle_range(FILE_COUNT) if generator.random() > 0.05]
+
+
+def check_files(mount, contents, names, tree=""):
+    for name in names:
+        assert (mount.path / tree / "app/v2" / name).read_bytes() == contents[name]
+
+
+def start_warm_proxy(cluster):
+    run_zenith("prefetch", cluster.origin.url, "--path", "app/v2", "--trust", cluster.trust_key,
+               "--proxy", cluster.start_proxy().url)
+
+
+@pytest.fixture
+def release(cluster):
+    """The contents of /app/v2, which has inherited the traces of the variants 1 and 2."""
+    def has_both_traces(item):
+        return len(item["traces"]) == 2
+
+    old_contents, contents = generate_release(1), generate_release(2)
+    cluster.start_origin()
+    cluster.publish(old_contents, "/app/v1")
+    for seed in (1, 2):
+        post_report(cluster.origin, list_reads("app/v1", old_contents, list_variant(seed)))
+    wait_for_release(cluster, "/app/v1", has_both_traces)
+    cluster.publish(contents, "/app/v2")
+    wait_for_release(cluster, "/app/v2", has_both_traces)
+    start_warm_proxy(cluster)
+    return contents
+
+
+SEEN_NAMES, UNSEEN_NAMES = list_variant(2), list_variant(3)
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("names, first_names", [
+    pytest.param(SEEN_NAMES, SEEN_NAMES[:10], id="seen"),
+    pytest.param(UNSEEN_NAMES, UNSEEN_NAMES[::30], id="unseen"),
+])
+def test_a_variant_is_preloaded_while_its_job_pauses(cluster, release, names, first_names):
+    mount = cluster.start_mount("--no-trace-reports")
+    content_bytes = len(names) * FILE_BYTES
+    check_files(mount, release, first_names)
+    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * content_bytes,
+               "the preloading of the job's files")
+    first_miss_count = get_metric(mount, MISSES)
+    check_files(mount, release, names)
+    # The release has about 500 blocks, and the job about 2,400 files.
+    assert get_metric(mount, MISSES) - first_miss_count < 60
+    assert get_metric(mount, LAN_REQUESTS) < 250
+    assert get_metric(mount, LAN_BYTES) < 1.15 * content_bytes / COMPRESSION_RATIO
+    assert get_metric(mount, KERNEL_READS) < len(names) / 5
+    assert get_metric(mount, KERNEL_LOOKUPS) < len(names) / 4
+
+
+def test_a_warm_job_has_its_names_preloaded_after_an_unrelated_publish(cluster, release):
+    mount = cluster.start_mount("--no-trace-reports")
+    check_files(mount, release, SEEN_NAMES, f".zenith/revisions/{mount.get_revision()}")
+    revision = cluster.publish({"file": "content"}, "/other")["revision"]
+    mount.wait_for_revision(revision)
+    tree = f".zenith/revisions/{revision}"
+    old_counts = {name: wait_for_final_value(mount, name)
+                  for name in (LAN_BYTES, MISSES, KERNEL_LISTINGS, KERNEL_LOOKUPS)}
+
+    def get_increase(name):
+        return get_metric(mount, name) - old_counts[name]
+
+    check_files(mount, release, SEEN_NAMES[:20], tree)
+    wait_until(lambda: get_increase(KERNEL_LISTINGS) >= PACKAGE_COUNT * DIRECTORY_COUNT,
+               "the preloading of the job's names")
+    check_files(mount, release, SEEN_NAMES, tree)
+    assert get_increase(KERNEL_LOOKUPS) < len(SEEN_NAMES) / 4
+    assert get_increase(MISSES) == 0
+    assert get_increase(LAN_BYTES) < BLOCK_BYTES
+
+
+def generate_blocks(directory):
+    """Returns incompressible files. Each block holds one tiny file, whose name ends in ".a"."""
+    sizes = {"a": 600, **dict.fromkeys("bcdef", (BLOCK_BYTES - 600) // 5)}
+    return {(name := f"{directory}/{index:04}.{suffix}"): generate_content(name, size)
+            for index in range(UNUSED_BLOCK_COUNT) for suffix, size in sizes.items()}
+
+
+def format_reads(contents, names):
+    return [f"0 {len(contents[name])} {len(contents[name])} {name}" for name in names]
+
+
+def check_waste(cluster, contents, profile_lines, names):
+    """Runs a job that reads `names`, and checks its LAN bytes against the bound on waste.
+
+    A profile is replayed like a learned trace, but no server drops it as implausible. It is
+    published after the content, so that it causes no start packs.
+    """
+    contents = {"bin/job": b"job", **contents}
+    lines = ["zenith-profile 1", *format_reads(contents, ["bin/job"]), *profile_lines]
+    cluster.start_origin()
+    cluster.publish(contents, "/app/v2")
+    cluster.publish({"job": "\n".join(lines) + "\n"}, "/app/v2/.zenith-profiles", "--overlay")
+    start_warm_proxy(cluster)
+
+    mount = cluster.start_mount("--no-prefetch")
+    check_files(mount, contents, ["bin/job", *names])
+    needed_bytes = get_metric(mount, LAN_BYTES)
+    mount.stop()
+
+    mount = cluster.start_mount("--no-trace-reports")
+    check_files(mount, contents, ["bin/job", names[0]])
+    wait_until(lambda: get_metric(mount, LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
+    for index in range(0, len(names), 4):
+        check_files(mount, contents, names[index:index + 4])
+        wait_for_final_value(mount, LAN_BYTES)
+    assert wait_for_final_value(mount, LAN_BYTES) <= 2 * needed_bytes + INITIAL_WASTE_BYTES
+
+
+@pytest.mark.parametrize("length", [BLOCK_BYTES, 4 * KIB], ids=["whole file", "single pages"])
+def test_an_early_exit_wastes_a_bounded_amount(cluster, length):
+    size = UNUSED_BLOCK_COUNT * BLOCK_BYTES
+    contents = {"lib/used": b"used", "lib/unused": generate_content(0, size)}
+    ranges = [f"{offset} {length} {size} lib/unused" for offset in range(0, size, BLOCK_BYTES)]
+    check_waste(cluster, contents, format_reads(contents, ["lib/used"]) + ranges, ["lib/used"])
+
+
+def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
+    used = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
+            for index in range(0, UNUSED_BLOCK_COUNT, 30)}
+    contents = {**used, **generate_blocks("lib")}
+    traced_names = sorted(name for name in contents if name in used or name.endswith(".a"))
+    check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
+
+
+@pytest.mark.parametrize("is_traced", [False, True])
+def test_compressible_content_earns_no_larger_waste(cluster, is_traced):
+    used = {f"data/{index}": generate_content(index, 24 * MIB, 1000) for index in range(12)}
+    contents = {**used, "lib/unused": generate_content("unused", UNUSED_BLOCK_COUNT * BLOCK_BYTES)}
+    traced_names = [*(used if is_traced else ["data/0"]), "lib/unused"]
+    check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
