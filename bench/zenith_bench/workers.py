@@ -93,7 +93,7 @@ class Worker:
                 [*self._affinity, "timeout", "--signal=KILL", str(self._arguments.timeout),
                  *(launcher or self._system.get_job_launcher(self.mount_point)), *bound],
                 cwd=home_directory, env=build_job_environment(home_directory),
-                stdin=subprocess.DEVNULL, stdout=output, stderr=errors)
+                stdin=subprocess.DEVNULL, stdout=output, stderr=errors, start_new_session=True)
             _, wait_status, usage = os.wait4(child.pid, 0)
             child.returncode = os.waitstatus_to_exitcode(wait_status)
             output.seek(0)
