@@ -39,8 +39,10 @@ uint32_t CandidateTable::TakeReportCount(const StoredTrace& report) {
 }
 
 void CandidateTable::WithdrawReport(uint64_t trace_id) {
-  const auto found = std::ranges::find(candidates_, trace_id, &Candidate::trace_id);
-  if (found != candidates_.end() && --found->report_count == 0) candidates_.erase(found);
+  const auto found =
+      std::ranges::find(candidates_.rbegin(), candidates_.rend(), trace_id, &Candidate::trace_id);
+  if (found != candidates_.rend() && --found->report_count == 0)
+    candidates_.erase(std::prev(found.base()));
 }
 
 void CandidateTable::HalveReportCounts() {

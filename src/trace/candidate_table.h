@@ -20,7 +20,7 @@ class CandidateTable {
   // Removes the candidate that resembles `report`. Returns its report count, or 0 if there is none.
   uint32_t TakeReportCount(const StoredTrace& report);
 
-  // Subtracts one report from the candidate that was added with the record id `trace_id`, if any.
+  // Subtracts one report from the newest candidate with the record id `trace_id`, if any.
   void WithdrawReport(uint64_t trace_id);
 
   void HalveReportCounts();

@@ -1,6 +1,7 @@
 #include "trace/release_history.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/clock.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr double kMaxMissedFraction = 0.03;
 constexpr double kMaxWastedFraction = 0.1;
 constexpr double kMaxUnknownFraction = 0.01;
+// Fewer skipped regions cost less than the miss at which a worker would tell two traces apart.
+constexpr size_t kMaxFreeRegionCount = 12;
 // An inexact trace names some files that its job skips, and whole extents of rebuilt files.
 constexpr double kMinCorrectedFileFraction = 0.85;
 constexpr double kMinCorrectedRegionFraction = 0.5;
@@ -53,11 +56,19 @@ bool IsContainedIn(const StoredTrace& trace, const StoredTrace& other, double to
 
 bool IsPredictedBy(const StoredTrace& job, const StoredTrace& trace) {
   return IsContainedIn(job, trace, kMaxMissedFraction) &&
-         IsContainedIn(trace, job, kMaxWastedFraction);
+         (IsContainedIn(trace, job, kMaxWastedFraction) ||
+          trace.regions.size() <= job.regions.size() + kMaxFreeRegionCount);
+}
+
+// True if `job` starts as `trace` does, but its worker's page cache has hidden the first read.
+bool IsWarmRunOf(const StoredTrace& job, const StoredTrace& trace) {
+  return std::ranges::count(job.early_lookup_hashes, trace.first_read_hash) > 0 &&
+         job.files.GetFractionIn(trace.files) >= kMinPredictedFraction;
 }
 
 bool IsCorrection(const StoredTrace& report, const StoredTrace& inexact) {
-  return inexact.files.GetFractionIn(report.files) >= kMinCorrectedFileFraction &&
+  return !IsWarmRunOf(report, inexact) &&
+         inexact.files.GetFractionIn(report.files) >= kMinCorrectedFileFraction &&
          inexact.regions.GetFractionIn(report.regions) >= kMinCorrectedRegionFraction &&
          report.regions.GetFractionIn(inexact.regions) >= kMinPredictedFraction;
 }
@@ -120,9 +131,8 @@ ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
     if (!may_change_steps) return {*earlier_trace_id};
     --earlier->record.attributes.report_count;
     std::erase_if(traces_, [](const StoredTrace& item) { return GetReportCount(item) == 0; });
-  } else if (earlier_trace_id) {
-    candidates_.WithdrawReport(*earlier_trace_id);
   }
+  if (earlier_trace_id) candidates_.WithdrawReport(*earlier_trace_id);
 
   StoredTrace report(trace);
   report.record.attributes.report_count = 1;
@@ -156,17 +166,19 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
 
   // A job with a warm page cache does not read the start of its trace. A smaller program does.
   const bool is_partial = container != nullptr && !container->is_scan &&
-                          container->first_read_path != report.first_read_path;
-  if (is_partial && container->regions.size() <= kMaxSizeRatio * report.regions.size()) {
+                          container->first_read_hash != report.first_read_hash &&
+                          (IsConfirmed(*container) ||
+                           container->regions.size() <= kMaxSizeRatio * report.regions.size());
+  if (is_partial &&
+      (report.files.size() < kMinRecurringFileCount || IsWarmRunOf(report, *container))) {
     return vote(*container);
   }
-  // A much larger trace can contain another program by chance. The same small part then recurs.
-  const bool is_small_part = is_partial && IsConfirmed(*container);
-  if (is_small_part && report.files.size() < kMinRecurringFileCount) return vote(*container);
+  // A job that does not even look up that start may be another program. Its report then recurs.
   report.record.attributes.report_count += candidates_.TakeReportCount(report);
-  if (may_change_steps && (!is_small_part || IsConfirmed(report))) {
+  if (may_change_steps && (!is_partial || IsConfirmed(report))) {
     return traces_.emplace_back(std::move(report)).record.id;
   }
+  if (is_partial) report.record.id = vote(*container);
   candidates_.AddCandidate(report);
   return report.record.id;
 }
@@ -331,9 +343,11 @@ void ReleaseHistory::AddInheritedTraces(std::vector<Trace> traces) {
     });
     if (!is_known) added.push_back(std::move(inherited));
   }
-  for (StoredTrace& inherited : added) {
-    inherited.record.id = AllocateId();
-    traces_.push_back(std::move(inherited));
+  for (const StoredTrace& inherited : added) {
+    // A warm worker has reported what changed in the predecessor, which says nothing of this
+    // release.
+    if (std::ranges::any_of(added, std::bind_front(IsWarmRunOf, std::cref(inherited)))) continue;
+    traces_.emplace_back(inherited).record.id = AllocateId();
     if (IsOverCapacity()) traces_.pop_back();
   }
 }

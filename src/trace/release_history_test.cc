@@ -35,6 +35,13 @@ Trace MakeScan(int file_count) {
   return trace;
 }
 
+// Finds file 0 in the page cache, and reads only the files from `begin` to `end`.
+Trace MakeWarmRun(int begin, int end) {
+  Trace trace = MakeTrace(begin, end);
+  trace.steps.insert(trace.steps.begin(), {.path = "0", .kind = StepKind::kLookup});
+  return trace;
+}
+
 Trace MakeProgram(int program, int64_t unix_seconds = 0) {
   return MakeTrace(10 * program, 10 * program + 10, unix_seconds);
 }
@@ -72,6 +79,11 @@ TEST_F(ReleaseHistoryTest, KeepsSmallerAndLargerProgramsApart) {
   for (const int end : {100, 50, 110, 50}) history_.AddReport(MakeTrace(0, end));
   history_.SortTraces();
   EXPECT_THAT(ListCounts(), ElementsAre(Pair(50, 2), Pair(100, 1), Pair(110, 1)));
+}
+
+TEST_F(ReleaseHistoryTest, KeepsOneTraceForProgramsThatDifferInFewFiles) {
+  for (const int end : {9, 12, 17, 17, 10}) history_.AddReport(MakeTrace(0, end));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(17, 5)));
 }
 
 TEST_F(ReleaseHistoryTest, IgnoresTheCountThatAReportClaims) {
@@ -134,12 +146,24 @@ TEST_F(ReleaseHistoryTest, KeepsALargeProgramThatListsItsDirectories) {
   EXPECT_TRUE(HasTrace(program));
 }
 
-TEST_F(ReleaseHistoryTest, GivesAProgramInsideAMuchLargerTraceItsOwn) {
+TEST_F(ReleaseHistoryTest, GivesAProgramInsideALargerTraceItsOwn) {
   AddReports(Shuffle(MakeTrace(0, 3000)), 5);
   history_.AddReport(MakeTrace(2000, 2100));
-  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 5)));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 6)));
   history_.AddReport(MakeTrace(2000, 2100));
-  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 5), Pair(100, 2)));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 6), Pair(100, 2)));
+}
+
+TEST_F(ReleaseHistoryTest, StoresNoRecurringReportOfAWarmWorker) {
+  AddReports(MakeTrace(0, 400), 2);
+  AddReports(MakeWarmRun(100, 150), 10);
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 12)));
+}
+
+TEST_F(ReleaseHistoryTest, NeitherInheritsNorCorrectsByTheReportOfAWarmWorker) {
+  history_.AddInheritedTraces({MakeWarmRun(300, 410), MakeTrace(0, 400)});
+  history_.AddReport(MakeWarmRun(50, 400));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 2)));
 }
 
 TEST_F(ReleaseHistoryTest, AdmitsALargeTraceOnlyAtItsSecondReport) {

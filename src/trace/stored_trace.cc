@@ -55,8 +55,12 @@ StoredTrace::StoredTrace(const Trace& trace)
   bundle.set.traces.front().attributes = {};
   encoded_steps = EncodeTraceBundle(bundle);
   encoded_steps.shrink_to_fit();
-  const auto first_read = std::ranges::find(trace.steps, StepKind::kRead, &ProfileStep::kind);
-  if (first_read != trace.steps.end()) first_read_path = first_read->path;
+  for (const ProfileStep& step : trace.steps) {
+    if (step.kind == StepKind::kLookup) early_lookup_hashes.push_back(absl::HashOf(step.path));
+    if (step.kind != StepKind::kRead) continue;
+    first_read_hash = absl::HashOf(step.path);
+    break;
+  }
 }
 
 Trace StoredTrace::DecodeTrace() const {
@@ -65,8 +69,9 @@ Trace StoredTrace::DecodeTrace() const {
 }
 
 uint64_t StoredTrace::EstimateMemoryBytes() const {
-  return sizeof(*this) + encoded_steps.size() + first_read_path.size() +
-         (regions.size() + files.size() + page_sketch.size()) * sizeof(uint64_t);
+  return sizeof(*this) + encoded_steps.size() +
+         (regions.size() + files.size() + page_sketch.size() + early_lookup_hashes.size()) *
+             sizeof(uint64_t);
 }
 
 std::string ComputeTraceDigest(const Profile& steps) {

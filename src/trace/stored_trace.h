@@ -30,7 +30,9 @@ struct StoredTrace {
   TraceRecord record;
   std::string encoded_steps;
   size_t step_count = 0;
-  std::string first_read_path;
+  size_t first_read_hash = 0;  // Of its path.
+  // Of the paths that the job looks up before its first read. Their pages may have been cached.
+  std::vector<size_t> early_lookup_hashes;
   Footprint regions;
   Footprint files;
   Footprint page_sketch;
