@@ -50,6 +50,13 @@ class LruCache {
     capacity_ = capacity;
   }
 
+  // Evicts values until their summed cost is at most `max_cost`.
+  void Trim(uint64_t max_cost) {
+    ItemList removed;
+    const std::lock_guard lock(mutex_);
+    while (total_cost_ > max_cost) Unlink(items_.back().key, removed);
+  }
+
   uint64_t GetTotalCost() const {
     const std::lock_guard lock(mutex_);
     return total_cost_;

@@ -21,6 +21,8 @@ constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
 
 // Uploads leave this much free, or 2% of a smaller disk, so that rm and gc can still commit.
 constexpr uint64_t kMaxReservedDiskBytes = 256 * kMiB;
+// The catalogs that a publish has verified are rarely needed again.
+constexpr uint64_t kIdleCatalogCacheBytes = 4 * kMiB;
 constexpr size_t kQueryHashesPerTask = 1024;
 
 }  // namespace
@@ -56,6 +58,7 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
                               CommitChangeSet(*session, principal, request));
       if (reply.state == State::kConfirmed) {
         sessions_.FinishSession(*session, MakeVerifier(), GetMonotonicTime());
+        reader_.cache()->Trim(kIdleCatalogCacheBytes);
       }
       return EncodeMessage(reply);
     }

@@ -18,6 +18,8 @@ constexpr Duration kHeadCheckInterval = milliseconds(50);
 constexpr Duration kMinFlushInterval = milliseconds(250);
 constexpr Duration kMinSaveInterval = seconds(2);
 constexpr Duration kMaxExpiryInterval = std::chrono::minutes(10);
+// At each commit. Otherwise the catalogs of releases that no job runs any more fill the cache.
+constexpr uint64_t kRetainedCatalogBytes = 8 * kMiB;
 // Each new bundle crosses the WAN to every site that runs its release.
 const TokenBucket kReleaseChangeLimit(64, seconds(30));
 
@@ -127,6 +129,7 @@ Status TraceLearner::FollowHead() {
   followed_revision_ = manifest.revision;
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, tree_.reader.LoadRoot(manifest.root));
   table_.Flush();  // The pending changes fit the old tree.
+  tree_.reader.cache()->Trim(kRetainedCatalogBytes);
   EntryPtr old_root = std::exchange(tree_.root, root);
   tree_.root_catalog = manifest.root;
   tree_.revision = manifest.revision;
