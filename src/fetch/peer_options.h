@@ -14,6 +14,8 @@ struct PeerOptions {
   // site with proxies should; see journal/peer-sets.md.
   std::optional<HostPort> listen_address;
   uint64_t upload_bytes_per_second = 256 * kMiB;
+  // Bounds the responses that are copied from the cache, and a quarter of it the requests' bodies.
+  uint64_t buffer_bytes = 32 * kMiB;
 };
 
 }  // namespace zenith

@@ -8,32 +8,7 @@
 namespace zenith {
 namespace {
 
-using std::chrono::milliseconds;
-
-struct Window {
-  bool HasRoom(const SourceLoad& load) const {
-    return load.request_count < max_requests && load.requested_bytes < max_bytes;
-  }
-
-  size_t max_requests = 0;
-  uint64_t max_bytes = 0;
-};
-
-// Each covers a LAN's bandwidth-delay product. More would only lengthen queues, and so the hedges.
-constexpr Window kSinglePeerWindow{8, 2 * kMiB};
-constexpr Window kAllPeersWindow{48, 8 * kMiB};
-constexpr Window kProxyWindow{24, 4 * kMiB};
-
 constexpr size_t kMaxFetches = 2048;  // Further ones queue for the proxies.
-constexpr Duration kMaxQueueTime = milliseconds(1000);
-constexpr Duration kDeliveryLifetime = milliseconds(1000);
-constexpr Duration kMinHedgeDelay = milliseconds(50);
-constexpr Duration kMaxHedgeDelay = milliseconds(500);
-constexpr int kResponseTimesPerHedge = 4;
-// Response times are noisy, so one source counts as faster than another only by this factor.
-constexpr double kSignificantSpeedRatio = 2;
-// A peer whose own job is starting needs its link and its cores.
-constexpr double kDownloadingPeerPenalty = 4;
 
 struct PeerMetrics {
   static PeerMetrics& Get() {
@@ -54,8 +29,8 @@ struct PeerMetrics {
 struct PeerScheduler::Request {
   PeerPointer peer;  // Null for the proxies.
   std::vector<BlockRange> blocks;
-  uint64_t size = 0;
-  MonotonicTime start_time = GetMonotonicTime();
+  SourceLoad::Ticket ticket;       // Of the proxies, or of all peers.
+  SourceLoad::Ticket peer_ticket;  // Of `peer`.
   bool is_verifying = false;
   std::weak_ptr<HttpCall> peer_call;
   std::weak_ptr<FetchCall> proxy_call;
@@ -103,8 +78,12 @@ struct PeerScheduler::Fetch final : FetchCall, std::enable_shared_from_this<Fetc
     std::exchange(callback, nullptr)(result);
   }
 
-  bool IsRequestedFrom(const PeerPointer& peer) const {
-    return std::ranges::count(requests, peer, &Request::peer) > 0;
+  bool IsRequestedFromProxies() const {
+    return std::ranges::count(requests, nullptr, &Request::peer) > 0;
+  }
+
+  PeerPolicy::Query MakeQuery(bool is_urgent) const {
+    return {key, assembly.missing_blocks(), is_urgent};
   }
 
   PeerScheduler& scheduler;
@@ -162,14 +141,17 @@ void PeerScheduler::AssignFetches() {
       HedgeIfLate(fetch, now);
       continue;
     }
-    const bool is_urgent =
-        fetch->policy.priority == FetchPriority::kDemand || now - fetch->start_time > kMaxQueueTime;
-    if (!is_urgent && !kAllPeersWindow.HasRoom(peer_load_)) continue;
-    const PeerPointer peer = ChoosePeer(*fetch, is_urgent);
-    lacks_holder |= peer == nullptr;
-    if (peer != nullptr && !AreProxiesFaster(*peer)) {
-      RequestFromPeer(fetch, peer);
-    } else if (is_urgent) {
+    const bool is_urgent = fetch->policy.priority == FetchPriority::kDemand ||
+                           now - fetch->start_time > fetch_tuning::kMaxPeerQueueTime;
+    if (!is_urgent && !policy_.peer_load().HasRoom()) continue;
+    const PeerPolicy::Choice choice =
+        policy_.ChooseSource(peer_set_.peers(), fetch->MakeQuery(is_urgent));
+    lacks_holder |= !choice.has_holder;
+    if (choice.source == PeerPolicy::Source::kPeer) {
+      RequestFromPeer(fetch, choice.peer);
+    } else if (choice.source == PeerPolicy::Source::kQueue) {
+      continue;
+    } else if (is_urgent || (choice.has_holder && policy_.proxy_load().HasSpareCapacity())) {
       RequestFromProxies(fetch);
     } else {
       unassigned_fetches.push_back(fetch);
@@ -177,19 +159,23 @@ void PeerScheduler::AssignFetches() {
   }
   AssignToProxies(std::move(unassigned_fetches), now);
   peer_set_.RefreshInventories(lacks_holder);
-  hedge_timer_.RunAfter(kMinHedgeDelay / 4);
+  hedge_timer_.RunAfter(fetch_tuning::kMinDemandHedgeDelay);
 }
 
 void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
   const Request& latest = *fetch->requests.back();
   const Duration delay =
-      std::clamp(kResponseTimesPerHedge * mean_response_time_, kMinHedgeDelay, kMaxHedgeDelay);
-  if (latest.is_verifying || now - latest.start_time < delay) return;
+      policy_.GetHedgeDelay(latest.ticket.size, fetch->policy.priority == FetchPriority::kDemand);
+  if (latest.is_verifying || now - latest.ticket.start_time < delay) return;
   if (latest.peer != nullptr) latest.peer->is_responsive = false;
   // Peers may fail together, so the proxies are the third source at the latest.
-  if (const PeerPointer peer = fetch->requests.size() == 1 ? ChoosePeer(*fetch, true) : nullptr) {
+  const PeerPointer peer =
+      fetch->requests.size() == 1
+          ? policy_.ChooseSource(peer_set_.peers(), fetch->MakeQuery(/*is_urgent=*/true)).peer
+          : nullptr;
+  if (peer != nullptr) {
     RequestFromPeer(fetch, peer);
-  } else if (!fetch->IsRequestedFrom(nullptr)) {
+  } else if (!fetch->IsRequestedFromProxies()) {
     RequestFromProxies(fetch);
   } else {
     return;
@@ -199,56 +185,29 @@ void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
 
 void PeerScheduler::AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now) {
   // Queueing here is useful only if a peer may get the blocks meanwhile.
-  const bool are_peers_useful = now - peer_delivery_time_ < kDeliveryLifetime;
+  const bool are_peers_useful = now - peer_delivery_time_ < fetch_tuning::kDeliveryLifetime;
   // Workers that advance in lockstep then take different blocks from the proxies, and swap them.
-  if (are_peers_useful && kProxyWindow.HasRoom(proxy_load_) &&
-      proxy_load_.seconds_per_byte > kSignificantSpeedRatio * peer_load_.seconds_per_byte) {
+  if (are_peers_useful && policy_.proxy_load().HasRoom() && policy_.AreProxiesSlower()) {
     std::ranges::shuffle(fetches, random_);
   }
   for (const FetchPointer& fetch : fetches) {
-    if (are_peers_useful && !kProxyWindow.HasRoom(proxy_load_)) return;
+    if (are_peers_useful && !policy_.proxy_load().HasRoom()) return;
     RequestFromProxies(fetch);
   }
 }
 
-PeerSet::PeerPointer PeerScheduler::ChoosePeer(const Fetch& fetch, bool is_urgent) const {
-  PeerPointer best_peer;
-  std::pair<uint64_t, double> best_score;
-  for (const PeerPointer& peer : peer_set_.peers()) {
-    if (!peer->is_responsive || fetch.IsRequestedFrom(peer) ||
-        (!is_urgent && !kSinglePeerWindow.HasRoom(peer->load))) {
-      continue;
-    }
-    const double cost = peer->load.seconds_per_byte *
-                        static_cast<double>(peer->load.request_count + 1) *
-                        (peer->is_downloading ? kDownloadingPeerPenalty : 1);
-    const std::pair score(
-        peer->inventory.CountHeldBytes(fetch.key, fetch.assembly.missing_blocks()), -cost);
-    if (score.first == 0 || score <= best_score) continue;
-    best_peer = peer;
-    best_score = score;
-  }
-  return best_peer;
-}
-
-bool PeerScheduler::AreProxiesFaster(const Peer& peer) const {
-  // The first request measures them.
-  if (proxy_load_.seconds_per_byte == 0) {
-    return proxy_load_.request_count == 0 && peer_load_.seconds_per_byte > 0;
-  }
-  return kSignificantSpeedRatio * proxy_load_.seconds_per_byte < peer.load.seconds_per_byte;
-}
-
 void PeerScheduler::RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer) {
   const auto request = std::make_shared<Request>(Request{peer});
+  uint64_t size = 0;
   for (const BlockRange& block : fetch->assembly.missing_blocks()) {
     if (peer->inventory.CountHeldBytes(fetch->key, {&block, 1}) == 0) continue;
     request->blocks.push_back(block);
-    request->size += block.size;
+    size += block.size;
   }
   fetch->requests.push_back(request);
-  peer->load.BeginRequest(request->size);
-  peer_load_.BeginRequest(request->size);
+  const MonotonicTime now = GetMonotonicTime();
+  request->peer_ticket = peer->load.BeginRequest(size, now);
+  request->ticket = policy_.peer_load().BeginRequest(size, now);
   PeerMetrics::Get().requests.Increment();
   request->peer_call =
       http_->Start(MakeBlocksRequest(peer->address, request->blocks),
@@ -257,13 +216,11 @@ void PeerScheduler::RequestFromPeer(const FetchPointer& fetch, const PeerPointer
 
 void PeerScheduler::HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
                                        StatusOr<HttpClientResponse> response) {
-  const Duration elapsed = GetMonotonicTime() - request->start_time;
-  request->peer->load.EndRequest(request->size, elapsed);
-  peer_load_.EndRequest(request->size, elapsed);
-  if (!peer_set_.RecordResponse(*request->peer, response) || !fetch->callback) {
-    return EndRequest(fetch, request);
-  }
-  mean_response_time_ += (elapsed - mean_response_time_) / 16;
+  const MonotonicTime now = GetMonotonicTime();
+  const bool is_delivered = peer_set_.RecordResponse(*request->peer, response);
+  request->peer->load.EndRequest(request->peer_ticket, is_delivered, now);
+  policy_.peer_load().EndRequest(request->ticket, is_delivered, now);
+  if (!is_delivered || !fetch->callback) return EndRequest(fetch, request);
   request->is_verifying = true;
   const auto blocks = ListIncludedBlocks(request->blocks, response->headers);
   if (!blocks.ok()) return AcceptPeerBlocks(fetch, request, {}, blocks.status());
@@ -297,9 +254,9 @@ void PeerScheduler::AcceptPeerBlocks(const FetchPointer& fetch, const RequestPoi
 
 void PeerScheduler::RequestFromProxies(const FetchPointer& fetch) {
   const auto request = std::make_shared<Request>(Request{nullptr, fetch->assembly.GetMissingRun()});
-  request->size = GetCoveredRange(request->blocks).size;
+  request->ticket =
+      policy_.proxy_load().BeginRequest(GetCoveredRange(request->blocks).size, GetMonotonicTime());
   fetch->requests.push_back(request);
-  proxy_load_.BeginRequest(request->size);
   request->proxy_call = FetchObjectOrBlocks(
       proxies_, fetch->assembly.object(), request->blocks, fetch->policy,
       [=, this](const StatusOr<FetchedBytes>& result) {
@@ -309,7 +266,7 @@ void PeerScheduler::RequestFromProxies(const FetchPointer& fetch) {
 
 void PeerScheduler::HandleProxyResult(const FetchPointer& fetch, const RequestPointer& request,
                                       const StatusOr<FetchedBytes>& result) {
-  proxy_load_.EndRequest(request->size, GetMonotonicTime() - request->start_time);
+  policy_.proxy_load().EndRequest(request->ticket, result.ok(), GetMonotonicTime());
   request->proxy_call.reset();
   if (!result.ok() || result->is_whole_object) fetch->Finish(result);
   if (fetch->callback) fetch->assembly.AddBlocks(request->blocks, result->bytes);

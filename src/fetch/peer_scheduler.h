@@ -10,9 +10,8 @@
 
 namespace zenith {
 
-// A fetch goes to the fastest peer that has its blocks, and to the proxies if there is none or they
-// are much faster. A late request is hedged at another source. Speculative fetches queue behind a
-// window per source, and are assigned only when they leave the queue.
+// Carries out the decisions of PeerPolicy. A late request is hedged at another source. Speculative
+// fetches queue behind a window per source, and are assigned only when they leave the queue.
 //
 // Runs on the thread of `http`, except where noted.
 class PeerScheduler {
@@ -33,14 +32,10 @@ class PeerScheduler {
   struct Request;
   using FetchPointer = std::shared_ptr<Fetch>;
   using RequestPointer = std::shared_ptr<Request>;
-  using PeerPointer = PeerSet::PeerPointer;
 
   void AssignFetches();
   void HedgeIfLate(const FetchPointer& fetch, MonotonicTime now);
   void AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now);
-  // Returns null if no responsive peer has a missing block and, unless `is_urgent`, a free window.
-  PeerPointer ChoosePeer(const Fetch& fetch, bool is_urgent) const;
-  bool AreProxiesFaster(const Peer& peer) const;
 
   void RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer);
   void HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
@@ -59,9 +54,7 @@ class PeerScheduler {
   PeerSet peer_set_{*http_, [this] { assignment_timer_.RunAfter({}); }};
   std::atomic<size_t> fetch_count_ = 0;
   std::list<FetchPointer> fetches_;  // The oldest first.
-  SourceLoad proxy_load_;
-  SourceLoad peer_load_;            // Of all peers together.
-  Duration mean_response_time_{0};  // Of peers.
+  PeerPolicy policy_;
   MonotonicTime peer_delivery_time_;
   std::minstd_rand random_{std::random_device()()};
   ResponseVerifier verifier_{*http_, 4};

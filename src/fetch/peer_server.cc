@@ -1,7 +1,6 @@
 #include "fetch/peer_server.h"
 
 #include <absl/strings/numbers.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -10,18 +9,11 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kMaxBufferedBytes = 32 * kMiB;
 constexpr double kBurstSeconds = 0.25;
 constexpr std::chrono::milliseconds kMinIdleTime{500};
 
 HttpResponse MakeLimitResponse() {
   return MakeTextResponse(kUploadLimitStatus, "the upload limit is reached");
-}
-
-// Jobs come first. If they leave no CPU time, responses are slow and other peers are preferred.
-void LowerThreadPriority() {
-  constexpr int kNiceIncrement = 10;
-  [[maybe_unused]] thread_local const int niceness = nice(kNiceIncrement);
 }
 
 }  // namespace
@@ -34,7 +26,7 @@ StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& optio
       HttpServer::Start({.listen_address = options.listen_address.value_or(HostPort()),
                          .thread_count = 1,
                          .max_connections = 1024,
-                         .max_total_body_bytes = 8 * kMiB,
+                         .max_total_body_bytes = options.buffer_bytes / 4,
                          .idle_timeout = std::chrono::seconds(30),
                          .stall_timeout = std::chrono::seconds(5),
                          .stop_timeout = std::chrono::seconds(0),
@@ -45,6 +37,7 @@ StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& optio
 
 PeerServer::PeerServer(const PeerOptions& options, DiskCache* cache)
     : cache_(*cache),
+      max_buffered_bytes_(options.buffer_bytes),
       upload_bytes_per_second_(static_cast<double>(options.upload_bytes_per_second)) {}
 
 PeerServer::~PeerServer() { Stop(); }
@@ -63,7 +56,6 @@ void PeerServer::RecordDownload(const Hash& object, std::span<const BlockRange> 
 }
 
 void PeerServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
-  LowerThreadPriority();
   if (request.method == "GET" && request.path == kInventoryUrlPath) {
     return responder.Send(ServeInventory(request));
   }
@@ -113,8 +105,8 @@ bool PeerServer::ReserveUpload(uint64_t size) {
 HttpResponse PeerServer::ServeBlocks(std::span<const ObjectRef> blocks, uint64_t total_size) {
   static Counter& uploaded_bytes =
       GetCounter("zenith_peer_uploaded_bytes_total", "Bytes of blocks sent to other workers.");
-  LowerThreadPriority();
-  if (buffered_bytes_ > kMaxBufferedBytes || !ReserveUpload(total_size)) return MakeLimitResponse();
+  if (buffered_bytes_ > max_buffered_bytes_ || !ReserveUpload(total_size))
+    return MakeLimitResponse();
   std::string included(blocks.size(), '1');
   std::optional<HttpBody> body = FindContiguousBlocks(blocks);
   if (!body) {

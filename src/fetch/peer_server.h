@@ -11,8 +11,8 @@
 
 namespace zenith {
 
-// Uploads use two threads of low priority, a bounded amount of memory, a bounded rate, and at most
-// kMaxUploadRatio times the downloaded bytes. Past these a request is refused at once. Thread-safe.
+// Uploads use two threads, a bounded amount of memory, a bounded rate, and at most kMaxUploadRatio
+// times the downloaded bytes. Past these a request is refused at once. Thread-safe.
 class PeerServer {
  public:
   static constexpr uint64_t kMaxUploadRatio = 3;
@@ -41,6 +41,7 @@ class PeerServer {
   bool ReserveUpload(uint64_t size);
 
   DiskCache& cache_;
+  const uint64_t max_buffered_bytes_;
   const double upload_bytes_per_second_;
   InventoryLog inventory_{cache_};
   std::atomic<uint64_t> buffered_bytes_{0};  // In responses that are not fully sent.

@@ -8,32 +8,28 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxPeers = 16;
-// Times without a delivery, after which a peer gives way to a new one, and is dropped in any case.
-constexpr std::chrono::seconds kReplacementTime{2};
-constexpr std::chrono::seconds kExpiryTime{10};
-constexpr std::chrono::minutes kFailureLifetime{2};
-constexpr std::chrono::seconds kInventoryTimeout{5};
-constexpr std::chrono::milliseconds kRefreshInterval{1000};
-constexpr std::chrono::milliseconds kUrgentRefreshInterval{50};
+using fetch_tuning::kMaxPeers;
+using fetch_tuning::kPeerExpiryTime;
+using fetch_tuning::kPeerFailureLifetime;
+using fetch_tuning::kPeerReplacementTime;
 
 }  // namespace
 
 void PeerSet::AddPeer(const std::string& address) {
   const MonotonicTime now = GetMonotonicTime();
   const std::optional<MonotonicTime> failure_time = failure_times_.Find(address);
-  if ((failure_time && now - *failure_time < kFailureLifetime) ||
+  if ((failure_time && now - *failure_time < kPeerFailureLifetime) ||
       std::ranges::count(peers_, address, &Peer::address) > 0) {
     return;
   }
   if (peers_.size() == kMaxPeers) {
     const PeerPointer least_useful = std::ranges::min(peers_, {}, &Peer::use_time);
-    if (now - least_useful->use_time < kReplacementTime) return;
+    if (now - least_useful->use_time < kPeerReplacementTime) return;
     RemovePeer(*least_useful);
   }
   peers_.push_back(std::make_shared<Peer>(Peer{.address = address, .use_time = now}));
   RefreshInventory(peers_.back());
-  expiry_timer_.RunAfter(kExpiryTime);
+  expiry_timer_.RunAfter(kPeerExpiryTime);
 }
 
 void PeerSet::RemovePeer(Peer& peer) {
@@ -44,9 +40,9 @@ void PeerSet::RemovePeer(Peer& peer) {
 
 void PeerSet::RemoveUnusedPeers() {
   for (const PeerPointer& peer : std::vector(peers_)) {
-    if (GetMonotonicTime() - peer->use_time >= kExpiryTime) RemovePeer(*peer);
+    if (GetMonotonicTime() - peer->use_time >= kPeerExpiryTime) RemovePeer(*peer);
   }
-  if (!peers_.empty()) expiry_timer_.RunAfter(kReplacementTime);
+  if (!peers_.empty()) expiry_timer_.RunAfter(kPeerReplacementTime);
 }
 
 void PeerSet::RecordFailure(Peer& peer, const Status& error) {
@@ -62,6 +58,7 @@ void PeerSet::RecordFailure(Peer& peer, const Status& error) {
 bool PeerSet::RecordResponse(Peer& peer, const StatusOr<HttpClientResponse>& response) {
   if (absl::IsCancelled(response.status())) return false;
   peer.is_responsive = response.ok() && response->status == 200;
+  peer.refusal_count = peer.is_responsive ? 0 : peer.refusal_count + 1;
   if (peer.is_responsive) {
     peer.is_downloading = response->headers.Contains(kDownloadingHeader);
   } else if (!response.ok()) {
@@ -75,13 +72,7 @@ bool PeerSet::RecordResponse(Peer& peer, const StatusOr<HttpClientResponse>& res
 void PeerSet::RefreshInventories(bool is_urgent) {
   const MonotonicTime now = GetMonotonicTime();
   for (const PeerPointer& peer : peers_) {
-    const bool may_have_new_blocks =
-        peer->is_downloading && now - peer->use_time < kReplacementTime;
-    const Duration interval =
-        is_urgent && may_have_new_blocks ? kUrgentRefreshInterval : kRefreshInterval;
-    if (peer->refresh_call == nullptr && now - peer->refresh_time >= interval) {
-      RefreshInventory(peer);
-    }
+    if (peer->refresh_call == nullptr && peer->IsRefreshDue(is_urgent, now)) RefreshInventory(peer);
   }
 }
 
@@ -106,7 +97,7 @@ void PeerSet::RefreshInventory(const PeerPointer& peer) {
   peer->refresh_call = http_.Start({.url = fmt::format("http://{}{}?from={}", peer->address,
                                                        kInventoryUrlPath, peer->inventory_index),
                                     .max_response_bytes = kMaxInventoryBytes,
-                                    .total_timeout = kInventoryTimeout},
+                                    .total_timeout = fetch_tuning::kProbeTimeout},
                                    handle_response);
 }
 

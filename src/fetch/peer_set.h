@@ -7,55 +7,15 @@
 #include "base/lru_cache.h"
 #include "base/text.h"
 #include "fetch/loop_timer.h"
-#include "fetch/peer_inventory.h"
+#include "fetch/peer_policy.h"
 
 namespace zenith {
-
-// The requests in progress at a source, and how fast it has answered earlier ones.
-struct SourceLoad {
-  // The fixed cost of a request, as the bytes that a LAN moves in that time.
-  static constexpr uint64_t kRequestOverheadBytes = 256 * kKiB;
-
-  void BeginRequest(uint64_t size) {
-    ++request_count;
-    requested_bytes += size;
-  }
-  void EndRequest(uint64_t size, Duration elapsed) {
-    --request_count;
-    requested_bytes -= size;
-    RecordResponseTime(size, elapsed);
-  }
-  void RecordResponseTime(uint64_t size, Duration elapsed) {
-    const double sample = ToSeconds(elapsed) / static_cast<double>(size + kRequestOverheadBytes);
-    seconds_per_byte += (sample - seconds_per_byte) / (seconds_per_byte == 0 ? 1 : 8);
-  }
-
-  size_t request_count = 0;
-  uint64_t requested_bytes = 0;
-  double seconds_per_byte = 0;  // A moving average. Zero until it is measured.
-};
-
-struct Peer {
-  std::string address;
-  PeerInventory inventory;
-  SourceLoad load;
-  bool is_responsive = false;  // Only then is it asked for blocks.
-  bool is_downloading = false;
-  MonotonicTime use_time;  // Of its introduction or its latest delivery.
-
-  // These belong to PeerSet.
-  uint64_t inventory_index = 0;
-  std::shared_ptr<HttpCall> refresh_call;
-  MonotonicTime refresh_time;
-};
 
 // A peer is responsive once it has sent its inventory, so one that is unreachable or paused delays
 // no fetch. Peers that deliver nothing are replaced, and finally dropped. For use on the thread of
 // `http`, which must be stopped before this object is destroyed.
 class PeerSet {
  public:
-  using PeerPointer = std::shared_ptr<Peer>;
-
   // `on_update` runs after each inventory that arrives.
   PeerSet(HttpClient& http, std::function<void()> on_update)
       : http_(http), on_update_(std::move(on_update)) {}

@@ -1,10 +1,12 @@
-// The constants of timeouts, retries, hedges and demotion. journal/failure-model.md has the
-// measurements. Those that a proxy must agree on, such as kStallTime, are in http/fetch_protocol.h.
+// The constants of timeouts, retries, hedges, demotion and peer exchange. journal/failure-model.md
+// has the measurements. Those that a proxy must agree on, such as kStallTime, are in
+// http/fetch_protocol.h.
 #pragma once
 
 #include <chrono>
 
 #include "base/clock.h"
+#include "base/text.h"
 
 namespace zenith::fetch_tuning {
 
@@ -58,5 +60,49 @@ inline constexpr Duration kFirstProxyBackoff = 500ms;
 inline constexpr Duration kFirstReplicaBackoff = 10s;
 inline constexpr Duration kFirstSlowSourceBackoff = 1min;
 inline constexpr int kMaxBackoffDoublings = 5;
+
+// Peer exchange. journal/peer-sets.md has the measurements.
+
+// Bounds the speculative requests in flight. Each request needs a connection of its own.
+struct WindowLimits {
+  size_t max_requests = 0;
+  uint64_t min_bytes = 0;
+  uint64_t max_bytes = 0;
+};
+inline constexpr WindowLimits kSinglePeerWindow{16, 2 * kMiB, 8 * kMiB};
+inline constexpr WindowLimits kAllPeersWindow{96, 8 * kMiB, 32 * kMiB};
+inline constexpr WindowLimits kProxyWindow{48, 2 * kMiB, 16 * kMiB};
+// A window's excess over the round trips. It covers a busy source's scheduling delays.
+inline constexpr Duration kTargetQueueTime = 25ms;
+// The fixed cost of a request, as the bytes that a LAN moves in that time.
+inline constexpr uint64_t kRequestOverheadBytes = 256 * kKiB;
+inline constexpr double kSamplesPerAverage = 8;
+// Response times are noisy, so one source counts as faster than another only by this factor.
+inline constexpr double kSignificantSpeedRatio = 2;
+// A speculative fetch that has queued for this long ignores the windows.
+inline constexpr Duration kMaxPeerQueueTime = 1s;
+// For this long after a peer's delivery, fetches queue for the proxies' window.
+inline constexpr Duration kDeliveryLifetime = 1s;
+
+// A request is hedged after a multiple of the peers' mean response time for its size.
+inline constexpr int kResponseTimesPerHedge = 4;
+inline constexpr Duration kMinPeerHedgeDelay = 50ms;
+inline constexpr Duration kMaxPeerHedgeDelay = 500ms;
+// A reader waits for a demand request, and those are a small part of a storm's bytes.
+inline constexpr int kResponseTimesPerDemandHedge = 2;
+inline constexpr int kRoundTripsPerDemandHedge = 3;
+inline constexpr Duration kMinDemandHedgeDelay = 5ms;
+
+inline constexpr size_t kMaxPeers = 16;
+// Times without a delivery, after which a peer gives way to a new one, and is dropped in any case.
+inline constexpr Duration kPeerReplacementTime = 2s;
+inline constexpr Duration kPeerExpiryTime = 10s;
+inline constexpr Duration kPeerFailureLifetime = 2min;
+// Between requests for a peer's inventory: usually, and while it may be getting a missing block.
+inline constexpr Duration kRefreshInterval = 1s;
+inline constexpr Duration kUrgentRefreshInterval = 50ms;
+// The same for a peer that was late or has refused. It doubles with each further refusal.
+inline constexpr Duration kFirstRecoveryInterval = 30ms;
+inline constexpr int kMaxRecoveryDoublings = 5;
 
 }  // namespace zenith::fetch_tuning

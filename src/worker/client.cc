@@ -158,6 +158,7 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
   ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
                                                      options.allows_direct_cache_writes));
+  options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);
   ZENITH_ASSIGN_OR_RETURN(fetcher, AddPeerExchange(std::move(fetcher), options.peers, disk.get()));
   auto client =
       std::make_unique<ClientImpl>(std::move(options), std::move(errors), std::move(read_health),

@@ -18,6 +18,7 @@ inline constexpr MemoryShare kPrefetchWindowMemory{24};  // Blocks on their way 
 inline constexpr MemoryShare kPreloadBlockMemory{24};    // Decoded blocks of the preload process.
 inline constexpr MemoryShare kTraceMemory{64};           // The traces that jobs replay.
 inline constexpr MemoryShare kRecorderMemory{64};        // The traces that jobs record.
+inline constexpr MemoryShare kPeerUploadMemory{32};      // Blocks on their way to other workers.
 inline constexpr MemoryShare kPageMapMemory{8};          // The model of the page cache.
 inline constexpr MemoryShare kCacheIndexMemory{128};     // The index of the disk cache.
 
