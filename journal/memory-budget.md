@@ -35,3 +35,14 @@ The six jobs, on a machine at a load of 30 to 60, so differences under a third a
 The daemon sets `PR_SET_IO_FLUSHER`, so that its reclaim never waits for a page that it has yet to read. The preload process inherited the flag,
 and then could not reclaim the inodes that its own lookups create. Clearing the flag needs `CAP_SYS_RESOURCE`, so the process now forks before
 the daemon drops its privileges, clears the flag, and drops its own. Under 64 MiB on Linux 6.1 that gave no kill, with 42 MiB of reclaimable slab.
+
+## The inode table
+
+The table had its own limit of 8 million inodes, checked once a second and enforced at most every 30 s. It now gets a quarter of the limit, at
+200 bytes per inode. The request threads check it, and growth by a quarter of it starts the next drop. A walk of 1.8 million entries and their removal
+under 256 MiB then left the daemon at 56 MiB, with no kill, and jobs started within 0.11 s during the switch.
+
+- Counting inodes was not enough: with names of 250 bytes, the daemon was killed in a loop under 128 MiB. Long names now count as several inodes.
+- Records have one free list per size, so absent names of every length filled each list in turn. They no longer grow a table that has reached its size.
+  A published tree whose parts have very different name lengths can still do that. Merging free records was rejected on paper, because a replayed
+  request may name a freed record.

@@ -37,3 +37,5 @@ user could then drain a node.
 
 A bind mount that was made provisionally, of a directory that the revision lacks, gives `ENOENT` instead of being empty.
 A bind mount of a single file, and a working directory that the live tree lacks, still wait for the outage.
+
+Mounting on the live root takes that inode's lock too. With 30,000 names in the root, one waiting `stat` delayed a job's start by 20 s.

@@ -133,8 +133,7 @@ def test_node_without_the_revision_starts_tasks_and_only_their_reads_wait(nodes,
             replica.kill() if fault == "refused" else replica.send_signal(signal.SIGSTOP)
         first.wait_for_revision(cluster.publish({"file": "two\n", "site": None}, "/app",
                                                 wait=False)["revision"])
-        assert login.run("$AS_USER srun --quiet -N2 hostname 2>errors") == "localhost localhost"
-        assert "reads wait for the job's revision 2" in login.run("cat errors")
+        assert login.run("$AS_USER srun --quiet -N2 hostname") == "localhost localhost"
 
         readers = [READ, "cat /mnt/app/file", "cat /mnt/app/site/file", "ls /mnt/sw",
                    "cat /mnt/sw/.zenith/revision", "stat -c %Y /mnt/app", "stat -c %Y /mnt/sw",

@@ -119,7 +119,8 @@ void ExpectRevision(const char* zenith_path, const std::string& mount_point, uin
   std::string output;
   const std::string pin = FormatPins({{mount_point, revision}});
   RunCommand({zenith_path, "pins", "--expect", pin.c_str()}, {}, output);
-  if (output.starts_with("zenith")) step.warnings.push_back(output.substr(0, output.find('\n')));
+  // A task that reads nothing must not notice that its node lacks a revision.
+  if (!IsRevision(revision)) step.warnings.push_back(output.substr(0, output.find('\n')));
 }
 
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.

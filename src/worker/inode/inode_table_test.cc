@@ -39,6 +39,32 @@ class InodeTableTest : public testing::Test {
   SharedStateFile state_file_ = SharedStateFile::Create().value();
 };
 
+TEST_F(InodeTableTest, LayoutDigestIsUnknownOnceTwoLookupsDiffer) {
+  InodeTable table = OpenTable();
+  const auto look_up_file = [&](uint32_t layout_digest) {
+    const LookupResult result = table.AddLookup(table.GetNode(kRootNodeId), "f", NodeKind::kFile,
+                                                {7, 7}, /*is_regular_file=*/true, layout_digest);
+    return table.GetNode(result.id).layout_digest;
+  };
+  EXPECT_EQ(look_up_file(3), 3);
+  EXPECT_EQ(look_up_file(3), 3);
+  EXPECT_EQ(look_up_file(5), 0);
+  EXPECT_EQ(look_up_file(3), 0);
+}
+
+TEST_F(InodeTableTest, RootKeepsItsNodeWhetherOrNotALookupIsResolved) {
+  const NodeId id = OpenTable().AddRevisionLookup({.number = 5});
+  InodeTable table = OpenTable();
+  EXPECT_FALSE(IsResolved(table.GetNode(id).revision));
+  EXPECT_TRUE(table.ListRevisions().empty());
+  EXPECT_EQ(table.AddRevisionLookup(MakeRevision(5)), id);
+  EXPECT_EQ(table.GetNode(id).revision, MakeRevision(5));
+  EXPECT_EQ(table.AddRevisionLookup({.number = 5}), id);
+  const NodeId resolved_id = table.AddRevisionLookup(MakeRevision(6));
+  EXPECT_EQ(table.AddRevisionLookup({.number = 6}), resolved_id);
+  EXPECT_EQ(table.ListRevisions().size(), 2);
+}
+
 TEST_F(InodeTableTest, NodeLivesUntilItsLookupsAndChildrenAreForgotten) {
   InodeTable table = OpenTable();
   const NodeId directory_id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;
