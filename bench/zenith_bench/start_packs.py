@@ -55,6 +55,7 @@ class ReleaseSeries:
         cached, self._cached = self._cached, fetched
         if not cached:
             return
+        self.totals["packs"] += len(fetched["packs"])
         for kind, label in (("blocks", "LAN MB"), ("packs", "WAN MB"), ("metadata", "catalog MB"),
                             ("file_blocks", "LAN MB of whole files")):
             for name, size in fetched[kind].items():

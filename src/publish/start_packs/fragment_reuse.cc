@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "publish/start_packs/trace_groups.h"
 
@@ -15,16 +16,23 @@ constexpr double kSufficientUtilization = 0.85;
 // Thresholds for the bytes that traces fetch from the kept containers, relative to a new layout.
 constexpr double kToleratedRatio = 1.1;  // Up to this, nothing moves.
 constexpr double kSparseRatio = 1.75;    // Above this, sparse containers may use the reserve.
+// Each release adds small packs, and each pack costs a request. Above the first multiple of the
+// requests of a new layout, the smallest packs are merged until the second holds.
+constexpr double kMaxRequestRatio = 2;
+constexpr double kMergedRequestRatio = 1.25;
 
 enum class ContainerKind : uint8_t { kBlock, kPack };
+
+double GetStoredBytes(const Fragment& fragment, const BlockRef& block) {
+  return static_cast<double>(fragment.size) * block.stored_size / block.content_size;
+}
 
 // A block or a pack. Sizes are stored bytes.
 struct Container {
   void AddFragment(ContainerKind kind, const BlockRef& block, Fragment& fragment) {
     size = kind == ContainerKind::kBlock ? block.stored_size : block.pack.size;
     traces |= fragment.traces;
-    read_bytes += static_cast<double>(fragment.size) * block.stored_size / block.content_size *
-                  std::popcount(fragment.traces);
+    read_bytes += GetStoredBytes(fragment, block) * std::popcount(fragment.traces);
     content_bytes += fragment.size;
     fragments.push_back(&fragment);
   }
@@ -89,9 +97,9 @@ class KeptContainers {
   KeptContainers(ContainerKind kind, std::span<Fragment* const> fragments)
       : kind_(kind),
         fragments_(fragments),
-        new_layout_ratio_(GetFetchRatio(kind == ContainerKind::kBlock ? GroupForBlocks(fragments)
-                                                                      : GroupForPacks(fragments))) {
-  }
+        groups_(kind == ContainerKind::kBlock ? GroupForBlocks(fragments)
+                                              : GroupForPacks(fragments)),
+        new_layout_ratio_(GetFetchRatio(groups_)) {}
 
   // Collects the containers again. Returns the fetched bytes relative to a new layout.
   double UpdateContainers() {
@@ -131,16 +139,50 @@ class KeptContainers {
     }
   }
 
+  // Resets the extents in the smallest containers, if the traces need too many. A new one holds
+  // `full_bytes`.
+  void MergeSmallContainers(uint64_t full_bytes, RewriteBudget& budget) {
+    UpdateContainers();
+    double request_count = 0;
+    std::vector<std::pair<double, uint64_t>> ranking;
+    for (const auto& [id, container] : containers_) {
+      request_count += std::popcount(container.traces);
+      ranking.emplace_back(container.content_bytes, id);
+    }
+    double new_request_count = 0;
+    for (const TraceGroup& group : groups_) {
+      double stored_bytes = 1;
+      for (const Fragment* fragment : group.fragments) {
+        if (fragment->extent) stored_bytes += GetStoredBytes(*fragment, *fragment->extent->block);
+      }
+      new_request_count += std::ceil(stored_bytes / full_bytes) * std::popcount(group.traces);
+    }
+    if (request_count <= kMaxRequestRatio * new_request_count) return;
+    std::ranges::sort(ranking);
+    for (const auto& [content_bytes, id] : ranking) {
+      if (request_count <= kMergedRequestRatio * new_request_count ||
+          content_bytes > budget.reserve_bytes) {
+        break;
+      }
+      const Container& container = containers_.at(id);
+      request_count -= std::popcount(container.traces);
+      budget.reserve_bytes -= content_bytes;
+      for (Fragment* fragment : container.fragments) fragment->extent.reset();
+    }
+  }
+
  private:
   const ContainerKind kind_;
   const std::span<Fragment* const> fragments_;
+  const std::vector<TraceGroup> groups_;  // Of a new layout.
   const double new_layout_ratio_;
   Containers containers_;
 };
 
 }  // namespace
 
-void SelectKeptCopies(std::span<Fragment* const> fragments, RewriteBudget budget) {
+void SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
+                      RewriteBudget budget) {
   if (fragments.empty()) return;
   ChooseCopies(fragments);
   KeptContainers blocks(ContainerKind::kBlock, fragments);
@@ -151,6 +193,7 @@ void SelectKeptCopies(std::span<Fragment* const> fragments, RewriteBudget budget
     blocks.LeaveContainers(utilization, budget);
     packs.LeaveContainers(utilization, budget);
   }
+  packs.MergeSmallContainers(pack_bytes, budget);
 }
 
 }  // namespace zenith

@@ -15,8 +15,9 @@ struct RewriteBudget {
 // Sets the `extent` of each of `fragments` that keeps one of its copies. Their hashes must differ.
 //
 // Workers and proxies may have the blocks of those copies cached, so all of them are kept unless
-// the traces would fetch markedly less from a new layout. Then the blocks and packs of which they
-// read least are left, as far as `budget` allows.
-void SelectKeptCopies(std::span<Fragment* const> fragments, RewriteBudget budget);
+// the traces would fetch markedly fewer bytes or packs from a new layout. Then the blocks and packs
+// of which they read least are left, as far as `budget` allows.
+void SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
+                      RewriteBudget budget);
 
 }  // namespace zenith

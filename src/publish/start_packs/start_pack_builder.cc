@@ -172,7 +172,7 @@ Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments, uint64
       budget.general_bytes += kRewriteRatio * fragment->size;
     }
   }
-  SelectKeptCopies(fragments, budget);
+  SelectKeptCopies(fragments, options_.layout.pack_bytes, budget);
   std::erase_if(fragments, [](const Fragment* fragment) { return fragment->extent.has_value(); });
   for (const Fragment* fragment : fragments) {
     stats_.start_block_bytes += fragment->size;

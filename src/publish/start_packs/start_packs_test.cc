@@ -169,6 +169,26 @@ TEST_F(StartPacksTest, SuccessorInheritsTracesAndKeepsStartBlocksOfUnchangedFile
   EXPECT_EQ(stats_->start_block_bytes, GetReadBytes(renamed));
 }
 
+TEST_F(StartPacksTest, SuccessiveReleasesDoNotAccumulateSmallPacks) {
+  Profile profile;
+  for (int index = 0; index < 64; ++index) {
+    const std::string path = fmt::format("modules/{}.py", index);
+    WriteFile(path, MakeRandomBytes(kPageBytes * 4));
+    profile.push_back({path, kPageBytes * 4, 0, kPageBytes * 4});
+  }
+  WriteFile(".zenith-profiles/job", EncodeProfile(profile));
+  Publish("v");
+  const size_t first_pack_count = GetFetched("v", profile).packs.size();
+  uint64_t start_block_bytes = 0;
+  for (int release = 0; release < 30; ++release) {
+    WriteFile(profile[release * 2].path, MakeRandomBytes(kPageBytes * 4));
+    Publish("v");
+    EXPECT_LE(GetFetched("v", profile).packs.size(), 2 * first_pack_count + 3);
+    start_block_bytes += stats_->start_block_bytes;
+  }
+  EXPECT_LE(start_block_bytes, 3 * GetReadBytes(profile));
+}
+
 TEST_F(StartPacksTest, DoesNotCopyPagesOfFileWhoseSizeHasChanged) {
   WriteFile(".zenith-profiles/job", EncodeProfile(MakeProfile("lib/b.so", 32)));
   WriteFile("lib/b.so", MakeRandomBytes(kLibraryBytes + 100'000));
