@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "trace/file_aligner.h"
 #include "trace/nearby_packs.h"
 #include "trace/path_lookup.h"
+#include "trace/step_resolver.h"
 
 namespace zenith {
 namespace {
@@ -11,6 +13,33 @@ namespace {
 // A trace with a single report may be false. It adds no more packs than the first trace needs, or
 // than this.
 constexpr uint64_t kMinUnconfirmedPackBytes = 256 * kMiB;
+
+// A profile that was copied from an earlier release has other sizes for the rebuilt files.
+StatusOr<bool> HasExactProfile(const ObjectLoader& loader, const EntryPtr& release) {
+  const TreeReader reader(loader);
+  std::pair<ObjectRef, std::string> pack;
+  const auto load_block = [&](const BlockRef& block) -> StatusOr<std::string> {
+    if (pack.first != block.pack) {
+      ZENITH_ASSIGN_OR_RETURN(pack.second, loader(block.pack));
+      pack.first = block.pack;
+    }
+    return pack.second.substr(block.pack_offset, block.stored_size);
+  };
+  PathLookup lookup(reader, release);
+  const auto is_current = [&](const ProfileStep& step) {
+    if (step.kind != StepKind::kRead || step.path.starts_with("../")) return true;
+    const EntryPtr file = lookup.FindEntry(step.path).value_or(nullptr);
+    return file != nullptr && file->size == step.file_size;
+  };
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Entry> files, ListProfiles(reader, *release));
+  for (const Entry& file : files) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string text,
+                            ReadFileRange(reader, load_block, file, 0, file.size));
+    const Profile profile = DecodeProfile(text).value_or(Profile());
+    if (!profile.empty() && std::ranges::all_of(profile, is_current)) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -54,8 +83,7 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
       max_unconfirmed_bytes = std::max(pack_bytes, kMinUnconfirmedPackBytes);
     }
   }
-  if (may_add_nearby_packs &&
-      std::ranges::any_of(traces, [](const Trace& trace) { return !trace.attributes.is_exact; })) {
+  if (may_add_nearby_packs && !HasExactProfile(loader, release).value_or(false)) {
     ZENITH_RETURN_IF_ERROR(AppendNearbyPacks(reader, release, bundle));
   }
   return bundle;

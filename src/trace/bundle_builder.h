@@ -8,8 +8,9 @@
 namespace zenith {
 
 // Returns `traces`, which fit the directory `release`, with the objects below it that they need.
-// If one is inexact and `may_add_nearby_packs`, both lists end with objects that it probably lacks.
+// With `may_add_nearby_packs`, both lists end with objects that the traces probably lack, unless
+// the release has a profile of its own content.
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
-                                  std::span<const Trace> traces, bool may_add_nearby_packs = true);
+                                  std::span<const Trace> traces, bool may_add_nearby_packs);
 
 }  // namespace zenith

@@ -28,22 +28,46 @@ class BundleBuilderTest : public testing::Test {
     root_ = std::make_shared<Entry>(directory);
   }
 
-  size_t CountPacks(const std::vector<Trace>& traces) {
-    return BuildBundle(store_.GetLoader(), root_, traces).value().packs.size();
+  size_t CountPacks(const std::vector<Trace>& traces, bool may_add_nearby_packs = false) {
+    return BuildBundle(store_.GetLoader(), root_, traces, may_add_nearby_packs)
+        .value()
+        .packs.size();
   }
 
   MemoryObjectStore store_;
   EntryPtr root_;
 };
 
-TEST_F(BundleBuilderTest, AddsNearbyPacksForAnInexactTrace) {
-  const auto read_library = [](uint64_t block_count, bool is_exact) {
-    return Trace{{{"library", uint64_t{12} * kBlockBytes, 0, block_count * kBlockBytes}},
-                 {.is_exact = is_exact}};
+Trace ReadLibrary(uint64_t block_count) {
+  return {{{"library", uint64_t{12} * kBlockBytes, 0, block_count * kBlockBytes}},
+          {.is_exact = false}};
+}
+
+TEST_F(BundleBuilderTest, AddsNearbyPacksOnlyOnRequest) {
+  EXPECT_EQ(CountPacks({ReadLibrary(11)}), 11);
+  EXPECT_EQ(CountPacks({ReadLibrary(11)}, /*may_add_nearby_packs=*/true), 13);
+  EXPECT_EQ(CountPacks({ReadLibrary(6)}, /*may_add_nearby_packs=*/true), 7);
+}
+
+TEST_F(BundleBuilderTest, AddsNoNearbyPacksIfProfileFitsRelease) {
+  const std::vector<Entry> files = root_->listing->entries();
+  const auto count_packs = [&](uint64_t library_size) {
+    const std::string text = EncodeProfile({{"library", library_size, 0, 1}});
+    const ObjectRef pack = WriteObject(store_.GetWriter(), text).value();
+    const auto size = static_cast<uint32_t>(text.size());
+    std::vector<Entry> entries = files;
+    entries.insert(entries.begin(), MakeDirectoryEntry(std::string(kProfileDirectoryName)));
+    entries.front().listing =
+        Listing::FromEntries({{.name = "job",
+                               .size = size,
+                               .extents = {{BlockRef{pack, 0, size, size, pack.hash}, 0, size}}}});
+    Entry release = *root_;
+    release.listing = Listing::FromEntries(std::move(entries));
+    root_ = std::make_shared<Entry>(release);
+    return CountPacks({ReadLibrary(6)}, /*may_add_nearby_packs=*/true);
   };
-  EXPECT_EQ(CountPacks({read_library(11, true)}), 11);
-  EXPECT_EQ(CountPacks({read_library(11, false)}), 13);
-  EXPECT_EQ(CountPacks({read_library(6, false)}), 7);
+  EXPECT_EQ(count_packs(uint64_t{12} * kBlockBytes), 6);
+  EXPECT_GT(count_packs(uint64_t{11} * kBlockBytes), 6);
 }
 
 TEST_F(BundleBuilderTest, BoundsThePacksOfATraceWithOneReport) {

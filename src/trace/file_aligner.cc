@@ -10,7 +10,7 @@ std::shared_ptr<const OffsetMap> FileAligner::AlignFiles(const Entry& old_file,
   if (auto cached = maps_.Find(key)) return *std::move(cached);
   const auto make_reader = [this](const Entry& file) {
     return [this, &file](uint64_t offset, uint64_t size) {
-      return ReadContent(file, offset, size).value_or("");
+      return ReadFileRange(reader_, load_block_, file, offset, size).value_or("");
     };
   };
   auto map = std::make_shared<const OffsetMap>(
@@ -19,11 +19,11 @@ std::shared_ptr<const OffsetMap> FileAligner::AlignFiles(const Entry& old_file,
   return map;
 }
 
-StatusOr<std::string> FileAligner::ReadContent(const Entry& file, uint64_t offset,
-                                               uint64_t size) const {
+StatusOr<std::string> ReadFileRange(const TreeReader& reader, const BlockLoader& load_block,
+                                    const Entry& file, uint64_t offset, uint64_t size) {
   if (offset >= file.size || size == 0) return "";
   std::string bytes(std::min(size, file.size - offset), '\0');
-  ZENITH_ASSIGN_OR_RETURN(auto extents, reader_.GetExtents(file, offset, bytes.size()));
+  ZENITH_ASSIGN_OR_RETURN(auto extents, reader.GetExtents(file, offset, bytes.size()));
   // Start blocks split a range into many extents of few blocks.
   std::erase_if(extents, [](const FileExtent& item) { return !item.extent.block; });
   std::ranges::sort(extents, {}, [](const FileExtent& item) { return item.extent.block; });
@@ -32,7 +32,7 @@ StatusOr<std::string> FileAligner::ReadContent(const Entry& file, uint64_t offse
   for (const auto& [file_offset, extent] : extents) {
     if (decoded_block == nullptr || *decoded_block != *extent.block) {
       decoded_block = &*extent.block;
-      ZENITH_ASSIGN_OR_RETURN(const std::string stored, load_block_(*decoded_block));
+      ZENITH_ASSIGN_OR_RETURN(const std::string stored, load_block(*decoded_block));
       ZENITH_ASSIGN_OR_RETURN(content, DecodeBlock(*decoded_block, stored));
     }
     const uint64_t begin = std::max(file_offset, offset);

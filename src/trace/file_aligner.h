@@ -13,6 +13,10 @@ namespace zenith {
 // Returns the stored bytes of a block, which need not be verified.
 using BlockLoader = std::function<StatusOr<std::string>(const BlockRef&)>;
 
+// Returns up to `size` verified bytes of `file` at `offset`.
+StatusOr<std::string> ReadFileRange(const TreeReader& reader, const BlockLoader& load_block,
+                                    const Entry& file, uint64_t offset, uint64_t size);
+
 // Caches its results. Thread-safe if `load_block` is. `reader` must outlive it.
 class FileAligner {
  public:
@@ -23,8 +27,6 @@ class FileAligner {
   std::shared_ptr<const OffsetMap> AlignFiles(const Entry& old_file, const Entry& new_file);
 
  private:
-  StatusOr<std::string> ReadContent(const Entry& file, uint64_t offset, uint64_t size) const;
-
   const TreeReader& reader_;
   const BlockLoader load_block_;
   // By the content hashes of both files.

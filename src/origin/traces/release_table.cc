@@ -94,9 +94,14 @@ StatusOr<ObjectRef> ReleaseTable::WriteBundle(const std::string& release, Releas
   history.SortTraces();
   const std::vector<Trace> traces = history.ListTraces();
   if (traces.empty() || !IsDirectory(directory.get())) return ObjectRef();
+  // A report includes its job's misses, so only a trace that was mapped from other content has any.
+  const bool has_predicted_trace = std::ranges::any_of(
+      history.ListRecords(),
+      [](const TraceRecord& record) { return record.is_inherited && !record.attributes.is_exact; });
   ZENITH_ASSIGN_OR_RETURN(
       const TraceBundle bundle,
-      BuildBundle(tree_.loader, directory, traces, !IsPackageTree(index_.releases, release)));
+      BuildBundle(tree_.loader, directory, traces,
+                  has_predicted_trace && !IsPackageTree(index_.releases, release)));
   const std::string bytes = EncodeTraceBundle(bundle);
   ZENITH_RETURN_IF_ERROR(DecodeTraceBundle(bytes).status());  // Checks the format's limits.
   return store_.WriteBundle(bytes);
