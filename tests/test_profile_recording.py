@@ -42,3 +42,9 @@ def test_exceeding_the_step_limit_is_reported(record_program):
     )
     assert len(profile.splitlines()) == 1 + 250_000
     assert "the profile has only its first 250000 steps" in messages
+
+
+def test_sequential_reader_keeps_read_ahead(record_program):
+    profile, _ = record_program("for _ in range(256): os.read(file, 1 << 16)")
+    offset, length = map(int, profile.splitlines()[-1].split()[:2])
+    assert offset == 0 and 16 << 20 < length <= 17 << 20

@@ -4,13 +4,14 @@ import ctypes
 import json
 import mmap
 import random
+import sys
 import tarfile
 
 import pytest
 
-from harness import describe_tree, run_zenith, write_tree
+from harness import describe_tree, run_zenith, wait_until, write_tree
 from harness.repositories import check_directory, list_objects
-from harness.traces import list_reads, post_report, wait_for_release
+from harness.traces import encode_report, list_reads, list_releases, post_report, wait_for_release
 
 PAGE_BYTES = 4096
 LIBRARY_BYTES = 12 << 20
@@ -142,3 +143,36 @@ def test_repack_refuses_path_that_is_no_directory(cluster, path, message):
     cluster.start_origin()
     cluster.publish({"file": "content"}, "v1")
     assert message in cluster.run_publisher_command("repack", path, expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("exit_code", [0, 3])
+def test_repack_lays_out_and_reports_what_its_test_reads(running_cluster, exit_code):
+    mount = running_cluster.start_mount("--switch=manual")
+    running_cluster.publish({"lib/library.so": LIBRARY}, "v1")
+    program = (f"import mmap, os, sys; file = open('{mount.path}/v1/lib/library.so'); "
+               "os.read(file.fileno(), 1); mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); "
+               f"[mapping[offset] for offset in {TRACED_OFFSETS}]; print('passed'); "
+               f"sys.exit({exit_code})")
+    result = run_zenith(
+        "repack", running_cluster.origin.url, "v1", "--key", running_cluster.publisher_key,
+        "--json", "--mount", mount.path, "--", sys.executable, "-c", program,
+        expected_exit_code=exit_code)
+    assert "passed" in result.stderr
+    if exit_code != 0:
+        assert "the test ended with code 3; nothing was changed" in result.stderr
+        assert repack(running_cluster, "v1")["traced_bytes"] == 0
+        return
+    assert json.loads(result.stdout)["start_block_bytes"] == TRACED_BYTES
+    wait_until(lambda: list_releases(running_cluster), "the reported trace", 20)
+    assert not repack(running_cluster, "v1")["changed"]
+
+
+def test_inexact_report_adds_no_nearby_packs(cluster):
+    generator = random.Random(1)
+    files = {f"{directory}/{index}.so": generator.randbytes(1 << 20)
+             for directory in ("bin", "lib") for index in range(8)}
+    cluster.start_origin()
+    cluster.publish(files, "v1")
+    steps = list_reads("v1", files, ["bin/0.so", "lib/0.so"])
+    post_report(cluster.origin, encode_report(steps, is_exact=False))
+    assert wait_for_release(cluster, "/v1")["object_bytes"] < 7 << 20

@@ -60,12 +60,12 @@ StatusOr<int> RecordProfile(const RecordOptions& options) {
   ZENITH_RETURN_IF_ERROR(AddContext(GetRealFileSystem().CreateDirectories(options.output_directory),
                                     "cannot use the --output directory"));
   ProfileRecorder recorder;
-  ZENITH_ASSIGN_OR_RETURN(const int exit_code,
-                          RunRecordedJob(mount, options.command_line, recorder));
-  if (exit_code != 0) {
+  ZENITH_ASSIGN_OR_RETURN(const RecordedJob job,
+                          RunRecordedJob(mount, mount.revision, options.command_line, recorder));
+  if (job.exit_code != 0) {
     fmt::print(stderr, "zenith profile: the job ended with code {}; no profile was written\n",
-               exit_code);
-    return exit_code;
+               job.exit_code);
+    return job.exit_code;
   }
   const TreePath release = options.release.empty() ? recorder.GetCommonDirectory() : mount.path;
   const Profile profile = recorder.BuildProfile(release);

@@ -63,7 +63,8 @@ StatusOr<TraceBundle> LoadBundle(OriginClient& origin, const ObjectRef& bundle) 
 
 StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
     const DraftStore& draft, const TraceIndex& index, std::span<const Operation> operations,
-    std::map<std::string, ProfileItems> profiles) {
+    std::map<std::string, ProfileItems> profiles,
+    const std::map<std::string, Profile>& recorded_profiles) {
   std::vector<MappedTraces> releases;
   const Manifest& head = draft.origin().base_manifest();
   const StatusOr<Entry> root = ApplyTreeOperations(
@@ -74,6 +75,7 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
   // For each release, the index entry whose traces it will have, or null.
   std::map<std::string, const TraceIndexEntry*> predecessors;
   for (const auto& [release, items] : profiles) predecessors[release] = nullptr;
+  for (const auto& [release, steps] : recorded_profiles) predecessors[release] = nullptr;
   for (const TraceIndexEntry& entry : index) {
     if (IsWritten(entry.release, operations)) predecessors[entry.release] = &entry;
   }
@@ -92,6 +94,9 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
   for (const auto& [release, predecessor] : predecessors) {
     if (releases.size() == kMaxLaidOutReleases || memory_bytes > kMaxModelMemoryBytes) break;
     ZENITH_ASSIGN_OR_RETURN(std::vector<TraceSet> sets, ReadProfiles(draft, profiles[release]));
+    if (const auto found = recorded_profiles.find(release); found != recorded_profiles.end()) {
+      sets.insert(sets.begin(), BuildTraceSet(std::array{Trace{found->second}}));
+    }
     MappingContext context{.reader = draft.reader(),
                            .release = {new_root, release},
                            .thread_count = kMappingThreadCount};

@@ -24,11 +24,12 @@ struct MappedTraces {
   bool has_new_profile = false;
 };
 
-// Returns the traces in `index` and the `profiles` of the releases that `operations` write. Their
-// root catalogs may be outlines. A trace that cannot be loaded or parsed is omitted.
-StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(const DraftStore& draft,
-                                                      const TraceIndex& index,
-                                                      std::span<const Operation> operations,
-                                                      std::map<std::string, ProfileItems> profiles);
+// Returns the traces in `index`, the `profiles` and the `recorded_profiles` of the releases that
+// `operations` write. Their root catalogs may be outlines. A trace that cannot be loaded or parsed
+// is omitted.
+StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
+    const DraftStore& draft, const TraceIndex& index, std::span<const Operation> operations,
+    std::map<std::string, ProfileItems> profiles,
+    const std::map<std::string, Profile>& recorded_profiles);
 
 }  // namespace zenith

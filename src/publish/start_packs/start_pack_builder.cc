@@ -49,15 +49,16 @@ Status StartPackBuilder::LoadTraces(std::vector<Operation> operations,
   std::erase_if(index, [releases = BuildReleaseMap(index)](const TraceIndexEntry& entry) {
     return IsPackageTree(releases, entry.release);
   });
-  if (index.empty() && profiles.empty()) return OkStatus();
+  const auto& recorded_profiles = options_.start_packs.recorded_profiles;
+  if (index.empty() && profiles.empty() && recorded_profiles.empty()) return OkStatus();
   for (auto operation = operations.begin(); const std::unique_ptr<Source>& source : sources) {
     ObjectRef& root_catalog = operation++->root_catalog;
     if (source == nullptr) continue;
     ZENITH_ASSIGN_OR_RETURN(root_catalog, WriteOutline(*source, draft_.writer()));
     source->Rewind();
   }
-  ZENITH_ASSIGN_OR_RETURN(releases_,
-                          LoadReleaseTraces(draft_, index, operations, std::move(profiles)));
+  ZENITH_ASSIGN_OR_RETURN(releases_, LoadReleaseTraces(draft_, index, operations,
+                                                       std::move(profiles), recorded_profiles));
   return OkStatus();
 }
 

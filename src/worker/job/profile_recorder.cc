@@ -19,6 +19,11 @@ void ProfileRecorder::ObserveAccess(const Access& access) {
   is_truncated_ = steps.size() > kMaxRecordedSteps - kMaxProfileSteps;
 }
 
+bool ProfileRecorder::NeedsExactPages(const Access& read) {
+  const MutexLock lock(mutex_);
+  return !is_truncated_ && recorder_.IsMostlyReadAhead(MakeStep(read));
+}
+
 bool ProfileRecorder::IsTruncated() const {
   const MutexLock lock(mutex_);
   return is_truncated_;

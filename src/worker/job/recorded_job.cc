@@ -12,18 +12,43 @@
 #include "worker/daemon/in_process_mount.h"
 #include "worker/fuse/mount_table.h"
 #include "worker/job/pinned_mount.h"
+#include "worker/preload/read_ahead_filter.h"
 
 namespace zenith {
 namespace {
 
 constexpr int kSignalExitBase = 128;
 
+struct RecordingMount {
+  std::unique_ptr<Client> client;
+  Revision revision;
+  std::unique_ptr<InProcessMount> mount;
+};
+
+StatusOr<std::unique_ptr<RecordingMount>> StartMount(const ClientOptions& options,
+                                                     const MountedPath& mount,
+                                                     std::optional<uint64_t> revision_number) {
+  auto result = std::make_unique<RecordingMount>();
+  ZENITH_ASSIGN_OR_RETURN(result->client, Client::Open(options));
+  ZENITH_ASSIGN_OR_RETURN(result->revision, revision_number
+                                                ? result->client->FindRevision(*revision_number)
+                                                : result->client->Refresh());
+  ZENITH_ASSIGN_OR_RETURN(result->mount,
+                          InProcessMount::Start(result->client.get(), result->revision,
+                                                {.mount_point = mount.mount_point,
+                                                 .switch_automatically = false,
+                                                 .variants = mount.variants}));
+  return result;
+}
+
 // The job enters its working directory anew, because the new mount may have covered it. An
 // interrupt from the terminal ends only the job, so that this process can clean up.
 StatusOr<int> RunJob(const std::vector<std::string>& command_line, const std::string& directory) {
   ZENITH_ASSIGN_OR_RETURN(const pid_t pid,
                           SpawnProcess(command_line, {.working_directory = directory}));
-  std::signal(SIGINT, SIG_IGN);
+  const absl::Cleanup restore_handler = [handler = std::signal(SIGINT, SIG_IGN)] {
+    std::signal(SIGINT, handler);
+  };
   ZENITH_ASSIGN_OR_RETURN(const int status, WaitForProcess(pid));
   return WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitBase + WTERMSIG(status);
 }
@@ -51,8 +76,10 @@ StatusOr<MountedPath> InferMount(const std::string& program) {
                               mount_points.size());
 }
 
-StatusOr<int> RunRecordedJob(const MountedPath& mount, const std::vector<std::string>& command_line,
-                             ProfileRecorder& recorder) {
+StatusOr<RecordedJob> RunRecordedJob(const MountedPath& mount,
+                                     std::optional<uint64_t> revision_number,
+                                     const std::vector<std::string>& command_line,
+                                     ProfileRecorder& recorder) {
   std::error_code error;
   const std::string working_directory = std::filesystem::current_path(error);
   ZENITH_RETURN_IF_ERROR(EnterMountNamespace(mount.mount_point));
@@ -66,13 +93,14 @@ StatusOr<int> RunRecordedJob(const MountedPath& mount, const std::vector<std::st
   const absl::Cleanup remove_cache = [&] {
     std::filesystem::remove_all(options.cache_directory, error);
   };
-  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Open(options));
-  ZENITH_ASSIGN_OR_RETURN(const Revision revision, client->FindRevision(mount.revision));
-  ZENITH_ASSIGN_OR_RETURN(
-      const auto recording_mount,
-      InProcessMount::Start(client.get(), revision,
-                            {.mount_point = mount.mount_point, .switch_automatically = false}));
-  return RunJob(command_line, working_directory);
+  ZENITH_ASSIGN_OR_RETURN(auto recording, StartMount(options, mount, revision_number));
+  if (!RunReadAheadTest(mount.mount_point)) {
+    recording.reset();
+    recorder.DisableReadAhead();
+    ZENITH_ASSIGN_OR_RETURN(recording, StartMount(options, mount, revision_number));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const int exit_code, RunJob(command_line, working_directory));
+  return RecordedJob{exit_code, recording->revision.root};
 }
 
 }  // namespace zenith

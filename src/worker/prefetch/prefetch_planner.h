@@ -25,7 +25,9 @@ class PrefetchPlanner final : public AccessObserver {
 
   void ObserveAccess(const Access& access) override;
   bool NeedsExactPages(const Access& read) override;
-  bool AllowsKernelReadAhead() const override { return recorder_ == nullptr; }
+  bool AllowsKernelReadAhead() const override {
+    return recorder_ == nullptr || recorder_->AllowsKernelReadAhead();
+  }
 
   // Sends the traces that are not reported yet, and waits up to a second for the responses.
   void FlushReports();

@@ -28,4 +28,8 @@ class ReadAheadFilter {
   std::atomic<bool> has_test_passed_ = false;
 };
 
+// Runs the test for a mount that this process serves without a preload process, and returns true if
+// it passes. Call it on the main thread.
+bool RunReadAheadTest(const std::string& mount_point);
+
 }  // namespace zenith

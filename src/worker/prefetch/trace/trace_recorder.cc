@@ -4,15 +4,23 @@
 #include <numeric>
 #include <tuple>
 
+#include "trace/trace_model.h"
+
 namespace zenith {
 namespace {
 
 // A smaller file shares its block with others, so its pages are not worth a request each.
 constexpr uint64_t kMinSparseFileBytes = 128 * kKiB;
-// Twice the kernel's first read-ahead, which is all that a dynamic loader reads before it maps.
-constexpr uint64_t kMinSequentialRunBytes = 32 * kKiB;
+// The kernel's read-ahead. A page fault gets less if some of the pages around it are cached.
+constexpr uint64_t kWindowBytes = 128 * kKiB;
+// A larger file is usually mapped, so the read-ahead after its header is mostly unused.
+constexpr uint64_t kMinMappedFileBytes = kMiB;
+// A run from offset 0 is sequential once it exceeds what a dynamic loader reads before it maps.
+constexpr uint64_t kMinInitialRunBytes = 32 * kKiB;
+// Page faults elsewhere in a library form shorter runs.
+constexpr uint64_t kMinInteriorRunBytes = 512 * kKiB;
 // The kernel's concurrent requests for a sequential reader arrive in any order.
-constexpr uint64_t kMaxReorderingBytes = 256 * kKiB;
+constexpr uint64_t kMaxReorderingBytes = 2 * kMiB;
 constexpr uint64_t kPathOverheadBytes = 96;
 
 }  // namespace
@@ -39,18 +47,31 @@ void TraceRecorder::RecordStep(const ProfileStep& step) {
   memory_bytes_ += sizeof(TraceSet::Step);
   if (step.kind != StepKind::kRead) return;
   state.file_size = std::max(state.file_size, step.file_size);
-  if (step.offset != state.run_end_offset) state.run_begin_offset = step.offset;
-  state.run_end_offset = step.offset + step.length;
+  const uint64_t tolerance_bytes = step.length > kTracePageBytes ? kMaxReorderingBytes : 0;
+  if (step.offset > state.run_end_offset + tolerance_bytes ||
+      step.offset + tolerance_bytes < state.run_end_offset) {
+    state.run_begin_offset = state.run_end_offset = step.offset;
+  }
+  state.run_end_offset = std::max(state.run_end_offset, step.offset + step.length);
 }
 
 bool TraceRecorder::IsMostlyReadAhead(const ProfileStep& read) const {
-  if (read.offset == 0 || read.file_size < kMinSparseFileBytes) return false;
+  if (read.file_size < kMinSparseFileBytes) return false;
+  const bool is_whole_window =
+      read.length >= kWindowBytes || read.offset + read.length == read.file_size;
+  if (read.offset == 0) return !is_whole_window && read.file_size >= kMinMappedFileBytes;
+  if (!is_whole_window) return true;
   const auto found = states_by_path_.find(read.path);
-  if (found == states_by_path_.end()) return true;
-  const PathState& state = found->second;
-  return state.run_end_offset - state.run_begin_offset < kMinSequentialRunBytes ||
-         read.offset > state.run_end_offset + kMaxReorderingBytes ||
-         read.offset + kMaxReorderingBytes < state.run_begin_offset;
+  const PathState state = found == states_by_path_.end() ? PathState() : found->second;
+  const uint64_t run_bytes = state.run_end_offset - state.run_begin_offset;
+  const bool is_aligned = read.offset % kWindowBytes == 0;
+  // The first window of a large read may not have been recorded yet.
+  const bool is_sequential =
+      run_bytes == 0
+          ? is_aligned
+          : run_bytes >= (state.run_begin_offset == 0 ? kMinInitialRunBytes : kMinInteriorRunBytes);
+  return !is_sequential || read.offset < state.run_begin_offset ||
+         read.offset > state.run_end_offset + (is_aligned ? kMaxReorderingBytes : kWindowBytes);
 }
 
 Profile TraceRecorder::BuildSteps() const {

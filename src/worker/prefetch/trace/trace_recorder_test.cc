@@ -32,6 +32,9 @@ TEST(TraceRecorderTest, TellsPageFaultsFromSequentialReads) {
   EXPECT_TRUE(recorder.IsMostlyReadAhead({"mapped", kGiB, 16 * kKiB, 112 * kKiB}));
   EXPECT_FALSE(recorder.IsMostlyReadAhead({"copied", kGiB, 128 * kKiB, 128 * kKiB}));
   EXPECT_TRUE(recorder.IsMostlyReadAhead({"copied", kGiB, 9 * kMiB, 128 * kKiB}));
+  EXPECT_FALSE(recorder.IsMostlyReadAhead({"reordered", kGiB, 256 * kKiB, 128 * kKiB}));
+  EXPECT_TRUE(recorder.IsMostlyReadAhead({"library", kGiB, 260 * kKiB, 128 * kKiB}));
+  EXPECT_TRUE(recorder.IsMostlyReadAhead({"library", kGiB, 0, 16 * kKiB}));
 }
 
 TEST(TraceRecorderTest, KeepsOnlyAbsentNamesThatDeriveFromPublishedOnes) {
