@@ -9,6 +9,7 @@ import pytest
 from harness import run_zenith, wait_until
 from harness.traces import (
     ABSENT,
+    LISTING,
     LOOKUP,
     READ,
     encode_report,
@@ -181,12 +182,17 @@ def test_a_flood_is_bounded_and_displaces_no_established_trace(cluster, traced_o
     assert sorted(trace["files"] for trace in traces) == [len(OLD)] + [20] * 31
 
 
-def test_a_scan_is_neither_kept_nor_inherited(cluster, origin):
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_a_scan_is_neither_kept_nor_inherited(cluster, origin, is_replayed):
     data = {f"share/{index:03}.dat": str(index) for index in range(600)}
     cluster.publish(data, "/sw/app/v1", "--overlay")
-    post_report(origin, list_reads("sw/app/v1", {**OLD, **data}))
+    scan = list_reads("sw/app/v1", {**OLD, **data})
+    if is_replayed:
+        scan += [("sw/app/v1/share", LISTING, 0)]
+        scan += [(f"sw/app/v1/share/{index:03}.py", ABSENT, 0) for index in range(100)]
+    post_report(origin, encode_report(scan, is_exact=not is_replayed))
     post_report(origin, list_reads("sw/app/v1", OLD)[1:])
-    wait_for_release(cluster, "/sw/app/v1", lambda item: item["traces"][0]["files"] == len(OLD) - 1)
+    wait_for_release(cluster, "/sw/app/v1", lambda item: item["traces"][-1]["files"] == 10)
     cluster.publish({**NEW, **data}, "/sw/app/v2")
     assert len(wait_for_release(cluster, "/sw/app/v2")["traces"]) == 1
 

@@ -164,11 +164,10 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
   }
   if (is_predicted) return vote(*container);
 
-  // A job with a warm page cache does not read the start of its trace. A smaller program does.
-  const bool is_partial = container != nullptr && !container->is_scan &&
-                          container->first_read_hash != report.first_read_hash &&
-                          (IsConfirmed(*container) ||
-                           container->regions.size() <= kMaxSizeRatio * report.regions.size());
+  // A job with a warm page cache does not read the start of its trace. A smaller program does. A
+  // false trace contains many jobs too, so a partial report does not confirm one.
+  const bool is_partial = container != nullptr && !container->is_scan && IsConfirmed(*container) &&
+                          container->first_read_hash != report.first_read_hash;
   if (is_partial &&
       (report.files.size() < kMinRecurringFileCount || IsWarmRunOf(report, *container))) {
     return vote(*container);
@@ -178,7 +177,9 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
   if (may_change_steps && (!is_partial || IsConfirmed(report))) {
     return traces_.emplace_back(std::move(report)).record.id;
   }
-  if (is_partial) report.record.id = vote(*container);
+  if (is_partial && container->regions.size() <= kMaxSizeRatio * report.regions.size()) {
+    report.record.id = vote(*container);
+  }
   candidates_.AddCandidate(report);
   return report.record.id;
 }

@@ -149,9 +149,9 @@ TEST_F(ReleaseHistoryTest, KeepsALargeProgramThatListsItsDirectories) {
 TEST_F(ReleaseHistoryTest, GivesAProgramInsideALargerTraceItsOwn) {
   AddReports(Shuffle(MakeTrace(0, 3000)), 5);
   history_.AddReport(MakeTrace(2000, 2100));
-  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 6)));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 5)));
   history_.AddReport(MakeTrace(2000, 2100));
-  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 6), Pair(100, 2)));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(3000, 5), Pair(100, 2)));
 }
 
 TEST_F(ReleaseHistoryTest, StoresNoRecurringReportOfAWarmWorker) {
@@ -161,9 +161,17 @@ TEST_F(ReleaseHistoryTest, StoresNoRecurringReportOfAWarmWorker) {
 }
 
 TEST_F(ReleaseHistoryTest, NeitherInheritsNorCorrectsByTheReportOfAWarmWorker) {
-  history_.AddInheritedTraces({MakeWarmRun(300, 410), MakeTrace(0, 400)});
+  Trace confirmed = MakeTrace(0, 400);
+  confirmed.attributes.report_count = 2;
+  history_.AddInheritedTraces({MakeWarmRun(300, 410), confirmed});
   history_.AddReport(MakeWarmRun(50, 400));
-  EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 2)));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 3)));
+}
+
+TEST_F(ReleaseHistoryTest, DoesNotConfirmATraceThatOnlyContainsAReport) {
+  history_.AddReport(MakeTrace(0, 300));
+  history_.AddReport(MakeTrace(100, 200));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(300, 1), Pair(100, 1)));
 }
 
 TEST_F(ReleaseHistoryTest, AdmitsALargeTraceOnlyAtItsSecondReport) {

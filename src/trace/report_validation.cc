@@ -26,6 +26,26 @@ int64_t CountReads(const Profile& steps) {
   return std::ranges::count(steps, StepKind::kRead, &ProfileStep::kind);
 }
 
+// True if `steps` are valid and touch nearly all names of the directories that they list, and
+// hardly anything else.
+StatusOr<bool> IsExhaustive(PathLookup& lookup, const Profile& steps) {
+  constexpr double kMinFraction = 0.85;
+  absl::flat_hash_set<std::string_view> paths;
+  absl::flat_hash_set<std::string_view> listed_directories;
+  uint64_t name_count = 0;
+  for (const ProfileStep& step : steps) {
+    if (step.kind != StepKind::kAbsent) paths.insert(step.path);
+    if (step.kind != StepKind::kListing || !listed_directories.insert(step.path).second) continue;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, lookup.FindEntry(step.path));
+    name_count += directory->listing->name_count();
+  }
+  const int64_t listed_count = std::ranges::count_if(paths, [&](std::string_view path) {
+    return listed_directories.contains(GetDirectoryPath(path));
+  });
+  return static_cast<double>(listed_count) >=
+         kMinFraction * static_cast<double>(std::max<uint64_t>(name_count, paths.size()));
+}
+
 }  // namespace
 
 void RemovePrivateSteps(Profile& steps) {
@@ -70,6 +90,12 @@ Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, Trace& trac
   }
   if (valid_count < reported_count) trace.attributes.is_exact = false;
   RemovePrivateSteps(trace.steps);
+  if (trace.attributes.is_exact) return OkStatus();
+  // A scan that replays the traces of programs reports their absent names, which would hide it.
+  ZENITH_ASSIGN_OR_RETURN(const bool is_exhaustive, IsExhaustive(lookup, trace.steps));
+  std::erase_if(trace.steps, [&](const ProfileStep& step) {
+    return is_exhaustive && step.kind == StepKind::kAbsent;
+  });
   return OkStatus();
 }
 

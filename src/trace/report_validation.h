@@ -10,8 +10,9 @@ namespace zenith {
 // names that loaders search. Such a name may stem from a job's arguments.
 void RemovePrivateSteps(Profile& steps);
 
-// Removes the steps of `trace` that do not hold in the tree `root`, the private ones and repeated
-// ones. Returns kInvalidArgument unless half of its reads remain.
+// Removes the steps of `trace` that do not hold in the tree `root`, the private ones, repeated ones
+// and the absent names that a scan has only inferred. Returns kInvalidArgument unless half of its
+// reads remain.
 Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, Trace& trace);
 
 }  // namespace zenith

@@ -98,9 +98,8 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
   RunIfDue(next_save_time_, kMinSaveInterval, [&] {
     mutex_.AssumeHeld();
     LogFailure("store the state of the traces", SaveState());
+    malloc_trim(0);  // The expanded steps of a bundle take many times the memory that stays in use.
   });
-  // The expanded steps of a bundle take many times the memory that stays in use.
-  if (!is_state_changed_) RunIfDue(next_trim_time_, kMinSaveInterval, [] { malloc_trim(0); });
 }
 
 Status TraceLearner::SaveState() {

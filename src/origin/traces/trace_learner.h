@@ -64,7 +64,6 @@ class TraceLearner {
   MonotonicTime next_propagation_time_;
   MonotonicTime next_expiry_time_;
   MonotonicTime next_save_time_;
-  MonotonicTime next_trim_time_;
 
   std::jthread thread_;  // Stops after the intake, and then stores what is pending.
   ReportIntake intake_{
