@@ -50,4 +50,5 @@ published fewer than eight at a time do not enter the tree's traces until a job 
 ## Memory
 
 The cache of decoded traces was bounded, but what jobs held was bounded only per job. `TraceCache` now charges traces in use and each job's
-replay state first. 256 concurrent jobs of 1,000 files peak at 235 MiB and 32 jobs at 183 MiB, and 250 of the 256 start a replay.
+replay state first. 256 concurrent jobs of 1,000 files peak at 235 MiB and 32 jobs at 183 MiB, and 250 of the 256 start a replay. The heuristics' history
+is still bounded only per job, at an estimated few MB for one that reads tens of thousands of blocks.

@@ -10,9 +10,6 @@ namespace {
 
 using namespace fetch_tuning;
 
-// A proxy that has never responded to this node is demoted after this time if another one has.
-constexpr Duration kFirstResponseTimeout = 100ms;
-
 MonotonicTime GetAttemptProgressTime(const RouteAttempt& attempt, MonotonicTime now) {
   if (attempt.is_verifying) return now;
   return std::max(attempt.upstream_progress_time, attempt.call->GetProgress().body_time);

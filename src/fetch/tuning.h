@@ -35,6 +35,9 @@ inline constexpr size_t kMaxRoundSize = 12;
 inline constexpr Duration kMinHedgeDelay = 300ms;
 // A proxy answers an auxiliary request from memory, and a job's prefetching waits for it.
 inline constexpr Duration kAuxiliaryHedgeDelay = 200ms;
+// A proxy that has never responded to this node is demoted after this time if another one has. A
+// paused proxy adds it to each new mount.
+inline constexpr Duration kFirstResponseTimeout = 100ms;
 // Concurrent requests of one transfer. Speculation gets one hedge per hop.
 inline constexpr size_t kMaxDemandAttempts = 8;
 inline constexpr size_t kMaxSpeculativeAttempts = 3;
