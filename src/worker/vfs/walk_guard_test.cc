@@ -148,14 +148,16 @@ TEST_F(WalkGuardTest, CallsOnDescriptorOfAddedDirectoryDoNotGetEstale) {
 
 TEST_F(WalkGuardTest, ExtendedAttributeOfOpenAddedDirectoryDoesNotGetEstale) {
   FileDescriptor added;
+  std::atomic<int> added_descriptor = -1;  // ThreadSanitizer cannot see the kernel's ordering.
   const auto read_attribute = [&](const char* path) {
     const FileDescriptor unused(open(path, O_PATH | O_CLOEXEC));
-    return FormatResult(fgetxattr(added.get(), "user.name", nullptr, 0));
+    return FormatResult(fgetxattr(added_descriptor, "user.name", nullptr, 0));
   };
   Mount(AddUnchangedDirectory({{"current", "->blue"}}));
   const auto action = [&] {
     SwitchTo(AddUnchangedDirectory({{"current", "->green"}, {"blue/added/", ""}}));
     added = OpenPath("blue/added");
+    added_descriptor = added.get();
   };
   EXPECT_EQ(RunStalledWalk([&] { return read_attribute(GetPath(kStalledPath).c_str()); }, action),
             "EOPNOTSUPP");
