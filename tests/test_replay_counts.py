@@ -176,9 +176,10 @@ def check_waste(cluster, contents, profile_lines, names):
     mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, contents, ["bin/job", names[0]])
     wait_until(lambda: get_metric(mount, LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
-    for index in range(0, len(names), 4):
-        check_files(mount, contents, names[index:index + 4])
-        wait_for_final_value(mount, LAN_BYTES)
+    group_size = max(len(names) // 12, 1)
+    for index in range(0, len(names), group_size):
+        wait_for_final_value(mount, PRELOADED_BYTES)
+        check_files(mount, contents, names[index:index + group_size])
     assert wait_for_final_value(mount, LAN_BYTES) <= 2 * needed_bytes + INITIAL_WASTE_BYTES
 
 
@@ -200,7 +201,8 @@ def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
 
 @pytest.mark.parametrize("is_traced", [False, True])
 def test_compressible_content_earns_no_larger_waste(cluster, is_traced):
-    used = {f"data/{index}": generate_content(index, 24 * MIB, 1000) for index in range(12)}
+    # A profile would match names that differ only in their digits.
+    used = {f"data/{name}": generate_content(name, 24 * MIB, 1000) for name in "abcdefghijkl"}
     contents = {**used, "lib/unused": generate_content("unused", UNUSED_BLOCK_COUNT * BLOCK_BYTES)}
-    traced_names = [*(used if is_traced else ["data/0"]), "lib/unused"]
+    traced_names = [*(used if is_traced else ["data/a"]), "lib/unused"]
     check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
