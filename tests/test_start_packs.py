@@ -150,7 +150,8 @@ def test_repack_lays_out_and_reports_what_its_test_reads(running_cluster, exit_c
     mount = running_cluster.start_mount("--switch=manual")
     running_cluster.publish({"lib/library.so": LIBRARY}, "v1")
     program = (f"import mmap, os, sys; file = open('{mount.path}/v1/lib/library.so'); "
-               "os.read(file.fileno(), 1); mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); "
+               "os.read(file.fileno(), 1); "
+               "mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); "
                f"[mapping[offset] for offset in {TRACED_OFFSETS}]; print('passed'); "
                f"sys.exit({exit_code})")
     result = run_zenith(
@@ -169,10 +170,9 @@ def test_repack_lays_out_and_reports_what_its_test_reads(running_cluster, exit_c
 
 def test_inexact_report_adds_no_nearby_packs(cluster):
     generator = random.Random(1)
-    files = {f"{directory}/{index}.so": generator.randbytes(1 << 20)
-             for directory in ("bin", "lib") for index in range(8)}
+    files = {f"{index:03}.so": generator.randbytes(64 << 10) for index in range(128)}
     cluster.start_origin()
     cluster.publish(files, "v1")
-    steps = list_reads("v1", files, ["bin/0.so", "lib/0.so"])
+    steps = list_reads("v1", files, list(files)[:16])
     post_report(cluster.origin, encode_report(steps, is_exact=False))
-    assert wait_for_release(cluster, "/v1")["object_bytes"] < 7 << 20
+    assert wait_for_release(cluster, "/v1")["object_bytes"] < 3 << 20
