@@ -129,12 +129,9 @@ class ClientImpl final : public Client {
            std::min(catalog_cache_->GetTotalCost(), catalog_bytes);
   }};
   FileReader files_{blocks_, catalogs_, block_cache_};
-  Prefetcher prefetcher_{*fetcher_, blocks_, block_cache_};
-  const uint64_t max_lookahead_bytes_ =
-      std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes());
-  PrefetchExecutor executor_{blocks_, catalogs_, prefetcher_, max_lookahead_bytes_};
-  PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, blocks_, prefetcher_, executor_, *errors_,
-                            prefetch_pool_, max_lookahead_bytes_},
+  PrefetchExecutor executor_{*fetcher_, blocks_, block_cache_, catalogs_,
+                             std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes())};
+  PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, executor_, *errors_, prefetch_pool_},
                            options_.report_traces,
                            options_.recorder};
   RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};

@@ -35,7 +35,7 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
                                                        self->HandleSearchProgress(traces);
                                                    });
   const MutexLock lock(planner->mutex_);
-  planner->heuristics_.emplace(HeuristicContext{context, weak});
+  planner->heuristics_.emplace(HeuristicContext(context, weak));
   planner->replay_.SetRoomCallback([weak] {
     const auto self = weak.lock();
     if (self == nullptr) return;
@@ -106,21 +106,22 @@ void JobPlanner::PlanAccess(const Access& access) {
     ReplayStep(*std::exchange(first_read_, std::nullopt));
   }
   const bool is_read = access.kind == Access::Kind::kRead;
+  bool is_traced = false;
   if (is_running_job_ || !is_read) {
     ProfileStep step = MakeStep(access);
-    if (ReplayStep(step)) {
-      if (is_read) remaining_untraced_files_ = kMaxUntracedFiles;
-      return;
-    }
-    if (search_->IsLoading()) {
+    is_traced = ReplayStep(step);
+    if (!is_traced && search_->IsLoading()) {
       // The job has entered a release whose traces are late, so the earlier ones say nothing here.
       remaining_untraced_files_ = 0;
       untraced_steps_.push_back(std::move(step));
       if (untraced_steps_.size() > kMaxUntracedSteps) untraced_steps_.pop_front();
     }
   }
-  if (is_read && access.offset == 0 && remaining_untraced_files_ > 0) --remaining_untraced_files_;
-  heuristics_->ObserveAccess(access, remaining_untraced_files_ > 0);
+  if (is_read && is_traced) remaining_untraced_files_ = kMaxUntracedFiles;
+  if (is_read && !is_traced && access.offset == 0 && remaining_untraced_files_ > 0)
+    --remaining_untraced_files_;
+  const auto holds_path = std::bind_front(&JobReplay::IsTraced, &replay_);
+  heuristics_->ObserveAccess(access, {is_traced, remaining_untraced_files_ > 0, holds_path});
 }
 
 bool JobPlanner::ReplayStep(const ProfileStep& step) {

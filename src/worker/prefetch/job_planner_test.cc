@@ -106,6 +106,23 @@ TEST_F(JobPlannerTest, AJobThatFollowsATraceSpendsNoWanBytesOnGuesses) {
   EXPECT_FALSE(WasHinted(GetBlocks("app/share/followed").at(400).pack));
 }
 
+TEST_F(JobPlannerTest, UntracedFilesEarnThePrefetchOfAnUntracedPackage) {
+  for (int index = 0; index < 20; ++index)
+    files_[fmt::format("app/new/{}", index)] = GenerateRandomBytes(128 * kKiB);
+  for (int index = 0; index < 30; ++index)
+    files_[fmt::format("app/package/{:02}/file", index)] = GenerateRandomBytes(128 * kKiB);
+  StartProfiledJob();
+  for (int index = 0; index < 14; ++index) ASSERT_OK(ReadFile(fmt::format("app/new/{}", index)));
+  ASSERT_OK(ReadFile("app/package/29/file"));
+  EXPECT_TRUE(WaitUntil([&] { return WasRequested(GetBlocks("app/package/00/file").front()); }));
+}
+
+TEST_F(JobPlannerTest, ATracedReadPrefetchesItsUntracedSiblings) {
+  files_["app/lib/sibling"] = GenerateRandomBytes(kBlockBytes);
+  StartProfiledJob();
+  EXPECT_TRUE(WaitUntil([&] { return WasRequested(GetBlocks("app/lib/sibling").front()); }));
+}
+
 TEST_F(JobPlannerTest, RequestsABoundedNumberOfSinglePages) {
   files_["app/sparse"] = GenerateRandomBytes(kMiB);
   for (const uint64_t offset : {512 * kKiB, 576 * kKiB})

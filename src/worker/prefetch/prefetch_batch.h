@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "format/entry.h"
+#include "http/protocol.h"
 #include "worker/prefetch/waste_budget.h"
 #include "worker/revision/revision.h"
 
@@ -25,7 +26,8 @@ enum class PrefetchTarget {
 // One predictor's predictions for one job. The executor drops the batches of a destroyed stream.
 struct PrefetchStream {
   uint64_t GetAvailableBytes() const {
-    return std::min(budget->GetAvailableBytes(limits), fetch_budget->GetAvailableBytes(limits));
+    return std::min(budget->GetAvailableBytes(limits),
+                    fetch_budget != nullptr ? fetch_budget->GetAvailableBytes(limits) : UINT64_MAX);
   }
 
   PrefetchTarget target = PrefetchTarget::kWorker;
@@ -34,9 +36,14 @@ struct PrefetchStream {
   WasteBudget::Limits limits;  // Without limits, a stream is not charged and has no checkpoints.
   // The job is about to read these bytes, so they overtake those of other streams.
   bool is_urgent = false;
-  // Like `budget`, but counts only the cost of fetched blocks. Content that compresses well earns
-  // `budget` far more than its fetch has cost, so that alone does not bound the waste on the LAN.
-  std::shared_ptr<WasteBudget> fetch_budget = std::make_shared<WasteBudget>();
+  // Optional. Like `budget`, but counts only the cost of fetched blocks. Content that compresses
+  // well earns `budget` far more than its fetch has cost, so that alone does not bound the waste on
+  // the LAN.
+  std::shared_ptr<WasteBudget> fetch_budget;
+  // For kWorker: the blocks of a guess are also decompressed, and read from the disk cache for
+  // that.
+  bool should_decode = false;
+  HintPriority hint_priority = HintPriority::kNormal;  // For guesses to kSite.
 };
 using PrefetchStreamPtr = std::shared_ptr<const PrefetchStream>;
 
@@ -67,9 +74,9 @@ struct PrefetchStep {
 struct PrefetchBatch {
   MountedTree tree;
   std::vector<PrefetchStep> steps;
-  // Whole objects, which start before `steps`: packs, or from kWorker on, catalogs and extent
-  // pages.
-  std::vector<ObjectRef> objects;
+  // These start before `steps`. MakeWholeObjectBlock turns a pack, a catalog or an extent page into
+  // a block.
+  std::vector<BlockRef> blocks;
   // Both are optional, and run on the executor's thread. They may call Submit, and must not block.
   // Runs when the last step has started, unless the batch fails or is dropped before.
   std::function<void()> on_started;

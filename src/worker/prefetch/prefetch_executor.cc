@@ -1,5 +1,6 @@
 #include "worker/prefetch/prefetch_executor.h"
 
+#include "base/logging.h"
 #include "worker/content/file_reader.h"
 #include "worker/content/memory_budget.h"
 #include "worker/prefetch/tuning.h"
@@ -12,15 +13,15 @@ constexpr uint64_t kHintSliceBytes = 256 * kMiB;
 constexpr uint64_t kSliceOverheadBytes = 256 * kKiB;
 constexpr size_t kMaxChargesPerBlock = 16;
 
-uint64_t GetFetchCostBytes(const BlockRef& block) {
-  return kCostPerFetchedByte * block.stored_size;
-}
-
 size_t CountSteps(const PrefetchBatch& batch) {
-  return std::max<size_t>(batch.steps.size() + batch.objects.size(), 1);
+  return std::max<size_t>(batch.steps.size() + batch.blocks.size(), 1);
 }
 
 }  // namespace
+
+uint64_t GetFetchCostBytes(const BlockRef& block) {
+  return kCostPerFetchedByte * block.stored_size;
+}
 
 void PrefetchExecutor::SetPreloadTarget(PreloadTarget* target) {
   const MutexLock lock(mutex_);
@@ -39,16 +40,99 @@ void PrefetchExecutor::Stop() {
 }
 
 bool PrefetchExecutor::Submit(const PrefetchStreamPtr& stream, PrefetchBatch batch) {
+  return Enqueue({stream, std::move(batch)});
+}
+
+bool PrefetchExecutor::Enqueue(Batch batch) {
   if (is_stopped_) return false;
-  if ((queued_step_count_ += CountSteps(batch)) > kMaxQueuedSteps) {
-    queued_step_count_ -= CountSteps(batch);
+  if ((queued_step_count_ += CountSteps(batch.plan)) > kMaxQueuedSteps) {
+    queued_step_count_ -= CountSteps(batch.plan);
     return false;
   }
-  PostEvent([this, queued = std::make_shared<Batch>(Batch{stream, std::move(batch)})] {
+  PostEvent([this, queued = std::make_shared<Batch>(std::move(batch))] {
     StartExtentPageLoads(queued->plan);
     queues_[queued->stream].push_back(queued);
   });
   return true;
+}
+
+void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
+                                   std::span<const BlockRef> blocks,
+                                   std::function<void(const Status&)> on_done) {
+  if (stream->target == PrefetchTarget::kSite) return RequestPacks(blocks, stream);
+  PrefetchBatch batch{.on_done = std::move(on_done)};
+  uint64_t content_bytes = 0;
+  for (const BlockRef& block : blocks) {
+    const BlockStore::Location location = blocks_.Locate(block);
+    if ((location == BlockStore::Location::kLocal && !stream->should_decode) || IsCharged(block))
+      continue;
+    if (location != BlockStore::Location::kInFlight) {
+      if (GetFetchCostBytes(block) > stream->GetAvailableBytes() ||
+          stream->budget->GetLookaheadBytes() > GetMaxLookaheadBytes(1)) {
+        break;
+      }
+      AddCharge({.stream = stream, .cost_bytes = GetFetchCostBytes(block), .is_guess = true},
+                block.hash);
+    }
+    batch.blocks.push_back(block);
+    content_bytes += block.content_size;
+  }
+  if (batch.blocks.empty() && !batch.on_done) return;
+  // More would be evicted before its use.
+  const bool should_decode =
+      stream->should_decode && content_bytes <= GetShareBytes(kDecodedBlockMemory);
+  Enqueue({stream, std::move(batch), /*is_guess=*/true, should_decode});
+}
+
+void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
+                                    const PrefetchStreamPtr& guess_stream) {
+  const SourceSelector& sources = fetcher_.sources();
+  std::vector<ObjectRef> hints;
+  PrefetchBatch fetches;
+  for (const BlockRef& block : blocks) {
+    const BlockRef pack = MakeWholeObjectBlock(block.pack);
+    if (blocks_.Locate(block) != BlockStore::Location::kAbsent) continue;
+    if (guess_stream != nullptr) {
+      if (site_.WasRead(pack.hash)) continue;
+      if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
+    }
+    if (!site_.RecordRequest(pack.hash)) continue;
+    if (guess_stream != nullptr)
+      AddCharge({.stream = guess_stream, .cost_bytes = GetFetchCostBytes(pack), .is_guess = true},
+                pack.hash);
+    if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) {
+      hints.push_back(block.pack);
+    } else {
+      fetches.blocks.push_back(pack);
+    }
+  }
+  if (!hints.empty()) LogDebug("hinting {} packs", hints.size());
+  fetcher_.SendHints(hints, guess_stream ? guess_stream->hint_priority : HintPriority::kNormal);
+  if (!fetches.blocks.empty()) Enqueue({pack_stream_, std::move(fetches), /*is_guess=*/true});
+}
+
+void PrefetchExecutor::AddCharge(Charge charge, const std::optional<Hash>& checkpoint) {
+  static Counter& requested_bytes = GetCounter(
+      "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
+  const PrefetchStreamPtr stream = charge.stream.lock();
+  if (stream->fetch_budget != nullptr) stream->fetch_budget->Spend(charge.fetch_cost_bytes);
+  charge.position = stream->budget->Spend(charge.cost_bytes);
+  if (!checkpoint) return;
+  if (!charge.is_guess) requested_bytes.Increment(static_cast<double>(charge.cost_bytes));
+  const MutexLock lock(mutex_);
+  charges_.Insert(*checkpoint);
+  std::vector<Charge>& charges = *charges_.Find(*checkpoint);
+  std::erase_if(charges, [](const Charge& other) { return other.stream.expired(); });
+  if (charges.size() < kMaxChargesPerBlock) charges.push_back(std::move(charge));
+}
+
+bool PrefetchExecutor::IsCharged(const BlockRef& block) {
+  const MutexLock lock(mutex_);
+  const std::vector<Charge>* charges = charges_.Find(block.hash);
+  return charges != nullptr && std::ranges::any_of(*charges, [](const Charge& charge) {
+           const PrefetchStreamPtr stream = charge.stream.lock();
+           return stream != nullptr && stream->target != PrefetchTarget::kSite;
+         });
 }
 
 uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint64_t length) {
@@ -58,24 +142,26 @@ uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint6
   const auto extents = catalogs_.memory_reader().GetExtents(file, offset, length);
   if (!extents.ok()) return 0;
   uint64_t missed_bytes = 0;
-  bool is_confirmed = false;
+  bool should_resume = false;
   for (const BlockRef& block : ListBlocks(*extents)) {
     if (blocks_.Locate(block) == BlockStore::Location::kAbsent)
       missed_bytes += GetFetchCostBytes(block);
-    const MutexLock lock(mutex_);
-    const std::vector<Charge>* charges = charges_.Find(block.hash);
-    if (charges == nullptr) continue;
-    for (const auto& [key, cost_bytes, position, fetch_cost_bytes] : *charges) {
-      if (const PrefetchStreamPtr stream = key.lock()) {
-        stream->budget->Confirm(cost_bytes, position);
-        stream->fetch_budget->Confirm(fetch_cost_bytes, 0);
+    for (const Hash& checkpoint : {block.hash, block.pack.hash}) {
+      const MutexLock lock(mutex_);
+      const std::vector<Charge>* charges = charges_.Find(checkpoint);
+      if (charges == nullptr) continue;
+      for (const auto& [key, cost_bytes, fetch_cost_bytes, is_guess, position] : *charges) {
+        if (const PrefetchStreamPtr stream = key.lock()) {
+          stream->budget->Confirm(cost_bytes, position);
+          if (stream->fetch_budget != nullptr) stream->fetch_budget->Confirm(fetch_cost_bytes, 0);
+        }
+        if (!is_guess) confirmed_bytes.Increment(static_cast<double>(cost_bytes));
+        should_resume |= !is_guess;
       }
-      confirmed_bytes.Increment(static_cast<double>(cost_bytes));
+      charges_.Erase(checkpoint);
     }
-    charges_.Erase(block.hash);
-    is_confirmed = true;
   }
-  if (is_confirmed) Resume();
+  if (should_resume) Resume();
   return missed_bytes;
 }
 
@@ -114,13 +200,17 @@ void PrefetchExecutor::StartSlices() {
   }
 }
 
-uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream) const {
+uint64_t PrefetchExecutor::GetMaxLookaheadBytes(size_t stream_count) const {
+  return std::min(fetcher_.IsLinkSlow() ? kSlowLinkLookaheadBytes : UINT64_MAX,
+                  max_lookahead_bytes_ / stream_count);
+}
+
+uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) const {
   if (stream.target == PrefetchTarget::kSite) return kHintSliceBytes;
   const uint64_t max_window_bytes = GetShareBytes(kPrefetchWindowMemory);
   if (window_bytes_ >= max_window_bytes + (stream.is_urgent ? max_window_bytes / 2 : 0)) return 0;
-  const uint64_t max_lookahead_bytes =
-      std::min(blocks_.IsLinkSlow() ? kSlowLinkLookaheadBytes : UINT64_MAX,
-               max_lookahead_bytes_ / queues_.size());
+  if (is_guess) return kGuessSliceBytes;
+  const uint64_t max_lookahead_bytes = GetMaxLookaheadBytes(queues_.size());
   const uint64_t available_bytes = stream.GetAvailableBytes();
   if (available_bytes == 0 || stream.budget->GetLookaheadBytes() > max_lookahead_bytes) return 0;
   return std::clamp(std::min({max_lookahead_bytes / 4, max_window_bytes / 3, available_bytes}),
@@ -134,7 +224,7 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
     DropBatches(batch->stream);
     return true;
   }
-  const uint64_t slice_bytes = batch->is_waiting ? 0 : ChooseSliceBytes(*stream);
+  const uint64_t slice_bytes = batch->is_waiting ? 0 : ChooseSliceBytes(*stream, batch->is_guess);
   if (slice_bytes == 0) return false;
   PreloadTarget* target =
       stream->target == PrefetchTarget::kPageCache ? GetPreloadTarget() : nullptr;
@@ -142,9 +232,9 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
                           catalogs_.MakeReader(*batch->loads), target);
   const Status status = slice.status;
   if (stream->target == PrefetchTarget::kSite) {
-    RequestPacks(slice.blocks);
+    RequestPacks(slice.blocks, nullptr);
   } else if (!slice.is_empty()) {
-    ChargeSlice(stream, slice, target != nullptr);
+    if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr);
     LoadSlice(batch, std::move(slice), target, stream->is_urgent);
   }
   if (IsPending(status)) {
@@ -164,35 +254,7 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   return true;
 }
 
-void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks) {
-  std::vector<ObjectRef> packs;
-  absl::flat_hash_set<Hash> hashes;
-  for (const BlockRef& block : blocks) {
-    if (hashes.contains(block.pack.hash) ||
-        blocks_.Locate(block) != BlockStore::Location::kAbsent) {
-      continue;
-    }
-    hashes.insert(block.pack.hash);
-    packs.push_back(block.pack);
-  }
-  prefetcher_.PrefetchPacks(packs);
-}
-
 void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored) {
-  static Counter& requested_bytes = GetCounter(
-      "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
-  const auto charge = [&](uint64_t cost_bytes, uint64_t fetch_cost_bytes,
-                          const std::optional<BlockRef>& checkpoint) {
-    stream->fetch_budget->Spend(fetch_cost_bytes);
-    const uint64_t position = stream->budget->Spend(cost_bytes);
-    if (!checkpoint) return;
-    requested_bytes.Increment(static_cast<double>(cost_bytes));
-    const MutexLock lock(mutex_);
-    charges_.Insert(checkpoint->hash);
-    std::vector<Charge>& charges = *charges_.Find(checkpoint->hash);
-    if (charges.size() < kMaxChargesPerBlock)
-      charges.push_back({stream, cost_bytes, position, fetch_cost_bytes});
-  };
   const bool is_limited = stream->limits.initial_bytes != WasteBudget::Limits::kUnlimitedBytes;
   uint64_t fetched_bytes = 0;
   std::erase_if(slice.blocks, [&](const BlockRef& block) {
@@ -201,7 +263,7 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
       fetched_bytes += GetFetchCostBytes(block);
       // The job's read of every such block is visible.
       if (!is_stored && is_limited)
-        charge(GetFetchCostBytes(block), GetFetchCostBytes(block), block);
+        AddCharge({stream, GetFetchCostBytes(block), GetFetchCostBytes(block)}, block.hash);
     }
     return !is_stored && location == BlockStore::Location::kLocal;
   });
@@ -209,34 +271,42 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   const uint64_t cost_bytes =
       std::max(fetched_bytes, slice.CountClaimedBytes()) + kStepCostBytes * slice.steps.size();
   slice.TakeCheckpoint(random_());
-  charge(cost_bytes, fetched_bytes, slice.checkpoint);
+  AddCharge({stream, cost_bytes, fetched_bytes},
+            slice.checkpoint ? std::optional(slice.checkpoint->hash) : std::nullopt);
 }
 
 void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target,
                                  bool is_urgent) {
   SortForMerging(slice.blocks);
   uint64_t byte_count = kSliceOverheadBytes;
-  for (const BlockRef& block : slice.blocks) byte_count += block.stored_size;
+  for (const BlockRef& block : slice.blocks) {
+    byte_count += block.stored_size;
+    if (blocks_.Locate(block) == BlockStore::Location::kAbsent)
+      prefetched_bytes_.Add(block.stored_size);
+  }
   window_bytes_ += byte_count;
   ++batch->reference_count;
 
   const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
   const PreloadRequest request{batch->plan.tree, is_urgent};
   if (target != nullptr) target->LookUpSteps(request, slice.steps, loads->BeginWait());
-  prefetcher_.StartLoads(slice.blocks, *loads);
+  blocks_.Load(slice.blocks, *loads);
   const auto end_slice = [this, batch, byte_count] {
     window_bytes_ -= byte_count;
     ReleaseBatch(*batch);
   };
   const auto store_slice = [=, this, slice = std::make_shared<Slice>(std::move(slice))] {
     BlockBytesMap loaded_blocks;
+    std::vector<StoredBlock> blocks_to_decode;
     for (const BlockRef& block : slice->blocks) {
       LoadContext::Outcome outcome = *loads->FindOutcome(block);
       batch->status.Update(outcome.status());
       if (!outcome.ok()) continue;
-      if (block == slice->checkpoint) prefetcher_.StartDecoding({{{block, *outcome}}});
+      if (batch->should_decode || block == slice->checkpoint)
+        blocks_to_decode.push_back({block, *outcome});
       loaded_blocks.emplace(block.hash, *std::move(outcome));
     }
+    cache_.StartDecoding(blocks_to_decode);
     if (loaded_blocks.size() < slice->blocks.size()) DropBatches(batch->stream);
     if (slice->ranges.empty()) return end_slice();
     target->StorePages(request, std::move(slice->ranges), std::move(loaded_blocks),

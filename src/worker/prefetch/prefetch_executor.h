@@ -8,11 +8,16 @@
 #include <random>
 
 #include "base/recent_map.h"
+#include "fetch/fetch_counters.h"
+#include "worker/content/block_cache.h"
 #include "worker/content/catalog_store.h"
-#include "worker/prefetch/prefetcher.h"
+#include "worker/prefetch/site_model.h"
 #include "worker/prefetch/slice_builder.h"
 
 namespace zenith {
+
+// Returns what a budget pays for fetching `block`.
+uint64_t GetFetchCostBytes(const BlockRef& block);
 
 // Runs the batches of each stream in order while its budget lasts, and takes turns among the
 // streams. It cuts a batch of any size into slices and skips what is already at its target. The
@@ -26,15 +31,17 @@ namespace zenith {
 // outage. Thread-safe; no method blocks.
 class PrefetchExecutor {
  public:
-  // The limit on the steps and objects of all unfinished batches.
+  // The limit on the steps and blocks of all unfinished batches.
   static constexpr size_t kMaxQueuedSteps = 1 << 17;
 
   // All streams together stay at most `max_lookahead_bytes` ahead of their jobs.
-  PrefetchExecutor(BlockStore& blocks, CatalogStore& catalogs, Prefetcher& prefetcher,
+  // Stop `fetcher` before destroying this object.
+  PrefetchExecutor(Fetcher& fetcher, BlockStore& blocks, BlockCache& cache, CatalogStore& catalogs,
                    uint64_t max_lookahead_bytes = UINT64_MAX)
-      : blocks_(blocks),
+      : fetcher_(fetcher),
+        blocks_(blocks),
+        cache_(cache),
         catalogs_(catalogs),
-        prefetcher_(prefetcher),
         max_lookahead_bytes_(max_lookahead_bytes) {}
 
   // Call at most once. `target` is used until Stop.
@@ -45,17 +52,27 @@ class PrefetchExecutor {
   // Returns false, and drops `batch` without a callback, if it would exceed kMaxQueuedSteps or the
   // executor has stopped.
   bool Submit(const PrefetchStreamPtr& stream, PrefetchBatch batch);
+  // Requests the first of `blocks` that the budget covers now, or for kSite their packs. A guess is
+  // soon out of date, so the others are dropped. `stream` must not target the page cache, which
+  // would hide the job's reads from its recorder. For kWorker, `on_done` is PrefetchBatch::on_done.
+  void SubmitGuess(const PrefetchStreamPtr& stream, std::span<const BlockRef> blocks,
+                   std::function<void(const Status&)> on_done = nullptr);
   // Call for each read of a job, before its loads start. Returns the cost of the blocks that the
   // read has to fetch itself.
   uint64_t ConfirmRead(const Entry& file, uint64_t offset, uint64_t length);
   // Call after a budget has grown or a stream was destroyed.
   void Resume();
 
+  SiteModel& site() { return site_; }
+  uint64_t max_lookahead_bytes() const { return max_lookahead_bytes_; }
+
  private:
   using StreamKey = std::weak_ptr<const PrefetchStream>;
   struct Batch {
     StreamKey stream;
     PrefetchBatch plan;
+    bool is_guess = false;  // Its blocks are already charged.
+    bool should_decode = false;
     BatchPosition position;
     // Holds the extent pages that the next slice has waited for.
     std::shared_ptr<LoadContext> loads = LoadContext::Create(FetchPriority::kSpeculative);
@@ -68,12 +85,22 @@ class PrefetchExecutor {
   struct Charge {
     StreamKey stream;
     uint64_t cost_bytes = 0;
-    uint64_t position = 0;
     uint64_t fetch_cost_bytes = 0;
+    bool is_guess = false;
+    uint64_t position = 0;
   };
 
   // Returns null unless the target is available.
   PreloadTarget* GetPreloadTarget() const;
+  bool Enqueue(Batch batch);
+  // Spends the costs of `charge`, which a read of the block or pack `checkpoint` confirms.
+  void AddCharge(Charge charge, const std::optional<Hash>& checkpoint);
+  // True if a running job has paid for fetching `block`, and no job has read it since.
+  bool IsCharged(const BlockRef& block);
+  uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
+  // Moves the packs of the absent `blocks` across the WAN, in order and once each. A Zenith proxy
+  // gets hints, and from any other source they are fetched. `guess_stream` pays, unless it is null.
+  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream);
   // Runs `event`, and then StartSlices, on the executor's thread.
   void PostEvent(std::function<void()> event);
 
@@ -81,27 +108,32 @@ class PrefetchExecutor {
   void StartExtentPageLoads(const PrefetchBatch& plan);
   void StartSlices();
   // Returns the size of the next slice of `stream`, or 0 if it has to wait.
-  uint64_t ChooseSliceBytes(const PrefetchStream& stream) const;
+  uint64_t ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) const;
   // Returns false if the first batch of `queue` has to wait.
   bool AdvanceQueue(std::deque<BatchPtr>& queue);
-  void RequestPacks(std::span<const BlockRef> blocks);
   // Spends the cost of `slice`, and with `is_stored` takes its checkpoint out of its ranges.
   void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored);
   void LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
   void DropBatches(const StreamKey& stream);
   void ReleaseBatch(Batch& batch);
 
+  Fetcher& fetcher_;
   BlockStore& blocks_;
+  BlockCache& cache_;
   CatalogStore& catalogs_;
-  Prefetcher& prefetcher_;
   const uint64_t max_lookahead_bytes_;
+  SiteModel site_{fetcher_};
+  const PrefetchStreamPtr pack_stream_ = MakeStream({});  // Fetches what cannot be hinted.
+  InstanceCounter prefetched_bytes_{
+      "zenith_client_prefetched_bytes_total",
+      "Bytes that this worker requested before any read needed them."};
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> is_resuming_ = false;
   std::atomic<size_t> queued_step_count_ = 0;
 
   mutable Mutex mutex_;
   PreloadTarget* preload_target_ ABSL_GUARDED_BY(mutex_) = nullptr;
-  // By the hash of the checkpoint's block.
+  // By the hash of the checkpoint's block, or of a guessed pack.
   RecentMap<Hash, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){8192};
 
   // These belong to the executor's thread.

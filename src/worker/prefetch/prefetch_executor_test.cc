@@ -21,8 +21,7 @@ class PrefetchExecutorTest : public ClientFixture {
     ASSERT_OK(fetcher_->GetManifest({}));  // Shows that the proxy is a Zenith proxy.
     blocks_.emplace(*fetcher_, *disk_, writer_, errors_, 60s);
     catalogs_.emplace(*blocks_, catalog_cache_, pool_);
-    prefetcher_.emplace(*fetcher_, *blocks_, block_cache_);
-    executor_.emplace(*blocks_, *catalogs_, *prefetcher_);
+    executor_.emplace(*fetcher_, *blocks_, block_cache_, *catalogs_);
   }
 
   void TearDown() override {
@@ -60,7 +59,6 @@ class PrefetchExecutorTest : public ClientFixture {
   std::unique_ptr<Fetcher> fetcher_;
   std::optional<BlockStore> blocks_;
   std::optional<CatalogStore> catalogs_;
-  std::optional<Prefetcher> prefetcher_;
   std::optional<PrefetchExecutor> executor_;
 };
 
@@ -110,6 +108,42 @@ TEST_F(PrefetchExecutorTest, AStreamWaitsForItsBudgetAndSparesOthers) {
   EXPECT_TRUE(absl::IsCancelled(limited.get()));
   EXPECT_OK(other.get());
   EXPECT_FALSE(WasRequested(GetBlocks("large").at(8 * kMiB / kBlockBytes)));
+}
+
+TEST_F(PrefetchExecutorTest, AGuessIsCutAtItsBudgetAndRefundedByReads) {
+  const std::vector<BlockRef> blocks = GetBlocks("small");
+  const PrefetchStreamPtr stream =
+      MakeStream({.limits = {.initial_bytes = 4 * GetFetchCostBytes(blocks.front())}});
+  const auto run_guess = [&] {
+    std::promise<Status> result;
+    executor_->SubmitGuess(stream, blocks, [&](const Status& status) { result.set_value(status); });
+    return result.get_future().get();
+  };
+  ASSERT_OK(run_guess());
+  EXPECT_EQ(CountLocalBlocks("small"), 4);
+  executor_->ConfirmRead(*LookUp("small").value(), 0, 2 * kBlockBytes);
+  ASSERT_OK(run_guess());
+  EXPECT_EQ(CountLocalBlocks("small"), 6);
+}
+
+TEST_F(PrefetchExecutorTest, AReadOfAnyBlockRefundsAGuessedPack) {
+  const std::vector<BlockRef> blocks = GetBlocks("small");
+  const uint64_t cost_bytes = GetFetchCostBytes(MakeWholeObjectBlock(blocks.front().pack));
+  const PrefetchStreamPtr stream =
+      MakeStream({.target = PrefetchTarget::kSite, .limits = {.initial_bytes = cost_bytes}});
+  executor_->SubmitGuess(stream, blocks);
+  EXPECT_EQ(stream->GetAvailableBytes(), 0);
+  executor_->ConfirmRead(*LookUp("small").value(), kBlockBytes, 1);
+  EXPECT_EQ(stream->GetAvailableBytes(), cost_bytes);
+}
+
+TEST_F(PrefetchExecutorTest, AHintedObjectCanStillBeGuessedForTheWorker) {
+  const std::vector<BlockRef> objects = {MakeWholeObjectBlock(GetBlocks("small").front().pack)};
+  const PrefetchStreamPtr hint_stream = MakeStream({PrefetchTarget::kSite});
+  const PrefetchStreamPtr fetch_stream = MakeStream({});
+  executor_->SubmitGuess(hint_stream, objects);
+  executor_->SubmitGuess(fetch_stream, objects);
+  EXPECT_TRUE(WaitUntil([&] { return CountLocalBlocks("small") > 0; }));
 }
 
 TEST_F(PrefetchExecutorTest, AFailedFetchDropsTheOtherBatchesOfItsStream) {

@@ -83,7 +83,7 @@ void PrefetchPlanner::ScheduleMaintenance() {
   context_.fetcher.Schedule(kMaintenanceInterval, [this] {
     MutexLock lock(mutex_);
     is_maintenance_scheduled_ = !jobs_.empty();
-    if (!is_maintenance_scheduled_) return context_.prefetcher.Reset();
+    if (!is_maintenance_scheduled_) return context_.executor.site().Reset();
     lock.unlock();
     context_.pool.TrySubmit([this] { MaintainJobs(false); });
     ScheduleMaintenance();

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "worker/content/block_store.h"
 #include "worker/content/file_reader.h"
 
 namespace zenith {
@@ -130,8 +129,8 @@ void Slice::TakeCheckpoint(uint64_t random_number) {
 Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,
                 const TreeReader& reader, PreloadTarget* target) {
   SliceBuilder builder(reader, target);
-  while (position.object_index < batch.objects.size() && builder.cost_bytes < max_bytes) {
-    builder.AddBlock(MakeWholeObjectBlock(batch.objects[position.object_index++]));
+  while (position.block_index < batch.blocks.size() && builder.cost_bytes < max_bytes) {
+    builder.AddBlock(batch.blocks[position.block_index++]);
   }
   if (!builder.slice.is_empty()) return std::move(builder.slice);
   const size_t first_index = position.step_index;

@@ -10,10 +10,10 @@ namespace zenith {
 // The first part of a batch that no slice covers yet.
 struct BatchPosition {
   bool IsAtEnd(const PrefetchBatch& batch) const {
-    return object_index >= batch.objects.size() && step_index >= batch.steps.size();
+    return block_index >= batch.blocks.size() && step_index >= batch.steps.size();
   }
 
-  size_t object_index = 0;
+  size_t block_index = 0;
   size_t step_index = 0;
   uint64_t step_offset = 0;  // From the start of the step's range.
 };

@@ -13,6 +13,8 @@ namespace zenith {
 // A slice is fetched and stored as a whole, and has one checkpoint.
 inline constexpr uint64_t kMinSliceBytes = 512 * kKiB;
 inline constexpr uint64_t kMaxSliceBytes = 8 * kMiB;
+// The blocks of a guess are needed soon, and are decompressed when their whole slice has arrived.
+inline constexpr uint64_t kGuessSliceBytes = 2 * kMiB;
 // The cost of a step whose content is cached. It bounds the names that false traces look up.
 inline constexpr uint64_t kStepCostBytes = 256;
 // Software compresses about three to one, so this makes a cost equal the size of typical content.

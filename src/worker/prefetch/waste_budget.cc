@@ -6,8 +6,9 @@ namespace zenith {
 
 uint64_t WasteBudget::GetAvailableBytes(const Limits& limits) const {
   const MutexLock lock(mutex_);
-  const auto earned_bytes = static_cast<uint64_t>(
-      limits.waste_ratio * static_cast<double>(confirmed_bytes_ + missed_bytes_));
+  const double used_bytes = static_cast<double>(confirmed_bytes_) +
+                            limits.miss_weight * static_cast<double>(missed_bytes_);
+  const auto earned_bytes = static_cast<uint64_t>(limits.waste_ratio * used_bytes);
   const uint64_t allowed_bytes = limits.initial_bytes + earned_bytes + confirmed_bytes_;
   return allowed_bytes - std::min(allowed_bytes, spent_bytes_);
 }

@@ -18,6 +18,8 @@ class WasteBudget {
 
     uint64_t initial_bytes = kUnlimitedBytes;
     double waste_ratio = 0;
+    // What a used byte counts if it was not predicted. Under 1, it is mainly hits that earn.
+    double miss_weight = 1;
   };
 
   uint64_t GetAvailableBytes(const Limits& limits) const;

@@ -90,8 +90,7 @@ class PreloaderTest : public testing::Test {
     writer_.emplace(*disk_, *catalog_cache_, errors_);
     blocks_.emplace(*fetcher_, *disk_, *writer_, errors_, std::chrono::minutes(10));
     catalogs_.emplace(*blocks_, catalog_cache_, pool_);
-    prefetcher_.emplace(*fetcher_, *blocks_, block_cache_);
-    executor_.emplace(*blocks_, *catalogs_, *prefetcher_);
+    executor_.emplace(*fetcher_, *blocks_, block_cache_, *catalogs_);
     executor_->SetPreloadTarget(client_.GetPreloadTarget());
   }
 
@@ -162,7 +161,6 @@ class PreloaderTest : public testing::Test {
   std::optional<CacheWriter> writer_;
   std::optional<BlockStore> blocks_;
   std::optional<CatalogStore> catalogs_;
-  std::optional<Prefetcher> prefetcher_;
   std::optional<PrefetchExecutor> executor_;
 };
 

@@ -1,16 +1,13 @@
-// Predicts a job's next reads from its past ones. docs/prefetch.md gives the overview.
+// Predicts the reads that no trace holds from a job's past ones. docs/prefetch.md gives the
+// overview.
 #pragma once
 
 #include <deque>
 
 #include "worker/prefetch/access_observer.h"
-#include "worker/prefetch/heuristics/catalog_prefetch.h"
-#include "worker/prefetch/heuristics/directory_read_ahead.h"
-#include "worker/prefetch/heuristics/library_prefetch.h"
-#include "worker/prefetch/heuristics/neighbour_prefetch.h"
-#include "worker/prefetch/heuristics/package_prefetch.h"
-#include "worker/prefetch/heuristics/read_ahead.h"
-#include "worker/prefetch/heuristics/read_around.h"
+#include "worker/prefetch/heuristics/catalog_predictor.h"
+#include "worker/prefetch/heuristics/directory_predictor.h"
+#include "worker/prefetch/heuristics/library_predictor.h"
 
 namespace zenith {
 
@@ -20,7 +17,6 @@ class RecentPaths {
   static constexpr size_t kCapacity = 4;
 
   void Add(const TreePath& path);
-  void Clear() { paths_.clear(); }
   size_t size() const { return paths_.size(); }
   // Returns how many leading names `path` shares with all of them.
   size_t GetCommonDepth(const TreePath& path) const;
@@ -29,34 +25,53 @@ class RecentPaths {
   std::deque<TreePath> paths_;
 };
 
-// Filters reads down to those that touch new blocks, and shows these to the predictors. That
-// happens on the reader's thread, because it takes less time than waking another. Not thread-safe.
+// Filters reads down to those that touch new blocks, shows these to the predictors, and submits
+// their guesses. The predictors for the LAN run on the reader's thread, because that takes less
+// time than waking another. Not thread-safe; never blocks.
 class Heuristics {
  public:
+  // What the job's traces know.
+  struct TraceState {
+    bool holds_access = false;
+    bool is_followed = false;  // The job has read a traced file lately.
+    absl::FunctionRef<bool(std::string_view path)> holds_path;
+  };
+
   explicit Heuristics(HeuristicContext context) : context_(std::move(context)) {}
 
-  // `has_traces` is ReadEvent::has_traces.
-  void ObserveAccess(const Access& access, bool has_traces);
+  void ObserveAccess(const Access& access, const TraceState& traces);
 
  private:
-  void ObserveRead(const Access& access, bool has_traces);
   void ObserveListing(const Access& access);
-  void HandleRead(ReadEvent event);
-  void Dispatch(const ReadEvent& event);
+  // Returns nothing if `access` touches no new block.
+  std::optional<ReadEvent> MakeEvent(const Access& access);
+  // Finds the new packs of `event`, and credits its bytes to the budgets.
+  void RecordUntracedRead(ReadEvent& event, const TraceState& traces);
+  void PredictBlocks(const ReadEvent& event, const TraceState& traces);
+  void PredictPacks(const ReadEvent& event);
+  void SubmitUnreadBlocks(const PrefetchStreamPtr& stream, std::vector<BlockRef> blocks);
 
   const HeuristicContext context_;
   RecentSet<Hash> read_blocks_{16384};
-  RecentSet<size_t> read_files_{16384};
+  RecentMap<size_t, uint64_t> read_bytes_by_file_{16384};  // By a hash of the root and the path.
   RecentPaths recent_files_;
   RecentPaths recent_directories_;
-  std::optional<ReadEvent> lone_read_;  // The first read, until a job shows.
-  ReadAhead read_ahead_{context_};
-  CatalogPrefetch catalog_prefetch_{context_};
-  ReadAround read_around_{context_};
-  DirectoryReadAhead directory_read_ahead_{context_};
-  NeighbourPrefetch neighbour_prefetch_{context_};
-  LibraryPrefetch library_prefetch_{context_};
-  PackagePrefetch package_prefetch_{context_, library_prefetch_};
+  std::optional<ReadEvent> deferred_first_read_;  // Until the process turns out to be a job.
+
+  const PrefetchStreamPtr file_stream_ = MakeStream({.limits = kFileLimits});
+  // Only a sequential reader uses its blocks before the cache of decompressed ones evicts them.
+  const PrefetchStreamPtr sequential_stream_ =
+      MakeStream({.budget = file_stream_->budget, .limits = kFileLimits, .should_decode = true});
+  const PrefetchStreamPtr directory_stream_ =
+      MakeStream({.limits = kDirectoryLimits, .should_decode = true});
+  const PrefetchStreamPtr unlikely_pack_stream_ =
+      MakeStream({.target = PrefetchTarget::kSite, .limits = kUnlikelyPackLimits});
+  const PrefetchStreamPtr likely_pack_stream_ =
+      MakeStream({PrefetchTarget::kSite, unlikely_pack_stream_->budget, kLikelyPackLimits});
+  int remaining_startup_misses_ = 0;
+  DirectoryPredictor directories_;
+  CatalogPredictor catalogs_{context_};
+  LibraryPredictor libraries_{context_};
 };
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/metrics.h"
 #include "worker/prefetch/heuristics/elf_dependencies.h"
 #include "worker/prefetch/heuristics/tree_walk.h"
 #include "worker/testing/client_fixture.h"
@@ -109,6 +110,43 @@ TEST_F(SpeculationTest, ScatteredReadsInsideAFileWasteABoundedNumberOfBytes) {
   EXPECT_LT(GetSettledFetchedBytes(), 2 * kMiB);
 }
 
+TEST_F(SpeculationTest, ScatteredReadsAtAColdSiteWasteABoundedNumberOfPacks) {
+  files_ = {{"data", GenerateRandomBytes(96 * kMiB)}};
+  Start();
+  for (uint64_t index = 0; index < 40; ++index)
+    ASSERT_OK(ReadFile("data", (95 - 2 * index) * kMiB, 1));
+  GetSettledFetchedBytes();
+  EXPECT_LT(client_->GetStatus()["fetch"]["hinted_bytes"], 10 * kMiB);
+}
+
+TEST_F(SpeculationTest, TheWindowAroundUnorderedReadsGrowsWithTheirHits) {
+  files_ = {{"data", GenerateRandomBytes(16 * kMiB)}};
+  Start();
+  constexpr uint64_t kReadBytes = 128 * kKiB;
+  for (uint64_t index = 0; index < 32; ++index)
+    ASSERT_OK(ReadFile("data", 4 * kMiB + (index ^ 5) * kReadBytes, kReadBytes));
+  const BlockRef distant_block = GetBlocks("data").at(9 * kMiB / kBlockBytes);
+  EXPECT_TRUE(WaitUntil([&] { return WasRequested(distant_block); }));
+}
+
+TEST_F(SpeculationTest, GuessesDoNotCountAsReplayed) {
+  files_ = {{"data", GenerateRandomBytes(8 * kMiB)}};
+  Start();
+  const auto format_counters = [] {
+    std::vector<std::string> lines;
+    for (const std::string metrics = SerializeMetrics();
+         const auto line : SplitText(metrics, '\n')) {
+      if (line.starts_with("zenith_client_replayed_") && !line.ends_with(" 0"))
+        lines.emplace_back(line);
+    }
+    return lines;
+  };
+  const std::vector<std::string> initial_counters = format_counters();
+  for (uint64_t offset = 0; offset < 8 * kMiB; offset += kMiB)
+    ASSERT_OK(ReadFile("data", offset, kMiB));
+  EXPECT_EQ(format_counters(), initial_counters);
+}
+
 TEST_F(SpeculationTest, DisabledSpeculationFetchesOnlyWhatIsRead) {
   AddFiles("app", 100, 30'000);
   options_.enable_speculation = false;
@@ -209,7 +247,7 @@ TEST_F(SpeculationTest, PrefetchesTheModulesOfAnEnteredPackageAndTheirLibraries)
             {"app/package/scripts/main.script", "load"},
             {"app/package/sysroot/libc.so", MakeLibrary({}, "")},
             {"app/package/sysroot/libc.so.6", "versioned"}};
-  AddFiles("app/share", 100, 16'000);  // Too much for directory read-ahead.
+  AddFiles("app/package/share", 200, 16'000);  // Too much for DirectoryPredictor.
   Start();
   ExpectContent("app/first.so");
   ExpectContent("app/package/scripts/main.script");
@@ -244,7 +282,7 @@ TEST_F(SpeculationTest, BacksOffOnScatteredReads) {
   for (int index = 0; index < 100; ++index) {
     ExpectContent(fmt::format("app/{:02}/{:04}", index * 37 % 100, index % 25));
   }
-  // Of 40 MB, the job read 1.6 MB; the two read-ahead budgets start with 1.5 MiB each.
+  // Of 40 MB, the job read 1.6 MB; the two LAN budgets start with 3.3 MiB together.
   EXPECT_LT(GetSettledFetchedBytes(), 6 * kMiB);
 }
 

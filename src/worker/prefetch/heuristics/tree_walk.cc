@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "worker/content/file_reader.h"
+
 namespace zenith {
 namespace {
 
@@ -108,6 +110,11 @@ std::optional<ResolvedEntry> ResolvePath(const TreeReader& reader, const ObjectR
   result.entry = FindEntry(reader, root, result.path);
   if (result.entry == nullptr || is_in_mount_point) return std::nullopt;
   return result;
+}
+
+std::vector<BlockRef> ListRangeBlocks(const TreeReader& reader, const Entry& file, uint64_t offset,
+                                      uint64_t length) {
+  return ListBlocks(reader.GetExtents(file, offset, length).value_or(std::vector<FileExtent>()));
 }
 
 size_t GetCommonDepth(const TreePath& left, const TreePath& right) {

@@ -30,6 +30,11 @@ struct ResolvedEntry {
 std::optional<ResolvedEntry> ResolvePath(const TreeReader& reader, const ObjectRef& root,
                                          TreePath directory, std::string_view path);
 
+// Returns the blocks of `length` bytes of `file` at `offset`; none if an extent page cannot be
+// loaded.
+std::vector<BlockRef> ListRangeBlocks(const TreeReader& reader, const Entry& file, uint64_t offset,
+                                      uint64_t length);
+
 // Returns how many leading names the two paths share.
 size_t GetCommonDepth(const TreePath& left, const TreePath& right);
 

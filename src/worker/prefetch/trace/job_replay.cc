@@ -70,7 +70,7 @@ bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   if (active_releases_.empty()) return is_traced;
   context_.executor.Resume();
   Refill();
-  if (is_traced && predicts_content_ && context_.prefetcher.IsSiteCold())
+  if (is_traced && predicts_content_ && context_.executor.site().IsCold())
     RequestDistantUnits(*release);
   return is_traced;
 }
@@ -107,7 +107,10 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
 
 void JobReplay::RequestDistantUnits(Release& release) {
   if (!std::exchange(release.are_catalogs_requested, true)) {
-    context_.executor.Submit(distant_stream_, {.tree = tree_, .objects = release.traces->catalogs});
+    PrefetchBatch batch{.tree = tree_};
+    std::ranges::transform(release.traces->catalogs, std::back_inserter(batch.blocks),
+                           MakeWholeObjectBlock);
+    context_.executor.Submit(distant_stream_, std::move(batch));
   }
   SubmitUnits(release.traces, distant_stream_, release.replay.TakeDistantUnits(), nullptr);
 }
@@ -122,8 +125,9 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
   // A later miss must overtake the predictions for this one, so few urgent ones are queued. Queued
   // steps keep their catalogs in memory.
   const uint64_t max_queued_bytes =
-      queue.stream->is_urgent ? 2 * kMaxNearbyChunkBytes
-                              : std::min(kMaxQueuedReplayBytes, context_.max_lookahead_bytes / 4);
+      queue.stream->is_urgent
+          ? 2 * kMaxNearbyChunkBytes
+          : std::min(kMaxQueuedReplayBytes, context_.executor.max_lookahead_bytes() / 4);
   while (*queue.queued_bytes < std::min(queue.stream->GetAvailableBytes(), max_queued_bytes)) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
     if (units.empty()) return;

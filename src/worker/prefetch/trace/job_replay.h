@@ -32,6 +32,7 @@ class JobReplay {
   // Submits predictions until the streams' queues are full.
   void Refill();
 
+  bool IsTraced(std::string_view path) { return FindRelease(path) != nullptr; }
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
 
