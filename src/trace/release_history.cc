@@ -28,6 +28,8 @@ constexpr size_t kMinRecurringFileCount = 32;
 // Unconfirmed traces together add at most this multiple of the confirmed regions, or the minimum.
 constexpr size_t kUnconfirmedRegionRatio = 2;
 constexpr size_t kMinUnconfirmedRegionCount = 4096;
+// After this many reports of confirmed traces, that multiple also bounds each unconfirmed one.
+constexpr uint64_t kMinRepresentativeReportCount = 32;
 // Every job decodes every step of the bundle.
 constexpr size_t kStepsPerRegion = 16;
 constexpr size_t kMaxLargeTraceCount = 16;
@@ -274,6 +276,8 @@ void ReleaseHistory::DemoteUnconfirmedTraces() {
   });
   Footprint kept_regions;
   size_t remaining_cost = 0;
+  size_t max_region_count = 0;
+  uint64_t report_count = 0;
   std::set<uint64_t> demoted_ids;
   for (const StoredTrace* trace : ordered) {
     const size_t cost = trace->regions.size() - trace->regions.CountCommonRegions(kept_regions) +
@@ -282,7 +286,11 @@ void ReleaseHistory::DemoteUnconfirmedTraces() {
       kept_regions.AddRegions(trace->regions);
       remaining_cost =
           std::max(kUnconfirmedRegionRatio * kept_regions.size(), kMinUnconfirmedRegionCount);
-    } else if (cost <= remaining_cost) {
+      max_region_count =
+          std::max(max_region_count, kUnconfirmedRegionRatio * trace->regions.size());
+      report_count += GetReportCount(*trace);
+    } else if (cost <= remaining_cost && (report_count < kMinRepresentativeReportCount ||
+                                          trace->regions.size() <= max_region_count)) {
       kept_regions.AddRegions(trace->regions);
       remaining_cost -= cost;
     } else {

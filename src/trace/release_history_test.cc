@@ -137,7 +137,7 @@ TEST_F(ReleaseHistoryTest, KeepsARecurringScanOnlyAsTheMainJob) {
 }
 
 TEST_F(ReleaseHistoryTest, KeepsALargeProgramThatListsItsDirectories) {
-  AddReports(MakeTrace(0, 10), 100);
+  AddReports(MakeTrace(0, 10), 20);
   Trace program = MakeScan(2000);
   for (int index = 0; index < 200; ++index) {
     program.steps.push_back({.path = fmt::format("{}.so", index), .kind = StepKind::kAbsent});
@@ -193,6 +193,15 @@ TEST_F(ReleaseHistoryTest, AdmitsALargeTraceOnlyAtItsSecondReport) {
   EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 2)));
   history_.AddReport(make_large_trace(3));
   EXPECT_THAT(ListCounts(), ElementsAre(Pair(400, 2), Pair(32'000, 2)));
+}
+
+TEST_F(ReleaseHistoryTest, DropsALargeTraceThatPredictsNoneOfManyJobs) {
+  AddReports(MakeTrace(0, 100), 2);
+  history_.AddReport(MakeTrace(0, 400));
+  history_.AddReport(MakeTrace(0, 150));
+  EXPECT_EQ(ListCounts().size(), 3);
+  AddReports(MakeTrace(0, 100), 40);
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(100, 42), Pair(150, 1)));
 }
 
 TEST_F(ReleaseHistoryTest, DoesNotConfirmACandidateByTheSameJob) {
