@@ -107,6 +107,11 @@ reading order by file, together with those larger blocks, took root from 71.9 to
 to a publish that otherwise mostly hashes. For scipy, the publisher's CPU time grew 1.31 times for a first release and 1.24 times for a
 successor. A single file can also exceed the limit for whole files: libCling with 12 profiles costs 1.24 times its bytes.
 
+We tried again to reach the limit. Over 10 releases, level 5 instead of 7 took the publisher's CPU time from 1.56 to 1.41 times, but the
+publish time stayed at 1.5 times. So the excess is in the stages that run one after another: the outline, the mapping, and the wait for the
+start packs before the other files are read. No function of those takes over 6% of the CPU time. With traces that name 30% of the files, the
+publish time is 1.32 times.
+
 ## Real jobs
 
 These are interface counters of single runs, which include about 4% of protocol overhead.
@@ -124,3 +129,44 @@ read-ahead, 1.6 times the pages. The recording mount now has none.
 
 With traces inherited from the previous release of scipy, four seen programs fetched 107 MB and four unseen ones 135 MB, against 175 and
 195 MB for version 0.1.0. A later build, in which only sampled jobs record exact pages, fetched 131 and 173 MB.
+
+## Small packs
+
+Reuse weighed only bytes. Each release adds a small, dense pack for each group of traces, so after 30 releases two programs needed 339 requests
+instead of 129. Now the smallest packs are rewritten when the traces need twice the packs of a new layout, until 1.25 times remain. A lower
+trigger would rewrite the previous release's new content in every publish.
+
+| 30 releases, 1,200 of 4,000 files, ratios to `--no-start-packs` | Packs per job | Storage | LAN, previous release cached | WAN, previous cached |
+|---|---|---|---|---|
+| Bytes only | 0.57 | 0.99 | 0.88 | 0.66 |
+| **Also merging** | 0.48 | 1.06 | 0.96 | 0.79 |
+
+With real jobs and learned traces, release 30 needed 276 requests without merging and 231 with it, against 244 and 215 for a release with one
+predecessor. The newer replay makes more requests in any layout, so it had already hidden most of the ratio.
+
+## The validation run
+
+`zenith repack -- TEST` reports the test as a trace and does not publish a profile. A profile takes precedence over the learned traces, so a small
+test would hide what they know of production jobs. The command also passes the recording to the layout, and so does not wait for the origin.
+
+| ROOT, single runs on a loaded machine: misses, LAN MB | The test's program | An unseen program |
+|---|---|---|
+| Inherited traces | 154, 285 | 188, 291 |
+| **And the validation run** | 27, 215 | 277, 264 |
+| The same with two tests, but an exact trace alone decides whether a chunk is split into pages | 392, 169 | 757, 253 |
+| No history, and the validation run | 225, 56 | 3,342, 159 |
+
+We expected the third row to win, because the inherited traces keep most chunks whole. But workers load the pages of all traces that fit the
+job's files, and the many small fragments cost more waits than their bytes save.
+
+Recording had no read-ahead at all, so a job that reads 3 GB made 750,000 requests. Now it refuses only the windows that do not continue a
+sequential run.
+
+| Rule for keeping a window | 3 GB job: CPU s, at a load of about 100 | ROOT: MiB recorded |
+|---|---|---|
+| None is kept | 51 | 135 |
+| At offset 0, or after any run of 32 KiB | | 165 |
+| Runs that start elsewhere need 512 KiB; offset 0 of large files is refused | 35 | 152 |
+| **Also aligned windows that arrive before the first one** | 21 | 152 |
+
+The kernel sends the windows of one large `read` concurrently, so the third rule refused many of them.
