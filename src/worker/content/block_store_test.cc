@@ -166,5 +166,26 @@ TEST_F(BlockStoreTest, HungDiskWithoutASourceTimesOut) {
   EXPECT_THAT(StartLoad(MakeObjectRef("content")).get(), HasError(StatusCode::kNotFound, "404"));
 }
 
+TEST(CacheWriterTest, ABacklogLargerThanTheCacheEvictsNoCatalogInUse) {
+  const TemporaryDirectory directory;
+  const auto disk =
+      DiskCache::Open({.directory = directory.GetPath("cache"), .max_bytes = 2 * kMiB}).value();
+  const ObjectRef catalog = MakeObjectRef("catalog");
+  ASSERT_OK(disk->Put(catalog.hash, "catalog"));
+  CatalogCache decoded_catalogs(kMiB);
+  decoded_catalogs.Insert(catalog, ListingPtr(), 1);
+  HungDiskCache hung_disk(*disk);
+  ErrorLog errors;
+  {
+    CacheWriter writer(hung_disk, decoded_catalogs, errors);
+    for (int index = 0; index < 100; ++index) {
+      const std::string bytes = GenerateRandomBytes(64 * kKiB);
+      writer.QueueObject(MakeObjectRef(bytes), SharedBytes::FromString(bytes));
+    }
+    hung_disk.Resume();
+  }
+  EXPECT_TRUE(disk->Contains(catalog.hash));
+}
+
 }  // namespace
 }  // namespace zenith

@@ -71,11 +71,14 @@ void CacheWriter::RunWriter() {
 }
 
 std::vector<CacheWriter::Write> CacheWriter::TakeBatch() {
+  // RetainCatalogs runs between batches, so one batch must not turn over much of a small cache.
+  const uint64_t max_batch_bytes = std::clamp<uint64_t>(
+      disk_.GetStatistics().capacity_bytes / kRetentionsPerCacheTurnover, 1, kMaxBatchBytes);
   MutexLock lock(mutex_);
   while (batch_.empty() && !is_stopping_) batch_changed_.wait(lock);
   if (!is_batch_due_ && !is_stopping_) batch_changed_.wait_for(lock, kBatchDelay);
   std::vector<Write> batch;
-  for (uint64_t size = 0; size < kMaxBatchBytes && !batch_.empty(); batch_.pop_front()) {
+  for (uint64_t size = 0; size < max_batch_bytes && !batch_.empty(); batch_.pop_front()) {
     size += batch.emplace_back(std::move(batch_.front())).bytes.view.size();
   }
   is_batch_due_ = !batch_.empty();
