@@ -13,7 +13,7 @@ std::vector<BlockRef> PredictBlocksInFile(const TreeReader& reader, const ReadEv
   const uint64_t window_bytes =
       std::clamp(std::bit_floor(kWindowPerReadByte * event.file_read_bytes),
                  is_file_start ? kFileStartBytes : kMinWindowBytes,
-                 event.IsSequential() ? kMaxSequentialWindowBytes : kMaxWindowBytes);
+                 event.is_sequential ? kMaxSequentialWindowBytes : kMaxWindowBytes);
   // The window's end advances in steps, so that a sequential reader's blocks share requests.
   const uint64_t step_bytes = window_bytes / 4;
   const uint64_t end_offset = (event.end_offset + window_bytes) / step_bytes * step_bytes;

@@ -10,9 +10,6 @@ namespace zenith {
 
 // A read that touched blocks which no recent read had touched.
 struct ReadEvent {
-  // True if the job has read nearly all of the file up to here.
-  bool IsSequential() const { return file_read_bytes >= end_offset - end_offset / 8; }
-
   ObjectRef root;
   TreePath path;
   EntryPtr file;
@@ -23,7 +20,9 @@ struct ReadEvent {
   std::vector<ObjectRef> new_packs;
   bool is_unpredicted = false;  // One of `new_packs` was not requested before.
   bool is_first_read = false;   // Of this file.
-  bool is_executed = false;     // The file was opened by execve.
+  bool is_sequential =
+      false;                 // The job has read nearly all of the file up to here, and no further.
+  bool is_executed = false;  // The file was opened by execve.
   // A job is running: another file was read shortly before. Until then, nothing but the file itself
   // may be fetched.
   bool is_in_job = false;

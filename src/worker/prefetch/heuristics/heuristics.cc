@@ -72,8 +72,13 @@ std::optional<ReadEvent> Heuristics::MakeEvent(const Access& access) {
   if (event.new_blocks.empty()) return std::nullopt;
   event.path = ParseTreePath(access.path).value_or(TreePath());
   const size_t file_key = absl::HashOf(event.root, access.path);
-  event.is_first_read = read_bytes_by_file_.Insert(file_key);
-  event.file_read_bytes = *read_bytes_by_file_.Find(file_key) += new_bytes;
+  event.is_first_read = files_.Insert(file_key);
+  FileState& state = *files_.Find(file_key);
+  event.file_read_bytes = state.read_bytes += new_bytes;
+  state.max_offset = std::max(state.max_offset, event.offset);
+  // The kernel's concurrent requests can arrive out of order, and repeated blocks are not counted.
+  event.is_sequential = state.max_offset <= event.end_offset + kMiB &&
+                        state.read_bytes >= event.end_offset - event.end_offset / 8;
   if (event.is_first_read) recent_files_.Add(event.path);
   event.is_in_job = recent_files_.size() > 1;
   event.job_depth = std::min(event.path.size() - 1, recent_files_.GetCommonDepth(event.path));
@@ -103,7 +108,7 @@ void Heuristics::RecordUntracedRead(ReadEvent& event, const TraceState& traces) 
 void Heuristics::PredictBlocks(const ReadEvent& event, const TraceState& traces) {
   const TreeReader& reader = context_.catalogs().prefetching_reader();
   if (!traces.holds_access) {
-    SubmitUnreadBlocks(event.IsSequential() ? sequential_stream_ : file_stream_,
+    SubmitUnreadBlocks(event.is_sequential ? sequential_stream_ : file_stream_,
                        PredictBlocksInFile(reader, event));
   }
   if (event.is_first_read) {
@@ -139,7 +144,7 @@ void Heuristics::PredictPacks(const ReadEvent& event) {
     context_.RunOnPool([this, event, is_likely] {
       const PrefetchStreamPtr& stream = is_likely ? likely_pack_stream_ : unlikely_pack_stream_;
       const TreeReader& reader = context_.catalogs().blocking_reader();
-      context_.SubmitGuess(event.IsSequential() ? likely_pack_stream_ : stream,
+      context_.SubmitGuess(event.is_sequential ? likely_pack_stream_ : stream,
                            PredictPacksOfFile(reader, event));
       for (const uint64_t reach_bytes : kPackReachBytes) {
         context_.SubmitGuess(stream,

@@ -42,6 +42,11 @@ class Heuristics {
   void ObserveAccess(const Access& access, const TraceState& traces);
 
  private:
+  struct FileState {
+    uint64_t read_bytes = 0;
+    uint64_t max_offset = 0;  // Of any read.
+  };
+
   void ObserveListing(const Access& access);
   // Returns nothing if `access` touches no new block.
   std::optional<ReadEvent> MakeEvent(const Access& access);
@@ -53,7 +58,7 @@ class Heuristics {
 
   const HeuristicContext context_;
   RecentSet<Hash> read_blocks_{16384};
-  RecentMap<size_t, uint64_t> read_bytes_by_file_{16384};  // By a hash of the root and the path.
+  RecentMap<size_t, FileState> files_{16384};  // By a hash of the root and the path.
   RecentPaths recent_files_;
   RecentPaths recent_directories_;
   std::optional<ReadEvent> deferred_first_read_;  // Until the process turns out to be a job.
