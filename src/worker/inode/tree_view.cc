@@ -1,11 +1,27 @@
 #include "worker/inode/tree_view.h"
 
+#include <absl/hash/hash.h>
+
+#include <array>
 #include <cstring>
 
 #include "base/byte_stream.h"
 
 namespace zenith {
 namespace {
+
+// Successive requests mostly name the same few directories, which saves the walk from the root.
+struct RecentDirectory {
+  ObjectRef root;
+  std::string path;
+  std::weak_ptr<const Entry> entry;  // Expires when the catalog cache evicts it.
+};
+
+// Returns this thread's slot for `path`, which may hold another directory.
+RecentDirectory& GetRecentDirectory(std::string_view path) {
+  thread_local std::array<RecentDirectory, 32> directories;
+  return directories[absl::HashOf(path) % directories.size()];
+}
 
 ByteWriter StartKey(NodeKind kind, std::string_view path) {
   ByteWriter writer;
@@ -32,6 +48,13 @@ StatusOr<EntryPtr> TreeView::FindDirectoryOrObstacle(std::string_view path) cons
 }
 
 StatusOr<EntryPtr> TreeView::WalkPath(std::string_view& path) const {
+  const std::string_view full_path = path;
+  RecentDirectory& recent = GetRecentDirectory(path);
+  if (EntryPtr entry = recent.entry.lock();
+      entry && recent.root == revision_.root && recent.path == path) {
+    path = {};
+    return entry;
+  }
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LoadRoot(revision_.root));
   const char* const start = path.data();
   std::string_view directory_path;
@@ -40,6 +63,12 @@ StatusOr<EntryPtr> TreeView::WalkPath(std::string_view& path) const {
     ZENITH_ASSIGN_OR_RETURN(entry, FindChild(directory_path, entry, name));
     directory_path = {start, name.data() + name.size()};
     path.remove_prefix(std::min(name.size() + 1, path.size()));
+  }
+  // The reserved directories depend on more than the root catalog.
+  if (IsDirectory(entry.get()) && !IsReservedPath(full_path)) {
+    recent.root = revision_.root;
+    recent.path = full_path;
+    recent.entry = entry;
   }
   return entry;
 }
