@@ -78,19 +78,23 @@ void WriteTraceSet(ByteWriter& writer, const TraceSet& set) {
 }
 
 std::vector<TraceSet::Path> ReadPaths(ByteReader& reader, size_t max_count) {
-  std::optional<std::string> previous_path;
+  std::string path;
+  bool is_first = true;
   uint64_t path_bytes = 0;
   return ReadList(reader, max_count, [&](ByteReader&) {
-    std::string path = previous_path.value_or("");
-    path.resize(reader.ReadVarint(path.size()));
-    path += reader.ReadString(kMaxTracePathBytes - path.size());
+    const size_t prefix_size = reader.ReadVarint(path.size());
+    const std::string_view suffix = reader.ReadString(kMaxTracePathBytes - prefix_size);
+    const bool is_ascending =
+        std::exchange(is_first, false) || suffix > std::string_view(path).substr(prefix_size);
+    path.resize(prefix_size);
+    path += suffix;
     path_bytes += path.size();
-    if (path_bytes > kMaxProfileBytes || (previous_path && path <= *previous_path) ||
+    if (path_bytes > kMaxProfileBytes || !is_ascending ||
         (!path.empty() && !IsValidStepPath(path))) {
       reader.Fail();
     }
-    previous_path = path;
-    return TraceSet::Path{std::move(path), reader.ReadVarint(kMaxFileBytes)};
+    // The copy has no spare capacity, which would add a third to the memory of a large trace.
+    return TraceSet::Path{path, reader.ReadVarint(kMaxFileBytes)};
   });
 }
 

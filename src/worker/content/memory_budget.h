@@ -15,7 +15,7 @@ inline constexpr MemoryShare kDecodedBlockMemory{32};    // Plus what catalogs l
 inline constexpr MemoryShare kFetchedBlockMemory{24};    // Verified blocks, still compressed.
 inline constexpr MemoryShare kWriteBacklogMemory{40};    // Blocks on their way to the disk cache.
 inline constexpr MemoryShare kPrefetchWindowMemory{24};  // Blocks on their way to the page cache.
-inline constexpr MemoryShare kPreloadBlockMemory{24};    // Decoded blocks of the preload process.
+inline constexpr MemoryShare kPreloadBlockMemory{12};    // Decoded blocks of the preload process.
 inline constexpr MemoryShare kTraceMemory{64};           // The traces that jobs replay.
 inline constexpr MemoryShare kRecorderMemory{64};        // The traces that jobs record.
 inline constexpr MemoryShare kPeerUploadMemory{32};      // Blocks on their way to other workers.

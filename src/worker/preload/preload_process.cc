@@ -23,7 +23,7 @@ namespace {
 
 constexpr int kMaxThreadsPerKind = 8;
 // What a thread needs for its slot and its decoder.
-constexpr uint64_t kBytesPerThread = 3 * kMiB / 2;
+constexpr uint64_t kBytesPerThread = 3 * kMiB / 4;
 // So many tasks wait in a socket, so that a thread need not wait for the daemon between two.
 constexpr size_t kSpareSlotCount = 2;
 
