@@ -5,6 +5,7 @@
 #include "base/signing.h"
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
+#include "base/testing/wait_until.h"
 #include "fetch/testing/fake_server.h"
 #include "http/protocol.h"
 #include "worker/content/memory_budget.h"
@@ -22,6 +23,7 @@ class HungDiskCache final : public DiskCache {
   void Resume() { resume_.set_value(); }
 
   Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
+    if (mode == CacheWriteMode::kDirect) ++direct_write_count;
     is_resumed_.wait();
     return disk_.PutAll(entries, mode);
   }
@@ -36,6 +38,8 @@ class HungDiskCache final : public DiskCache {
   bool Contains(const Hash& hash) const override { return disk_.Contains(hash); }
   std::optional<CacheExtent> FindVerified(const Hash& /*hash*/) override { return std::nullopt; }
   DiskCacheStatistics GetStatistics() const override { return disk_.GetStatistics(); }
+
+  std::atomic<int> direct_write_count = 0;
 
  private:
   DiskCache& disk_;
@@ -87,6 +91,21 @@ class BlockStoreTest : public testing::Test {
   CacheWriter writer_{hung_disk_, catalogs_, errors_};
   std::optional<BlockStore> store_;
 };
+
+TEST_F(BlockStoreTest, WritesAreDirectOnlyWhileTheDiskKeepsUp) {
+  OpenStore(60s);
+  const auto queue_object = [this](uint64_t size) {
+    const SharedBytes bytes = SharedBytes::FromString(GenerateRandomBytes(size));
+    writer_.QueueObject(MakeObjectRef(bytes.view), bytes);
+  };
+  queue_object(kMiB);
+  ASSERT_TRUE(WaitUntil([&] { return hung_disk_.direct_write_count == 1; }));
+  queue_object(GetShareBytes(kWriteBacklogMemory) * 3 / 4);
+  ResumeDisk();
+  ASSERT_TRUE(WaitUntil([&] { return writer_.GetQueuedBytes() == 0; }));
+  EXPECT_EQ(hung_disk_.direct_write_count, 1);
+  EXPECT_EQ(disk_->GetStatistics().entry_count, 2);
+}
 
 TEST_F(BlockStoreTest, LoadsShareOneRequestAndDoNotWaitForWrites) {
   OpenStore(60s);

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <future>
 #include <random>
+#include <set>
 
 #include "base/metrics.h"
 #include "base/process.h"
@@ -219,6 +220,32 @@ TEST_F(PreloaderTest, LeavesOneExtentOfASliceForTheJobToConfirm) {
   EXPECT_LT(stream_->GetAvailableBytes(), kGiB - 100 * kPageBytes);
   executor_->ConfirmRead(*step.entry, missing_page * kPageBytes, kPageBytes);
   EXPECT_GT(stream_->GetAvailableBytes(), kGiB - kPageBytes);
+}
+
+TEST_F(PreloaderTest, CheckpointLeavesNoPageThatTwoExtentsShare) {
+  const uint64_t extent_bytes = 3 * kPageBytes + 100;
+  Mount({{"file", GenerateRandomBytes(25 * extent_bytes)}});
+  stream_ = MakeStream({.target = PrefetchTarget::kPageCache, .limits = {.initial_bytes = kGiB}});
+  ASSERT_OK(RunBatch({MakeRange("file", 0, UINT64_MAX, extent_bytes)}));
+  const std::vector<size_t> pages = ListCachedPages("file");
+  std::set<uint64_t> extent_indexes;
+  for (size_t page = 0; (page + 1) * kPageBytes <= 25 * extent_bytes; ++page) {
+    if (std::ranges::count(pages, page) > 0) continue;
+    extent_indexes.insert(page * kPageBytes / extent_bytes);
+    extent_indexes.insert(((page + 1) * kPageBytes - 1) / extent_bytes);
+  }
+  EXPECT_EQ(extent_indexes.size(), 1);
+}
+
+TEST_F(PreloaderTest, ProcessKeepsTheInputOfAnUnfinishedTask) {
+  const FileDescriptor device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  std::unique_ptr<PreloadProcess> process = PreloadProcess::Start(device.get()).value();
+  auto input = std::make_shared<int>();
+  const std::weak_ptr<int> weak_input = input;
+  ASSERT_TRUE(process->StartTask(PreloadTaskKind::kStore, 0, FileDescriptor(), std::move(input)));
+  EXPECT_FALSE(weak_input.expired());
+  process.reset();
+  EXPECT_TRUE(weak_input.expired());
 }
 
 TEST_F(PreloaderTest, StoresAgainOnlyAfterAReadHasShownAnEviction) {
