@@ -46,8 +46,10 @@ also batches small responses. Direct writes pause when the backlog is half full,
 - With 190,000 files they lose: 9.70, 7.45 and 6.74 s against 8.81, 7.29 and 6.55 s, with three workers on one disk. Slices there read many
   blocks a second time, from the disk cache.
 - Peers read their uploads from disk. Serving them from the memory window was rejected on paper: it covers 60 ms of a download, and the
-  workers of a storm are seconds apart. A storm of 60 machines with the prototype took 15 and 19 CPU s per mount instead of 21 and 22 on
-  untouched memory, with the same wall time; on touched memory it gained nothing.
+  workers of a storm are seconds apart. The prototype's storm of 60 machines saved 3 to 6 CPU s per mount on untouched memory, and nothing on touched memory.
+- **Storms decided for direct writes.** In five pairs on 60 machines with untouched memory and peer exchange, they saved 1 to 4.6 CPU s per
+  mount, and the median start on 4 cores was 0.4 to 0.9 s shorter. On 8 cores the median and the tail showed no consistent difference; in
+  two pairs the slowest job was up to 2.4 s slower.
 
 **A checkpoint within its own block.** A checkpoint left out every page that its extent touched. The first and the last of those hold bytes
 of the neighbouring blocks, which the READ loaded from disk, hashed and decompressed again.
