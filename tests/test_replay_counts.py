@@ -135,7 +135,8 @@ def test_a_warm_job_has_its_names_preloaded_after_an_unrelated_publish(cluster, 
     def get_increase(name):
         return get_metric(mount, name) - old_counts[name]
 
-    check_files(mount, release, SEEN_NAMES[:20], tree)
+    # A listing hides most lookups of a directory, so replay starts only after several directories.
+    check_files(mount, release, SEEN_NAMES[:150], tree)
     wait_until(lambda: get_increase(KERNEL_LISTINGS) >= PACKAGE_COUNT * DIRECTORY_COUNT,
                "the preloading of the job's names")
     check_files(mount, release, SEEN_NAMES, tree)
