@@ -18,7 +18,7 @@ replaces those that deliver nothing. All of that is off the read path, and a pee
 That one rule covers blocked ports, paused workers, workers of 0.1.0 and unrelated jobs.
 
 Peers no longer hold requests for blocks that they are still downloading, which removed the serial numbers that prevented cycles. Instead
-a worker has at most 4 MiB in flight at the proxies while peers are useful, matches the rest against new inventories, and picks at
+a worker has a bounded window at the proxies while peers are useful, matches the rest against new inventories, and picks at
 random if the proxies are slow. The cost is that proxies send more than one copy: 17.9 GB to 400 workers, against 1.5 GB. Some of that is by
 choice, because a worker prefers the proxies while they are twice as fast. I did not measure the random order by itself.
 
@@ -57,6 +57,53 @@ limits applied, and no link was full. One run:
 
 Three workers of 0.1.0 and three new ones ran together on one machine, once with old proxies and once with new ones. No job failed. Those that
 matched their proxies exchanged blocks, and the others used the proxies.
+
+## Windows, hedges and starting peers
+
+**Problem.** Once replay ran at the link's rate, a prototype's slowest jobs were the first arrivals, which uploaded up to 3.4 GB while they started.
+The windows were fixed, a waiting read was hedged after 50 ms at the earliest, and a late peer was ignored for a second.
+
+`PeerPolicy` now sets each window to the measured rate times two round trips plus 25 ms, and hedges demand after two mean response times, three round
+trips or 5 ms, whichever is longest. It polls a late peer after 30 ms. A starting peer comes after idle ones and after the proxies' *spare capacity*: a window of
+two round trips without the 25 ms, which shrinks to one request as soon as the proxies have a queue.
+
+Each row is one storm of [60 machines](release-storm.md) in 20 s, the arrival rate of 200 in a minute. Compare only within a group, since other code changed between them.
+Equal runs differ by about 0.3 s in a mean and by 2 s in a maximum.
+
+| Variant | Mean s: 8 cores, 4 cores | First ten arrivals: mean s, GB uploaded | Slowest, s | Hedges per worker | GB from the proxies |
+|---|---|---|---|---|---|
+| New windows and hedges | 5.7, 7.4 | 9.3, 2.5 | 15.2 | 48 | 11.4 |
+| A: and the proxies' whole window before a starting peer | 5.9, 7.5 | 9.3, 2.5 | 13.5 | 74 | 12.9 |
+| A, and waiting for an idle holder whose window is full | 5.7, 7.4 | 9.4, 2.6 | 16.0 | 72 | 12.8 |
+| A, and a starting peer refuses to upload more than its downloads | 5.9, 7.7 | 10.0, 2.4 | 16.4 | 76 | 12.6 |
+| A, and it refuses beyond half of them | **7.9, 9.8** | 12.2, 2.1 | 18.2 | 222 | 18.7 |
+| A, and uploads at normal priority instead of nice 10 | 5.3, 7.1 | 9.2, 2.5 | 14.4 | 24 | 10.7 |
+| | | | | | |
+| A | 5.7, 6.9 | 9.2, 2.7 | 14.4 | 62 | 13.2 |
+| A, with `--peer-threshold 0` | 5.6, 6.9 | 9.1, 2.7 | 13.1 | 54 | 13.3 |
+| A, with 10 ms instead of 25 and lower minimum windows | 6.4, 7.4 | 9.7, 2.7 | 14.1 | 33 | 12.9 |
+| | | | | | |
+| A | 5.7, 7.7 | 9.5, 2.5 | 14.5 | 66 | 14.8 |
+| A, with the store threads at nice 15 | 5.2, 7.1 | 9.1, 2.6 | 13.7 | 42 | 12.1 |
+| B: instead of A, at most 256 KiB at the proxies for blocks that a peer has | 5.8, 7.8 | 10.1, 2.7 | 15.0 | 110 | 7.6 |
+| B, with the store threads at nice 15 | 5.2, 7.1 | 9.3, 2.9 | 14.5 | 38 | 6.5 |
+| That, and uploads at normal priority | 5.1, 7.2 | 9.3, 2.7 | 13.6 | 18 | 6.3 |
+| | | | | | |
+| The final rules | 5.2, 7.4 | 8.5, 2.7 | 13.1 | 36 | 11.8 |
+| With `--peer-upload-rate 1G` | 5.0, 7.0 | 8.4, 2.7 | 13.1 | 21 | 10.8 |
+| | | | | | |
+| **The final rules** (d79d4dc), two runs | 5.3, 7.5; 5.4, 7.3 | 8.7, 2.8; 9.2, 2.6 | 13.1; 15.1 | 39; 36 | 11.8; 11.6 |
+| That commit reverted, between those runs | 5.6, 7.4; 5.4, 7.2 | 8.7, 2.6; 8.7, 2.7 | 15.3; 14.4 | 96; 76 | 11.4; 11.2 |
+
+- **The whole change gains no time that these runs can show.** It halves the hedges. The jobs of the variant that the site never ran had a mean of 9.2 and 9.7 s
+  instead of 10.4 and 9.8. The rules matter at a longer round trip and with paused peers, but I measured that only in `peer_policy_test.cc`'s simulation.
+- **The premise was wrong: uploads are not the tail.** The slowest jobs ran that variant, and some of them uploaded nothing.
+- **The first arrivals' uploads cannot be avoided here.** Two proxies send 1.1 GB/s through their tunnels, and the first seven seconds ask for three times that. A peer that
+  refuses only moves the queue to the proxies, so no such limit was kept. The uploaded GB include what a worker sends after its job has started.
+- **Nice 10 was a mistake.** Uploads waited behind the mount's own store threads, and took the same CPU time in the end.
+- **B halves the proxies' bytes at the same speed,** but a fixed limit would keep fast proxies from relieving slow peers. So the final rules still prefer proxies that are twice as
+  fast as the peer, which returns most of those bytes to them. A site with small proxies might do better with B.
+- I did not measure the windows, the early hedge and the polling one by one. The default upload rate stays, since one run's gain was within the noise.
 
 ## Not done
 
