@@ -212,7 +212,9 @@ uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool i
   if (is_guess) return kGuessSliceBytes;
   const uint64_t max_lookahead_bytes = GetMaxLookaheadBytes(queues_.size());
   const uint64_t available_bytes = stream.GetAvailableBytes();
-  if (available_bytes == 0 || stream.budget->GetLookaheadBytes() > max_lookahead_bytes) return 0;
+  // A job that has left its lookahead reaches none of it, and still needs the urgent predictions.
+  const uint64_t lookahead_bytes = stream.budget->GetLookaheadBytes() / (stream.is_urgent ? 2 : 1);
+  if (available_bytes == 0 || lookahead_bytes > max_lookahead_bytes) return 0;
   return std::clamp(std::min({max_lookahead_bytes / 4, max_window_bytes / 3, available_bytes}),
                     kMinSliceBytes, kMaxSliceBytes);
 }

@@ -1,7 +1,6 @@
 #include "worker/prefetch/trace/job_replay.h"
 
 #include "trace/step_resolver.h"
-#include "worker/content/memory_budget.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
@@ -29,8 +28,7 @@ JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, Pr
                                                          /*is_urgent=*/false, fetch_budget_})}}} {}
 
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
-  if (model_bytes_ > 2 * GetShareBytes(kTraceMemory) || traces->model.trace_count() == 0) return;
-  model_bytes_ += traces->model.EstimateMemoryBytes();
+  if (traces->model.trace_count() == 0) return;
   releases_.insert(traces->is_profile ? releases_.begin() : releases_.end(),
                    {traces, TraceReplay(traces->model)});
 }

@@ -68,7 +68,6 @@ class JobReplay {
   std::function<void()> on_room_;
   std::list<Release> releases_;
   std::list<Release*> active_releases_;  // Those that may have predictions, last observed first.
-  uint64_t model_bytes_ = 0;
   size_t traced_lookup_count_ = 0;
   bool predicts_content_ = false;
 };

@@ -21,9 +21,11 @@ constexpr double kMaxContenderBits = 6;
 constexpr uint32_t kReadsPerToleratedMiss = 50;
 // A trace this many times as large as the best one describes another kind of job.
 constexpr size_t kMaxSizeRatio = 4;
+// A jump over less than this fraction of a trace stays within a package.
+constexpr double kMaxPackageFraction = 12;
 // A job is unordered after this many jumps, unless they are rarer than one per kMaxFilesPerJump.
-constexpr uint32_t kMinUnorderedJumpCount = 16;
-constexpr uint32_t kMaxFilesPerJump = 16;
+constexpr uint32_t kMinUnorderedJumpCount = 6;
+constexpr uint32_t kMaxFilesPerJump = 32;
 
 }  // namespace
 
@@ -51,7 +53,8 @@ bool TraceRanking::IsNextInOrder(int trace, uint32_t position,
   return true;
 }
 
-void TraceRanking::ObserveFile(uint32_t path_index, absl::FunctionRef<bool(uint32_t)> is_hidden) {
+void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
+                               absl::FunctionRef<bool(uint32_t)> is_hidden) {
   ++observed_count_;
   for (int trace = 0; trace < static_cast<int>(model_.trace_count()); ++trace) {
     Score& score = scores_[trace];
@@ -63,16 +66,25 @@ void TraceRanking::ObserveFile(uint32_t path_index, absl::FunctionRef<bool(uint3
     } else {
       const uint32_t position = model_.GetFilePosition(trace, path_index);
       score.is_in_order = IsNextInOrder(trace, position, is_hidden);
-      score.position = position;
+      const double distance =
+          std::abs(static_cast<double>(position) - std::exchange(score.position, position));
       if (!score.is_in_order) {
-        ++score.jump_count;
-        bits = std::log2(static_cast<double>(model_.GetOrder(trace).size()));
+        bits = std::log2(std::max<double>(distance, kMaxReorderedUnits));
+        // The report of a replayed job has the order of its packages, but not that of their files.
+        const bool is_far =
+            distance > std::max<double>(
+                           static_cast<double>(model_.GetOrder(trace).size()) / kMaxPackageFraction,
+                           4 * kMaxReorderedUnits);
+        if (is_miss || is_far) ++score.jump_count;
       }
     }
     score.total_bits += bits;
     score.recent_bits = kDecay * score.recent_bits + bits;
   }
   SelectTraces();
+  const uint32_t jump_count = scores_[leader_].jump_count;
+  is_unordered_ |=
+      jump_count >= kMinUnorderedJumpCount && kMaxFilesPerJump * jump_count >= observed_count_;
 }
 
 int TraceRanking::FindCheapestTrace(TraceMask traces, double Score::*bits) const {
@@ -86,11 +98,6 @@ int TraceRanking::FindCheapestTrace(TraceMask traces, double Score::*bits) const
 
 int TraceRanking::FindBestReader(uint32_t path_index) const {
   return FindCheapestTrace(model_.GetReaders(path_index) & eligible_traces_, &Score::recent_bits);
-}
-
-bool TraceRanking::IsUnordered() const {
-  const uint32_t jump_count = scores_[leader_].jump_count;
-  return jump_count >= kMinUnorderedJumpCount && kMaxFilesPerJump * jump_count >= observed_count_;
 }
 
 void TraceRanking::SelectTraces() {
@@ -109,14 +116,15 @@ void TraceRanking::SelectTraces() {
   const TraceMask consistent_traces = select([&](const Score& score, size_t) {
     return score.lacked_count <= observed_count_ / kReadsPerToleratedMiss;
   });
-  if ((consistent_traces & eligible_traces_) == 0) {
-    leader_ = FindCheapestTrace(eligible_traces_, &Score::recent_bits);
+  leader_ = FindCheapestTrace(consistent_traces & eligible_traces_, &Score::total_bits);
+  // A trace with the job's order and a few holes predicts more than a complete one without it.
+  if (leader_ < 0 || scores_[leader_].total_bits > scores_[best].total_bits + kMaxContenderBits) {
+    leader_ = is_unordered_ ? best : FindCheapestTrace(eligible_traces_, &Score::recent_bits);
     const TraceMask similar_traces = select(
         [&](const Score& score, size_t) { return 3 * score.lacked_count <= 2 * observed_count_; });
     selection_ = {(eligible_traces_ & similar_traces) | 1U << leader_};
     return;
   }
-  leader_ = FindCheapestTrace(consistent_traces & eligible_traces_, &Score::total_bits);
   const TraceMask contenders =
       consistent_traces & select([&](const Score& score, size_t) {
         return score.total_bits <= scores_[leader_].total_bits + kMaxContenderBits;

@@ -10,18 +10,18 @@
 namespace zenith {
 
 // A trace's cost is the number of bits that it needs to encode the files that the job reads: none
-// for the next one in its order, the logarithm of its size for another one that it holds, and more
-// for one that it lacks. So the smallest trace with the closest order leads, and neither a scan of
-// the release nor a false trace displaces it. Pages do not count, because they differ between runs
-// and builds of one program. Not thread-safe.
+// for the next one in its order, the logarithm of the distance for another one that it holds, and
+// more for one that it lacks. So the smallest trace with the closest order leads, and neither a
+// scan of the release nor a false trace displaces it. Pages do not count, because they differ
+// between runs and builds of one program. Not thread-safe.
 class TraceRanking {
  public:
   // `model` must outlive this object, and have a trace.
   explicit TraceRanking(const TraceModel& model);
 
-  // Call when the job first uses a file that some trace reads. The job may have read the units for
-  // which `is_hidden` is true without a request.
-  void ObserveFile(uint32_t path_index, absl::FunctionRef<bool(uint32_t)> is_hidden);
+  // Call when the job first uses a file that some trace reads; with `is_miss`, that was not
+  // predicted. The job may have read the units for which `is_hidden` is true without a request.
+  void ObserveFile(uint32_t path_index, bool is_miss, absl::FunctionRef<bool(uint32_t)> is_hidden);
 
   // The trace whose order the job follows best.
   int leader() const { return leader_; }
@@ -33,8 +33,8 @@ class TraceRanking {
   int FindBestReader(uint32_t path_index) const;
   // True if `trace` had the last observed file next in its order.
   bool IsInOrder(int trace) const { return scores_[trace].is_in_order; }
-  // True if no trace tells when the job reads a unit.
-  bool IsUnordered() const;
+  // True once the job has shown that no trace tells when it reads a file.
+  bool IsUnordered() const { return is_unordered_; }
 
   // If some traces hold all of the job's files, the files on which the best of them agree are
   // predicted. Otherwise the job is a new program, and the union of the similar traces is.
@@ -57,7 +57,7 @@ class TraceRanking {
     double total_bits = 0;
     double recent_bits = 0;
     uint32_t lacked_count = 0;
-    uint32_t jump_count = 0;
+    uint32_t jump_count = 0;  // Of those that the lookahead did not cover.
     uint32_t position = 0;
     bool is_in_order = false;
   };
@@ -73,6 +73,7 @@ class TraceRanking {
   uint32_t observed_count_ = 0;
   TraceMask eligible_traces_ = 0;
   int leader_ = 0;
+  bool is_unordered_ = false;
   Selection selection_;
 };
 

@@ -1,5 +1,7 @@
 #include "worker/prefetch/trace/trace_replay.h"
 
+#include <bit>
+
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
@@ -31,7 +33,7 @@ void TraceReplay::ObserveFile(uint32_t path_index) {
       std::ranges::none_of(std::span(states_).subspan(index, end_index - index),
                            [](UnitState state) { return state.chunk_number != 0; });
   const TraceRanking::Selection old_selection = ranking_.selection();
-  ranking_.ObserveFile(path_index, [this](uint32_t unit) { return IsTaken(unit); });
+  ranking_.ObserveFile(path_index, is_miss, [this](uint32_t unit) { return IsTaken(unit); });
   const int leader = ranking_.leader();
   const int ordered_trace = ordered_cursor_.trace;
   const bool has_new_selection = ranking_.selection() != old_selection;
@@ -49,10 +51,7 @@ void TraceReplay::ObserveFile(uint32_t path_index) {
                    .first_chunk_index = chunks_[static_cast<size_t>(Kind::kOrdered)].size(),
                    .max_new_bytes = kSlowStartBytes};
   }
-  if (has_new_selection) {
-    unordered_cursor_ = {.end_index = static_cast<uint32_t>(states_.size())};
-    next_distant_progress_bytes_ = 0;
-  }
+  if (has_new_selection) next_distant_progress_bytes_ = 0;
   const std::string_view entered_directory = EnterDirectories(model_.paths()[path_index].path);
   if (is_miss) AddNearbyCursors(path_index, entered_directory);
 }
@@ -83,9 +82,13 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
       index >= slow_start_.first_chunk_index) {
     slow_start_.max_new_bytes += std::max(slow_start_.new_bytes, kSlowStartBytes);
   }
-  // A chunk of a union also holds the files of other programs.
+  // A chunk of a union also holds the files of other programs, and one trace alone leaves holes.
   const int best_reader = ranking_.FindBestReader(model_.units()[read_unit].path_index);
-  const TraceMask traces = 1U << (best_reader < 0 ? ranking_.leader() : best_reader);
+  const TraceMask selected_traces = ranking_.selection().traces;
+  const auto is_probable = [&](TraceMask traces) {
+    return best_reader < 0 || (traces >> best_reader & 1) != 0 ||
+           2 * std::popcount(traces & selected_traces) >= std::popcount(selected_traces);
+  };
   // Returns the index of the nearest read chunk in the direction `step`, or else `index`.
   const auto find_read_chunk = [&](int step) {
     size_t gap_count = 0;
@@ -101,7 +104,7 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   for (Chunk& chunk : std::span(chunks).subspan(first_index, last_index + 1 - first_index)) {
     for (const uint32_t unit : std::exchange(chunk.units, {})) {
       progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
-      if ((model_.units()[unit].traces & traces) != 0) inferred_units.push_back(unit);
+      if (is_probable(model_.units()[unit].traces)) inferred_units.push_back(unit);
     }
   }
 }
@@ -126,13 +129,12 @@ void TraceReplay::AddNearbyCursors(uint32_t path_index, std::string_view entered
   }
   std::vector<Cursor> cursors;
   if (trace != ranking_.leader() || !ranking_.IsInOrder(trace) || ranking_.IsUnordered()) {
-    const uint64_t max_bytes =
-        std::max(model_.GetCostBytes(0, states_.size()) / kMinPackageCount, kMaxGroupBytes);
+    const uint64_t max_bytes = GetMaxPackageBytes();
     for (std::string_view directory = GetDirectory(model_.paths()[path_index].path);
          !directory.empty(); directory = GetDirectory(directory.substr(0, directory.size() - 1))) {
       const auto [index, end_index] = model_.FindSubtreeUnits(directory);
       if (model_.GetCostBytes(index, end_index) > max_bytes) break;
-      cursors.push_back({-1, index, end_index});
+      cursors.push_back({.index = index, .end_index = end_index, .name_traces = 1U << trace});
       if (entered_directory.empty() || directory == entered_directory) break;
     }
   }
@@ -163,13 +165,17 @@ TraceReplay::Cursor TraceReplay::FindFileGroup(uint32_t unit) const {
   return {-1, find_offset(offset), find_offset(offset + kMaxFileGroupBytes)};
 }
 
-TraceReplay::Cursor TraceReplay::FindGroup(uint32_t unit) const {
+uint64_t TraceReplay::GetMaxPackageBytes() const {
+  return std::max(model_.GetCostBytes(0, states_.size()) / kMinPackageCount, kMaxGroupBytes);
+}
+
+TraceReplay::Cursor TraceReplay::FindGroup(uint32_t unit, uint64_t max_bytes) const {
   if (model_.units()[unit].kind != StepKind::kRead) return {-1, unit, unit + 1};
   Cursor group = FindFileGroup(unit);
   for (std::string_view directory = GetDirectory(model_.GetPath(unit)); !directory.empty();
        directory = GetDirectory(directory.substr(0, directory.size() - 1))) {
     const auto [index, end_index] = model_.FindSubtreeUnits(directory);
-    if (model_.GetCostBytes(index, end_index) > kMaxGroupBytes) break;
+    if (model_.GetCostBytes(index, end_index) > max_bytes) break;
     group = {-1, index, end_index};
   }
   return group;
@@ -177,13 +183,17 @@ TraceReplay::Cursor TraceReplay::FindGroup(uint32_t unit) const {
 
 bool TraceReplay::IsSelected(const Cursor& cursor, uint32_t unit) const {
   if (IsTaken(unit)) return false;
-  return cursor.traces != 0 ? (model_.units()[unit].traces & cursor.traces) != 0
+  const TraceUnit& item = model_.units()[unit];
+  if (item.kind != StepKind::kRead)
+    return cursor.trace >= 0 || (item.traces & cursor.name_traces) != 0;
+  return cursor.traces != 0 ? (item.traces & cursor.traces) != 0
                             : ranking_.selection().Holds(model_, unit);
 }
 
 void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes) {
   std::vector<Chunk>& chunks = chunks_[static_cast<size_t>(kind)];
   Cursor& group = groups_[static_cast<size_t>(kind)];
+  Cursor package;
   while (remaining_bytes > 0) {
     Cursor& current = group.index < group.end_index ? group : cursor;
     if (current.index == current.end_index) return;
@@ -191,9 +201,21 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
     const uint32_t unit = current.trace < 0 ? index : model_.GetOrder(current.trace)[index];
     if (!IsSelected(current, unit)) continue;
     if (current.trace >= 0) {
-      group = FindGroup(unit);
+      group = FindGroup(unit, kMaxGroupBytes);
+      group.name_traces = 1U << current.trace;
       continue;
     }
+    // A chunk is reported as a whole, and the job may reach two packages at unrelated times.
+    if (model_.units()[unit].kind == StepKind::kRead &&
+        (unit < package.index || unit >= package.end_index) && ranking_.IsUnordered()) {
+      if (package.end_index > 0 && chunks.back().cost_bytes >= kMinChunkBytes) {
+        --current.index;
+        remaining_bytes = 0;
+        return;
+      }
+      package = FindGroup(unit, GetMaxPackageBytes());
+    }
+    chunks.back().cost_bytes += model_.GetCostBytes(unit, unit + 1);
     states_[unit].chunk_number = chunks.size();
     states_[unit].chunk_kind = static_cast<uint32_t>(kind);
     chunks.back().units.push_back(unit);
@@ -205,33 +227,42 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
 std::vector<uint32_t> TraceReplay::TakeChunk(Kind kind) {
   std::vector<Chunk>& chunks = chunks_[static_cast<size_t>(kind)];
   chunks.emplace_back();
-  const bool is_unordered = ranking_.IsUnordered();
-  const auto chunk_bytes = static_cast<int64_t>(
-      kind == Kind::kNearby ? (is_unordered ? kMaxNearbyChunkBytes : kMinChunkBytes)
-                            : std::clamp(slow_start_.taken_bytes / kChunksPerTakenBytes,
-                                         kMinChunkBytes, kMaxChunkBytes));
-  int64_t remaining_bytes = chunk_bytes;
-  if (kind == Kind::kOrdered &&
-      (is_unordered || slow_start_.new_bytes < slow_start_.max_new_bytes)) {
-    TakeUnits(ordered_cursor_, kind, remaining_bytes);
-    if (is_unordered) TakeUnits(unordered_cursor_, kind, remaining_bytes);
-    for (const uint32_t unit : chunks.back().units) {
-      const TraceUnit& item = model_.units()[unit];
-      const uint64_t cost_bytes = model_.GetCostBytes(unit, unit + 1);
-      slow_start_.taken_bytes += cost_bytes;
-      // Names cost no bytes, and no read confirms them.
-      if (item.kind == StepKind::kRead && (item.traces & slow_start_.earlier_traces) == 0)
-        slow_start_.new_bytes += cost_bytes;
-    }
-  }
-  while (kind == Kind::kNearby && remaining_bytes > 0 && !nearby_cursors_.empty()) {
-    Cursor& cursor = nearby_cursors_.front();
-    TakeUnits(cursor, kind, remaining_bytes);
-    if (remaining_bytes > 0) nearby_cursors_.pop_front();
-  }
+  kind == Kind::kNearby ? FillNearbyChunk() : FillOrderedChunk();
   std::vector<uint32_t> units = chunks.back().units;
   if (units.empty()) chunks.pop_back();
   return units;
+}
+
+void TraceReplay::FillNearbyChunk() {
+  auto remaining_bytes =
+      static_cast<int64_t>(ranking_.IsUnordered() ? kMaxNearbyChunkBytes : kMinChunkBytes);
+  while (!nearby_cursors_.empty()) {
+    TakeUnits(nearby_cursors_.front(), Kind::kNearby, remaining_bytes);
+    if (remaining_bytes <= 0) return;
+    nearby_cursors_.pop_front();
+    if (chunks_[static_cast<size_t>(Kind::kNearby)].back().cost_bytes >= kMinChunkBytes) return;
+  }
+}
+
+void TraceReplay::FillOrderedChunk() {
+  const bool is_unordered = ranking_.IsUnordered();
+  if (!is_unordered && slow_start_.new_bytes >= slow_start_.max_new_bytes) return;
+  const uint64_t earlier_bytes =
+      slow_start_.is_last_chunk_new && !is_unordered ? slow_start_.new_bytes : ordered_bytes_;
+  auto remaining_bytes = static_cast<int64_t>(
+      std::clamp(earlier_bytes / kChunksPerTakenBytes, kMinChunkBytes, kMaxChunkBytes));
+  TakeUnits(ordered_cursor_, Kind::kOrdered, remaining_bytes);
+  const Chunk& chunk = chunks_[static_cast<size_t>(Kind::kOrdered)].back();
+  uint64_t new_bytes = 0;
+  for (const uint32_t unit : chunk.units) {
+    const TraceUnit& item = model_.units()[unit];
+    // Names cost no bytes, and no read confirms them.
+    if (item.kind == StepKind::kRead && (item.traces & slow_start_.earlier_traces) == 0)
+      new_bytes += model_.GetCostBytes(unit, unit + 1);
+  }
+  ordered_bytes_ += chunk.cost_bytes;
+  slow_start_.new_bytes += new_bytes;
+  if (chunk.cost_bytes > 0) slow_start_.is_last_chunk_new = 2 * new_bytes > chunk.cost_bytes;
 }
 
 std::vector<uint32_t> TraceReplay::TakeDistantUnits() {
@@ -252,7 +283,8 @@ std::vector<uint32_t> TraceReplay::TakeDistantUnits() {
 void TraceReplay::ForgetChunks() {
   for (UnitState& state : states_) state.chunk_number = 0;
   chunks_ = {};
-  slow_start_ = {};
+  slow_start_ = {.is_last_chunk_new = false};
+  ordered_bytes_ = 0;
   ordered_cursor_.index =
       std::min(ranking_.GetPosition(ranking_.leader()), ordered_cursor_.end_index);
 }

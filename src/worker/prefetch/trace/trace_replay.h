@@ -18,7 +18,7 @@ class TraceReplay {
     // After a miss: what follows it in a trace and, if it was out of order, the rest of its file,
     // its directory and the package that the job has entered.
     kNearby,
-    // The order of the leading trace, and then for a job without order, everything else.
+    // The order of the leading trace: from the job's position or, if it has none, from the start.
     kOrdered,
   };
 
@@ -48,6 +48,7 @@ class TraceReplay {
   };
   struct Chunk {
     std::vector<uint32_t> units;  // Empty once they are inferred.
+    uint64_t cost_bytes = 0;
     bool has_content = false;
     bool is_read = false;
   };
@@ -58,20 +59,25 @@ class TraceReplay {
     uint32_t end_index = 0;
     // If set, it takes the units of these traces instead of the ranking's selection.
     TraceMask traces = 0;
+    // Programs differ most in the names that they probe, so only these traces' names are taken.
+    TraceMask name_traces = 0;
   };
 
   bool IsTaken(uint32_t unit) const {
     return states_[unit].chunk_number != 0 || states_[unit].is_observed;
   }
+  void FillNearbyChunk();
+  void FillOrderedChunk();
   void InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units);
   // Returns the outermost directory of `path` that the job had not been in, with a trailing slash.
   std::string_view EnterDirectories(std::string_view path);
   void AddNearbyCursors(uint32_t path_index, std::string_view entered_directory);
   void AddUrgentCursors(std::span<const Cursor> cursors);
   bool IsSelected(const Cursor& cursor, uint32_t unit) const;
-  // Returns the largest subtree or part of a file around `unit` that is requested whole.
+  // Returns the largest subtree of at most `max_bytes` around `unit`, or else its part of its file.
+  Cursor FindGroup(uint32_t unit, uint64_t max_bytes) const;
   Cursor FindFileGroup(uint32_t unit) const;
-  Cursor FindGroup(uint32_t unit) const;
+  uint64_t GetMaxPackageBytes() const;
   // Adds units to the last chunk of `kind` while `remaining_bytes` last.
   void TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes);
 
@@ -84,17 +90,17 @@ class TraceReplay {
   std::array<Cursor, 2> groups_;  // By kind: the rest of the group that the last chunk ended in.
   std::vector<bool> observed_files_;  // By path.
   Cursor ordered_cursor_;
-  Cursor unordered_cursor_;
   bool was_unordered_ = false;
   // One file can make another trace lead, so what only the new leader predicts starts slowly.
   struct SlowStart {
     TraceMask earlier_traces = UINT32_MAX;
     size_t first_chunk_index = 0;
-    uint64_t taken_bytes = 0;
-    uint64_t new_bytes = 0;  // The part of `taken_bytes` that `earlier_traces` lack.
+    uint64_t new_bytes = 0;         // Content that was taken and that `earlier_traces` lack.
+    bool is_last_chunk_new = true;  // Most of it was such content.
     uint64_t max_new_bytes = UINT64_MAX / 2;
   };
-  SlowStart slow_start_;
+  SlowStart slow_start_{.is_last_chunk_new = false};
+  uint64_t ordered_bytes_ = 0;   // Of all chunks of kOrdered.
   uint64_t progress_bytes_ = 0;  // The cost of the observed and the inferred units.
   uint64_t distant_bytes_ = 0;
   uint64_t next_distant_progress_bytes_ = 0;

@@ -55,6 +55,7 @@ struct Outcome {
   size_t wasted_count = 0;
   size_t unreported_count = 0;
   size_t falsely_reported_count = 0;
+  Trace report;
 };
 
 // Models an infinitely fast executor, and the kernel, which passes on no read of a stored unit.
@@ -87,6 +88,7 @@ class SimulatedJob {
     for (const uint32_t unit : std::set(reported_units.begin(), reported_units.end())) {
       if (read_units.erase(unit) == 0) ++outcome.falsely_reported_count;
     }
+    for (const uint32_t unit : reported_units) outcome.report.steps.push_back(model_.GetStep(unit));
     outcome.unreported_count = read_units.size();
     return outcome;
   }
@@ -145,9 +147,17 @@ TEST(TraceReplayTest, AJobInANewOrderMissesAboutOncePerPackage) {
     const Outcome outcome = SimulatedJob({MakeVariant(1), MakeVariant(2)}).Run(job);
     EXPECT_LT(outcome.miss_count, 150) << seed;
     EXPECT_LT(outcome.wasted_count, job.steps.size() / 15) << seed;
-    EXPECT_LT(outcome.unreported_count, job.steps.size() / 10) << seed;
+    EXPECT_LT(outcome.unreported_count, job.steps.size() / 50) << seed;
     EXPECT_LT(outcome.falsely_reported_count, job.steps.size() / 15) << seed;
   }
+}
+
+TEST(TraceReplayTest, TheReportOfAJobInANewOrderPredictsItsNextRun) {
+  std::vector<Trace> traces = {MakeVariant(1), MakeVariant(2)};
+  const Trace job = MakeVariant(3);
+  const Outcome first = SimulatedJob(traces).Run(job);
+  traces.push_back(first.report);
+  EXPECT_LT(SimulatedJob(traces).Run(job).miss_count, first.miss_count / 3);
 }
 
 TEST(TraceReplayTest, ASkippedCheckpointLeavesNoHoleInTheReport) {
