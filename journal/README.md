@@ -1,20 +1,21 @@
 # Journal
 
 Each file records one key decision: the problem, the options with their numbers, the failures and the wrong guesses.
-An entry describes the code and the figures of its time, and a later entry in the same row may supersede it.
+An entry describes the code and the figures of its time, and names at its top any later entry that supersedes it.
 [docs/performance.md](../docs/performance.md) has the current figures. Older entries call the mount daemon "the worker".
 
 | Area | Entries |
 |---|---|
 | Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline 47c292e](baseline.md), [measurements of the first release](first-release-measurements.md), [CernVM-FS's file bundles](file-bundles.md) |
 | Format | [Object layout](object-layout.md), [catalog format](catalog-format.md), [start packs](start-packs.md) |
-| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [transactions](transactions.md), [images and archives](images-and-archives.md) |
+| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [tags, links, mtimes and restores](commit-rules.md), [transactions](transactions.md), [images and archives](images-and-archives.md) |
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md) |
 | Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md), [peer sets](peer-sets.md) |
-| Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [slow and faulty sources](failure-model.md), [freshness and health](freshness.md), [miss latency](miss-latency.md) |
-| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [learning and pushing traces](trace-learning.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md) |
-| The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [variant symlinks](variant-symlinks.md) |
-| Deployment | [Job pinning](job-pinning.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md) |
+| Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [slow and faulty sources](failure-model.md), [one verifier and one state machine](fetch-state-machine.md), [new mounts](new-mounts.md), [freshness and health](freshness.md), [miss latency](miss-latency.md) |
+| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [the CPU time of a cold start](cold-start-cpu.md) |
+| Traces | [Learning and pushing](trace-learning.md), [which traces are kept](trace-selection.md), [mapping to a rebuilt release](trace-inheritance.md), [index pages and package trees](index-pages.md) |
+| The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
+| Deployment | [Job pinning](job-pinning.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md) |
 | Checks | [History checker](history-checker.md), [which checks run where](ci-time.md) |
 | Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md) |

@@ -1,5 +1,7 @@
 # Access profiles
 
+> Its replay is superseded by [trace-replay.md](trace-replay.md), and then by [prefetch-pipeline.md](prefetch-pipeline.md).
+
 **Problem.** Speculation still waits for about 25 packs per job, and cannot predict blocks on the LAN at all. A recorded
 run can, but it must be cheap to make, survive the next release, and be harmless when wrong.
 

@@ -1,5 +1,7 @@
 # The WAN waits of a cold job
 
+> Its predictors are superseded by the last part of [speculation.md](speculation.md).
+
 **Problem.** At 100 ms and 1 Gbit/s, the WAN added 6.4, 7.4, 12 and 2.5 s to scipy, torch, root and gcc, whose packs need
 1.7, 1.7, 3.5 and 0.5 s on the link. This continues [speculation.md](speculation.md) and [wan-connections.md](wan-connections.md).
 

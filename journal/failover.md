@@ -1,5 +1,7 @@
 # Source selection, failover and freshness on a worker
 
+> Its hedging and retries are superseded by [failure-model.md](failure-model.md) and [fetch-state-machine.md](fetch-state-machine.md).
+
 **Problem.** A worker has several proxies and several replicas, any of which may be dead, paused, lagging, cut off or
 corrupt. It must get verified bytes or fail in bounded time, and 5,000 workers reacting alike must not make things worse.
 

@@ -1,5 +1,7 @@
 # One failure model for slow and faulty sources
 
+> Its structure is superseded by [fetch-state-machine.md](fetch-state-machine.md), which keeps its rules.
+
 **Problem.** At 19ae344, jobs failed although a source could deliver. Of 256 jobs behind a working 200 Mbit/s WAN, 26 got `EIO`.
 `zenith prefetch` failed alone at 50 to 200 Mbit/s and retransmitted a third of its segments. A proxy with a hung disk turned a
 job of 0.8 s into 136 s. The causes were that a queued request looked like a dead proxy, that windows had floors of 8 to 64 MiB

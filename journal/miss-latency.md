@@ -1,5 +1,7 @@
 # The latency of a miss at a warm proxy
 
+> Its blocking socket is superseded by [http-transport.md](http-transport.md), and its cache sizes by [memory-budget.md](memory-budget.md).
+
 **Problem.** With a warm proxy and a cold worker, the `root` job takes 9.6 s against 3.9 s on local disk. That suggested
 1.6 ms per request to the proxy, where a round trip, SHA-256 and zstd of one block should take 0.4 ms.
 

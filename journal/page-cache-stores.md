@@ -1,5 +1,7 @@
 # Storing prefetched pages with FUSE_NOTIFY_STORE
 
+> Its scheduling is superseded by [prefetch-pipeline.md](prefetch-pipeline.md), and its buffers by [cold-start-cpu.md](cold-start-cpu.md).
+
 **Problem.** With an exact profile and a warm proxy, a job that reads 3 GB in 20,000 files took 6.5 s and 17 CPU s on four cores.
 [Preloading](preloading.md) wrote each block to disk, read it back, hashed it again and passed it through a READ request.
 

@@ -1,5 +1,7 @@
 # Peer exchange
 
+> Superseded by [peer-sets.md](peer-sets.md).
+
 **Problem.** Two 25 GbE proxies carry a twentieth of the reference storm. The workers have 50 Tbit/s between them.
 
 ## Finding a peer

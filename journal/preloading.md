@@ -1,5 +1,8 @@
 # Filling the kernel's caches ahead of a job
 
+> Superseded by [page-cache-stores.md](page-cache-stores.md), which replaced `POSIX_FADV_WILLNEED` with `FUSE_NOTIFY_STORE`, and by
+> [prefetch-pipeline.md](prefetch-pipeline.md).
+
 **Problem.** With a profile and a warm proxy, the jobs fetched almost nothing on demand and still took 1.5 to 1.8 times as long
 as on local disk. They slept 6,000 to 10,000 times for a FUSE request, and their own user time rose by 0.3 to 1.3 s as well. The
 daemon's profile was flat: apart from zstd, its largest entries were the scheduler's.

@@ -1,5 +1,7 @@
 # Switching the live tree while the kernel caches everything
 
+> Its drain of path walks is superseded by [walk-restart.md](walk-restart.md).
+
 ## Problem
 
 Warm access is fast only if the kernel keeps entries, attributes, listings and pages with no timeout.

@@ -1,5 +1,7 @@
 # Following the bottleneck to 5,000 mounts
 
+> Its figures are superseded by [grid-scale.md](grid-scale.md) and [release-storm.md](release-storm.md).
+
 100 worker machines and 14 proxy machines of 4 vCPUs, joined by tunnels with a round trip of 2 to 4 ms; the replica 100 ms
 away. Each job reads 600 files (85 MiB, 32 MB on the LAN) and has a profile. Workers arrive within 60 s. A lone worker on
 cold proxies took 1.54 to 1.70 s. One proxy machine sends about 550 MB/s at most. Every row is one run.

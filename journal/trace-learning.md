@@ -1,5 +1,8 @@
 # Learning traces at the origin, and pushing releases
 
+> Its rules for keeping traces are superseded by [trace-selection.md](trace-selection.md), and those for nearby packs by
+> [trace-inheritance.md](trace-inheritance.md).
+
 ## Problem
 
 On 100 machines, an application's p99 start was 27 s by default and 9.6 s with its exact profile, but nobody records profiles for 50

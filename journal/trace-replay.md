@@ -1,5 +1,7 @@
 # Replaying access traces
 
+> Superseded by [prefetch-pipeline.md](prefetch-pipeline.md), which replaced its windows, budgets and sampled jobs.
+
 ## Problem
 
 A profile made a cold job three times faster on 100 machines (p99 27 s to 9.6 s), but a similar job's profile was slower than none
