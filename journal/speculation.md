@@ -112,3 +112,89 @@ would no longer fit.
   inside the notification could keep a killed daemon from exiting. [preloading.md](preloading.md) later solved both.
 - **Learning profiles at the proxy** from the first worker of a storm would give later workers a profile for free. It
   needs a way to tell concurrent jobs apart, or it spends LAN bytes, the storm's scarcest resource.
+
+## One executor and one waste rule
+
+**Problem.** Eight heuristics had nine budgets and three queues, beside the executor that replays traces. Their constants had been chosen to
+move no more LAN bytes than the peer, which left ROOT 1,900 serial misses. And their WAN budgets slowed random reads on a link of 100 Mbit/s by
+a third.
+
+**Method.** No history, WAN 100 ms and 1 Gbit/s, LAN 0.3 ms, programs of `bench/programs/programs.toml`. The machine's load average was 60 to
+200 on 32 cores, and a first series of 162 timed runs decided nothing: one variant took 12 to 40 s. So a temporary counter summed the job's
+waits of over 30 ms, which are those for the WAN. That sum repeats within about 0.3 s. Misses and bytes repeat within a few percent.
+
+### Ablation
+
+Medians of three at a cold site: seconds of WAN waits (their number).
+
+| Without | SciPy 0 | SciPy 1 | PyTorch 0 | PyTorch 1 | ROOT 1 |
+|---|---|---|---|---|---|
+| (the eight old heuristics) | 2.1 (17) | 2.1 (19) | 2.7 (20) | 2.6 (20) | 6.4 (44) |
+| (nothing) | 2.2 (17) | 2.2 (18) | 2.6 (20) | 2.3 (19) | 6.2 (42) |
+| Neighbours | 2.5 (20) | 2.9 (22) | 3.5 (26) | 5.0 (39) | 12.8 (98) |
+| Libraries | 2.8 (21) | 3.0 (23) | 5.0 (36) | 4.9 (37) | 8.2 (59) |
+| Catalogs | 2.7 (28) | 2.8 (27) | 3.5 (33) | 3.4 (30) | 8.1 (82) |
+| Packages | 2.7 (22) | 2.6 (21) | 2.9 (22) | 3.1 (22) | 6.2 (45) |
+| Rest of a file | 2.0 (15) | 2.0 (15) | 2.6 (18) | 2.7 (19) | 6.8 (50) |
+
+Without the last, one sequential reader of 630 MB took 9.6 s instead of 6.3. Misses at a warm proxy, single runs:
+
+| Without | SciPy 0 | PyTorch 0 | ROOT 1 | `tar` of 6,000 files |
+|---|---|---|---|---|
+| (the eight old heuristics) | 427 | 706 | 1,920 | 164 |
+| (nothing) | 218 | 460 | 722 | 126 |
+| The window in a file | 393 | 996 | not run | not run |
+| Entered directories | 296 | 538 | 750 | 518 |
+| Following files | 221 | 429 | 916 | 1,499 |
+
+**We expected to delete three, and every rule gains somewhere.** So they were merged into five predictors, not four: file (both kinds of
+read-ahead inside a file), directory (entered directories and following files), packs (neighbours and the rest of a file), libraries (with
+packages) and catalogs.
+
+### Guesses
+
+A trace's batch waits for its budget. A guess is out of date by then, so the executor charges it when it is submitted, and drops what the budget
+does not cover. The trusted hit rates became one parameter of the waste rule: an unpredicted byte earns a fraction of what a hit earns.
+
+| Change, by itself | Gain | Cost |
+|---|---|---|
+| The window in a file is a multiple of the bytes read of it, with a waste ratio of 0.8 | ROOT: 1,920 to about 700 misses | LAN 241 to 352 MB |
+| A miss earns 0.5 of a hit instead of 0.2; not kept | PyTorch: 460 to 362 misses | 104 to 121 MB, over 1.5 times the 73 before |
+| Decompressing only sequential windows | ROOT: 5.9 to 4.1 client CPU s | None measured |
+| Reading the nearest 0.5 to 16 MiB back from the disk cache at each read; not kept | 4 to 12% fewer waits, no time | 0.7 to 1.8 CPU s |
+| Windows of 2 MiB instead of 8 around page faults | ROOT: 343 to 327 MB | 722 to 737 misses |
+| A subtree is predicted when the job enters it, not only at its second child | 3 GB job: 404 to 327 misses with one other variant as history, 200 to 173 with none | None measured |
+| Traced reads also trigger the directory predictor, for the untraced files | That job with history: 1,566 to 1,018 misses | 1,235 to 1,248 MB |
+| An untraced file of a traced job earns 30 times as much (now 40) | 1,018 to 404 misses | 1,293 MB. A variant that ran before: 1,140 to 1,143 |
+
+About 800 of ROOT's remaining 1,500 waits are for blocks that arrived early and must be read back from the disk cache.
+
+### Random reads
+
+Forty reads at a cold site with a WAN of 100 Mbit/s, in one file of 630 MB or in 6,000 small ones, need 77 MB. The old budgets added 73 to 88 MB and
+27 to 47% to the time.
+
+- **A wrong guess:** that one budget which mainly hits refill serves both. It cut the waste to about 35 MB, but ROOT's WAN waits rose from 6.1 to 9.9 s,
+  and PyTorch's from 2.5 to 3.6. Tripling the earnings of hits still left 7.7 and 3.3.
+- So the one budget has two limits. The larger holds for sequential reads, and while a job keeps opening programs or libraries. Ending that period after
+  8 unpredicted packs cost ROOT 2.3 s; it is 32. A program that starts from the mount and then reads at random still wastes as before for that long.
+- Without the rule for files that are read in order, `tar` at a cold site took 10.1 s against 8.3.
+- The root cause remains: between 60 and a few hundred Mbit/s, the proxy shares the link equally between a miss and the hints in flight.
+
+### Result
+
+Medians (range) of 5 to 13 alternating runs, at a load average of 20 to 70. GCC and R tuned no constant.
+
+| No history, cold site | 19ae344, s | Now, s | Misses | LAN MB |
+|---|---|---|---|---|
+| SciPy 1 | 4.08 (3.23 to 4.47) | 4.02 (3.57 to 4.66) | 329 to 195 | 32 to 42 |
+| PyTorch 0 | 9.13 (7.37 to 10.33) | 8.65 (7.60 to 9.95) | 704 to 413 | 73 to 107 |
+| ROOT 1 | 11.42 (10.83 to 12.34) | 11.18 (10.57 to 11.22) | 1,834 to 686 | 236 to 340 |
+| GCC 0 | 4.22 (3.76 to 4.59) | 4.18 (3.39 to 4.62) | 218 to 140 | 31 to 38 |
+| R 0 | 2.72 (2.36 to 3.07) | 2.83 (2.49 to 2.96) | 91 to 74 | 25 to 32 |
+
+- ROOT at a warm proxy took 0.73 and 0.82 of 514d599's time in two series (5.64 against 7.75 s, 4.38 against 5.37). **The target of 0.66 is missed.**
+- Random reads in one file take 15.1 s against 14.6 without prefetching (83 MB). In small files, two series of seven gave 14.9 against 16.2 s, and
+  17.1 against 15.2 (85 MB). Single runs range from 14 to 20 s, so only the bytes show that the target of 10% is about met.
+- The 3 GB job with one other variant as history, LAN 3 ms, two runs: 6.5 s against 12.5 for 514d599, 280 misses against 2,072, 1.07 times the bytes.
+- The mount's peak memory is 15 to 60 MB higher, probably because more guessed blocks wait in its caches.
