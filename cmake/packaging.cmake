@@ -3,8 +3,7 @@
 install(TARGETS zenith DESTINATION bin)
 install(PROGRAMS packaging/mount.zenith DESTINATION sbin)
 install(DIRECTORY packaging/examples packaging/prometheus DESTINATION share/zenith USE_SOURCE_PERMISSIONS)
-install(DIRECTORY docs/ DESTINATION share/doc/zenith/docs)
-install(FILES README.md CHANGELOG.md DESTINATION share/doc/zenith)
+install(SCRIPT cmake/install_manual.cmake)
 install(FILES LICENSE DESTINATION share/doc/zenith RENAME copyright)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME zenith.conf)
 
