@@ -1,4 +1,4 @@
-// Access profiles: what a job first touched, in order. docs/prefetch.md describes the text form.
+// Access profiles: what a job first touched, in order. docs/trace-protocol.md has the text form.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Decides whose traces a new release inherits, by paths alone. See docs/traces.md.
+// Decides whose traces a new release inherits, by paths alone. See docs/prefetch.md.
 #pragma once
 
 #include <functional>

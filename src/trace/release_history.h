@@ -1,4 +1,5 @@
-// The traces of one release, and the rules by which reports change them. See docs/traces.md.
+// The traces of one release, and the rules by which reports change them.
+// journal/trace-selection.md has the reasons.
 #pragma once
 
 #include <absl/functional/function_ref.h>

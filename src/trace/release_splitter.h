@@ -1,4 +1,5 @@
-// Finds the releases that a job has used, from the shape of the tree. See docs/traces.md.
+// Finds the releases that a job has used, from the shape of the tree.
+// journal/trace-learning.md has the reasons.
 #pragma once
 
 #include <map>
