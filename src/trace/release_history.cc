@@ -47,6 +47,10 @@ constexpr double kAdmissionRatio = 1.5;
 // That of one report after a tenth of the lifetime.
 constexpr double kFirstReportWeight = 10 / kRecencyPeriodsPerLifetime;
 
+// A trace with few reports is probably an earlier version of a newer one that is this similar.
+constexpr uint32_t kMaxSupersededReportCount = 3;
+constexpr double kMinSupersedingSimilarity = 0.6;
+
 uint32_t GetReportCount(const StoredTrace& trace) { return trace.record.attributes.report_count; }
 
 bool IsConfirmed(const StoredTrace& trace) { return GetReportCount(trace) > 1; }
@@ -83,6 +87,14 @@ bool IsCoveredBy(const StoredTrace& inexact, const StoredTrace& other) {
 bool IsMoreReliable(const StoredTrace& report, const StoredTrace& trace) {
   return trace.record.is_inherited ||
          (report.record.attributes.is_exact && !trace.record.attributes.is_exact);
+}
+
+// A job in a package tree reads other paths whenever one of its packages is rebuilt.
+bool IsSupersededBy(const StoredTrace& trace, const StoredTrace& other) {
+  return GetReportCount(trace) <= kMaxSupersededReportCount && trace.record.id < other.record.id &&
+         trace.record.attributes.last_report_unix_seconds <=
+             other.record.attributes.last_report_unix_seconds &&
+         trace.files.GetSimilarity(other.files) >= kMinSupersedingSimilarity;
 }
 
 void AddVotes(StoredTrace& trace, const TraceAttributes& votes) {
@@ -307,6 +319,7 @@ void ReleaseHistory::DemoteLeastPopularTraces(uint64_t new_trace_id, int64_t uni
     if (trace.record.id == new_trace_id) {
       return (report_count - 1) / kAdmissionRatio + kFirstReportWeight;
     }
+    if (std::ranges::any_of(traces_, std::bind_front(IsSupersededBy, std::cref(trace)))) return 0.0;
     const double idle_seconds = std::abs(
         static_cast<double>(unix_seconds - trace.record.attributes.last_report_unix_seconds));
     return report_count /

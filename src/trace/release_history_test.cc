@@ -245,6 +245,16 @@ TEST_F(ReleaseHistoryTest, LetsSingleReportsEvictOnlyIdleTraces) {
   EXPECT_EQ(history_.ListRecords().size(), 12);
 }
 
+TEST_F(ReleaseHistoryTest, LetsNewVersionsOfAJobEvictItsOldOnes) {
+  history_.AddReport(MakeProgram(1000));
+  for (int version = 0; version < 100; ++version) {
+    const Trace trace = MakeTrace(10 * version, 10 * version + 100, version);
+    history_.AddReport(trace);
+    EXPECT_TRUE(HasTrace(trace)) << version;
+  }
+  EXPECT_TRUE(HasTrace(MakeProgram(1000)));
+}
+
 TEST_F(ReleaseHistoryTest, TakesFewBytesPerStep) {
   history_.AddReport(Shuffle(MakeTrace(0, 10'000)));
   EXPECT_LT(history_.EstimateMemoryBytes(), 30 * 10'000);
