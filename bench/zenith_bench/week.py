@@ -45,7 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--pair", action="append", choices=release_pairs.REAL_PAIRS, default=[],
                         help="real programs, whose successor appears on the last day; repeatable")
     parser.add_argument("--days", type=int, default=7)
-    parser.add_argument("--publishes-per-day", type=int, default=16)
+    parser.add_argument("--publishes-per-day", type=int, default=15)
     parser.add_argument("--jobs-per-publish", type=int, default=4)
     parser.add_argument("--noise", type=float, default=0.02, metavar="FRACTION",
                         help="scans per job, and false reports per job (default: %(default)s)")
