@@ -31,6 +31,19 @@ established traces. A flood of different reports cannot.
 With 110 generated programs, of which the 32 least popular ran first, a job of the eight most popular then missed 11.5 times and took 4.3 MB.
 Ranks 21 to 28 had 13.6 and 5.6, ranks 51 to 58 had 13.5 and 5.8, and unseen programs 13.5 and 6.7.
 
+## Jobs in a package tree
+
+Once the tree itself had traces, a cold Spack job's misses rose all week, because each rebuild gives the job other paths. The stale versions filled the slots,
+and the new ones changed again before they had the votes to enter. Now a trace of up to three reports is evicted first if a newer one resembles it.
+
+| Mean misses on day | 1 | 3 | 5 | 7 | Clean history |
+|---|---|---|---|---|---|
+| Before | 13.8 | 22.9 | 31.0 | 35.4 | 14.1 |
+| After | 11.4 | 14.2 | 18.9 | 20.3 | 11.2 |
+
+The rest of the rise is not explained. Its simulated days last a minute, so no trace loses weight by being idle. With the 110 programs, the four figures
+above became 10.0, 10.8, 10.9 and 11.0 misses.
+
 ## Traces do not grow, but start too large
 
 A program that first runs beside the traces of similar ones reports whole chunks of those. Its trace then has typically 15% and up to 70% more files than it
