@@ -51,6 +51,16 @@ def test_a_new_mount_needs_no_upstream_object_and_leaves_a_paused_proxy(cluster,
     assert not upstream.get_object_request_counts()
 
 
+def test_a_new_mount_gets_a_revision_published_just_after_an_upstream_restart(cluster):
+    cluster.start_origin()
+    cluster.start_proxy()
+    cluster.start_mount()
+    for index in range(3):
+        cluster.origin.restart()
+        revision = cluster.publish({"file": str(index)}, "release")["revision"]
+        assert cluster.start_mount().get_revision() == revision
+
+
 @pytest.mark.sanitizers
 def test_each_object_crosses_the_wan_once_with_several_proxies(cluster, expected, upstream):
     upstream.object_delay_seconds = 0.05

@@ -27,6 +27,9 @@ constexpr milliseconds kProbeMargin{200};
 // A starting mount waits for every replica, so one that has been unresponsive gets only this long.
 constexpr milliseconds kWaitAfterTimeout{500};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
+// A stopping server also does. The interval grows from this value, so that a poll fails, and the
+// copy is no longer served, before that server has restarted and may have a newer revision.
+constexpr milliseconds kFirstPollInterval{4};
 // Polling lasts this long after a worker's request, and kFollowingPeriod for up to
 // kMaxFollowedUpstreams repositories below the allowed URLs.
 constexpr seconds kMinPollingPeriod{120};
@@ -120,8 +123,8 @@ struct ManifestCache::Upstream {
   std::vector<Waiter> fetch_waiters;
   std::vector<Waiter> no_cache_waiters;  // They need a fetch that starts after they arrived.
 
-  bool is_polling = false;  // A poll is in progress or scheduled.
-  bool holds_polls = true;  // False if it answered the last one at once, like a static server.
+  bool is_polling = false;    // A poll is in progress or scheduled.
+  Duration poll_interval{0};  // Grows while it answers polls at once, like a static server.
   std::shared_ptr<HttpCall> poll_call;
   std::map<uint64_t, Waiter> long_polls;  // Of workers, by serial number.
 };
@@ -135,8 +138,8 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   if (!upstream) return responder.Send(MakeTextResponse(503, "too many repositories are in use"));
   // The copy from a static server may be kMinPollInterval behind, which only a busy site accepts.
   const Duration idle_time = GetMonotonicTime() - upstream->last_request_time;
-  upstream->needs_fetch |=
-      !upstream->holds_polls && (!upstream->has_request || idle_time > kMinPollingPeriod);
+  upstream->needs_fetch |= upstream->poll_interval > Duration(0) &&
+                           (!upstream->has_request || idle_time > kMinPollingPeriod);
   upstream->has_request = true;
   upstream->last_request_time = GetMonotonicTime();
 
@@ -277,9 +280,13 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
     Duration delay{0};
     if (!upstream->last_result.ok()) {
       delay = absl::IsNotFound(upstream->last_result) ? kNotFoundRetryInterval : kRetryInterval;
+      upstream->poll_interval = Duration(0);
     } else if (upstream->copy->revision <= old_revision) {
-      upstream->holds_polls = is_obsolete || 2 * elapsed_time > kMinPollInterval;
-      delay = kMinPollInterval - elapsed_time;
+      const Duration longer_interval =
+          std::clamp<Duration>(4 * upstream->poll_interval, kFirstPollInterval, kMinPollInterval);
+      const bool was_held = is_obsolete || 2 * elapsed_time > kMinPollInterval;
+      upstream->poll_interval = was_held ? Duration(0) : longer_interval;
+      delay = upstream->poll_interval - elapsed_time;
     }
     // A successful fetch must be able to start the next poll before a retry is due.
     upstream->is_polling = upstream->last_result.ok();
