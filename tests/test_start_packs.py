@@ -168,6 +168,14 @@ def test_repack_lays_out_and_reports_what_its_test_reads(running_cluster, exit_c
     assert not repack(running_cluster, "v1")["changed"]
 
 
+def test_repack_names_its_option_that_selects_a_mount(running_cluster):
+    for _ in range(2):
+        running_cluster.start_mount()
+    result = run_zenith("repack", running_cluster.origin.url, "v1", "--key",
+                        running_cluster.publisher_key, "--", "true", expected_exit_code=1)
+    assert "select one with --mount" in result.stderr
+
+
 def test_inexact_report_adds_no_nearby_packs(cluster):
     generator = random.Random(1)
     files = {f"{index:03}.so": generator.randbytes(64 << 10) for index in range(128)}

@@ -50,7 +50,7 @@ void PrintSummary(const Profile& profile, bool is_truncated, const std::string& 
 StatusOr<int> RecordProfile(const RecordOptions& options) {
   const std::string& program = options.command_line.front();
   ZENITH_ASSIGN_OR_RETURN(const MountedPath mount, options.release.empty()
-                                                       ? InferMount(program)
+                                                       ? InferMount(program, "--release")
                                                        : LocateInMount(options.release));
   const std::string name =
       options.name.empty() ? std::filesystem::path(program).filename().string() : options.name;

@@ -37,11 +37,12 @@ Status SendReport(const std::string& origin_url, const TraceReport& report) {
 // Runs the test on the origin's newest revision, which the mount may not show yet. Returns its exit
 // code. If that is 0, its trace is reported and added to `options`.
 StatusOr<int> RecordTest(RepackOptions& options, const TreePath& path) {
-  // A wrong key must fail before a long test.
+  // An unreadable key must fail before a long test.
   ZENITH_RETURN_IF_ERROR(PrivateKey::Load(options.commit.key_path).status());
-  ZENITH_ASSIGN_OR_RETURN(MountedPath mount, options.mount_point.empty()
-                                                 ? InferMount(options.test_command_line.front())
-                                                 : LocateInMount(options.mount_point));
+  ZENITH_ASSIGN_OR_RETURN(MountedPath mount,
+                          options.mount_point.empty()
+                              ? InferMount(options.test_command_line.front(), "--mount")
+                              : LocateInMount(options.mount_point));
   mount.options.fetch = {.replica_urls = {options.commit.client.url}};
   ProfileRecorder recorder;
   // With --json, standard output holds only the result.

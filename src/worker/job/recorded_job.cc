@@ -55,7 +55,7 @@ StatusOr<int> RunJob(const std::vector<std::string>& command_line, const std::st
 
 }  // namespace
 
-StatusOr<MountedPath> InferMount(const std::string& program) {
+StatusOr<MountedPath> InferMount(const std::string& program, std::string_view option_name) {
   std::vector<std::string> paths = {program};
   if (const char* search_path = secure_getenv("PATH");
       search_path != nullptr && program.find('/') == std::string::npos) {
@@ -72,8 +72,8 @@ StatusOr<MountedPath> InferMount(const std::string& program) {
   for (const MountInfo& mount : mounts) mount_points.insert(mount.mount_point);
   if (mount_points.size() == 1) return LocateInMount(*mount_points.begin());
   if (mount_points.empty()) return FailedPreconditionError("no Zenith repository is mounted");
-  return InvalidArgumentError("there are {} Zenith mounts; name the release with --release",
-                              mount_points.size());
+  return InvalidArgumentError("there are {} Zenith mounts; select one with {}", mount_points.size(),
+                              option_name);
 }
 
 StatusOr<RecordedJob> RunRecordedJob(const MountedPath& mount,

@@ -11,8 +11,8 @@
 namespace zenith {
 
 // Returns the mount that holds `program` (searched in PATH) or the working directory, or else the
-// only Zenith mount.
-StatusOr<MountedPath> InferMount(const std::string& program);
+// only Zenith mount. If there are several, the error tells the user to pass `option_name`.
+StatusOr<MountedPath> InferMount(const std::string& program, std::string_view option_name);
 
 struct RecordedJob {
   int exit_code = 0;  // As a shell would return it.
