@@ -61,6 +61,14 @@ def test_a_new_mount_gets_a_revision_published_just_after_an_upstream_restart(cl
         assert cluster.start_mount().get_revision() == revision
 
 
+def test_an_idle_proxy_asks_a_static_server_for_a_new_mount(cluster, upstream):
+    cluster.start_proxy(allowed=[upstream])
+    # By this count, the interval of the proxy's polls has grown to one second.
+    wait_until(lambda: upstream.request_counts["/manifest"] >= 7)
+    revision = cluster.publish({"file": "content"}, "other")["revision"]
+    assert cluster.start_mount(sources=[upstream]).get_revision() == revision
+
+
 @pytest.mark.sanitizers
 def test_each_object_crosses_the_wan_once_with_several_proxies(cluster, expected, upstream):
     upstream.object_delay_seconds = 0.05

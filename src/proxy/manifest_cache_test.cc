@@ -81,6 +81,20 @@ TEST_F(ManifestCacheTest, FollowsARepositoryBelowAnAllowedUrlAgainAfterARestart)
   EXPECT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path) == 2; }));
 }
 
+TEST_F(ManifestCacheTest, StopsFollowingARepositoryThatIsNoLongerAllowed) {
+  const std::string path = "/repository" + path_;
+  for (FakeUpstream* upstream : {&first_, &second_}) {
+    upstream->SetResponse(path, {200, {}, HttpBody::FromString(MakeManifest(1))});
+    ASSERT_EQ(Get(upstream->url() + path).status, 200);
+    ASSERT_TRUE(WaitUntil([&] { return upstream->CountHeldRequests(path) == 1; }));
+  }
+  const size_t request_count = second_.CountRequests(path);
+  options_.allowed_upstreams.pop_back();
+  RestartProxy();
+  ASSERT_TRUE(WaitUntil([&] { return first_.CountHeldRequests(path) == 2; }));
+  EXPECT_EQ(second_.CountRequests(path), request_count);
+}
+
 TEST_F(ManifestCacheTest, HoldsAWorkersLongPollUntilANewRevisionOrItsTimeout) {
   StartPolling(1);
   auto waiting = StartRequest({.url = url_ + "?after=1&wait=60"});
