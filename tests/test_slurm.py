@@ -232,6 +232,8 @@ def test_node_without_its_proxy_runs_the_tasks_but_shows_no_other_revision(nodes
         job = f"$AS_USER srun --quiet -N2 sh -c '{READ} || true' 2>errors"
         assert login.run(job) == "two"
         assert "app/file: Input/output error" in login.run("cat errors")
+        errors = json.loads(second.run("zenith status /mnt/sw --json"))["recent_errors"]
+        assert any(error["message"].startswith("I/O error on") for error in errors), errors
     finally:
         proxy.kill()
 

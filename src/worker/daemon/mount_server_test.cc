@@ -155,6 +155,9 @@ TEST_F(MountServerTest, UnusedInodesAreDroppedBeyondTheLimit) {
   tree.insert({"directory/file", "content"});
   Mount(tree, {.max_inode_count = 2000});
   const FileDescriptor directory = OpenPath("directory");
+  for (const auto& file : MakeFiles("many/", 1900)) ASSERT_TRUE(OpenPath(file.first).is_valid());
+  mount_->server().RunMaintenance();
+  ASSERT_GT(mount_->server().table().GetNodeCount(), 1900);
   // Only the last few lookups exceed the limit, so at most those follow the drop.
   for (const auto& file : MakeFiles("many/", 2000)) ASSERT_TRUE(OpenPath(file.first).is_valid());
   mount_->server().RunMaintenance();
