@@ -138,3 +138,24 @@ Searching on every miss would slow down cold reads by the number of known revisi
 digest of its blocks' locations, which is cleared when two lookups disagree. Only a read whose entry does
 not match it searches. The candidates follow from the inode table, and so survive a restart: the pinned
 trees in which the kernel knows the file's directory, and the last 64 live revisions.
+
+### After a new mount
+
+In two fault runs, jobs waited for 120 s in the last phase, with all servers down and the mounts started
+again. We suspected the eviction of catalogs by write batches, unfinished direct writes, the fetch state
+machine and the per-user queues. None was the cause. A model repeated the last phases alone, and compared
+the cache of a waiting mount with the origin's catalogs. One block of 269 bytes was absent. Its four files
+were unchanged, but the last publish had moved them into that block. A job had read them through an earlier
+revision, so the kernel served them in the last one too, and nothing fetched the new block. The new mount's
+inode table no longer knew the earlier revision, although its blocks were on the disk. The previous release
+has the same fault.
+
+| Option | Result |
+|---|---|
+| Fetch the new blocks of every file that the kernel has cached | Not built. After a repack, each worker would download its working set again. |
+| Search the adopted manifest's revision index | Not built. That index is rarely cached, and caching it costs every worker a fetch per publish. |
+| Record only the root hashes of earlier revisions | Not built. Whoever could write to the cache could then forge content. |
+| Record the signed manifests of the last 256 revisions in use, and search them during an outage | Chosen: `RevisionLog`. It costs one unsynced write per revision, and at a mount's start one verification per record, in the background. |
+
+The search runs before the fetch while no replica answers, and otherwise after a fetch has failed. A search
+only after the failure would cost each file a timeout.

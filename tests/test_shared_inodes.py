@@ -30,12 +30,17 @@ def count_read_misses(mount):
     return sum_metric(metrics, "zenith_client_read_misses_total")
 
 
-def repack_release(cluster, mount):
-    """Moves the traced files to other blocks, and points their inodes at the new revision."""
+def publish_repacked_release(cluster):
+    """Moves the traced files to other blocks, in revision 3."""
     lines = [f"0 {FILE_BYTES} {FILE_BYTES} {name}\n" for name in TRACED_NAMES]
     profile = "zenith-profile 1\n" + "".join(lines)
     cluster.publish({"job": profile}, "app/.zenith-profiles", "--no-start-packs")
     cluster.run_publisher_command("repack", "app")
+
+
+def repack_release(cluster, mount):
+    """Also points the inodes of the traced files at the new revision."""
+    publish_repacked_release(cluster)
     mount.wait_for_revision(3)
     for name in TRACED_NAMES:
         (mount.path / "app" / name).stat()
@@ -56,6 +61,35 @@ def test_cached_blocks_serve_an_outage_after_a_repack(cluster, scenario):
     miss_count = count_read_misses(mount)
     check_traced_files(tree)
     assert count_read_misses(mount) == miss_count
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("scenario", ["live", "pinned", "key-rotation", "late-outage"])
+def test_new_mount_reads_offline_what_the_page_cache_served_after_a_repack(cluster, scenario):
+    cluster.start_origin()
+    cluster.publish(CONTENTS, "app")
+    if scenario != "pinned":
+        mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+        check_traced_files(mount.path)
+    publish_repacked_release(cluster)
+    if scenario == "pinned":
+        mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+        check_traced_files(mount.path / ".zenith/revisions/1")
+    if scenario == "key-rotation":
+        run_zenith("key", "generate", cluster.keys / "next.key")
+        signing_key = (cluster.keys / "next.key").replace(cluster.keys / "signing.key")
+        run_zenith("key", "rotate", cluster.origin.url, cluster.keys / "signing.pub", signing_key,
+                   "--key", cluster.keys / "root.key")
+    mount.wait_for_revision(cluster.origin.get_revision())
+    for name in TRACED_NAMES:
+        assert (mount.path / "app" / name).read_bytes() == CONTENTS[name], name
+    mount.stop()
+    if scenario == "late-outage":
+        mount.start()
+    cluster.origin.stop()
+    if scenario != "late-outage":
+        mount.start()
+    check_traced_files(mount.path)
 
 
 def test_proxy_serves_the_blocks_of_the_pinned_revision_after_a_repack(cluster):

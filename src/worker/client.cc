@@ -66,6 +66,10 @@ class ClientImpl final : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) override {
     return finder_.FindTag(name, user_id);
   }
+  bool IsOnline() const override { return tracker_.IsOnline(); }
+  std::vector<Revision> ListLoggedRevisions() override {
+    return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());
+  }
   TagFollower* GetTagFollower() override { return options_.tag.empty() ? nullptr : &tag_follower_; }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
   TreeReader MakeCacheReader(LoadContext& loads) override {

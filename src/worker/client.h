@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "catalog/tree_reader.h"
 #include "worker/client_options.h"
@@ -59,6 +60,11 @@ class Client {
     return FindRevision(number);
   }
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) = 0;
+
+  // True if a replica has answered within the manifest lifetime.
+  virtual bool IsOnline() const { return true; }
+  // The revisions that this or an earlier client of the cache directory has used. Never blocks.
+  virtual std::vector<Revision> ListLoggedRevisions() { return {}; }
 
   // Null unless ClientOptions::tag is set.
   virtual TagFollower* GetTagFollower() { return nullptr; }

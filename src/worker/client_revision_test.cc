@@ -1,5 +1,6 @@
 #include <atomic>
 #include <filesystem>
+#include <fstream>
 
 #include "base/testing/faulty_file_system.h"
 #include "worker/revision/trust_store.h"
@@ -168,6 +169,31 @@ TEST_F(ClientRevisionTest, RevocationVoidsAForgedHighRevision) {
   replica_.SetManifest(forged_manifest);
   ASSERT_OK(OpenClient());
   EXPECT_EQ(ReadFile("file").value(), "recovered");
+}
+
+TEST_F(ClientRevisionTest, LaterClientListsNoVoidedOrModifiedLogRecord) {
+  const auto list_numbers = [&] {
+    std::set<uint64_t> numbers;
+    for (const Revision& revision : client_->ListLoggedRevisions()) numbers.insert(revision.number);
+    return numbers;
+  };
+  Publish({{"file", "one"}});
+  Publish({{"file", "two"}});
+  Publish({{"file", "three"}});
+  ASSERT_OK(OpenClient());
+  ASSERT_OK(client_->FindRevision(1));
+  ASSERT_OK_AND_ASSIGN(const Revision second, client_->FindRevision(2));
+  replica_.SetManifest(repository_.SignManifest(100, second.root));
+  ASSERT_OK(client_->Refresh());
+  EXPECT_EQ(list_numbers(), (std::set<uint64_t>{1, 2, 3, 100}));
+  repository_.RevokeSigningKey(3);
+  Publish({{"file", "four"}});
+  ASSERT_TRUE(WaitForRevision(4));
+  client_.reset();
+  std::fstream(options_.cache_directory + "/trust/revisions/2").seekp(100) << "modified";
+
+  ASSERT_OK(OpenClient());
+  EXPECT_TRUE(WaitUntil([&] { return list_numbers() == std::set<uint64_t>{1, 3, 4}; }));
 }
 
 TEST_F(ClientRevisionTest, FindsRevisionsByNumberAndTag) {

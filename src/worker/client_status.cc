@@ -68,7 +68,7 @@ json FormatClientStatus(const ClientState& state) {
           {"publish_time", FormatUnixTime(manifest.publish_unix_seconds)},
           {"manifest_lifetime_seconds", manifest.lifetime_seconds},
           {"manifest_age_seconds", contact_time ? json(contact_age_seconds) : json()},
-          {"online", contact_time && contact_age_seconds <= manifest.lifetime_seconds + 1.0},
+          {"online", state.tracker.IsOnline()},
           {"fresh", freshness.IsWithin(kDefaultMaxAge)},
           {"origin_age_seconds", ToSeconds(freshness.age)},
           {"has_timestamp", freshness.has_timestamp},

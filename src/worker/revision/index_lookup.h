@@ -7,6 +7,10 @@
 
 namespace zenith {
 
+inline Revision MakeRevision(const Manifest& manifest) {
+  return {manifest.revision, manifest.root, manifest.publish_unix_seconds};
+}
+
 StatusOr<Revision> LookUpRevision(const TreeReader& reader, const Manifest& manifest,
                                   uint64_t number);
 StatusOr<Revision> LookUpTag(const TreeReader& reader, const Manifest& manifest,

@@ -35,7 +35,10 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number,
       offline_manifest_ == manifest && offline_revisions_.contains(number)) {
     return offline_revisions_[number];
   }
-  return LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, number);
+  ZENITH_ASSIGN_OR_RETURN(const Revision revision,
+                          LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, number));
+  tracker_.revision_log().AddRevision(revision, manifest);
+  return revision;
 }
 
 StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name, uint32_t job_user_id) {

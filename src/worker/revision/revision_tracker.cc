@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "fetch/latest_manifest.h"
 #include "worker/privilege/broker_client.h"
+#include "worker/revision/index_lookup.h"
 
 namespace zenith {
 namespace {
@@ -13,10 +14,6 @@ namespace {
 constexpr size_t kMaxRecordedAdoptions = 4096;
 constexpr std::chrono::seconds kTimeoutWithRecord{4};
 constexpr std::chrono::seconds kTimeoutWithoutRecord{10};
-
-Revision MakeRevision(const Manifest& manifest) {
-  return {manifest.revision, manifest.root, manifest.publish_unix_seconds};
-}
 
 }  // namespace
 
@@ -27,9 +24,12 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       catalogs_(catalogs),
       errors_(errors),
       file_system_(MakeCacheFileSystem(options.cache_directory)),
+      revision_log_(*file_system_, options.cache_directory + "/trust/revisions",
+                    options.trusted_root, catalogs.local_reader()),
       trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
 
 Status RevisionTracker::Start() {
+  revision_log_.StartLoad();
   MutexLock lock(adoption_mutex_);
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());
   lock.unlock();
@@ -178,6 +178,7 @@ void RevisionTracker::Install(VerifiedManifest verified) {
   if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();
   manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
   freshness_.SetManifest(manifest_);
+  revision_log_.AddRevision(adoptions_.back().revision, manifest_);
   last_match_time_ = GetMonotonicTime();
   adoption_failure_ = verification_failure_ = {};
 }
@@ -192,6 +193,12 @@ Revision RevisionTracker::GetRevision() const { return MakeRevision(GetManifest(
 std::optional<MonotonicTime> RevisionTracker::GetLastContactTime() const {
   const MutexLock lock(mutex_);
   return last_contact_time_;
+}
+
+bool RevisionTracker::IsOnline() const {
+  const MutexLock lock(mutex_);
+  const std::chrono::seconds max_age(manifest_->manifest.lifetime_seconds + 1);
+  return last_contact_time_ && GetMonotonicTime() - *last_contact_time_ <= max_age;
 }
 
 bool RevisionTracker::IsVoided(const Revision& revision) const {

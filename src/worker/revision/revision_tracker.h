@@ -9,6 +9,7 @@
 #include "worker/client.h"
 #include "worker/content/catalog_store.h"
 #include "worker/revision/freshness.h"
+#include "worker/revision/revision_log.h"
 #include "worker/revision/trust_store.h"
 
 namespace zenith {
@@ -33,6 +34,8 @@ class RevisionTracker {
   Revision GetRevision() const;
   // When a replica last sent a trusted manifest; never, if the client has been offline throughout.
   std::optional<MonotonicTime> GetLastContactTime() const;
+  // True if that was within the manifest lifetime.
+  bool IsOnline() const;
   bool IsVoided(const Revision& revision) const;
   void SetAdoptionCallback(std::function<void(const Revision&)> callback);
 
@@ -41,6 +44,7 @@ class RevisionTracker {
 
   FreshnessRecord& freshness() { return freshness_; }
   const FreshnessRecord& freshness() const { return freshness_; }
+  RevisionLog& revision_log() { return revision_log_; }
   FileSystem& cache_file_system() const { return *file_system_; }
 
  private:
@@ -68,6 +72,7 @@ class RevisionTracker {
   ErrorLog& errors_;
   const std::unique_ptr<FileSystem> file_system_;
   FreshnessRecord freshness_;
+  RevisionLog revision_log_;
 
   Mutex adoption_mutex_;  // Serializes adoptions.
   TrustStore trust_store_ ABSL_GUARDED_BY(adoption_mutex_);

@@ -72,6 +72,7 @@ Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revisio
   ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
   ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(options_.cache_directory));
   RemoveRecordedNumbersBelow(revision.number).IgnoreError();
+  tracker_.revision_log().AddRevision(revision, manifest);
   LogInfo("following tag {} to revision {}", Quote(options_.tag), revision.number);
   const MutexLock lock(mutex_);
   recorded_number_ = revision.number;

@@ -41,9 +41,10 @@ StatusOr<EntryPtr> FindCachedFileEntry(const MountContext& context, const Node& 
 }
 
 // Returns the revisions, other than its own, through which a process may have reached `node`: the
-// pinned trees in which the kernel knows its directory, and the recent live revisions. Newest
-// first.
-std::vector<Revision> ListOtherRevisions(const InodeTable& table, const Node& node) {
+// pinned trees in which the kernel knows its directory, and the recent live revisions. The result
+// includes `extra_revisions`. Newest first.
+std::vector<Revision> ListOtherRevisions(const InodeTable& table, const Node& node,
+                                         const std::vector<Revision>& extra_revisions = {}) {
   const size_t separator = node.path.rfind('/');
   std::vector<Revision> revisions = table.ListRevisions();
   if (separator != std::string::npos) {
@@ -61,19 +62,19 @@ std::vector<Revision> ListOtherRevisions(const InodeTable& table, const Node& no
     if (const auto revision = table.FindLiveRevision(node.sequence - age))
       revisions.push_back(*revision);
   }
+  revisions.insert(revisions.end(), extra_revisions.begin(), extra_revisions.end());
   std::ranges::sort(revisions, std::greater(), &Revision::number);
   revisions.erase(std::unique(revisions.begin(), revisions.end()), revisions.end());
   std::erase(revisions, node.revision);
   return revisions;
 }
 
-// Calls `attempt` with the ListOtherRevisions of `node`, and returns true once it succeeds. Their
-// loads overlap, so that unavailable revisions cost one timeout in all. The only error is a pending
-// one.
-StatusOr<bool> TryOtherRevisions(const InodeTable& table, const Node& node,
-                                 absl::FunctionRef<Status(const Revision&)> attempt) {
+// Calls `attempt` with each of `revisions`, and returns true once it succeeds. Their loads overlap,
+// so that unavailable revisions cost one timeout in all. The only error is a pending one.
+StatusOr<bool> TryRevisions(const std::vector<Revision>& revisions,
+                            absl::FunctionRef<Status(const Revision&)> attempt) {
   size_t pending_count = 0;
-  for (const Revision& revision : ListOtherRevisions(table, node)) {
+  for (const Revision& revision : revisions) {
     const Status status = attempt(revision);
     if (status.ok()) return true;
     if (IsPending(status) && ++pending_count == kMaxPendingRevisionCount) break;
@@ -141,7 +142,9 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
   if (IsPending(entry.status())) return entry.status();
   // If all lookups have found the same blocks, another revision has nothing else to offer.
   const bool may_differ = !entry.ok() || ComputeLayoutDigest(**entry) != node.layout_digest;
-  if (may_differ) {
+  // An earlier mount may have cached the file under a revision that has it in other blocks.
+  const bool is_outage = !context.client.IsOnline() || call.loads().HasTransientFailure();
+  if (may_differ || is_outage) {
     Status use_status = UnavailableError("no revision has cached the range");
     const auto use_if_cached = [&](const Revision& revision) -> Status {
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr cached,
@@ -151,8 +154,12 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
     };
     const Status status = use_if_cached(node.revision);
     if (IsPending(status)) return status;
-    if (!status.ok())
-      ZENITH_RETURN_IF_ERROR(TryOtherRevisions(context.table, node, use_if_cached).status());
+    if (!status.ok()) {
+      const std::vector<Revision> revisions = ListOtherRevisions(
+          context.table, node,
+          is_outage ? context.client.ListLoggedRevisions() : std::vector<Revision>());
+      ZENITH_RETURN_IF_ERROR(TryRevisions(revisions, use_if_cached).status());
+    }
     if (use_status.ok() || IsPending(use_status)) return use_status;
   }
 
@@ -177,7 +184,8 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
     if (is_retained) context.table.ForgetLookups(node.id, 1);
     return use_status;
   };
-  ZENITH_ASSIGN_OR_RETURN(const bool is_used, TryOtherRevisions(context.table, node, use_and_move));
+  ZENITH_ASSIGN_OR_RETURN(const bool is_used,
+                          TryRevisions(ListOtherRevisions(context.table, node), use_and_move));
   if (is_used) return OkStatus();
   if (!is_expired) return status;
   return AddContext(status,

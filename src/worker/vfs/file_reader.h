@@ -15,7 +15,8 @@ struct FileRange {
 // Calls `use` with the entry of the file `node` and the revision that holds it, until a call
 // succeeds. All revisions that hold the same file share its inode, and a request does not name the
 // caller's revision. So `use` gets, in this order: a revision in which `range` is cached, the
-// revision of the last lookup, and the other revisions.
+// revision of the last lookup, and the other revisions. During an outage, the first may be any of
+// Client::ListLoggedRevisions.
 Status UseFileEntry(MountContext& context, const Node& node, RequestContext& call,
                     absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use,
                     FileRange range = {});

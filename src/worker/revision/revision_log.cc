@@ -1,0 +1,75 @@
+#include "worker/revision/revision_log.h"
+
+#include "base/byte_stream.h"
+#include "worker/revision/index_lookup.h"
+
+namespace zenith {
+namespace {
+
+// A record has about 1.5 KB, unless its chain of key lists is long.
+constexpr uint64_t kMaxRecordBytes = 256 * kKiB;
+
+}  // namespace
+
+RevisionLog::RevisionLog(FileSystem& file_system, std::string directory, PublicKey trusted_root,
+                         const TreeReader& local_reader)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      trusted_root_(std::move(trusted_root)),
+      local_reader_(local_reader) {}
+
+void RevisionLog::StartLoad() {
+  disk_thread_.Submit([this] {
+    const auto names = file_system_.ListDirectory(directory_).value_or(std::vector<std::string>());
+    for (const std::string& name : names) LoadRecord(name).IgnoreError();
+  });
+}
+
+void RevisionLog::AddRevision(const Revision& revision,
+                              std::shared_ptr<const VerifiedManifest> manifest) {
+  const MutexLock lock(mutex_);
+  Record& record = records_by_slot_[revision.number % kSlotCount];
+  if (record.revision == revision) return;
+  record = {revision, std::move(manifest)};
+  disk_thread_.TrySubmit([this, record] { SaveRecord(record).IgnoreError(); });
+}
+
+std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted) const {
+  std::vector<Revision> revisions;
+  const MutexLock lock(mutex_);
+  for (const auto& [slot, record] : records_by_slot_) {
+    if (CompareManifests(adopted, *record.manifest) != ManifestOrder::kVoidsCurrent)
+      revisions.push_back(record.revision);
+  }
+  return revisions;
+}
+
+Status RevisionLog::LoadRecord(const std::string& name) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string content,
+                          ReadFile(file_system_, directory_ + "/" + name, kMaxRecordBytes));
+  ByteReader reader(content);
+  const uint64_t number = reader.ReadVarint();
+  ZENITH_ASSIGN_OR_RETURN(VerifiedManifest verified,
+                          DecodeTrustRecord(reader.ReadString(), trusted_root_));
+  Revision revision = MakeRevision(verified.manifest);
+  if (number != revision.number) {
+    ZENITH_ASSIGN_OR_RETURN(revision, LookUpRevision(local_reader_, verified.manifest, number));
+  }
+  const MutexLock lock(mutex_);
+  records_by_slot_.try_emplace(
+      number % kSlotCount,
+      Record{revision, std::make_shared<const VerifiedManifest>(std::move(verified))});
+  return OkStatus();
+}
+
+Status RevisionLog::SaveRecord(const Record& record) {
+  ByteWriter writer;
+  writer.WriteVarint(record.revision.number);
+  writer.WriteString(EncodeTrustRecord(*record.manifest));
+  ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
+  const std::string path = fmt::format("{}/{}", directory_, record.revision.number % kSlotCount);
+  ZENITH_ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kReadWrite));
+  return file->WriteAt(0, writer.bytes());
+}
+
+}  // namespace zenith

@@ -1,0 +1,58 @@
+// The revisions that the mounts of a cache directory have used recently.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/mutex.h"
+#include "base/thread_pool.h"
+#include "catalog/tree_reader.h"
+#include "format/trust.h"
+#include "worker/revision/revision.h"
+
+namespace zenith {
+
+// A publish can move an unchanged file to other blocks. The kernel keeps the file's pages, so no
+// read fetches those blocks, and only an earlier revision still names the cached ones. This log
+// lets a later mount find that revision (journal/revision-switch.md).
+//
+// Each record holds the signed manifest that names its revision, and is verified when it is loaded.
+// Records are not synced, since a lost one costs only a fetch. No method blocks. Thread-safe.
+class RevisionLog {
+ public:
+  // Revision N replaces the record of any other revision with the same N % kSlotCount.
+  static constexpr uint64_t kSlotCount = 256;
+
+  // `local_reader` must not fetch.
+  RevisionLog(FileSystem& file_system, std::string directory, PublicKey trusted_root,
+              const TreeReader& local_reader);
+
+  // Call once, before AddRevision.
+  void StartLoad();
+  // `revision` is that of `manifest`, or was found in its revision index.
+  void AddRevision(const Revision& revision, std::shared_ptr<const VerifiedManifest> manifest);
+  // Omits the records that the key list of `adopted` voids.
+  std::vector<Revision> ListRevisions(const VerifiedManifest& adopted) const;
+
+ private:
+  struct Record {
+    Revision revision;
+    std::shared_ptr<const VerifiedManifest> manifest;
+  };
+
+  Status LoadRecord(const std::string& name);
+  Status SaveRecord(const Record& record);
+
+  FileSystem& file_system_;
+  const std::string directory_;
+  const PublicKey trusted_root_;
+  const TreeReader& local_reader_;
+
+  mutable Mutex mutex_;
+  std::map<uint64_t, Record> records_by_slot_ ABSL_GUARDED_BY(mutex_);
+  ThreadPool disk_thread_{"revision-log", /*max_threads=*/1, /*max_queued_tasks=*/kSlotCount};
+};
+
+}  // namespace zenith
