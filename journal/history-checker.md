@@ -70,6 +70,10 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
   of one of its packs before the auditor decoded it, and a replay fault delivered its signed manifest to a mount. The origin
   then abandoned it, unconfirmed. With that revision's versions taken from the publishers' records, the history has no
   violation. The checker is unchanged, so this coincidence would be reported again.
+- Seed 15107 reported that the origin had served revision 4039 without one object. That audit ended 15.3 s after the reply, and a
+  `gc` ran within it, 12.6 s after the revision was replaced, which is past the grace period of 10 s. The audits before and after it
+  found nothing missing. We infer that the object belonged to the replaced revision index, but the disk was gone, so this is not
+  proven. The checker is unchanged.
 
 ## Review of those changes
 
