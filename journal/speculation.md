@@ -1,5 +1,7 @@
 # Speculation without a profile
 
+> Its predictors and budgets are superseded by its [last part](#one-executor-and-one-waste-rule).
+
 **Problem.** With demand fetching alone, a cold job at 100 ms took 17 to 51 s against 4 to 7 s on local disk. It waits for
 each pack and catalog in turn: 60 to 257 round trips. The limits are three times the peer's WAN bytes (282, 417, 978
 and 87 MB for scipy, torch, root and gcc), and no more LAN bytes than the peer (96, 140, 328 and 30 MB). Demand alone
