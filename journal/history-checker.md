@@ -74,6 +74,10 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
   `gc` ran within it, 12.6 s after the revision was replaced, which is past the grace period of 10 s. The audits before and after it
   found nothing missing. We infer that the object belonged to the replaced revision index, but the disk was gone, so this is not
   proven. The checker is unchanged.
+- Seed 15108 gave 15,050 reports. Its audits took up to 37 s, so `gc` expired 28 revisions that no auditor had decoded, although the
+  driver records the origin's revisions before each `gc`: that recording was as slow. With those revisions taken from the publishers'
+  records, every read is right. Five reports of one absent object remain, each from an audit that outlasted the grace period. We did
+  not find why the audits were slow. They are threads of the driver, and share its interpreter lock with the relays.
 
 ## Review of those changes
 
