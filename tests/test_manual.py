@@ -27,7 +27,7 @@ def find_dead_links(pages):
 
 
 def test_source_tree_has_no_dead_links():
-    patterns = ["*.md", "docs/*.md", "bench/*.md", "tests/*.md"]
+    patterns = ["*.md", "docs/*.md", "journal/**/*.md", "bench/*.md", "tests/*.md"]
     pages = [page for pattern in patterns for page in PROJECT_ROOT.glob(pattern)]
     assert find_dead_links(pages) == []
 
