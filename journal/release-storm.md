@@ -1,4 +1,6 @@
-# The storm at full size: 3 GB on each of 400 machines
+# The storm at full size: 3 GB on each machine
+
+This entry has three series in order: 400 machines with 58d9ae8, [prototypes on 514d599](#prototypes-on-514d599), and [the prefetch pipeline](#with-the-prefetch-pipeline).
 
 **Problem.** Earlier storms read at most 40 MB per worker. With 3 GB on 100 machines that arrived within 30 s at cold proxies, 0.1.0 had a p99 of
 145 s, and of 41 s with peer exchange. The targets were a p99 within 1.5 times that of the machines' lower bound, and a third of 0.1.0's. **Both are missed.**
@@ -68,3 +70,54 @@ without peer exchange had 17.9 and 21.3 s, and 24.1 and 27.3 s. I timed neither 
   Requests of 1 MiB to eight idle workers reach about four times that median. The earlier estimate of 10 to 15 s for this download was also too high.
 - **Killing a paused mount, its job and its namespace at once** left one of 20 machines with a preload thread that waited for a locked page, and could not be killed.
   The benchmark now resumes such a mount.
+
+## Prototypes on 514d599
+
+The same setup, with workers of 4 and 8 vCPUs. Each row is one run, and "touched" means `--touch-memory-mb 12000`. Cells are p50 and the slowest job, in seconds.
+
+| Workers | Code | 4 cores | 8 cores | Mount's CPU s |
+|---|---|---|---|---|
+| 60 and 30, in 60 s | 514d599, release 2 | 10.0, 20.1 | 6.3, 9.2 | 28 |
+| | Release 3, touched | 7.5, 15.4 | 6.7, 16.6 | 13 |
+| 30 and 30, in 40 s | 514d599, touched | 6.8, 17.5 | 6.1, 17.7 | 11, 14 |
+| | Again | 8.1, 23.4 | 7.1, 21.6 | 13, 15 |
+| | Replay that ignores the job's position, touched | 6.8, 9.5 | 5.1, 7.8 | 12, 14 |
+| | Again | 6.9, 10.3 | 4.8, 10.7 | 13, 13 |
+| | With shared buffers, `O_DIRECT` and two hash streams | 6.8, 9.3 | 5.1, 9.3 | 12, 14 |
+| | That replay, untouched | 7.8, 11.3 | 4.8, 8.1 | 21, 22 |
+| | With those CPU changes, untouched | 6.5, 10.9 | 4.7, 9.3 | 15, 19 |
+
+The bound's p99 was 4.5 s. In the first row, the five slowest jobs ran the rarest variant, with 880 misses against 105, so blaming the CPU alone was wrong. One of its mounts
+failed because its metrics port was in use; the benchmark now reserves that port. The CPU changes gained only on untouched memory. Touching it raised a worker's hedges from 30 to 75 to about 250.
+
+| Real programs outside the corpus, 90 workers in 30 s | p50, p99 | Again on the warm mount |
+|---|---|---|
+| A large Python application, on its next minor release | 7.7, 12.6 | 4.5, 7.3 |
+| The same later, with a proxy paused after 10 s; each new mount then took 1.6 s | 6.7, 10.7 | 4.4, 7.5 |
+| A job of 23 MB, two major versions later | 0.7, 1.1 | 0.3, 0.4 |
+
+## With the prefetch pipeline
+
+Memory is untouched, and the history, of twelve workers, lacks the rarest of the four variants (`--omit-variant 3`). Each storm starts from a copy of that history.
+[performance.md](../docs/performance.md#a-storm) has the final runs, and [peer-sets.md](peer-sets.md#windows-hedges-and-starting-peers) those that chose the peer rules.
+These observations are from 30 workers with 4 cores and 30 with 8, on commits up to d79d4dc.
+
+- **The tail is the variant that the site never ran.** On 8 cores it took 6.1 s at best and 8 to 10 s early in a storm, where the others take 4. It made 25,000 FUSE requests instead
+  of 13,000, had about 280 misses, and ran for up to 2 s after its last download. Its reports did not help later jobs; e46194f addresses that.
+- **Four cores are the limit of the other variants:** 3.5 are busy throughout.
+- **A machine's first storm is its slowest.** The mount used 30 CPU s instead of 17, and p50 was 6.5 and 11.2 s instead of 4.7 and 7.1. Later storms find part of the memory still backed by the host.
+- **Steal time sets single results.** The slowest job of several runs had 12 to 40 s of it.
+- **Tuning the executor,** as the mean on 8 and 4 cores, from 5.7 and 7.7 s: a window of 64 MiB gave 5.4 and 7.1 s. An initial waste budget 600 MiB larger gave 5.7 and 7.7 s, and
+  two jobs fetched almost nothing speculative for 6 s. I suspect the lookahead limit, which also blocks the urgent stream.
+- **Some late arrivals replayed only at their job's pace** at 6d94997, and took 10 to 14 s. It did not recur in a logged run at 60bd69d, and I did not find the cause.
+- **Peers against proxies alone,** with eight workers in 10 s, twice each: a mean of 5.7 and 5.5 s against 8.1 and 7.9 s. A blocked port and unrelated jobs were not timed again.
+- **Jobs that go on computing** got 94% of the CPU time that they asked for on 8 cores, and 88% on 4, in one run. That includes steal time and the tunnels, and misses the target of 95%.
+- **`--fast-decompression`** gained nothing on generated content in one run: p50 was 5.4 and 7.3 s against 4.6 and 7.0 s. Real programs were not tried.
+
+**The final series is incomplete.** One attempt hung, because idle machines entered a storm's barriers early, and in the next the origin's disk filled up. So it has two
+alternating pairs instead of three, few faults, and no storm of 50 new machines to compare with the 200. Its storms of 60 machines lasted 20 s instead of 60,
+and ran beside the 200. With over 256 machines, the test network also delays the first packets between two of them.
+
+**The target of 1.5 times the bound is missed:** 200 new machines had a p99 of 11.6 s, 2.1 times their bound's. The five slowest jobs ran the absent variant and arrived in the first 8 s; that variant's
+mean was 8.4 s and the others' 5.6. The mounts used 30 CPU s. Killing a fifth of 60 workers raised the slowest job on 8 cores by 3.3 s, which misses the limit of 3 s, although that job had 24 s of steal
+time. A paused proxy added 0.3 s. A killed proxy, a paused replica and paused workers were not run again.
