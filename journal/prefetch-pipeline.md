@@ -106,6 +106,9 @@ Two older tests had tighter limits (a fifth of the job, and 16 MiB). They now st
 ROOT gained a third in the parameter series, but under a tenth in the final one. The second account of the review came between them, and five benchmarks shared
 a disk in the final one. We did not separate the two.
 
+For GCC, one early jump removes the true trace from those that must agree. Allowing 16 or 32 bits instead of 6 failed two simulations, the false traces
+and the second run of a new order, so we kept 6.
+
 Not tried: ranking by bytes instead of steps, a slow start from a job's first file, reports that mark which steps were observed (a trace first seen through a
 replay keeps 15 to 70% of unread files), and looking up the names of recent jobs when a revision arrives. Behind Squid or nginx at a cold site, the packs that
 cross the WAN ahead of a job also cross the LAN, outside the bound.
