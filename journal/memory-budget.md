@@ -30,6 +30,10 @@ The six jobs, on a machine at a load of 30 to 60, so differences under a third a
   inodes and the disk cache's writes, so the jobs requested 760 MB again after 910 MB had been stored.
 - A queued step holds its entry, and with it a whole decoded catalog that the cache has long evicted. No share covered that.
 
+With the final read path on a quiet machine, the jobs take 5.4 to 6.3 s under 256 MiB against 2.1 to 2.3 s without a limit, so **the aim of twice the time is
+missed.** They make 80,000 reads instead of 28,000, mostly of pages that reclaim evicted before their use. A lookahead of an eighth, a quarter or half of the
+limit gave 5.9, 6.3 and 6.9 s, and the full catalog cache 5.5 s. Not tried: dropping the pages that a job has passed.
+
 ## The endless loop
 
 The daemon sets `PR_SET_IO_FLUSHER`, so that its reclaim never waits for a page that it has yet to read. The preload process inherited the flag,
