@@ -97,6 +97,8 @@ StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(
 PreloadProcess::~PreloadProcess() {
   if (process_id_ != 0) {
     kill(process_id_, SIGKILL);
+    // The signal is refused while the child is still root. It also exits when its sockets close.
+    for (FileDescriptor& socket : sockets_) socket.Reset();
     WaitForProcess(process_id_).IgnoreError();
   }
   if (memory_ != nullptr) munmap(memory_, sizeof(SharedMemory));
