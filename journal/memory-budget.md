@@ -34,6 +34,9 @@ With the final read path on a quiet machine, the jobs take 5.4 to 6.3 s under 25
 missed.** They make 80,000 reads instead of 28,000, mostly of pages that reclaim evicted before their use. A lookahead of an eighth, a quarter or half of the
 limit gave 5.9, 6.3 and 6.9 s, and the full catalog cache 5.5 s. Not tried: dropping the pages that a job has passed.
 
+A walk of 1.3 million entries under 128 MiB was killed twice in one of several runs, with 102 MB of slab from directories that the preload process had listed
+ahead of it. A mount whose shares are reduced no longer does that.
+
 ## The endless loop
 
 The daemon sets `PR_SET_IO_FLUSHER`, so that its reclaim never waits for a page that it has yet to read. The preload process inherited the flag,

@@ -1,6 +1,7 @@
 #include "worker/preload/listing_preloader.h"
 
 #include "base/poll_policy.h"
+#include "worker/content/memory_budget.h"
 #include "worker/inode/tree_view.h"
 
 namespace zenith {
@@ -57,7 +58,10 @@ void ListingPreloader::ObserveLookup(const Request& request, const Node& directo
 
 void ListingPreloader::ObserveListing(const Request& request, const Node& directory,
                                       const Listing& listing, const TreeReader& reader) {
-  if (!preloader_.IsAvailable()) return;
+  // The inodes of a walk would count against the mount's cgroup instead of the job's, and can grow
+  // faster than reclaim frees them.
+  const bool is_memory_limited = GetShareBytes(kCatalogMemory) < kCatalogMemory.max_mib * kMiB;
+  if (!preloader_.IsAvailable() || is_memory_limited) return;
   const MutexLock lock(mutex_);
   if (!preloader_.IsOwnRequest(request)) {
     ++listings_since_read_;
