@@ -53,3 +53,7 @@ under 256 MiB then left the daemon at 56 MiB, with no kill, and jobs started wit
 - Records have one free list per size, so absent names of every length filled each list in turn. They no longer grow a table that has reached its size.
   A published tree whose parts have very different name lengths can still do that. Merging free records was rejected on paper, because a replayed
   request may name a freed record.
+
+## Listing ahead under a limit
+
+A walk of 1.3 million entries under 128 MiB was intermittently killed for lack of memory. The inodes of directories that are listed ahead count against the mount's cgroup, and grew faster than reclaim freed them. A mount whose shares are reduced now lists no directories ahead. Three reruns of that walk passed; the cost in walk time under a limit is not measured.
