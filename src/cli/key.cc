@@ -5,7 +5,7 @@
 
 #include "cli/browse_options.h"
 #include "cli/client_options.h"
-#include "cli/commit_output.h"
+#include "cli/key_list_change.h"
 #include "cli/record_output.h"
 #include "fetch/latest_manifest.h"
 #include "origin/initialize.h"
@@ -13,9 +13,6 @@
 
 namespace zenith {
 namespace {
-
-// A revocation names the current revision, so a concurrent commit makes it start over.
-constexpr int kMaxAttemptCount = 20;
 
 struct KeyOptions {
   CommitOptions commit;
@@ -27,13 +24,7 @@ struct KeyOptions {
   std::optional<uint64_t> last_valid_revision;
 };
 
-// What a subcommand changes: the successor of the current list.
-struct KeyChange {
-  KeyList list;
-  uint64_t last_valid_revision = 0;
-  std::optional<PrivateKey> new_root_key;
-};
-using KeyEdit = Status (*)(const KeyOptions& options, KeyChange& change);
+using KeyEdit = Status (*)(const KeyOptions& options, KeyListChange& change);
 
 // `text` is a key in hexadecimal, the name of a publisher with one key, or a key file.
 StatusOr<PublicKey> ResolveKey(const KeyList& list, const std::string& text) {
@@ -60,7 +51,7 @@ Status ValidateAddOptions(const KeyOptions& options) {
   return OkStatus();
 }
 
-Status EditForAdd(const KeyOptions& options, KeyChange& change) {
+Status EditForAdd(const KeyOptions& options, KeyListChange& change) {
   ZENITH_ASSIGN_OR_RETURN(const PublicKey key, ResolveKey(change.list, options.key));
   if (options.is_signing_key) return AddSigningKey(change.list, key);
   PublisherKey publisher{key, options.publisher_name, {}};
@@ -71,12 +62,12 @@ Status EditForAdd(const KeyOptions& options, KeyChange& change) {
   return AddPublisherKey(change.list, std::move(publisher));
 }
 
-Status EditForRevoke(const KeyOptions& options, KeyChange& change) {
+Status EditForRevoke(const KeyOptions& options, KeyListChange& change) {
   ZENITH_ASSIGN_OR_RETURN(const PublicKey key, ResolveKey(change.list, options.key));
-  return RevokeKey(change.list, key, change.last_valid_revision);
+  return RevokeKey(change.list, key, options.last_valid_revision.value_or(change.revision));
 }
 
-Status EditForRotate(const KeyOptions& options, KeyChange& change) {
+Status EditForRotate(const KeyOptions& options, KeyListChange& change) {
   ZENITH_ASSIGN_OR_RETURN(const PublicKey old_key, ResolveKey(change.list, options.key));
   if (old_key == change.list.root_key) {
     ZENITH_ASSIGN_OR_RETURN(const PrivateKey new_root_key, PrivateKey::Load(options.new_key));
@@ -87,47 +78,7 @@ Status EditForRotate(const KeyOptions& options, KeyChange& change) {
   if (!change.list.HasSigningKey(old_key))
     return ReplacePublisherKey(change.list, old_key, new_key);
   ZENITH_RETURN_IF_ERROR(AddSigningKey(change.list, new_key));
-  return RevokeKey(change.list, old_key, change.last_valid_revision);
-}
-
-// Returns the signed successor of `current_list`, the key list of `manifest`.
-StatusOr<std::string> SignNextKeyList(const KeyOptions& options, KeyEdit edit,
-                                      const PrivateKey& root_key, const Manifest& manifest,
-                                      std::string_view current_list) {
-  ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(current_list));
-  // This also proves that the list is genuine, since its root key has signed it.
-  if (list.root_key != root_key.public_key()) {
-    return PermissionDeniedError("{} is not the current root key of repository {}",
-                                 Quote(options.commit.key_path), list.repository_name);
-  }
-  KeyChange change{MakeNextKeyList(list, manifest.key_list),
-                   options.last_valid_revision.value_or(manifest.revision), std::nullopt};
-  ZENITH_RETURN_IF_ERROR(edit(options, change));
-  return change.new_root_key ? EncodeKeyList(change.list, *change.new_root_key, &root_key)
-                             : EncodeKeyList(change.list, root_key);
-}
-
-StatusOr<int> TryKeyChange(const KeyOptions& options, KeyEdit edit) {
-  ZENITH_ASSIGN_OR_RETURN(const PrivateKey root_key, PrivateKey::Load(options.commit.key_path));
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, OriginClient::Begin(options.commit.client, root_key));
-  const Manifest& manifest = origin->base_manifest();
-  ZENITH_ASSIGN_OR_RETURN(const std::string current_list, origin->GetObject(manifest.key_list));
-  const StatusOr<std::string> next_list =
-      SignNextKeyList(options, edit, root_key, manifest, current_list);
-  if (!next_list.ok() && options.commit.client.publish_id.empty()) return next_list.status();
-  // A repeated command cannot make its edit again. It sends the current list instead, which the
-  // origin refuses as a conflict unless it has applied that publish id.
-  StatusOr<int> exit_code = CommitAndPrint(
-      *origin, {Operation::MakeSetKeyList(next_list.value_or(current_list))}, options.commit.json);
-  if (!next_list.ok() && absl::IsAborted(exit_code.status())) return next_list.status();
-  return exit_code;
-}
-
-StatusOr<int> RunKeyChange(const KeyOptions& options, KeyEdit edit) {
-  for (int attempt = 1;; ++attempt) {
-    StatusOr<int> exit_code = TryKeyChange(options, edit);
-    if (!absl::IsAborted(exit_code.status()) || attempt == kMaxAttemptCount) return exit_code;
-  }
+  return RevokeKey(change.list, old_key, options.last_valid_revision.value_or(change.revision));
 }
 
 std::shared_ptr<KeyOptions> DefineKeyChange(Command& command, KeyEdit edit) {
@@ -142,7 +93,8 @@ std::shared_ptr<KeyOptions> DefineKeyChange(Command& command, KeyEdit edit) {
         "--after", options->last_valid_revision,
         "Void what a signing key signed after this revision (default: the current one)");
   }
-  command.SetActionWithExitCode([options, edit] { return RunKeyChange(*options, edit); });
+  command.SetActionWithExitCode(
+      [options, edit] { return ChangeKeyList(options->commit, std::bind_front(edit, *options)); });
   return options;
 }
 

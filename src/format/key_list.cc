@@ -21,6 +21,16 @@ PublisherKey ParsePublisherKey(SignedTextReader& reader, const SignedTextReader:
   return publisher;
 }
 
+std::vector<std::string> ParseUrls(SignedTextReader& reader, std::string_view key,
+                                   size_t max_count) {
+  std::vector<std::string> urls;
+  for (const auto& values : reader.GetLines(key, 1)) urls.emplace_back(values[0]);
+  if (urls.size() > max_count) {
+    reader.RecordError(DataLossError("{} appears more than {} times", key, max_count));
+  }
+  return urls;
+}
+
 }  // namespace
 
 bool KeyList::HasSigningKey(const PublicKey& key) const {
@@ -55,6 +65,11 @@ std::string EncodeKeyList(const KeyList& list, const PrivateKey& root_key,
     writer.AddLine("publisher-key {} {}{}", publisher.key.ToHex(), PercentEncode(publisher.name),
                    prefixes);
   }
+  if (list.replicas.serial > 0) writer.AddLine("replica-serial {}", list.replicas.serial);
+  for (const std::string& url : list.replicas.urls) writer.AddLine("replica {}", url);
+  for (const std::string& url : list.replicas.removed_urls) {
+    writer.AddLine("removed-replica {}", url);
+  }
   if (previous_root_key != nullptr) return writer.Sign({&root_key, previous_root_key});
   return writer.Sign({&root_key});
 }
@@ -87,6 +102,11 @@ StatusOr<KeyList> DecodeKeyList(std::string_view bytes) {
   }
   for (const auto& values : reader.GetLines("publisher-key", 3)) {
     list.publisher_keys.push_back(ParsePublisherKey(reader, values));
+  }
+  if (reader.HasKey("replica-serial")) {
+    list.replicas = {reader.GetNumber("replica-serial"),
+                     ParseUrls(reader, "replica", kMaxPublishedReplicaCount),
+                     ParseUrls(reader, "removed-replica", kMaxRemovedReplicaCount)};
   }
   ZENITH_RETURN_IF_ERROR(reader.status());
   return list;

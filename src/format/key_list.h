@@ -1,4 +1,5 @@
-// The key list: the root key's signed statement of who may sign manifests and who may publish.
+// The key list: the root key's signed statement of who may sign manifests, who may publish, and
+// which replicas serve the repository.
 #pragma once
 
 #include <optional>
@@ -14,6 +15,8 @@
 namespace zenith {
 
 inline constexpr uint64_t kMaxKeyListBytes = kMiB;
+inline constexpr size_t kMaxPublishedReplicaCount = 32;
+inline constexpr size_t kMaxRemovedReplicaCount = 128;
 
 struct PublisherKey {
   PublicKey key;
@@ -31,7 +34,18 @@ struct RevokedSigningKey {
   friend bool operator==(const RevokedSigningKey&, const RevokedSigningKey&) = default;
 };
 
-// Holds no time, and signatures are deterministic, so repeating a change gives the same object.
+// The replicas that a node uses besides its configured ones, and the configured ones to avoid.
+struct PublishedReplicas {
+  friend bool operator==(const PublishedReplicas&, const PublishedReplicas&) = default;
+
+  // Ascends with each change; 0 if no replica was ever published. KeyList::number cannot order two
+  // values, because a restored origin issues the numbers of its lost key lists again.
+  uint64_t serial = 0;
+  std::vector<std::string> urls;
+  std::vector<std::string> removed_urls;  // The oldest removal first.
+};
+
+// Signatures are deterministic, so repeating a change of keys gives the same object.
 struct KeyList {
   bool HasSigningKey(const PublicKey& key) const;
   // Returns null if `key` is not listed.
@@ -48,6 +62,7 @@ struct KeyList {
   std::vector<PublicKey> signing_keys;
   std::vector<RevokedSigningKey> revoked_signing_keys;  // Later lists repeat these.
   std::vector<PublisherKey> publisher_keys;
+  PublishedReplicas replicas;
 };
 
 // `root_key` must match list.root_key, and `previous_root_key` list.previous_root_key.

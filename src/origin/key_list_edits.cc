@@ -84,4 +84,27 @@ Status ReplaceRootKey(KeyList& list, const PublicKey& new_root_key) {
   return OkStatus();
 }
 
+Status ChangeReplicas(PublishedReplicas& replicas, const std::vector<std::string>& added_urls,
+                      const std::vector<std::string>& removed_urls, uint64_t unix_seconds) {
+  for (const std::string& url : added_urls) {
+    std::erase(replicas.removed_urls, url);
+    if (std::ranges::count(replicas.urls, url) == 0) replicas.urls.push_back(url);
+  }
+  for (const std::string& url : removed_urls) {
+    if (std::erase(replicas.urls, url) + std::erase(replicas.removed_urls, url) == 0) {
+      return NotFoundError("{} is not in `zenith replicas list`", url);
+    }
+    replicas.removed_urls.push_back(url);
+    if (replicas.removed_urls.size() > kMaxRemovedReplicaCount) {
+      replicas.removed_urls.erase(replicas.removed_urls.begin());
+    }
+  }
+  if (replicas.urls.empty() || replicas.urls.size() > kMaxPublishedReplicaCount) {
+    return FailedPreconditionError("the list would have {} replicas, but must have 1 to {}",
+                                   replicas.urls.size(), kMaxPublishedReplicaCount);
+  }
+  replicas.serial = std::max(replicas.serial + 1, unix_seconds);
+  return OkStatus();
+}
+
 }  // namespace zenith

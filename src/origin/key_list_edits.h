@@ -1,5 +1,5 @@
-// The changes that `zenith key` makes to a key list. Each refuses a result that would lock the
-// repository or give one key two roles.
+// The changes that `zenith key` and `zenith replicas` make to a key list. Each refuses a result
+// that would lock the repository or give one key two roles.
 #pragma once
 
 #include <cstdint>
@@ -28,5 +28,10 @@ Status RevokeKey(KeyList& list, const PublicKey& key, uint64_t last_valid_revisi
 Status ReplacePublisherKey(KeyList& list, const PublicKey& old_key, const PublicKey& new_key);
 
 Status ReplaceRootKey(KeyList& list, const PublicKey& new_root_key);
+
+// Adds and removes normalized URLs. The new serial is at least `unix_seconds`, so that it also
+// exceeds that of a change which a restored origin has lost.
+Status ChangeReplicas(PublishedReplicas& replicas, const std::vector<std::string>& added_urls,
+                      const std::vector<std::string>& removed_urls, uint64_t unix_seconds);
 
 }  // namespace zenith

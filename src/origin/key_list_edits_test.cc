@@ -52,5 +52,19 @@ TEST_F(KeyListEditsTest, ARootRotationAndTheListAfterItAreValidSuccessors) {
   EXPECT_OK(ValidateKeyListSuccession(second, MakeNextKeyList(second, MakeObjectRef(bytes))));
 }
 
+TEST(ChangeReplicasTest, RecordsRemovalsAndAlwaysRaisesTheSerial) {
+  PublishedReplicas replicas;
+  EXPECT_OK(ChangeReplicas(replicas, {"http://a", "http://b", "http://a"}, {}, 100));
+  EXPECT_EQ(replicas, (PublishedReplicas{100, {"http://a", "http://b"}, {}}));
+  EXPECT_OK(ChangeReplicas(replicas, {}, {"http://a"}, /*unix_seconds=*/5));
+  EXPECT_EQ(replicas, (PublishedReplicas{101, {"http://b"}, {"http://a"}}));
+  EXPECT_OK(ChangeReplicas(replicas, {"http://a"}, {"http://b"}, 200));
+  EXPECT_EQ(replicas, (PublishedReplicas{200, {"http://a"}, {"http://b"}}));
+  EXPECT_THAT(ChangeReplicas(replicas, {}, {"http://c"}, 0),
+              HasError(StatusCode::kNotFound, "http://c"));
+  EXPECT_THAT(ChangeReplicas(replicas, {}, {"http://a"}, 0),
+              HasError(StatusCode::kFailedPrecondition, "0 replicas"));
+}
+
 }  // namespace
 }  // namespace zenith

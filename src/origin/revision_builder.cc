@@ -175,6 +175,13 @@ class RevisionBuilder {
     if (list.root_key != draft_.key_list.root_key) {
       ZENITH_RETURN_IF_ERROR(CheckRootKeyIsNew(list.root_key));
     }
+    // Releases before 0.3.0 omit the lines that they do not know when they change keys.
+    if (list.replicas != draft_.key_list.replicas &&
+        list.replicas.serial <= draft_.key_list.replicas.serial) {
+      return FailedPreconditionError(
+          "key list {} would drop the published replicas; change keys with zenith 0.3.0 or later",
+          list.number);
+    }
     // Mounts that have adopted a void manifest must be mounted again.
     for (const RevokedSigningKey& revoked : list.revoked_signing_keys) {
       if (revoked.key == head_.manifest.signing_key &&
