@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/metrics.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "fetch/peer_fetcher.h"
 #include "http/server.h"
@@ -84,14 +85,14 @@ Status RunJob(const Options& options, const std::vector<Pack>& packs, int varian
   std::iota(order.begin(), order.end(), 0);
   std::ranges::shuffle(order, std::mt19937(variant));
   order.resize(options.packs_per_job);
-  std::mutex mutex;
+  Mutex mutex;
   std::condition_variable fetch_ended;
   int fetch_count = 0;
   Status status;
   MonotonicTime due_time = GetMonotonicTime();
   for (const size_t index : order) {
     for (const BlockRange& block : packs[index].blocks) {
-      std::unique_lock lock(mutex);
+      MutexLock lock(mutex);
       fetch_ended.wait(lock, [&] { return fetch_count < kMaxConcurrentFetches; });
       ++fetch_count;
       lock.unlock();
@@ -102,7 +103,7 @@ Status RunJob(const Options& options, const std::vector<Pack>& packs, int varian
                 result.ok() ? cache.Put(block.hash, result->bytes.view.substr(
                                                         block.offset - result->offset, block.size))
                             : result.status();
-            const std::lock_guard result_lock(mutex);
+            const MutexLock result_lock(mutex);
             status.Update(outcome);
             --fetch_count;
             fetch_ended.notify_one();
@@ -111,7 +112,7 @@ Status RunJob(const Options& options, const std::vector<Pack>& packs, int varian
     std::this_thread::sleep_until(due_time += Duration(std::chrono::seconds(options.job_seconds)) /
                                               std::ssize(order));
   }
-  std::unique_lock lock(mutex);
+  MutexLock lock(mutex);
   fetch_ended.wait(lock, [&] { return fetch_count == 0; });
   return status;
 }

@@ -4,9 +4,10 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstdint>
-#include <mutex>
 #include <stop_token>
 #include <thread>
+
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -28,8 +29,8 @@ inline int64_t GetUnixNanoseconds() {
 
 // Returns false, as soon as possible, if a stop is requested.
 inline bool SleepUnlessStopped(Duration duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
+  Mutex mutex;
+  MutexLock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
   return !stop_token.stop_requested();
 }

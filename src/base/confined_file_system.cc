@@ -8,8 +8,8 @@
 #include <cerrno>
 #include <climits>
 #include <filesystem>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -167,7 +167,7 @@ class ConfinedFileSystem final : public FileSystem {
   }
 
   StatusOr<SharedDescriptor> OpenRoot(bool should_create) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     struct stat info {};
     if (root_ == nullptr || fstat(root_->get(), &info) != 0 || info.st_nlink == 0) {
       DirectoryWalk walk{directory_, should_create, kMaxLinkCount};
@@ -192,8 +192,8 @@ class ConfinedFileSystem final : public FileSystem {
   }
 
   const std::string directory_;
-  std::mutex mutex_;
-  SharedDescriptor root_;  // Guarded by mutex_.
+  Mutex mutex_;
+  SharedDescriptor root_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -4,10 +4,11 @@
 
 #include <cstdint>
 #include <list>
-#include <mutex>
 #include <optional>
 #include <utility>
 #include <vector>
+
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -20,7 +21,7 @@ class LruCache {
   explicit LruCache(uint64_t capacity) : capacity_(capacity) {}
 
   std::optional<Value> Find(const Key& key) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto found = index_.find(key);
     if (found == index_.end()) return std::nullopt;
     items_.splice(items_.begin(), items_, found->second);
@@ -29,14 +30,14 @@ class LruCache {
 
   // Does not count as a use.
   bool Contains(const Key& key) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return index_.contains(key);
   }
 
   // Replaces any value of `key`.
   void Insert(const Key& key, Value value, uint64_t cost) {
     ItemList removed;  // Destroyed after the lock is released.
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Unlink(key, removed);
     items_.push_front({key, std::move(value), cost});
     index_[key] = items_.begin();
@@ -46,32 +47,32 @@ class LruCache {
 
   // Takes effect at the next Insert.
   void SetCapacity(uint64_t capacity) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     capacity_ = capacity;
   }
 
   // Evicts values until their summed cost is at most `max_cost`.
   void Trim(uint64_t max_cost) {
     ItemList removed;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     while (total_cost_ > max_cost) Unlink(items_.back().key, removed);
   }
 
   uint64_t GetTotalCost() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return total_cost_;
   }
 
   void Erase(const Key& key) {
     ItemList removed;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Unlink(key, removed);
   }
 
   // Most recently used first.
   std::vector<Key> ListKeys() const {
     std::vector<Key> keys;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     keys.reserve(items_.size());
     for (const Item& item : items_) keys.push_back(item.key);
     return keys;
@@ -85,7 +86,7 @@ class LruCache {
   };
   using ItemList = std::list<Item>;
 
-  void Unlink(const Key& key, ItemList& removed) {
+  void Unlink(const Key& key, ItemList& removed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto found = index_.find(key);
     if (found == index_.end()) return;
     total_cost_ -= found->second->cost;
@@ -93,11 +94,11 @@ class LruCache {
     index_.erase(found);
   }
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  ItemList items_;            // Most recently used first.
-  absl::flat_hash_map<Key, typename ItemList::iterator> index_;
-  uint64_t capacity_;
-  uint64_t total_cost_ = 0;
+  mutable Mutex mutex_;
+  ItemList items_ ABSL_GUARDED_BY(mutex_);  // Most recently used first.
+  absl::flat_hash_map<Key, typename ItemList::iterator> index_ ABSL_GUARDED_BY(mutex_);
+  uint64_t capacity_ ABSL_GUARDED_BY(mutex_);
+  uint64_t total_cost_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace zenith

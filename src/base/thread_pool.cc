@@ -24,7 +24,7 @@ ThreadPool::ThreadPool(std::string name, int max_threads, size_t max_queued_task
 ThreadPool::~ThreadPool() {
   WaitUntilIdle();
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     stopping_ = true;
   }
   task_queued_.notify_all();
@@ -32,24 +32,28 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::Submit(std::function<void()> task) {
-  std::unique_lock lock(mutex_);
-  task_dequeued_.wait(lock, [this] { return tasks_.size() < max_queued_tasks_; });
-  Enqueue(std::move(task), std::move(lock));
+  MutexLock lock(mutex_);
+  task_dequeued_.wait(lock, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return tasks_.size() < max_queued_tasks_;
+  });
+  Enqueue(std::move(task));
 }
 
 bool ThreadPool::TrySubmit(std::function<void()> task) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (tasks_.size() >= max_queued_tasks_) return false;
-  Enqueue(std::move(task), std::move(lock));
+  Enqueue(std::move(task));
   return true;
 }
 
 void ThreadPool::WaitUntilIdle() {
-  std::unique_lock lock(mutex_);
-  became_idle_.wait(lock, [this] { return tasks_.empty() && running_task_count_ == 0; });
+  MutexLock lock(mutex_);
+  became_idle_.wait(lock, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return tasks_.empty() && running_task_count_ == 0;
+  });
 }
 
-void ThreadPool::Enqueue(std::function<void()> task, std::unique_lock<std::mutex> /*lock*/) {
+void ThreadPool::Enqueue(std::function<void()> task) {
   if (stopping_) return;
   tasks_.push_back(std::move(task));
   if (threads_.size() < std::min(max_threads_, running_task_count_ + tasks_.size())) {
@@ -62,9 +66,11 @@ void ThreadPool::Enqueue(std::function<void()> task, std::unique_lock<std::mutex
 void ThreadPool::RunTasks() {
   constexpr size_t kMaxThreadNameLength = 15;
   pthread_setname_np(pthread_self(), name_.substr(0, kMaxThreadNameLength).c_str());
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (true) {
-    task_queued_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
+    task_queued_.wait(lock, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return stopping_ || !tasks_.empty();
+    });
     if (tasks_.empty()) return;
     std::function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();

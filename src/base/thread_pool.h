@@ -3,11 +3,11 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace zenith {
@@ -32,21 +32,21 @@ class ThreadPool {
   void WaitUntilIdle();
 
  private:
-  void Enqueue(std::function<void()> task, std::unique_lock<std::mutex> lock);
+  void Enqueue(std::function<void()> task) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunTasks();
 
   const std::string name_;
   const size_t max_threads_;
   const size_t max_queued_tasks_;
 
-  std::mutex mutex_;  // Guards every member below.
+  Mutex mutex_;
   std::condition_variable task_queued_;
   std::condition_variable task_dequeued_;
   std::condition_variable became_idle_;
-  std::deque<std::function<void()>> tasks_;
-  std::vector<std::thread> threads_;
-  size_t running_task_count_ = 0;
-  bool stopping_ = false;
+  std::deque<std::function<void()>> tasks_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::thread> threads_ ABSL_GUARDED_BY(mutex_);
+  size_t running_task_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 // Calls `function` for each index below `count` on up to `max_threads` threads, the caller's

@@ -4,8 +4,9 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <set>
+
+#include "base/mutex.h"
 
 namespace zenith {
 namespace {
@@ -26,9 +27,9 @@ struct Reply {
 
 // Outlives the search, since slow replicas answer after it has ended.
 struct ReplyQueue {
-  std::mutex mutex;
+  Mutex mutex;
   std::condition_variable became_non_empty;
-  std::deque<Reply> replies;  // Guarded by mutex.
+  std::deque<Reply> replies ABSL_GUARDED_BY(mutex);
 };
 
 bool IsTransient(const Status& error) {
@@ -100,16 +101,18 @@ void ManifestSearch::SendRequest(const ManifestRequest& request, int retry_count
   ++pending_request_count_;
   fetcher_.FetchManifest(request,
                          [queue = queue_, request, retry_count](StatusOr<FetchedManifest> result) {
-                           const std::lock_guard lock(queue->mutex);
+                           const MutexLock lock(queue->mutex);
                            queue->replies.push_back({request, std::move(result), retry_count});
                            queue->became_non_empty.notify_one();
                          });
 }
 
 std::optional<Reply> ManifestSearch::WaitForReply(MonotonicTime deadline) {
-  std::unique_lock lock(queue_->mutex);
+  MutexLock lock(queue_->mutex);
   if (!queue_->became_non_empty.wait_until(lock, deadline,
-                                           [&] { return !queue_->replies.empty(); })) {
+                                           [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_->mutex) {
+                                             return !queue_->replies.empty();
+                                           })) {
     return std::nullopt;
   }
   Reply reply = std::move(queue_->replies.front());

@@ -60,8 +60,11 @@ SourceSelector::SourceSelector(std::vector<std::string> replica_urls,
 std::vector<int> SourceSelector::RankProxies(const Hash& key) const {
   std::vector<int> order(proxy_urls_.size());
   std::iota(order.begin(), order.end(), 0);
-  const std::lock_guard lock(mutex_);
-  const auto is_healthy = [&](int proxy) { return proxies_[proxy].status.is_healthy; };
+  const MutexLock lock(mutex_);
+  const auto is_healthy = [&](int proxy) {
+    mutex_.AssumeHeld();
+    return proxies_[proxy].status.is_healthy;
+  };
   std::ranges::sort(order, std::greater(), [&](int proxy) {
     return std::pair(is_healthy(proxy), GetProxyScore(key, proxy_seeds_[proxy]));
   });
@@ -72,12 +75,13 @@ std::vector<int> SourceSelector::RankProxies(const Hash& key) const {
 std::vector<int> SourceSelector::RankReplicas() const {
   std::vector<int> order(replica_urls_.size());
   std::iota(order.begin(), order.end(), 0);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t highest_revision = 0;
   for (const Source& replica : replicas_) {
     highest_revision = std::max(highest_revision, replica.status.revision.value_or(0));
   }
   const auto get_tier = [&](int replica) {
+    mutex_.AssumeHeld();
     const SourceStatus& status = replicas_[replica].status;
     return std::tuple(!status.is_healthy, status.revision != highest_revision,
                       !replicas_[replica].has_answered);
@@ -91,6 +95,7 @@ std::vector<int> SourceSelector::RankReplicas() const {
   }
   const Duration near_latency = lowest_latency * 3 / 2 + kLatencyMargin;
   std::ranges::stable_sort(order, {}, [&](int replica) {
+    mutex_.AssumeHeld();
     const Duration latency = replicas_[replica].status.latency.value_or(Duration::max());
     return std::pair(get_tier(replica), std::max(latency, near_latency));
   });
@@ -104,28 +109,28 @@ std::optional<int> SourceSelector::FindReplica(std::string_view url) const {
 }
 
 Duration SourceSelector::GetReplicaLatency(int replica) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::min(replicas_[replica].status.latency.value_or(Duration(0)), kMaxPathLatency);
 }
 
 bool SourceSelector::IsReplicaHealthy(int replica) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return replicas_[replica].status.is_healthy;
 }
 
 bool SourceSelector::IsZenithProxy(int proxy) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return proxy != kDirect && proxies_[proxy].status.is_zenith_proxy;
 }
 
 bool SourceSelector::IsProxyHealthy(int proxy) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return proxy == kDirect || proxies_[proxy].status.is_healthy;
 }
 
 std::vector<int> SourceSelector::ListProxiesToProbe(MonotonicTime now) const {
   std::vector<int> result;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (int proxy = 0; proxy < proxy_count(); ++proxy) {
     const Source& source = proxies_[proxy];
     if (!source.status.is_healthy && now >= source.backoff_end) result.push_back(proxy);
@@ -134,23 +139,23 @@ std::vector<int> SourceSelector::ListProxiesToProbe(MonotonicTime now) const {
 }
 
 void SourceSelector::ReportHotObject(const Hash& object) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (hot_objects_.size() >= kMaxHotObjects) hot_objects_.clear();
   hot_objects_.insert(object);
 }
 
 bool SourceSelector::IsHotObject(const Hash& object) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return hot_objects_.contains(object);
 }
 
 bool SourceSelector::HasProxyAnswered(int proxy) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return proxy == kDirect || proxies_[proxy].has_answered;
 }
 
 bool SourceSelector::IsProxySilent(int proxy) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return proxy != kDirect && !proxies_[proxy].has_answered &&
          std::ranges::any_of(proxies_, [](const Source& other) {
            return other.has_answered && other.status.is_healthy;
@@ -158,7 +163,7 @@ bool SourceSelector::IsProxySilent(int proxy) const {
 }
 
 void SourceSelector::ReportProxySilence(int proxy, MonotonicTime now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Source& source = proxies_[proxy];
   if (source.has_answered || !source.status.is_healthy) return;
   source.RecordFailure(DeadlineExceededError("{}: no response", source.status.url), now,
@@ -167,7 +172,7 @@ void SourceSelector::ReportProxySilence(int proxy, MonotonicTime now) {
 }
 
 void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   proxies_[proxy].has_answered = true;
   if (std::exchange(proxies_[proxy].is_silent, false)) {
     proxies_[proxy].RecordDelivery();
@@ -184,35 +189,35 @@ void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {
 
 void SourceSelector::ReportProxyFailure(int proxy, const Status& error, MonotonicTime now,
                                         FailureKind kind) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   proxies_[proxy].RecordFailure(error, now, kFirstProxyBackoff, kind);
 }
 
 void SourceSelector::ReportProxyAlive(int proxy, MonotonicTime now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   proxies_[proxy].RecordAlive(now);
 }
 
 void SourceSelector::ReportProxyDelivery(int proxy) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   proxies_[proxy].RecordDelivery();
 }
 
 void SourceSelector::ReportReplicaFailure(int replica, const Status& error, MonotonicTime now,
                                           FailureKind kind) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   replicas_[replica].RecordFailure(error, now, kFirstReplicaBackoff, kind);
 }
 
 void SourceSelector::ReportManifestFailure(int replica, int proxy, const Status& error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (replicas_[replica].status.is_healthy) replicas_[replica].manifest_failure_proxy = proxy;
   replicas_[replica].status.is_healthy = false;
   replicas_[replica].status.last_error = GetMessage(error);
 }
 
 void SourceSelector::RetractManifestFailures(int proxy) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Source& replica : replicas_) {
     if (replica.manifest_failure_proxy != proxy) continue;
     replica.status.is_healthy = true;
@@ -221,25 +226,25 @@ void SourceSelector::RetractManifestFailures(int proxy) {
 }
 
 void SourceSelector::ReportReplicaAlive(int replica, MonotonicTime now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   replicas_[replica].has_answered = true;
   replicas_[replica].RecordAlive(now);
 }
 
 void SourceSelector::ReportReplicaDelivery(int replica) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   replicas_[replica].RecordDelivery();
 }
 
 void SourceSelector::ReportReplicaLatency(int replica, Duration latency) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::optional<Duration>& estimate = replicas_[replica].status.latency;
   // Noise only ever adds delay, so a lower sample is taken as it is and a higher one is averaged.
   estimate = std::min(latency, (latency + estimate.value_or(latency)) / 2);
 }
 
 void SourceSelector::ReportReplicaRevision(int replica, uint64_t revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   replicas_[replica].status.revision = revision;
 }
 
@@ -251,12 +256,12 @@ std::vector<SourceStatus> SourceSelector::CopyStatuses(const std::vector<Source>
 }
 
 std::vector<SourceStatus> SourceSelector::GetReplicaStatuses() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return CopyStatuses(replicas_);
 }
 
 std::vector<SourceStatus> SourceSelector::GetProxyStatuses() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return CopyStatuses(proxies_);
 }
 

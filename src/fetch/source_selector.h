@@ -4,13 +4,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace zenith {
@@ -117,10 +117,10 @@ class SourceSelector {
   const bool allow_direct_;
   std::vector<uint64_t> proxy_seeds_;
 
-  mutable std::mutex mutex_;
-  std::vector<Source> replicas_;           // Guarded by mutex_.
-  absl::flat_hash_set<Hash> hot_objects_;  // Guarded by mutex_.
-  std::vector<Source> proxies_;            // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::vector<Source> replicas_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<Hash> hot_objects_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Source> proxies_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -80,7 +80,7 @@ class HttpConnection::Exchange final : public HttpResponder::Sink {
       }
     };
     if (current_exchange == this) return task();
-    const std::lock_guard lock(mailbox_->mutex);
+    const MutexLock lock(mailbox_->mutex);
     if (mailbox_->context != nullptr) asio::post(*mailbox_->context, std::move(task));
   }
 

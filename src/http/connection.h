@@ -6,9 +6,9 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <memory>
-#include <mutex>
 #include <unordered_set>
 
+#include "base/mutex.h"
 #include "http/server.h"
 #include "http/wire.h"
 
@@ -27,8 +27,9 @@ struct ServerState {
 
 // The way into an event loop from other threads. Responders keep it after the loop is gone.
 struct LoopMailbox {
-  std::mutex mutex;
-  boost::asio::io_context* context = nullptr;  // Guarded by `mutex`. Null once the loop has ended.
+  Mutex mutex;
+  boost::asio::io_context* context ABSL_GUARDED_BY(mutex) =
+      nullptr;  // Null once the loop has ended.
 };
 
 // An event loop. Only its own thread touches `connections` and `is_stopping`.

@@ -42,7 +42,7 @@ StatusOr<std::shared_ptr<EventLoop>> EventLoop::Start(Duration max_poll_time) {
 }
 
 bool EventLoop::Post(Task task) {
-  std::unique_lock lock(queue_mutex_);
+  MutexLock lock(queue_mutex_);
   if (is_stopping_) return false;
   tasks_.push_back(std::move(task));
   const bool had_tasks = has_tasks_.exchange(true);
@@ -53,7 +53,7 @@ bool EventLoop::Post(Task task) {
 
 bool EventLoop::Dispatch(Task task) {
   if (current_loop != nullptr) return Post(std::move(task));
-  std::unique_lock lock(run_mutex_, std::try_to_lock);
+  MutexLock lock(run_mutex_, std::try_to_lock);
   if (!lock || has_tasks_ || is_stopping_) return Post(std::move(task));
   current_loop = this;
   std::exchange(task, nullptr)();
@@ -72,7 +72,7 @@ void EventLoop::Schedule(Duration delay, Task task) {
     return;
   }
   const MonotonicTime due_time = GetMonotonicTime() + delay;
-  const std::lock_guard lock(queue_mutex_);
+  const MutexLock lock(queue_mutex_);
   if (is_stopping_) return;
   const auto timer = timers_.emplace(due_time, std::move(task));
   if (timer == timers_.begin()) ArmTimer(due_time);
@@ -80,7 +80,7 @@ void EventLoop::Schedule(Duration delay, Task task) {
 
 void EventLoop::Stop(Task last_task) {
   {
-    const std::lock_guard lock(queue_mutex_);
+    const MutexLock lock(queue_mutex_);
     tasks_.push_back(std::move(last_task));
     has_tasks_ = true;
     is_stopping_ = true;
@@ -92,11 +92,13 @@ void EventLoop::Stop(Task last_task) {
 bool EventLoop::IsCurrent() const { return current_loop == this; }
 
 Status EventLoop::Watch(int descriptor, Task handler) {
+  run_mutex_.AssumeHeld();
   if (!handlers_.insert_or_assign(descriptor, std::move(handler)).second) return OkStatus();
   return AddToEpoll(epoll_.get(), descriptor, EPOLLIN | EPOLLOUT);
 }
 
 void EventLoop::Unwatch(int descriptor) {
+  run_mutex_.AssumeHeld();
   if (handlers_.erase(descriptor) > 0) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
@@ -117,7 +119,7 @@ void EventLoop::Run(Duration max_poll_time) {
       if (event_count <= 0) next_poll_time_ = GetMonotonicTime() + kPollBackoff;
     }
     if (event_count <= 0) wait_for_events(has_tasks_ ? 0 : -1);
-    const std::lock_guard lock(run_mutex_);
+    const MutexLock lock(run_mutex_);
     bool is_timer_due = false;
     for (int index = 0; index < event_count; ++index) {
       const int descriptor = events[index].data.fd;
@@ -127,7 +129,7 @@ void EventLoop::Run(Duration max_poll_time) {
       const Task handler = found->second;  // It may replace itself.
       handler();
     }
-    if (!RunPostedTasks()) return timers_.clear();
+    if (!RunPostedTasks()) return DiscardTimers();
     // Timers come last, so that a pause of this process does not look like a pause of a server.
     if (is_timer_due) RunDueTimers();
   }
@@ -137,7 +139,7 @@ void EventLoop::Wake() const { eventfd_write(wakeup_event_.get(), 1); }
 
 bool EventLoop::RunPostedTasks() {
   if (!has_tasks_) return true;
-  std::unique_lock lock(queue_mutex_);
+  MutexLock lock(queue_mutex_);
   std::vector<Task> tasks = std::exchange(tasks_, {});
   has_tasks_ = false;
   const bool is_last_batch = is_stopping_;
@@ -149,13 +151,19 @@ bool EventLoop::RunPostedTasks() {
 void EventLoop::RunDueTimers() {
   const MonotonicTime now = GetMonotonicTime();
   while (true) {
-    std::unique_lock lock(queue_mutex_);
+    MutexLock lock(queue_mutex_);
     if (timers_.empty() || is_stopping_) return;
     if (timers_.begin()->first > now) return ArmTimer(timers_.begin()->first);
     const auto timer = timers_.extract(timers_.begin());
     lock.unlock();
     timer.mapped()();
   }
+}
+
+void EventLoop::DiscardTimers() {
+  decltype(timers_) timers;  // Destroyed outside the lock, because a destructor may call Post.
+  const MutexLock lock(queue_mutex_);
+  timers.swap(timers_);
 }
 
 void EventLoop::ArmTimer(MonotonicTime due_time) {

@@ -7,12 +7,12 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace zenith {
@@ -52,6 +52,7 @@ class EventLoop {
   // Returns false once the loop has stopped and no task is left.
   bool RunPostedTasks();
   void RunDueTimers();
+  void DiscardTimers();
   void ArmTimer(MonotonicTime due_time);  // Requires queue_mutex_.
 
   FileDescriptor epoll_;
@@ -61,14 +62,14 @@ class EventLoop {
   std::atomic<bool> expects_response_ = false;
   std::atomic<MonotonicTime> next_poll_time_;
 
-  std::mutex run_mutex_;  // Held by the thread that is on the loop. Guards handlers_.
-  absl::flat_hash_map<int, Task> handlers_;
+  Mutex run_mutex_;  // Held by the thread that is on the loop.
+  absl::flat_hash_map<int, Task> handlers_ ABSL_GUARDED_BY(run_mutex_);
 
-  std::mutex queue_mutex_;  // Guards changes of the members below.
+  Mutex queue_mutex_;  // Also held to change the atomics below.
   std::atomic<bool> is_stopping_ = false;
-  std::vector<Task> tasks_;
+  std::vector<Task> tasks_ ABSL_GUARDED_BY(queue_mutex_);
   std::atomic<bool> has_tasks_ = false;
-  std::multimap<MonotonicTime, Task> timers_;
+  std::multimap<MonotonicTime, Task> timers_ ABSL_GUARDED_BY(queue_mutex_);
 };
 
 }  // namespace zenith

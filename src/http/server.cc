@@ -105,7 +105,7 @@ class LoopThread {
     pthread_setname_np(pthread_self(), "http-server");
     BlockSignals({SIGPIPE});  // Unlike send, sendfile has no flag that suppresses SIGPIPE.
     loop_.context.run();
-    const std::lock_guard lock(loop_.mailbox->mutex);
+    const MutexLock lock(loop_.mailbox->mutex);
     loop_.mailbox->context = nullptr;
   }
 

@@ -19,14 +19,14 @@ Committer::Committer(Repository& repository, SigningKeys& signing_keys,
       history_(reader_) {}
 
 StatusOr<std::optional<CommitReply>> Committer::CheckRequest(const CommitRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_ASSIGN_OR_RETURN(const Principal principal,
                           AuthenticateSigner(repository_.GetHead()->key_list, request.signer));
   return CheckAgainstHead(request, principal);
 }
 
 StatusOr<CommitReply> Committer::Commit(const CommitRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const SweepBlocker sweep_blocker(&repository_.leases());
   ZENITH_ASSIGN_OR_RETURN(const Principal principal,
                           AuthenticateSigner(repository_.GetHead()->key_list, request.signer));
@@ -37,7 +37,7 @@ StatusOr<CommitReply> Committer::Commit(const CommitRequest& request) {
 }
 
 Status Committer::CommitEmptyRevision() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const SweepBlocker sweep_blocker(&repository_.leases());
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(repository_.GetHead()->manifest));
   return ApplyChangeSet({}, Principal{"origin", {}}).status();

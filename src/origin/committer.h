@@ -2,10 +2,10 @@
 #pragma once
 
 #include <future>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "format/publish_messages.h"
 #include "origin/authorization.h"
 #include "origin/commit_history.h"
@@ -48,8 +48,10 @@ class Committer {
 
   // These need mutex_.
   StatusOr<std::optional<CommitReply>> CheckAgainstHead(const CommitRequest& request,
-                                                        const Principal& principal);
-  StatusOr<CommitReply> ApplyChangeSet(const CommitRequest& request, const Principal& principal);
+                                                        const Principal& principal)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  StatusOr<CommitReply> ApplyChangeSet(const CommitRequest& request, const Principal& principal)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Repository& repository_;
   SigningKeys& signing_keys_;
@@ -58,8 +60,8 @@ class Committer {
   // Not shared with verification, where a large publish would evict the catalogs near the root.
   const TreeReader reader_;
 
-  std::mutex mutex_;  // The commit lock. Guards history_ and, once recovered, the head.
-  CommitHistory history_;
+  Mutex mutex_;  // The commit lock. After recovery, it also guards the head.
+  CommitHistory history_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -49,6 +49,7 @@ StatusOr<std::unique_ptr<ContentIndex>> ContentIndex::Open(FileSystem& file_syst
   const bool uses_second_slot = ReadFile(file_system, directory + "/slot", 1).value_or("") == "b";
   index->uses_second_slot_ = uses_second_slot;
   ZENITH_RETURN_IF_ERROR(IndexLog::RemoveFiles(file_system, index->GetSlotPath(!uses_second_slot)));
+  const MutexLock lock(index->log_mutex_);
   ZENITH_ASSIGN_OR_RETURN(
       index->log_,
       IndexLog::Open(file_system, index->GetSlotPath(uses_second_slot), flush_key_count));
@@ -57,7 +58,7 @@ StatusOr<std::unique_ptr<ContentIndex>> ContentIndex::Open(FileSystem& file_syst
 
 void ContentIndex::AddEntries(std::span<const IndexEntry> entries) {
   if (entries.empty()) return;
-  const std::lock_guard lock(append_mutex_);
+  const MutexLock lock(append_mutex_);
   if (const Status status = GetLog()->Append(entries); !status.ok()) ReportError(status);
 }
 
@@ -110,13 +111,13 @@ Status ContentIndex::RewriteLog(const PresenceCheck& is_present) {
   {
     // Only what was appended during the copy delays other appends. Its owners are new, so a cached
     // "absent" must not apply to them.
-    const std::lock_guard append_lock(append_mutex_);
+    const MutexLock append_lock(append_mutex_);
     const auto keep_all = [](const ObjectRef&) { return true; };
     ZENITH_RETURN_IF_ERROR(CopyLiveRecords(*source, offset, keep_all, *target).status());
     ZENITH_RETURN_IF_ERROR(
         WriteFileDurably(file_system_, directory_ + "/slot", uses_second_slot_ ? "a" : "b"));
     uses_second_slot_ = !uses_second_slot_;
-    const std::lock_guard log_lock(log_mutex_);
+    const MutexLock log_lock(log_mutex_);
     log_ = std::move(target);
   }
   source->WaitForMerges();  // A merge would create a file in the slot that is about to be emptied.
@@ -124,7 +125,7 @@ Status ContentIndex::RewriteLog(const PresenceCheck& is_present) {
 }
 
 std::shared_ptr<IndexLog> ContentIndex::GetLog() const {
-  const std::lock_guard lock(log_mutex_);
+  const MutexLock lock(log_mutex_);
   return log_;
 }
 

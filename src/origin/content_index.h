@@ -4,12 +4,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "origin/index_log.h"
 
 namespace zenith {
@@ -58,11 +58,11 @@ class ContentIndex {
   const std::string directory_;
   const size_t flush_key_count_;
 
-  std::mutex append_mutex_;  // Serializes appends, and the replacement of log_.
+  Mutex append_mutex_;  // Serializes appends, and the replacement of log_.
   // Compaction copies the log from one slot to the other. The file "slot" names the current one.
   bool uses_second_slot_ = false;
-  mutable std::mutex log_mutex_;  // Guards the pointer log_.
-  std::shared_ptr<IndexLog> log_;
+  mutable Mutex log_mutex_;
+  std::shared_ptr<IndexLog> log_ ABSL_GUARDED_BY(log_mutex_);
 };
 
 }  // namespace zenith

@@ -1,9 +1,9 @@
 #include "origin/offset_table.h"
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/logging.h"
+#include "base/mutex.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -56,7 +56,7 @@ StatusOr<std::unique_ptr<OffsetTable>> OffsetTable::Open(FileSystem& file_system
 OffsetTable::~OffsetTable() { stop_source_.request_stop(); }
 
 void OffsetTable::Insert(std::span<const KeyOffset> pairs) {
-  const std::unique_lock lock(mutex_);
+  const WriterLock lock(mutex_);
   for (const KeyOffset& pair : pairs) {
     auto& offsets = unflushed_offsets_[pair.key];
     if (!offsets.empty() && offsets.back() == pair.offset) continue;
@@ -70,7 +70,7 @@ Status OffsetTable::Flush(uint64_t log_size) {
   if (log_begin == log_size) return OkStatus();
   // No lock is needed to read unflushed_offsets_, since only Insert and Flush write it.
   std::vector<KeyOffset> pairs;
-  for (const auto& [key, offsets] : unflushed_offsets_) {
+  for (const auto& [key, offsets] : ABSL_TS_UNCHECKED_READ(unflushed_offsets_)) {
     for (const uint64_t offset : offsets) pairs.push_back({key, offset});
   }
   std::sort(pairs.begin(), pairs.end());
@@ -79,7 +79,7 @@ Status OffsetTable::Flush(uint64_t log_size) {
       SortedRun::Write(file_system_, MakeRunPath(log_begin, log_size), pairs.size(),
                        [next = pairs.begin()]() mutable { return *next++; }));
   {
-    const std::unique_lock lock(mutex_);
+    const WriterLock lock(mutex_);
     auto levels = std::make_shared<std::vector<Level>>(*levels_);
     levels->push_back({log_begin, log_size, std::move(run)});
     levels_ = std::move(levels);
@@ -99,7 +99,7 @@ StatusOr<std::vector<uint64_t>> OffsetTable::Find(uint64_t key, size_t max_count
   std::vector<uint64_t> offsets;
   std::shared_ptr<const std::vector<Level>> levels;
   {
-    const std::shared_lock lock(mutex_);
+    const ReaderLock lock(mutex_);
     if (const auto found = unflushed_offsets_.find(key); found != unflushed_offsets_.end()) {
       std::copy_n(found->second.rbegin(), std::min(found->second.size(), max_count),
                   std::back_inserter(offsets));
@@ -118,19 +118,19 @@ uint64_t OffsetTable::GetFlushedLogSize() const {
 }
 
 size_t OffsetTable::GetUnflushedPairCount() const {
-  const std::shared_lock lock(mutex_);
+  const ReaderLock lock(mutex_);
   return unflushed_pair_count_;
 }
 
 uint64_t OffsetTable::GetPairCount() const {
-  const std::shared_lock lock(mutex_);
+  const ReaderLock lock(mutex_);
   uint64_t pair_count = unflushed_pair_count_;
   for (const Level& level : *levels_) pair_count += level.run->pair_count();
   return pair_count;
 }
 
 std::shared_ptr<const std::vector<OffsetTable::Level>> OffsetTable::GetLevels() const {
-  const std::shared_lock lock(mutex_);
+  const ReaderLock lock(mutex_);
   return levels_;
 }
 
@@ -159,7 +159,7 @@ Status OffsetTable::MergeNewestLevels() {
       output.run, SortedRun::Merge(file_system_, MakeRunPath(output.log_begin, output.log_end),
                                    runs, stop_source_.get_token()));
   {
-    const std::unique_lock lock(mutex_);
+    const WriterLock lock(mutex_);
     auto levels = std::make_shared<std::vector<Level>>(*levels_);
     const auto first = levels->begin() + static_cast<ptrdiff_t>(first_index);
     *first = output;

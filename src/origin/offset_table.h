@@ -6,13 +6,13 @@
 
 #include <cstdint>
 #include <memory>
-#include <shared_mutex>
 #include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/file_system.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "origin/sorted_run.h"
 
@@ -64,9 +64,10 @@ class OffsetTable {
   FileSystem& file_system_;
   const std::string directory_;
 
-  mutable std::shared_mutex mutex_;  // Guards the next three members.
-  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint64_t, 1>> unflushed_offsets_;  // Ascending.
-  size_t unflushed_pair_count_ = 0;
+  mutable SharedMutex mutex_;
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint64_t, 1>> unflushed_offsets_
+      ABSL_GUARDED_BY(mutex_);  // Ascending.
+  size_t unflushed_pair_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // Adjacent ranges of the log, from offset 0 on. Replaced as a whole, so Find can keep a snapshot.
   std::shared_ptr<const std::vector<Level>> levels_;
 

@@ -190,7 +190,7 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
 
 StatusOr<std::string> PublishService::CollectGarbage(const PublishSession& session,
                                                      const std::string& parameters) {
-  std::unique_lock lock(collection_mutex_);
+  MutexLock lock(collection_mutex_);
   if (const std::string key = session.id + parameters; key != collection_key_) {
     if (collection_result_.valid() &&
         collection_result_.wait_for(Duration::zero()) != std::future_status::ready) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <thread>
 
+#include "base/mutex.h"
 #include "origin/committer.h"
 #include "origin/session_table.h"
 
@@ -61,9 +62,10 @@ class PublishService {
   const std::shared_future<void> index_caught_up_ = index_promise_.get_future();
   std::once_flag index_wait_flag_;
 
-  std::mutex collection_mutex_;  // Guards the next three members.
-  std::string collection_key_;   // The session and parameters of the latest garbage collection.
-  std::shared_future<StatusOr<std::string>> collection_result_;
+  Mutex collection_mutex_;
+  std::string collection_key_ ABSL_GUARDED_BY(
+      collection_mutex_);  // The session and parameters of the latest garbage collection.
+  std::shared_future<StatusOr<std::string>> collection_result_ ABSL_GUARDED_BY(collection_mutex_);
   std::jthread collection_thread_;
 
   std::jthread index_thread_;

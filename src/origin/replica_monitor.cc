@@ -29,7 +29,7 @@ ReplicaMonitor::ReplicaMonitor(HttpClient* http, const std::vector<std::string>&
 
 void ReplicaMonitor::Start(const Epoch& epoch, uint64_t head_revision,
                            uint64_t first_confirmable_revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (head_revision < head_revision_)
     abandoned_ranges_.emplace_back(head_revision + 1, head_revision_);
   epoch_ = epoch;
@@ -49,12 +49,12 @@ void ReplicaMonitor::Stop() {
 }
 
 uint64_t ReplicaMonitor::GetConfirmedRevision() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return confirmed_revision_.value_or(0);
 }
 
 std::vector<PeerStatus> ReplicaMonitor::GetPeers() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<PeerStatus> peers;
   for (const Replica& replica : replicas_) {
     const std::optional<NodeStatus>& status = replica.status;
@@ -65,7 +65,7 @@ std::vector<PeerStatus> ReplicaMonitor::GetPeers() const {
 }
 
 Status ReplicaMonitor::CheckEpochIsCurrent() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return takeover_error_;
 }
 
@@ -75,12 +75,12 @@ bool ReplicaMonitor::HasQuorumSince(MonotonicTime time) const {
 }
 
 Epoch ReplicaMonitor::GetEpoch() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return epoch_;
 }
 
 void ReplicaMonitor::SetHeadRevision(uint64_t revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   head_revision_ = revision;
   UpdateQuorums();
 }
@@ -90,8 +90,10 @@ uint64_t ReplicaMonitor::ComputeNextRevision() const {
 }
 
 StatusOr<uint64_t> ReplicaMonitor::GetNextRevision() {
-  std::unique_lock lock(mutex_);
-  const auto is_reserved = [&] { return ComputeNextRevision() <= epoch_.replaceable_limit; };
+  MutexLock lock(mutex_);
+  const auto is_reserved = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return ComputeNextRevision() <= epoch_.replaceable_limit;
+  };
   if (changed_.wait_for(lock, stop_token_, kExtensionTimeout, is_reserved)) {
     return ComputeNextRevision();
   }
@@ -101,12 +103,12 @@ StatusOr<uint64_t> ReplicaMonitor::GetNextRevision() {
 }
 
 bool ReplicaMonitor::WaitForConfirmation(uint64_t revision, Duration timeout) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (head_revision_ < first_confirmable_revision_) {
     is_old_revision_awaited_ = true;
     changed_.notify_all();
   }
-  return changed_.wait_for(lock, stop_token_, timeout, [&] {
+  return changed_.wait_for(lock, stop_token_, timeout, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return confirmed_revision_ >= std::max(revision, first_confirmable_revision_) &&
            std::ranges::none_of(abandoned_ranges_, [&](const auto& range) {
              return range.first <= revision && revision <= range.second;
@@ -149,17 +151,18 @@ ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
 }
 
 ReplicaMonitor::RequiredActions ReplicaMonitor::WaitForRequiredActions() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   RequiredActions actions;
-  changed_.wait_for(lock, stop_token_, kIdlePollInterval, [&] {
-    actions = ComputeRequiredActions();
-    return actions.extension || actions.empty_revision;
-  });
+  changed_.wait_for(lock, stop_token_, kIdlePollInterval,
+                    [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+                      actions = ComputeRequiredActions();
+                      return actions.extension || actions.empty_revision;
+                    });
   return stop_token_.stop_requested() ? RequiredActions() : actions;
 }
 
 void ReplicaMonitor::ProposeExtension(const Epoch& extension) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   epoch_ = extension;
   changed_.notify_all();
 }
@@ -182,7 +185,7 @@ void ReplicaMonitor::UpdateQuorums() {
   static Gauge& confirmed_gauge = GetGauge("zenith_origin_confirmed_revision",
                                            "The highest revision that enough replicas serve.");
   const size_t quorum = GetConfirmationQuorum(replicas_.size());
-  const auto has_limit = [&](const NodeStatus& status) {
+  const auto has_limit = [&](const NodeStatus& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return status.epoch->limit == epoch_.limit;
   };
   if (CountReplicas(has_limit) >= quorum) epoch_.replaceable_limit = epoch_.limit;
@@ -190,11 +193,14 @@ void ReplicaMonitor::UpdateQuorums() {
   for (const Replica& replica : replicas_) {
     if (!replica.status || !replica.status->revision) continue;
     const uint64_t revision = std::min(*replica.status->revision, head_revision_);
-    const auto serves_revision = [&](const NodeStatus& status) {
-      // No origin has issued a number from the next one on, so such a manifest is forged.
-      return status.is_voter && status.is_serving && status.revision >= revision &&
-             status.revision < ComputeNextRevision();
-    };
+    const auto serves_revision = [&](const NodeStatus& status)
+                                     ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+                                       // No origin has issued a number from the next one on, so
+                                       // such a manifest is forged.
+                                       return status.is_voter && status.is_serving &&
+                                              status.revision >= revision &&
+                                              status.revision < ComputeNextRevision();
+                                     };
     if (confirmed_revision_ < revision && CountReplicas(serves_revision) >= quorum) {
       confirmed_revision_ = revision;
       confirmed_gauge.Set(static_cast<double>(revision));
@@ -254,7 +260,7 @@ bool ReplicaMonitor::IsLagging(const Replica& replica) const {
 
 StatusOr<NodeStatus> ReplicaMonitor::ExchangeStatus(const Replica& replica,
                                                     const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   StatusRequest request;
   if (NeedsOffer(replica)) {
     const Epoch epoch = epoch_;
@@ -281,12 +287,14 @@ void ReplicaMonitor::WatchReplica(Replica& replica, const std::stop_token& stop_
     const MonotonicTime start_time = GetMonotonicTime();
     StatusOr<NodeStatus> status = ExchangeStatus(replica, stop_token);
     if (stop_token.stop_requested()) return;
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const auto previous = summarize(replica.status);
     const bool had_error = !replica.error.empty();
     replica.request_time = start_time;
     RecordStatus(replica, std::move(status));
-    const auto has_work = [&] { return NeedsOffer(replica) || IsLagging(replica); };
+    const auto has_work = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return NeedsOffer(replica) || IsLagging(replica);
+    };
     const bool has_progressed =
         replica.status && !had_error && summarize(replica.status) != previous;
     if (has_progressed) retry_delay = kFirstRetryDelay;

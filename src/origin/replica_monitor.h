@@ -3,7 +3,6 @@
 
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "http/client.h"
 #include "replica/epoch.h"
 #include "replica/status_query.h"
@@ -73,18 +73,20 @@ class ReplicaMonitor {
   };
 
   // These need mutex_.
-  uint64_t ComputeNextRevision() const;
+  uint64_t ComputeNextRevision() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   size_t CountReplicas(const std::function<bool(const NodeStatus&)>& predicate,
-                       MonotonicTime min_request_time = {}) const;
+                       MonotonicTime min_request_time = {}) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whether a confirmation quorum has held this epoch at `time` or later, which proves that no
   // other origin had taken over by `time`.
-  bool HasQuorumSince(MonotonicTime time) const;
-  bool CanAdmit(const Replica& replica) const;
-  bool NeedsOffer(const Replica& replica) const;
-  bool IsLagging(const Replica& replica) const;
-  RequiredActions ComputeRequiredActions() const;
-  void RecordStatus(Replica& replica, StatusOr<NodeStatus> status);
-  void UpdateQuorums();
+  bool HasQuorumSince(MonotonicTime time) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool CanAdmit(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool NeedsOffer(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsLagging(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  RequiredActions ComputeRequiredActions() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordStatus(Replica& replica, StatusOr<NodeStatus> status)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UpdateQuorums() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   void WatchReplica(Replica& replica, const std::stop_token& stop_token);
   StatusOr<NodeStatus> ExchangeStatus(const Replica& replica, const std::stop_token& stop_token);
@@ -93,17 +95,18 @@ class ReplicaMonitor {
   const OfferFactory make_offer_;
   const std::stop_token stop_token_;
 
-  mutable std::mutex mutex_;  // Guards the members below, except threads_.
+  mutable Mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<Replica> replicas_;
-  Epoch epoch_;
-  MonotonicTime gap_deadline_;
-  uint64_t head_revision_ = 0;
-  uint64_t first_confirmable_revision_ = 0;
-  bool is_old_revision_awaited_ = false;
-  std::vector<std::pair<uint64_t, uint64_t>> abandoned_ranges_;  // First and last revision.
-  std::optional<uint64_t> confirmed_revision_;
-  Status takeover_error_;
+  std::vector<Replica> replicas_ ABSL_GUARDED_BY(mutex_);
+  Epoch epoch_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime gap_deadline_ ABSL_GUARDED_BY(mutex_);
+  uint64_t head_revision_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t first_confirmable_revision_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_old_revision_awaited_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<std::pair<uint64_t, uint64_t>> abandoned_ranges_
+      ABSL_GUARDED_BY(mutex_);  // First and last revision.
+  std::optional<uint64_t> confirmed_revision_ ABSL_GUARDED_BY(mutex_);
+  Status takeover_error_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::jthread> threads_;
 };
 

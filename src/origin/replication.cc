@@ -1,11 +1,11 @@
 #include "origin/replication.h"
 
 #include <algorithm>
-#include <mutex>
 #include <thread>
 
 #include "base/log_throttle.h"
 #include "base/logging.h"
+#include "base/mutex.h"
 #include "origin/loss_detector.h"
 #include "origin/next_revision.h"
 #include "origin/recovery.h"
@@ -71,7 +71,7 @@ class ReplicationImpl final : public Replication {
 
   Status CheckReady() const override {
     ZENITH_RETURN_IF_ERROR(monitor_.CheckEpochIsCurrent());
-    const std::lock_guard lock(readiness_mutex_);
+    const MutexLock lock(readiness_mutex_);
     return readiness_;
   }
 
@@ -83,7 +83,7 @@ class ReplicationImpl final : public Replication {
   }
 
   Status Commit(std::string_view manifest_text) override {
-    const std::lock_guard lock(commit_mutex_);
+    const MutexLock lock(commit_mutex_);
     ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, AllocateRevision());
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
     if (manifest.revision != revision) {
@@ -130,7 +130,7 @@ class ReplicationImpl final : public Replication {
     if (!stop_source_.request_stop()) return;
     if (thread_.joinable()) thread_.join();
     monitor_.Stop();
-    const std::lock_guard lock(commit_mutex_);
+    const MutexLock lock(commit_mutex_);
     const bool was_ready = CheckReady().ok();
     SetReadiness(UnavailableError("the origin is stopping"));
     if (was_ready && HasReplicas()) CloseEpoch();
@@ -140,7 +140,7 @@ class ReplicationImpl final : public Replication {
   bool HasReplicas() const { return !options_.replica_urls.empty(); }
 
   void SetReadiness(const Status& status) {
-    const std::lock_guard lock(readiness_mutex_);
+    const MutexLock lock(readiness_mutex_);
     readiness_ = status;
   }
 
@@ -243,7 +243,7 @@ class ReplicationImpl final : public Replication {
 
   // What follows is the same as a restart on an old disk.
   void EndEpochAfterLoss() {
-    const std::lock_guard lock(commit_mutex_);
+    const MutexLock lock(commit_mutex_);
     SetReadiness(UnavailableError("the origin is recovering from a lost object"));
     service_.StopServing();
     monitor_.Stop();
@@ -278,9 +278,10 @@ class ReplicationImpl final : public Replication {
   const ReplicaMonitor::OfferFactory make_offer_ =
       std::bind_front(&ReplicationImpl::MakeOffer, this);
 
-  std::mutex commit_mutex_;  // Orders commits with the closing of the epoch.
-  mutable std::mutex readiness_mutex_;
-  Status readiness_ = UnavailableError("the origin is recovering");
+  Mutex commit_mutex_;  // Orders commits with the closing of the epoch.
+  mutable Mutex readiness_mutex_;
+  Status readiness_ ABSL_GUARDED_BY(readiness_mutex_) =
+      UnavailableError("the origin is recovering");
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{&repository_};

@@ -19,7 +19,7 @@ StatusOr<std::shared_ptr<PublishSession>> SessionTable::AddSession(PublishSessio
   session.id = GenerateRandomBytes(kSessionIdBytes);
   auto added = std::make_shared<PublishSession>(std::move(session));
   std::vector<std::shared_ptr<PublishSession>> removed;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (nonces_.Contains(nonce)) return MakeReplayError();
   nonces_.Insert(nonce, true, 1);
   while (!slots_.empty()) {
@@ -36,7 +36,7 @@ StatusOr<std::shared_ptr<PublishSession>> SessionTable::AddSession(PublishSessio
 
 StatusOr<std::shared_ptr<PublishSession>> SessionTable::AcceptRequest(
     const SignedPublishRequest& request, MonotonicTime now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = slots_.find(request.request.session_id);
   if (found == slots_.end()) {
     return Status(kUnknownSessionCode, "the publish session has ended, or the request is a replay");
@@ -58,7 +58,7 @@ void SessionTable::FinishSession(const PublishSession& session,
                                  std::unique_ptr<TreeVerifier> empty_verifier, MonotonicTime now) {
   auto replacement = std::make_shared<PublishSession>(PublishSession{
       session.id, session.signer, session.publish_id, session.dry_run, std::move(empty_verifier)});
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = slots_.find(session.id);
   if (found == slots_.end()) return;
   found->second.session.swap(replacement);
@@ -69,7 +69,7 @@ void SessionTable::FinishSession(const PublishSession& session,
 
 void SessionTable::RemoveSession(const std::string& session_id) {
   decltype(slots_)::node_type removed;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   removed = slots_.extract(session_id);
   ReportSessionCount();
 }

@@ -5,11 +5,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "base/clock.h"
 #include "base/lru_cache.h"
+#include "base/mutex.h"
 #include "format/publish_messages.h"
 #include "format/publish_request.h"
 #include "origin/tree_verifier.h"
@@ -61,11 +61,11 @@ class SessionTable {
     absl::btree_set<uint64_t> sequence_numbers;
   };
 
-  void ReportSessionCount() const;  // Needs mutex_.
+  void ReportSessionCount() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);  // Needs mutex_.
 
-  std::mutex mutex_;  // Guards the members below. Sessions are destroyed outside it.
-  absl::flat_hash_map<std::string, Slot> slots_;
-  LruCache<std::string, bool> nonces_{kMaxNonceCount};
+  Mutex mutex_;  // Sessions are destroyed outside it.
+  absl::flat_hash_map<std::string, Slot> slots_ ABSL_GUARDED_BY(mutex_);
+  LruCache<std::string, bool> nonces_ ABSL_GUARDED_BY(mutex_){kMaxNonceCount};
 };
 
 }  // namespace zenith

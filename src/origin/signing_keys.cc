@@ -33,7 +33,7 @@ Status SigningKeys::LoadFiles() {
   for (const std::string& path : paths_) {
     StatusOr<PrivateKey> key = PrivateKey::Load(path);
     status.Update(key.status());
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (key.ok() && keys_.size() < kMaxKeyCount &&
         std::ranges::find(keys_, key->public_key(), &PrivateKey::public_key) == keys_.end()) {
       keys_.push_back(*std::move(key));
@@ -43,7 +43,7 @@ Status SigningKeys::LoadFiles() {
 }
 
 std::vector<PrivateKey> SigningKeys::GetKeys() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return keys_;
 }
 

@@ -1,10 +1,10 @@
 // The origin's private signing keys.
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/signing.h"
 #include "format/key_list.h"
 
@@ -31,8 +31,8 @@ class SigningKeys {
 
  private:
   const std::vector<std::string> paths_;
-  mutable std::mutex mutex_;  // Guards keys_.
-  std::vector<PrivateKey> keys_;
+  mutable Mutex mutex_;
+  std::vector<PrivateKey> keys_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

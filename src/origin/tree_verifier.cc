@@ -43,11 +43,11 @@ TreeVerifier::~TreeVerifier() {
 }
 
 StatusOr<bool> TreeVerifier::LeaseObject(const ObjectRef& object) {
-  if (const std::lock_guard lock(mutex_); present_objects_.contains(object)) return true;
+  if (const MutexLock lock(mutex_); present_objects_.contains(object)) return true;
   lease_.Add(object.hash);
   if (!storage_.objects.Verify(object.hash).ok()) return false;
   ZENITH_ASSIGN_OR_RETURN(const bool is_present, storage_.objects.Contains(object));
-  if (const std::lock_guard lock(mutex_); is_present) present_objects_.insert(object);
+  if (const MutexLock lock(mutex_); is_present) present_objects_.insert(object);
   return is_present;
 }
 
@@ -58,7 +58,7 @@ Status TreeVerifier::StoreObject(const ObjectRef& object, std::string_view bytes
   lease_.Add(object.hash);
   ZENITH_RETURN_IF_ERROR(storage_.objects.Put(object.hash, bytes));
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   present_objects_.insert(object);
   if (const auto waiting = waiting_catalogs_.extract(object)) {
     for (const ObjectRef& catalog : waiting.mapped()) {
@@ -70,7 +70,7 @@ Status TreeVerifier::StoreObject(const ObjectRef& object, std::string_view bytes
 
 StatusOr<bool> TreeVerifier::WaitUntilVerified(std::span<const ObjectRef> root_catalogs,
                                                MonotonicTime deadline) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   // Failed catalogs get another attempt: a concurrent publish may have stored what they lacked.
   std::vector<ObjectRef> retries(root_catalogs.begin(), root_catalogs.end());
   for (const auto& [catalog, state] : catalogs_) {
@@ -78,7 +78,9 @@ StatusOr<bool> TreeVerifier::WaitUntilVerified(std::span<const ObjectRef> root_c
   }
   waiting_catalogs_.clear();
   for (const ObjectRef& catalog : retries) ZENITH_RETURN_IF_ERROR(ScheduleCatalog(catalog));
-  if (!became_idle_.wait_until(lock, deadline, [this] { return running_count_ == 0; })) {
+  if (!became_idle_.wait_until(lock, deadline, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        return running_count_ == 0;
+      })) {
     return false;
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<ObjectRef> catalogs, CheckTrees(root_catalogs));
@@ -131,7 +133,7 @@ void TreeVerifier::RunCatalogTask(const ObjectRef& catalog) {
     state.status = InvalidArgumentError("catalog {} is invalid: {}", catalog.hash, state.status);
   }
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Shard& shard : state.shards) state.status.Update(ScheduleCatalog(shard.catalog));
   catalogs_[catalog] = std::move(state);
   if (absent_object && present_objects_.contains(*absent_object)) {

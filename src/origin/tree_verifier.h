@@ -5,13 +5,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <condition_variable>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <stop_token>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "origin/file_verifier.h"
 #include "replica/repository.h"
@@ -53,8 +53,9 @@ class TreeVerifier {
   };
 
   // Both need mutex_. The first ignores a catalog that is running or verified.
-  Status ScheduleCatalog(const ObjectRef& catalog);
-  StatusOr<std::vector<ObjectRef>> CheckTrees(std::span<const ObjectRef> root_catalogs) const;
+  Status ScheduleCatalog(const ObjectRef& catalog) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  StatusOr<std::vector<ObjectRef>> CheckTrees(std::span<const ObjectRef> root_catalogs) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   void RunCatalogTask(const ObjectRef& catalog);
   // These set `absent_object` if they fail for the lack of one.
@@ -70,12 +71,13 @@ class TreeVerifier {
   ObjectLease lease_;
   std::stop_source stop_source_;
 
-  std::mutex mutex_;  // Guards the members below, except catalog_threads_.
+  Mutex mutex_;
   std::condition_variable became_idle_;
-  size_t running_count_ = 0;
-  absl::flat_hash_set<ObjectRef> present_objects_;
-  absl::flat_hash_map<ObjectRef, CatalogState> catalogs_;
-  absl::flat_hash_map<ObjectRef, std::vector<ObjectRef>> waiting_catalogs_;  // By absent object.
+  size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::flat_hash_set<ObjectRef> present_objects_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<ObjectRef, CatalogState> catalogs_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<ObjectRef, std::vector<ObjectRef>> waiting_catalogs_
+      ABSL_GUARDED_BY(mutex_);  // By absent object.
 
   // Not shared, so that a small publish never queues behind the catalogs of a large one.
   ThreadPool catalog_threads_;

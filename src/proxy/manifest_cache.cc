@@ -133,7 +133,7 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
                                   const HttpResponder& responder) {
   const std::optional<LongPoll> poll = ParseLongPoll(request);
   Waiter waiter{responder, request.headers.GetCacheDirective("max-stale").has_value()};
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
   if (!upstream) return responder.Send(MakeTextResponse(503, "too many repositories are in use"));
   // The copy from a static server may be kMinPollInterval behind, which only a busy site accepts.
@@ -145,7 +145,7 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
 
   if (upstream->has_timed_out && !poll) {
     responder.CallAfter(kWaitAfterTimeout, [this, upstream, waiter] {
-      const std::lock_guard timeout_lock(mutex_);
+      const MutexLock timeout_lock(mutex_);
       upstream->Respond(waiter);
     });
   }
@@ -164,14 +164,14 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   waiter.after_revision = poll->after_revision;
   upstream->long_polls.emplace(number, std::move(waiter));
   responder.CallAfter(poll->wait, [this, upstream, number] {
-    const std::lock_guard timeout_lock(mutex_);
+    const MutexLock timeout_lock(mutex_);
     if (auto node = upstream->long_polls.extract(number)) ServeWaiter(upstream, node.mapped());
   });
   upstream->IsFresh() ? StartPoll(upstream) : StartFetch(upstream);
 }
 
 void ManifestCache::FollowUpstream(const std::string& upstream_url, bool is_configured) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
   if (!upstream) return;
   upstream->is_configured |= is_configured;
@@ -180,12 +180,12 @@ void ManifestCache::FollowUpstream(const std::string& upstream_url, bool is_conf
 }
 
 std::vector<std::string> ManifestCache::ListFollowedUrls() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {followed_urls_.begin(), followed_urls_.end()};
 }
 
 std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<UpstreamStatus> statuses;
   for (const auto& [url, upstream] : upstreams_) {
     if (!upstream->IsInUse()) continue;
@@ -197,14 +197,14 @@ std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() 
 }
 
 void ManifestCache::Stop() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopped_ = true;
 }
 
 ManifestCache::UpstreamPointer ManifestCache::FindOrAddUpstream(const std::string& url) {
   if (const auto found = upstreams_.find(url); found != upstreams_.end()) return found->second;
   if (upstreams_.size() >= kMaxUpstreams) {
-    std::erase_if(upstreams_, [this](const auto& item) {
+    std::erase_if(upstreams_, [this](const auto& item) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
       return !item.second->is_fetching && !item.second->is_polling && !NeedsPolling(*item.second);
     });
     if (upstreams_.size() >= kMaxUpstreams) return nullptr;
@@ -232,7 +232,7 @@ void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
   }
   client_.Start(std::move(request), [this, upstream, start_time = GetMonotonicTime()](
                                         StatusOr<HttpClientResponse> result) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     upstream->is_fetching = upstream->needs_fetch = false;
     upstream->RecordLatency(result);
     RecordResult(upstream, start_time, std::move(result));
@@ -269,7 +269,7 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
   }
   const auto handle_result = [this, upstream, old_revision, start_time = GetMonotonicTime()](
                                  StatusOr<HttpClientResponse> result) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!old_revision) upstream->RecordLatency(result);
     // The result of a plain request is obsolete if a fetch has succeeded since its start.
     const bool is_obsolete =
@@ -291,7 +291,7 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
     // A successful fetch must be able to start the next poll before a retry is due.
     upstream->is_polling = upstream->last_result.ok();
     client_.Schedule(ceil<milliseconds>(delay), [this, upstream, call = upstream->poll_call] {
-      const std::lock_guard poll_lock(mutex_);
+      const MutexLock poll_lock(mutex_);
       if (upstream->poll_call != call) return;
       upstream->is_polling = false;
       StartPoll(upstream);
@@ -306,7 +306,7 @@ void ManifestCache::FetchTimestampIfDue(const UpstreamPointer& upstream) {
   upstream->next_timestamp_time = GetMonotonicTime() + interval;
   client_.Start(MakeTimestampRequest(upstream->url, interval),
                 [this, upstream](StatusOr<HttpClientResponse> result) {
-                  const std::lock_guard lock(mutex_);
+                  const MutexLock lock(mutex_);
                   if (result.ok() && result->status == 200)
                     upstream->timestamp_file = std::move(result->body);
                 });
@@ -359,7 +359,7 @@ void ManifestCache::ProbeLaggingUpstreams(const std::string& repository_name, ui
     const Duration timeout = 2 * upstream->latency.value_or(Duration(0)) + kProbeMargin;
     client_.Schedule(ceil<milliseconds>(timeout),
                      [this, upstream, revision, receive_time = copy->receive_time] {
-                       const std::lock_guard lock(mutex_);
+                       const MutexLock lock(mutex_);
                        if (is_stopped_ || upstream->copy->receive_time != receive_time) return;
                        upstream->missed_revision = std::max(upstream->missed_revision, revision);
                        ReleaseLongPolls(upstream);

@@ -3,13 +3,13 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/status.h"
 #include "format/manifest.h"
 #include "http/client.h"
@@ -61,24 +61,26 @@ class ManifestCache {
   using UpstreamPointer = std::shared_ptr<Upstream>;
 
   // These require `mutex_`.
-  UpstreamPointer FindOrAddUpstream(const std::string& url);
-  void ServeWaiter(const UpstreamPointer& upstream, Waiter waiter);
-  bool NeedsPolling(Upstream& upstream);
-  void StartFetch(const UpstreamPointer& upstream);
-  void StartPoll(const UpstreamPointer& upstream);
+  UpstreamPointer FindOrAddUpstream(const std::string& url) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ServeWaiter(const UpstreamPointer& upstream, Waiter waiter)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool NeedsPolling(Upstream& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartFetch(const UpstreamPointer& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartPoll(const UpstreamPointer& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void FetchTimestampIfDue(const UpstreamPointer& upstream);
   void RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
-                    StatusOr<HttpClientResponse> result);
-  void ProbeLaggingUpstreams(const std::string& repository_name, uint64_t revision);
+                    StatusOr<HttpClientResponse> result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ProbeLaggingUpstreams(const std::string& repository_name, uint64_t revision)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ReleaseLongPolls(const UpstreamPointer& upstream);
 
   HttpClient& client_;
   const RevisionObserver on_revision_;
-  mutable std::mutex mutex_;  // Guards the members below and every Upstream.
-  std::map<std::string, UpstreamPointer> upstreams_;
-  std::set<std::string> followed_urls_;  // Excludes the configured ones.
-  uint64_t long_poll_count_ = 0;
-  bool is_stopped_ = false;
+  mutable Mutex mutex_;  // Also guards every Upstream.
+  std::map<std::string, UpstreamPointer> upstreams_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> followed_urls_ ABSL_GUARDED_BY(mutex_);  // Excludes the configured ones.
+  uint64_t long_poll_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace zenith

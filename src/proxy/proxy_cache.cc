@@ -44,7 +44,7 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
   };
   const uint64_t size = body.size() + kEntryOverheadBytes;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const MonotonicTime now = GetMonotonicTime();
     if (unwritten_bytes_ == 0) write_progress_time_ = now;
     if (unwritten_bytes_ > kMemoryBytes && now - write_progress_time_ >= kDiskStallTime)
@@ -55,7 +55,7 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
   std::future<Status> result = promise->get_future();
   write_pool_.Submit([this, hash, body, size, promise] {
     promise->set_value(disk_->Put(hash, body.bytes()));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     unwritten_bytes_ -= size;
     write_progress_time_ = GetMonotonicTime();
   });
@@ -66,7 +66,7 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
 }
 
 MonotonicTime ProxyCache::GetStallDeadline() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return write_progress_time_ + kDiskStallTime;
 }
 

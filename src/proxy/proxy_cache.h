@@ -3,13 +3,13 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "base/clock.h"
 #include "base/log_throttle.h"
 #include "base/lru_cache.h"
+#include "base/mutex.h"
 #include "base/text.h"
 #include "base/thread_pool.h"
 #include "http/message.h"
@@ -50,9 +50,9 @@ class ProxyCache {
   LogThrottle log_throttle_;
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};
 
-  std::mutex mutex_;  // Guards the next two members.
-  uint64_t unwritten_bytes_ = 0;
-  MonotonicTime write_progress_time_;
+  Mutex mutex_;
+  uint64_t unwritten_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  MonotonicTime write_progress_time_ ABSL_GUARDED_BY(mutex_);
   ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};  // Bounded by kMemoryBytes. Destroyed first.
 };
 

@@ -34,20 +34,22 @@ BatchStream::BatchStream(Source& source, BaseTreeWalker& base_walker, const Batc
       read_pool_("read", thread_count, kMaxUnreadBatchCount),
       scan_thread_([this] {
         Status status = ScanSource();
-        const std::lock_guard lock(mutex_);
+        const MutexLock lock(mutex_);
         scan_result_ = std::move(status);
         state_changed_.notify_all();
       }) {}
 
 BatchStream::~BatchStream() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopping_ = true;
   state_changed_.notify_all();
 }
 
 StatusOr<std::shared_ptr<Batch>> BatchStream::ReadNextBatch() {
-  std::unique_lock lock(mutex_);
-  state_changed_.wait(lock, [this] { return !queue_.empty() || scan_result_.has_value(); });
+  MutexLock lock(mutex_);
+  state_changed_.wait(lock, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return !queue_.empty() || scan_result_.has_value();
+  });
   if (scan_result_) ZENITH_RETURN_IF_ERROR(*scan_result_);
   if (queue_.empty()) return nullptr;
   QueuedBatch next = std::move(queue_.front());
@@ -110,8 +112,10 @@ Status BatchStream::SubmitBatch(Batch batch) {
   auto shared_batch = std::make_shared<Batch>(std::move(batch));
   auto result = std::make_shared<std::promise<Status>>();
   {
-    std::unique_lock lock(mutex_);
-    state_changed_.wait(lock, [this] { return is_stopping_ || queued_bytes_ < max_queued_bytes_; });
+    MutexLock lock(mutex_);
+    state_changed_.wait(lock, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return is_stopping_ || queued_bytes_ < max_queued_bytes_;
+    });
     if (is_stopping_) return CancelledError("the publish has stopped");
     queued_bytes_ += GetMemoryBytes(*shared_batch);
     queue_.push_back({shared_batch, result->get_future()});

@@ -4,9 +4,9 @@
 #include <deque>
 #include <future>
 #include <memory>
-#include <mutex>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "publish/base_tree_walker.h"
 #include "publish/batch_reader.h"
@@ -41,12 +41,12 @@ class BatchStream {
   const BatchReader& reader_;
   const uint64_t max_queued_bytes_;
 
-  std::mutex mutex_;  // Guards the next five members.
+  Mutex mutex_;
   std::condition_variable state_changed_;
-  std::deque<QueuedBatch> queue_;
-  uint64_t queued_bytes_ = 0;
-  std::optional<Status> scan_result_;
-  bool is_stopping_ = false;
+  std::deque<QueuedBatch> queue_ ABSL_GUARDED_BY(mutex_);
+  uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<Status> scan_result_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 
   ThreadPool read_pool_;
   std::jthread scan_thread_;

@@ -22,7 +22,7 @@ ObjectUploader::ObjectUploader(OriginClient& origin, bool is_dry_run, PublishSta
       pool_("upload", kConnectionCount, kMaxQueuedBatchCount) {}
 
 void ObjectUploader::AddObject(UploadObject::Kind kind, const ObjectRef& ref, std::string bytes) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   batch_bytes_ += bytes.size();
   batch_.push_back({kind, ref, std::move(bytes)});
   if (batch_bytes_ < kBatchBytes && batch_.size() < kMaxBatchObjectCount) return;
@@ -35,6 +35,7 @@ void ObjectUploader::AddObject(UploadObject::Kind kind, const ObjectRef& ref, st
 StatusOr<std::vector<UploadObject>> ObjectUploader::Finish() {
   pool_.WaitUntilIdle();
   ZENITH_RETURN_IF_ERROR(GetStatus());
+  const MutexLock lock(mutex_);
   return SelectMissingObjects(batch_);
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/first_error.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "publish/origin_client.h"
 #include "publish/publish_stats.h"
@@ -43,9 +43,9 @@ class ObjectUploader {
   const bool is_dry_run_;
   PublishStats& stats_;
 
-  std::mutex mutex_;  // Guards the next two members.
-  std::vector<OwnedObject> batch_;
-  uint64_t batch_bytes_ = 0;
+  Mutex mutex_;
+  std::vector<OwnedObject> batch_ ABSL_GUARDED_BY(mutex_);
+  uint64_t batch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 
   FirstError first_error_;
   UploadLimiter limiter_;

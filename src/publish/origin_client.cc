@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "format/trace.h"
 #include "http/client.h"
 #include "http/protocol.h"
@@ -250,7 +250,7 @@ class HttpOriginClient final : public OriginClient {
 
   // Returns the session id, after beginning a session if there is none.
   StatusOr<std::string> EnsureSession() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!session_id_.empty()) return session_id_;
     const BeginMessage message{options_.publish_id, options_.dry_run, options_.paths};
     ZENITH_ASSIGN_OR_RETURN(
@@ -268,7 +268,7 @@ class HttpOriginClient final : public OriginClient {
   }
 
   void InvalidateSession(const std::string& session_id) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (session_id_ == session_id) session_id_.clear();
   }
 
@@ -356,8 +356,8 @@ class HttpOriginClient final : public OriginClient {
   std::atomic<uint64_t> next_sequence_number_ = 0;
   std::atomic<bool> has_responded_ = false;
 
-  std::mutex mutex_;        // Guards session_id_, and is held while a session begins.
-  std::string session_id_;  // Empty if there is no session.
+  Mutex mutex_;  // Guards session_id_, and is held while a session begins.
+  std::string session_id_ ABSL_GUARDED_BY(mutex_);  // Empty if there is no session.
 };
 
 }  // namespace

@@ -5,24 +5,24 @@
 namespace zenith {
 
 void PathSample::AddPath(std::string path) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ++count_;
   kept_paths_.insert(std::move(path));
   if (kept_paths_.size() > kMaxKeptCount) kept_paths_.erase(std::prev(kept_paths_.end()));
 }
 
 uint64_t PathSample::GetCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return count_;
 }
 
 std::vector<std::string> PathSample::GetKeptPaths() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {kept_paths_.begin(), kept_paths_.end()};
 }
 
 std::string PathSample::FormatPaths() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::string text;
   for (const std::string& path : kept_paths_) text += (text.empty() ? "" : ", ") + Quote(path);
   if (count_ > kept_paths_.size()) text += fmt::format(" and {} more", count_ - kept_paths_.size());

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
+
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -21,9 +22,9 @@ class PathSample {
   std::string FormatPaths() const;
 
  private:
-  mutable std::mutex mutex_;  // Guards the other members.
-  uint64_t count_ = 0;
-  std::multiset<std::string> kept_paths_;
+  mutable Mutex mutex_;
+  uint64_t count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::multiset<std::string> kept_paths_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -16,13 +16,14 @@ class UploadLimiter {
 
   // Blocks until an upload may start. Call FinishUpload after it.
   void BeginUpload() {
-    std::unique_lock lock(mutex_);
-    has_capacity_.wait(lock, [this] { return active_count_ < limit_; });
+    MutexLock lock(mutex_);
+    has_capacity_.wait(
+        lock, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return active_count_ < limit_; });
     ++active_count_;
   }
 
   void FinishUpload(Duration duration) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const double fitting_count =
         active_count_-- * kTargetSeconds / std::max(ToSeconds(duration), 1e-3);
     limit_ = static_cast<int>(std::clamp<double>(fitting_count, kMinCount, max_count_));
@@ -34,10 +35,10 @@ class UploadLimiter {
   static constexpr double kTargetSeconds = 4;
 
   const int max_count_;
-  std::mutex mutex_;  // Guards the members below.
+  Mutex mutex_;
   std::condition_variable has_capacity_;
-  int limit_ = 2 * kMinCount;
-  int active_count_ = 0;
+  int limit_ ABSL_GUARDED_BY(mutex_) = 2 * kMinCount;
+  int active_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace zenith

@@ -26,7 +26,7 @@ std::vector<std::string> CatchUp::ListSourceUrls() const {
 }
 
 std::vector<std::string> CatchUp::GetDiscoveredUrls() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return replica_urls_limit_ > 0 ? replica_urls_ : std::vector<std::string>();
 }
 
@@ -37,7 +37,7 @@ void CatchUp::DiscoverReplicas(const NodeStatus& status) {
   const uint64_t limit = status.epoch ? status.epoch->limit : mirror_limit;
   // Until an origin has recovered, its list is only what its options say.
   const bool is_unverified = is_origin && !AppearsCurrent(status);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_unverified ? replica_urls_limit_ == 0
                     : limit > replica_urls_limit_ || (is_origin && limit == replica_urls_limit_)) {
     replica_urls_ = status.replica_urls;

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "http/client.h"
 #include "replica/epoch_store.h"
 #include "replica/status_query.h"
@@ -60,7 +60,8 @@ class CatchUp {
   // revision would be out of reach for as long as publishes follow each other closely.
   std::map<std::string, NodeStatus> first_statuses_;
 
-  mutable std::mutex mutex_;  // Guards writes to the two members below, and other threads' reads.
+  // Only the catch-up thread writes the two members below, so it reads them without the lock.
+  mutable Mutex mutex_;
   std::vector<std::string> replica_urls_;
   uint64_t replica_urls_limit_ = 0;  // Of the epoch that named replica_urls_.
 };

@@ -100,31 +100,31 @@ EpochStore::EpochStore(Repository* repository)
 }
 
 std::optional<Epoch> EpochStore::GetEpoch() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return epoch_;
 }
 
 std::vector<std::string> EpochStore::GetReplicaUrls() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return replica_urls_;
 }
 
 Status EpochStore::WriteRecord(const EpochOffer& offer) {
   const std::string body = SerializeJson(EncodeRecord(offer)) + "\n";
   ZENITH_RETURN_IF_ERROR(WriteFileDurably(file_system_, path_, MakeFileHeader(body) + body));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   epoch_ = offer.epoch;
   replica_urls_ = offer.replica_urls;
   return OkStatus();
 }
 
 Status EpochStore::Store(const EpochOffer& offer) {
-  const std::lock_guard write_lock(write_mutex_);
+  const MutexLock write_lock(write_mutex_);
   return WriteRecord(offer);
 }
 
 StatusOr<bool> EpochStore::Accept(const EpochOffer& offer) {
-  const std::lock_guard write_lock(write_mutex_);
+  const MutexLock write_lock(write_mutex_);
   const std::optional<Epoch> stored = GetEpoch();
   if (stored == offer.epoch) return true;
   if (stored && !CanReplaceEpoch(*stored, offer.epoch)) return false;

@@ -1,12 +1,12 @@
 // A node's durable epoch record, and the signed message by which an origin offers one.
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/signing.h"
 #include "replica/epoch.h"
 #include "replica/repository.h"
@@ -56,10 +56,10 @@ class EpochStore {
   FileSystem& file_system_;
   const std::string path_;
   bool was_corrupt_ = false;
-  std::mutex write_mutex_;
-  mutable std::mutex mutex_;  // Guards the members below.
-  std::optional<Epoch> epoch_;
-  std::vector<std::string> replica_urls_;
+  Mutex write_mutex_;
+  mutable Mutex mutex_;
+  std::optional<Epoch> epoch_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> replica_urls_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

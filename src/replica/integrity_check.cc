@@ -1,7 +1,6 @@
 #include "replica/integrity_check.h"
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "replica/object_walker.h"
 
 namespace zenith {
@@ -20,7 +19,7 @@ StatusOr<std::vector<Reference>> CheckObject(const Reference& reference,
 }  // namespace
 
 StatusOr<CheckReport> CheckObjects(const Manifest& manifest, const CheckOptions& options) {
-  std::mutex mutex;
+  Mutex mutex;
   CheckReport report;
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
     if (options.stop_token.stop_requested()) return CancelledError("the check was stopped");
@@ -29,7 +28,7 @@ StatusOr<CheckReport> CheckObjects(const Manifest& manifest, const CheckOptions&
     if (had_error && options.handle_error(reference.object, children.status()).ok()) {
       children = CheckObject(reference, options);
     }
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     ++report.object_count;
     report.byte_count += reference.object.size;
     if (had_error) ++(children.ok() ? report.repaired_count : report.corrupt_count);

@@ -77,7 +77,7 @@ bool ObjectRepairer::ShouldAskSources(const Hash& hash) {
 
 void ObjectRepairer::StartDownload(const Hash& hash, std::optional<uint64_t> head_revision,
                                    Callback callback) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!ShouldAskSources(hash)) {
     lock.unlock();
     return callback(NotFoundError("no object {}", hash));
@@ -100,7 +100,7 @@ void ObjectRepairer::StartDownload(const Hash& hash, std::optional<uint64_t> hea
 
 void ObjectRepairer::FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body) {
   if (!body.ok() && !objects_.IsCorrupt(hash)) has_unexplained_absence_ = true;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (absl::IsNotFound(body.status())) absent_objects_.insert(hash);
   const auto waiting = callbacks_.extract(hash);
   lock.unlock();

@@ -6,13 +6,13 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "http/client.h"
 #include "http/message.h"
@@ -68,7 +68,7 @@ class ObjectRepairer {
   // With `should_store`, this is Repair. `after_revision` is the value of kAfterRevisionHeader.
   StatusOr<HttpBody> FetchObject(const Hash& hash, bool should_store,
                                  std::optional<uint64_t> after_revision);
-  bool ShouldAskSources(const Hash& hash);  // Needs mutex_.
+  bool ShouldAskSources(const Hash& hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);  // Needs mutex_.
   void FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body);
 
   ObjectStore& objects_;
@@ -79,10 +79,11 @@ class ObjectRepairer {
   std::atomic<bool> has_unexplained_absence_ = false;
   std::atomic<bool> is_startup_check_finished_ = false;
 
-  mutable std::mutex mutex_;  // Guards the three members below.
-  absl::flat_hash_map<Hash, std::vector<Callback>> callbacks_;
-  absl::flat_hash_set<Hash> absent_objects_;  // Those that every source denied in this period.
-  MonotonicTime absence_period_end_;
+  mutable Mutex mutex_;
+  absl::flat_hash_map<Hash, std::vector<Callback>> callbacks_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<Hash> absent_objects_
+      ABSL_GUARDED_BY(mutex_);  // Those that every source denied in this period.
+  MonotonicTime absence_period_end_ ABSL_GUARDED_BY(mutex_);
   ThreadPool pool_{"repair", /*max_threads=*/16, /*max_queued_tasks=*/256};
 };
 

@@ -1,7 +1,6 @@
 #include "replica/object_walker.h"
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 
 namespace zenith {
@@ -17,17 +16,18 @@ class ObjectWalker::Traversal {
       : walker_(walker), visit_(visit), should_skip_(should_skip) {}
 
   Status Run(std::span<const Reference> roots) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     Push(roots);
     lock.unlock();
     VisitUntilEmpty();
     worker_pool_.WaitUntilIdle();
+    lock.lock();
     return status_;
   }
 
  private:
   // The calling worker takes one of the references, and pool threads start for the others.
-  void Push(std::span<const Reference> references) {
+  void Push(std::span<const Reference> references) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     size_t pushed_count = 0;
     for (auto next = references.rbegin(); next != references.rend(); ++next) {
       if ((should_skip_ && should_skip_(*next)) || !walker_.MarkVisited(*next)) continue;
@@ -40,7 +40,7 @@ class ObjectWalker::Traversal {
   }
 
   void VisitUntilEmpty() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     while (status_.ok() && !stack_.empty()) {
       const Reference reference = stack_.back();
       stack_.pop_back();
@@ -57,10 +57,10 @@ class ObjectWalker::Traversal {
   const Visitor& visit_;
   const Filter& should_skip_;
 
-  std::mutex mutex_;  // Guards walker_ and the three members below.
-  std::vector<Reference> stack_;
-  int worker_count_ = 1;
-  Status status_;
+  Mutex mutex_;  // Guards walker_ and the three members below.
+  std::vector<Reference> stack_ ABSL_GUARDED_BY(mutex_);
+  int worker_count_ ABSL_GUARDED_BY(mutex_) = 1;
+  Status status_ ABSL_GUARDED_BY(mutex_);
   ThreadPool worker_pool_{"walk", walker_.max_threads_};
 };
 

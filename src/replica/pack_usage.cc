@@ -5,12 +5,12 @@
 namespace zenith {
 
 void PackUsage::AddListing(const Listing& listing) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   AddListingLocked(listing);
 }
 
 void PackUsage::AddExtents(std::span<const Extent> extents) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   AddExtentsLocked(extents);
 }
 
@@ -39,7 +39,7 @@ void PackUsage::AddExtentsLocked(std::span<const Extent> extents) {
 }
 
 uint64_t PackUsage::GetUnusedBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t unused_bytes = 0;
   for (const auto& [prefix, pack] : packs_) {
     unused_bytes += pack.size;

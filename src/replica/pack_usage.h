@@ -5,9 +5,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
-#include <mutex>
 #include <span>
 
+#include "base/mutex.h"
 #include "format/entry.h"
 
 namespace zenith {
@@ -33,11 +33,12 @@ class PackUsage {
     absl::InlinedVector<Range, 2> used_ranges;  // Ascending, neither touching nor overlapping.
   };
 
-  void AddListingLocked(const Listing& listing);
-  void AddExtentsLocked(std::span<const Extent> extents);
+  void AddListingLocked(const Listing& listing) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void AddExtentsLocked(std::span<const Extent> extents) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, Pack> packs_;  // By hash prefix, which suffices for a statistic.
+  mutable Mutex mutex_;
+  absl::flat_hash_map<uint64_t, Pack> packs_
+      ABSL_GUARDED_BY(mutex_);  // By hash prefix, which suffices for a statistic.
 };
 
 }  // namespace zenith

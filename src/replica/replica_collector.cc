@@ -27,7 +27,7 @@ StatusOr<CollectOptions> ReplicaCollector::AuthorizeRequest(std::string_view mes
   if (std::ranges::none_of(publisher->prefixes, &TreePath::empty)) {
     return PermissionDeniedError("gc needs a publisher key for the whole tree");
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (request.nonce != nonce_) return UnauthenticatedError("the request's nonce is outdated");
   nonce_ = GenerateNonce();
   return std::move(request.options);
@@ -35,7 +35,7 @@ StatusOr<CollectOptions> ReplicaCollector::AuthorizeRequest(std::string_view mes
 
 void ReplicaCollector::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
   if (request.method != "POST") {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return responder.Send(MakeTextResponse(200, nonce_));
   }
   // A dropped responder answers 503.

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "http/server.h"
 #include "replica/collect_messages.h"
@@ -32,8 +32,8 @@ class ReplicaCollector {
   Repository& repository_;
   const std::function<bool()> can_collect_;
   const std::stop_token stop_token_;
-  std::mutex mutex_;
-  std::string nonce_;  // Guarded by mutex_.
+  Mutex mutex_;
+  std::string nonce_ ABSL_GUARDED_BY(mutex_);
   ThreadPool request_pool_{"gc", /*max_threads=*/2, /*max_queued_tasks=*/4};
   std::jthread periodic_thread_;
 };

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/mutex.h"
 #include "replica/catch_up.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
@@ -101,7 +102,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   Status GetCatchUpStatus() const {
     if (service_.IsServing()) return OkStatus();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return catch_up_status_;
   }
 
@@ -114,7 +115,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   }
 
   void NotifyProgress() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     has_new_progress_ |= is_admitted_ || follower_.GetProgress().has_reached_origin;
     progress_changed_.notify_all();
   }
@@ -154,12 +155,14 @@ class ReplicaServerImpl final : public ReplicaServer {
         service_.StartServing();
         return LogInfo("caught up; serving revision {}", repository_->GetHead()->manifest.revision);
       }
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       catch_up_status_ = status;
       if (progress.has_tried_every_upstream && log_throttle.ShouldLog(status))
         LogInfo("not serving yet: {}", status);
       progress_changed_.wait_for(lock, stop_token_, kCatchUpRetryDelay,
-                                 [&] { return std::exchange(has_new_progress_, false); });
+                                 [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+                                   return std::exchange(has_new_progress_, false);
+                                 });
     }
   }
 
@@ -178,9 +181,9 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::atomic<bool> is_admitted_ = false;
 
-  mutable std::mutex mutex_;  // Guards the two members below.
-  Status catch_up_status_ = UnavailableError("syncing with the upstreams");
-  bool has_new_progress_ = false;
+  mutable Mutex mutex_;
+  Status catch_up_status_ ABSL_GUARDED_BY(mutex_) = UnavailableError("syncing with the upstreams");
+  bool has_new_progress_ ABSL_GUARDED_BY(mutex_) = false;
   std::condition_variable_any progress_changed_;
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.

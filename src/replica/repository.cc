@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "base/logging.h"
+#include "base/mutex.h"
 #include "replica/object_walker.h"
 
 namespace zenith {
@@ -112,6 +113,7 @@ Status Repository::LoadHead() {
   const auto head = text.ok() ? MakeHead(*text) : text.status();
   const Status& status = head.status();
   if (status.ok()) {
+    const MutexLock lock(head_mutex_);
     head_ = *head;
   } else if (IsAbsentOrCorrupt(status) || absl::IsUnauthenticated(status) ||
              absl::IsResourceExhausted(status)) {
@@ -132,10 +134,10 @@ Status Repository::DetectRestoredCopy() {
   const StatusOr<std::string> recorded = ReadFile(file_system_, identity_path, kKiB);
   const bool has_same_identity = recorded.ok() && recorded->starts_with(fingerprint);
   // A copy of a directory in use may hold a newer log than objects.
-  if (!has_same_identity || head_ == nullptr) {
+  if (!has_same_identity || GetHead() == nullptr) {
     ZENITH_RETURN_IF_ERROR(complete_set_->RetainOnly([](const Reference&) { return false; }));
   }
-  is_restored_copy_ = (!has_same_identity && head_ != nullptr) ||
+  is_restored_copy_ = (!has_same_identity && GetHead() != nullptr) ||
                       !absl::IsNotFound(file_system_.GetFileInfo(marker_path).status());
   if (has_same_identity) return OkStatus();
   // A commit takes a present object for durable, but cp, tar and rsync do not flush what they copy.
@@ -155,7 +157,7 @@ void Repository::MarkCaughtUp() {
 }
 
 Status Repository::ReadCommitTime() {
-  if (head_ == nullptr) return OkStatus();
+  if (GetHead() == nullptr) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const struct stat info, GetAttributes(manifest_path_));
   // ReplaceManifest may have advanced the mtime, and a later chmod the ctime.
   initial_commit_time_ns_ = std::min(ToNanoseconds(info.st_mtim), ToNanoseconds(info.st_ctim));
@@ -163,7 +165,7 @@ Status Repository::ReadCommitTime() {
 }
 
 std::shared_ptr<const RepositoryHead> Repository::GetHead() const {
-  const std::lock_guard lock(head_mutex_);
+  const MutexLock lock(head_mutex_);
   return head_;
 }
 
@@ -201,15 +203,15 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
 
 Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
-  const std::lock_guard commit_lock(commit_mutex_);
+  const MutexLock commit_lock(commit_mutex_);
   const SweepBlocker sweep_blocker(&leases_);
   const uint64_t lost_object_count = objects_->GetLostObjectCount();
 
-  std::mutex completed_mutex;
+  Mutex completed_mutex;
   std::vector<Reference> completed;
   const auto visit = [&](const Reference& reference) {
     if (reference.kind != ObjectKind::kPack) {
-      const std::lock_guard lock(completed_mutex);
+      const MutexLock lock(completed_mutex);
       completed.push_back(reference);
     }
     return EnsurePresent(reference, options);
@@ -231,7 +233,7 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
     ZENITH_RETURN_IF_ERROR(ReplaceManifest(file_system_, manifest_path_, manifest_text));
   }
   complete_set_->Add(completed);
-  const std::lock_guard head_lock(head_mutex_);
+  const MutexLock head_lock(head_mutex_);
   head_ = std::move(head);
   return OkStatus();
 }

@@ -3,12 +3,12 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <string_view>
 
 #include "base/file_system.h"
+#include "base/mutex.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
 #include "replica/retired_manifests.h"
@@ -103,9 +103,9 @@ class Repository {
   std::atomic<bool> is_restored_copy_ = false;
   int64_t initial_commit_time_ns_ = 0;
 
-  std::mutex commit_mutex_;
-  mutable std::mutex head_mutex_;
-  std::shared_ptr<const RepositoryHead> head_;  // Guarded by head_mutex_.
+  Mutex commit_mutex_;
+  mutable Mutex head_mutex_;
+  std::shared_ptr<const RepositoryHead> head_ ABSL_GUARDED_BY(head_mutex_);
 };
 
 // Whether `status` says that an object is absent or corrupt, as opposed to unreadable right now.

@@ -90,7 +90,7 @@ void RepositoryService::NotifyHeadChanged() {
   static Gauge& publish_time = GetGauge("zenith_repository_publish_timestamp_seconds",
                                         "When the stored revision was published.");
   static Gauge& serving = GetGauge("zenith_repository_serving", "1 if the manifest is served.");
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (const auto head = repository_.GetHead()) {
     revision.Set(static_cast<double>(head->manifest.revision));
     publish_time.Set(static_cast<double>(head->manifest.publish_unix_seconds));
@@ -152,7 +152,7 @@ void RepositoryService::RespondToWaiter(const Waiter& waiter) const {
 
 void RepositoryService::RespondOrWait(const HttpRequest& request, const Waiter& waiter) {
   const std::optional<LongPoll> poll = ParseLongPoll(request);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!poll || !is_serving_ || repository_.GetHead()->manifest.revision > poll->after_revision) {
     lock.unlock();
     return RespondToWaiter(waiter);
@@ -161,7 +161,7 @@ void RepositoryService::RespondOrWait(const HttpRequest& request, const Waiter& 
   waiters_.emplace(id, waiter);
   lock.unlock();
   waiter.responder.CallAfter(poll->wait, [this, id] {
-    std::unique_lock timeout_lock(mutex_);
+    MutexLock timeout_lock(mutex_);
     const auto expired = waiters_.extract(id);
     timeout_lock.unlock();
     if (expired) RespondToWaiter(expired.mapped());

@@ -5,11 +5,11 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "http/protocol.h"
 #include "http/server.h"
@@ -77,9 +77,9 @@ class RepositoryService {
   std::atomic<bool> is_serving_ = false;
   TimestampStore timestamps_{&repository_};
 
-  std::mutex mutex_;  // Guards the two members below.
-  std::map<uint64_t, Waiter> waiters_;
-  uint64_t next_waiter_id_ = 0;
+  Mutex mutex_;
+  std::map<uint64_t, Waiter> waiters_ ABSL_GUARDED_BY(mutex_);
+  uint64_t next_waiter_id_ ABSL_GUARDED_BY(mutex_) = 0;
 
   ThreadPool object_pool_;
 };

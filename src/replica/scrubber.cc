@@ -107,7 +107,7 @@ void Scrubber::VerifyHeldObject(const Hash& hash) {
 }
 
 void Scrubber::DetectCorruption() {
-  const std::lock_guard lock(detection_mutex_);
+  const MutexLock lock(detection_mutex_);
   // An object that a sweep removes must not be marked as corrupt.
   const SweepBlocker sweep_blocker(&repository_.leases());
   const ObjectWatcher::Changes changes = repository_.objects().watcher().TakeChanges();
@@ -147,7 +147,7 @@ StatusOr<std::vector<Reference>> Scrubber::ReadReferences(const Reference& refer
 }
 
 void Scrubber::LoadCorruptionMarks() {
-  const std::lock_guard lock(marks_mutex_);
+  const MutexLock lock(marks_mutex_);
   saved_marks_ = ReadFile(repository_.file_system(), marks_path_, kMaxMarksFileBytes).value_or("");
   for (const std::string_view line : SplitText(saved_marks_, '\n')) {
     if (const StatusOr<Hash> hash = Hash::FromHex(line); hash.ok()) VerifyHeldObject(*hash);
@@ -155,7 +155,7 @@ void Scrubber::LoadCorruptionMarks() {
 }
 
 void Scrubber::SaveCorruptionMarks() {
-  const std::lock_guard lock(marks_mutex_);
+  const MutexLock lock(marks_mutex_);
   std::string marks;
   for (const Hash& hash : repository_.objects().ListCorruptObjects()) marks += hash.ToHex() + "\n";
   if (marks != saved_marks_ &&

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <future>
-#include <mutex>
 #include <span>
 #include <stop_token>
 #include <thread>
 
+#include "base/mutex.h"
 #include "replica/integrity_check.h"
 #include "replica/object_repairer.h"
 #include "replica/periodic_task.h"
@@ -65,9 +65,9 @@ class Scrubber {
   const MonotonicTime startup_deadline_;
   const std::string marks_path_;
   // Held while DetectCorruption has changes that it has not yet verified.
-  std::mutex detection_mutex_;
-  std::mutex marks_mutex_;
-  std::string saved_marks_;  // The content of marks_path_. Guarded by marks_mutex_.
+  Mutex detection_mutex_;
+  Mutex marks_mutex_;
+  std::string saved_marks_ ABSL_GUARDED_BY(marks_mutex_);  // The content of marks_path_.
   PeriodicTask scrub_task_;
   std::promise<void> startup_check_done_;
   const std::shared_future<void> startup_check_ = startup_check_done_.get_future();

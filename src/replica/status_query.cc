@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "replica/epoch_store.h"
 
 namespace zenith {
@@ -41,7 +41,7 @@ StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response
 // The state that QueryNodes shares with its callbacks.
 struct QueryProgress {
   void Record(const std::string& url, StatusOr<NodeStatus> status) {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (status.ok() && std::ranges::any_of(query.responses, [&](const NodeResponse& other) {
           return other.status.instance == status->instance;
         })) {
@@ -55,9 +55,9 @@ struct QueryProgress {
     changed.notify_all();
   }
 
-  std::mutex mutex;
+  Mutex mutex;
   std::condition_variable_any changed;
-  StatusQueryResult query;
+  StatusQueryResult query ABSL_GUARDED_BY(mutex);
 };
 
 }  // namespace
@@ -83,15 +83,17 @@ StatusQueryResult QueryNodes(
                      progress->Record(url, DecodeResponse(response, nonce));
                    }));
   }
-  std::unique_lock lock(progress->mutex);
-  const StatusQueryResult& query = progress->query;
+  MutexLock lock(progress->mutex);
   const auto is_finished = [&] {
-    return query.responses.size() + query.errors.size() == urls.size();
+    progress->mutex.AssumeHeld();
+    return progress->query.responses.size() + progress->query.errors.size() == urls.size();
   };
-  progress->changed.wait(lock, stop_token,
-                         [&] { return is_finished() || is_sufficient(query.responses); });
+  progress->changed.wait(lock, stop_token, [&] {
+    progress->mutex.AssumeHeld();
+    return is_finished() || is_sufficient(progress->query.responses);
+  });
   progress->changed.wait_for(lock, stop_token, kLateResponseTimeout, is_finished);
-  StatusQueryResult result = query;
+  StatusQueryResult result = progress->query;
   lock.unlock();
   for (const auto& call : calls) call->Cancel();
   return result;

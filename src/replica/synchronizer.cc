@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/mutex.h"
 
 namespace zenith {
 namespace {
@@ -21,22 +22,23 @@ class ByteBudget {
 
   // The last acquisition may exceed the limit, so that a large object never starves.
   void Acquire(uint64_t byte_count) {
-    std::unique_lock lock(mutex_);
-    released_.wait(lock, [&] { return used_bytes_ < limit_bytes_; });
+    MutexLock lock(mutex_);
+    released_.wait(
+        lock, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return used_bytes_ < limit_bytes_; });
     used_bytes_ += byte_count;
   }
 
   void Release(uint64_t byte_count) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     used_bytes_ -= byte_count;
     released_.notify_all();
   }
 
  private:
   const uint64_t limit_bytes_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable released_;
-  uint64_t used_bytes_ = 0;
+  uint64_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 constexpr uint64_t kMaxTrustRecordBytes = 256 * kMiB;
@@ -80,13 +82,13 @@ Status Synchronizer::SelectSources(const std::vector<std::string>& source_urls) 
 
 StatusOr<std::string> Synchronizer::FetchObject(const ObjectRef& object) {
   StatusOr<std::string> bytes = fetcher_->GetObject(object);
-  const std::lock_guard lock(missing_object_mutex_);
+  const MutexLock lock(missing_object_mutex_);
   if (!bytes.ok()) missing_object_ = object.hash;
   return bytes;
 }
 
 std::optional<Hash> Synchronizer::GetMissingObject() const {
-  const std::lock_guard lock(missing_object_mutex_);
+  const MutexLock lock(missing_object_mutex_);
   return missing_object_;
 }
 
@@ -164,7 +166,7 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
                       .ignore_irreparable_objects = options_.check_objects != nullptr,
                       .check_objects = has_changed ? options_.check_objects : nullptr}));
   if (has_changed) {
-    const std::lock_guard lock(missing_object_mutex_);
+    const MutexLock lock(missing_object_mutex_);
     missing_object_.reset();
   }
   if (options_.on_head_changed) options_.on_head_changed();
@@ -182,7 +184,7 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   if (const auto head = repository_.GetHead(); head && head->text == manifest_text) {
     return OkStatus();
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
   ZENITH_ASSIGN_OR_RETURN(const auto candidate, VerifyCandidate(manifest_text, manifest));
@@ -220,7 +222,7 @@ void Synchronizer::SyncToResponses(StatusQueryResult& query) {
 }
 
 Status Synchronizer::CompleteHead(const std::vector<std::string>& source_urls) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto head = repository_.GetHead();
   if (head == nullptr) return UnavailableError("no manifest is stored");
   ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
@@ -237,7 +239,7 @@ Status Synchronizer::ResetTo(std::string_view manifest_text,
   if (!key_list.HasSigningKey(manifest.signing_key)) {
     return UnauthenticatedError("revision {} is signed by an unlisted key", manifest.revision);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
   return FetchAndCommit(manifest_text);

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/mutex.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
 #include "replica/repository.h"
@@ -65,7 +65,8 @@ class Synchronizer {
 
  private:
   StatusOr<std::string> FetchObject(const ObjectRef& object);
-  Status SelectSources(const std::vector<std::string>& source_urls);
+  Status SelectSources(const std::vector<std::string>& source_urls)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   StatusOr<std::string> LoadKeyList(const ObjectRef& object);
   StatusOr<PublicKey> GetTrustedRoot(const Manifest& candidate);
   // Returns nullopt if the repository holds `manifest` or a newer one.
@@ -76,12 +77,14 @@ class Synchronizer {
   Repository& repository_;
   const SynchronizerOptions options_;
 
-  std::mutex mutex_;  // Guards the two members below.
-  std::vector<std::string> source_urls_;
-  std::unique_ptr<Fetcher> fetcher_;  // Kept between syncs, with its open connections.
+  Mutex mutex_;
+  std::vector<std::string> source_urls_ ABSL_GUARDED_BY(mutex_);
+  // Kept between syncs, with its open connections. The holder of mutex_ may replace it, and shares
+  // it with the threads of its sync.
+  std::unique_ptr<Fetcher> fetcher_;
 
-  mutable std::mutex missing_object_mutex_;
-  std::optional<Hash> missing_object_;  // Guarded by missing_object_mutex_.
+  mutable Mutex missing_object_mutex_;
+  std::optional<Hash> missing_object_ ABSL_GUARDED_BY(missing_object_mutex_);
 };
 
 }  // namespace zenith

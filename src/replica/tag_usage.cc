@@ -1,6 +1,6 @@
 #include "replica/tag_usage.h"
 
-#include <mutex>
+#include "base/mutex.h"
 
 namespace zenith {
 namespace {
@@ -69,11 +69,11 @@ StatusOr<std::vector<TagUsage>> MeasureTagUsage(const RevisionIndex& index,
   ZENITH_RETURN_IF_ERROR(current.Walk({&current_reference, 1}, read_references));
   const auto is_current = [&](const Reference& reference) { return current.HasVisited(reference); };
   ObjectGraph graph;
-  std::mutex graph_mutex;
+  Mutex graph_mutex;
   const auto visit = [&](const Reference& parent) -> StatusOr<std::vector<Reference>> {
     ZENITH_ASSIGN_OR_RETURN(std::vector<Reference> children, read_references(parent));
     std::erase_if(children, is_current);
-    const std::lock_guard lock(graph_mutex);
+    const MutexLock lock(graph_mutex);
     for (const Reference& child : children) graph.AddReference(parent.object, child.object);
     return children;
   };

@@ -24,7 +24,7 @@ TimestampStore::TimestampStore(const Repository* repository)
 }
 
 std::string TimestampStore::GetTimestamp() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return bytes_;
 }
 
@@ -35,7 +35,7 @@ HttpResponse TimestampStore::BuildResponse() const {
 }
 
 void TimestampStore::OfferTimestamp(std::string_view bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto head = repository_.GetHead();
   if (head == nullptr || bytes == bytes_) return;
   const StatusOr<SignedTimestamp> timestamp = VerifyTimestamp(bytes, head->text, head->key_list);
@@ -46,7 +46,7 @@ void TimestampStore::OfferTimestamp(std::string_view bytes) {
 }
 
 void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // The clock is read first, so that no commit can precede the signed time.
   const int64_t now = GetUnixSeconds();
   const auto head = repository_.GetHead();
@@ -60,8 +60,10 @@ void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys) {
 
 void TimestampStore::WriteChanges(const std::stop_token& stop_token) {
   LogThrottle log_throttle;
-  std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop_token, [&] { return bytes_ != written_bytes_; })) {
+  MutexLock lock(mutex_);
+  while (changed_.wait(lock, stop_token, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return bytes_ != written_bytes_;
+  })) {
     const std::string bytes = written_bytes_ = bytes_;
     lock.unlock();
     const Status status = WriteFileDurably(GetRealFileSystem(), path_, bytes);

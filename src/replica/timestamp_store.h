@@ -2,12 +2,12 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "base/log_throttle.h"
+#include "base/mutex.h"
 #include "format/signed_timestamp.h"
 #include "http/message.h"
 #include "replica/repository.h"
@@ -35,10 +35,10 @@ class TimestampStore {
 
   const Repository& repository_;
   const std::string path_;
-  mutable std::mutex mutex_;  // Guards the three members below.
-  TimestampSelector selector_;
-  std::string bytes_;
-  std::string written_bytes_;
+  mutable Mutex mutex_;
+  TimestampSelector selector_ ABSL_GUARDED_BY(mutex_);
+  std::string bytes_ ABSL_GUARDED_BY(mutex_);
+  std::string written_bytes_ ABSL_GUARDED_BY(mutex_);
   std::condition_variable_any changed_;
   std::jthread writer_;
 };

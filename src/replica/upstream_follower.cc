@@ -44,7 +44,7 @@ void UpstreamFollower::Start() {
 }
 
 FollowerProgress UpstreamFollower::GetProgress() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   FollowerProgress progress;
   progress.has_tried_every_upstream = std::ranges::all_of(upstreams_, &Upstream::has_been_tried);
   progress.is_disk_full = std::ranges::any_of(upstreams_, &Upstream::is_disk_full);
@@ -94,8 +94,8 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   static Gauge& sync_time = GetGauge("zenith_replica_last_sync_timestamp_seconds",
                                      "When this replica last held all that an upstream offered.");
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(response.body));
+  MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
-  std::unique_lock lock(mutex_);
   upstream.status.revision = manifest.revision;
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
   lock.unlock();
@@ -126,7 +126,7 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   static Counter& error_count =
       GetCounter("zenith_replica_sync_errors_total", "Failed manifest polls and syncs.");
   if (!result.ok()) error_count.Increment();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
   upstream.has_been_tried = true;
   upstream.is_disk_full = absl::IsResourceExhausted(result);
@@ -140,16 +140,17 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
 }
 
 void UpstreamFollower::RequestPoll() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Upstream& upstream : upstreams_) upstream.is_poll_requested = true;
   poll_requested_.notify_all();
 }
 
 bool UpstreamFollower::WaitForPollRequest(size_t index, Duration delay) {
-  std::unique_lock lock(mutex_);
-  return poll_requested_.wait_for(lock, stop_token_, delay, [&] {
-    return std::exchange(upstreams_[index].is_poll_requested, false);
-  });
+  MutexLock lock(mutex_);
+  return poll_requested_.wait_for(
+      lock, stop_token_, delay, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        return std::exchange(upstreams_[index].is_poll_requested, false);
+      });
 }
 
 void UpstreamFollower::FollowUpstream(size_t index) {

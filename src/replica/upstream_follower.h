@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -13,6 +12,7 @@
 #include <vector>
 
 #include "base/log_throttle.h"
+#include "base/mutex.h"
 #include "http/client.h"
 #include "replica/node_status.h"
 #include "replica/synchronizer.h"
@@ -75,12 +75,12 @@ class UpstreamFollower {
   // At most `sync_interval_`, and short enough to keep the timestamp current.
   std::atomic<Duration> poll_interval_ = sync_interval_;
 
-  mutable std::mutex mutex_;  // Guards the members below, except threads_.
+  mutable Mutex mutex_;
   std::condition_variable_any poll_requested_;
-  std::deque<Upstream> upstreams_;
-  std::optional<uint64_t> reached_revision_;
-  bool has_reached_origin_ = false;
-  bool has_reached_copy_ = false;
+  std::deque<Upstream> upstreams_ ABSL_GUARDED_BY(mutex_);
+  std::optional<uint64_t> reached_revision_ ABSL_GUARDED_BY(mutex_);
+  bool has_reached_origin_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_reached_copy_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
 };
 

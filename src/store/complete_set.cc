@@ -37,6 +37,7 @@ std::optional<Reference> DecodeRecord(std::string_view record) {
 StatusOr<std::unique_ptr<CompleteSet>> CompleteSet::Open(FileSystem* file_system,
                                                          std::string path) {
   std::unique_ptr<CompleteSet> set(new CompleteSet(file_system, std::move(path)));
+  const MutexLock lock(set->mutex_);
   ZENITH_RETURN_IF_ERROR(set->Load());
   return set;
 }
@@ -57,7 +58,7 @@ Status CompleteSet::Load() {
 }
 
 std::optional<Reference> CompleteSet::Find(const Hash& hash) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = members_.find(hash);
   if (found == members_.end()) return std::nullopt;
   return Reference{found->second.kind, {hash, found->second.size}};
@@ -75,7 +76,7 @@ Status CompleteSet::Append(std::string_view records) {
 }
 
 void CompleteSet::Add(std::span<const Reference> references) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::string records;
   for (const auto& [kind, object] : references) {
     const Member member{static_cast<uint32_t>(object.size), kind};
@@ -90,7 +91,7 @@ void CompleteSet::Add(std::span<const Reference> references) {
 }
 
 Status CompleteSet::RetainOnly(const std::function<bool(const Reference&)>& should_retain) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const size_t previous_size = members_.size();
   absl::erase_if(members_, [&](const auto& member) {
     return !should_retain({member.second.kind, {member.first, member.second.size}});

@@ -5,12 +5,12 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "base/file_system.h"
+#include "base/mutex.h"
 #include "format/references.h"
 
 namespace zenith {
@@ -43,15 +43,15 @@ class CompleteSet {
   CompleteSet(FileSystem* file_system, std::string path)
       : file_system_(*file_system), path_(std::move(path)) {}
 
-  Status Load();
+  Status Load() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status Append(std::string_view records);
 
   FileSystem& file_system_;
   const std::string path_;
 
-  mutable std::mutex mutex_;  // Guards the log file and every member below.
-  absl::flat_hash_map<Hash, Member> members_;
-  bool has_unsaved_removal_ = false;
+  mutable Mutex mutex_;  // Also guards the log file.
+  absl::flat_hash_map<Hash, Member> members_ ABSL_GUARDED_BY(mutex_);
+  bool has_unsaved_removal_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace zenith

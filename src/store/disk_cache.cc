@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
-#include <mutex>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "base/mutex.h"
 #include "base/status.h"
 #include "store/disk_cache_segment.h"
 
@@ -60,7 +60,7 @@ class SegmentedCache final : public DiskCache {
     if (!options_.is_read_only) ZENITH_RETURN_IF_ERROR(LockDirectory());
     ZENITH_ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers,
                             CacheSegment::ListNumbers(*options_.file_system, options_.directory));
-    const std::lock_guard write_lock(write_mutex_);
+    const MutexLock write_lock(write_mutex_);
     for (const uint32_t number : numbers) {
       // The writer of a directory that is opened read-only may just have evicted the segment.
       if (Status status = OpenSegment(number); !status.ok() && !options_.is_read_only)
@@ -76,7 +76,7 @@ class SegmentedCache final : public DiskCache {
   Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
     if (options_.is_read_only)
       return FailedPreconditionError("cache {} is read-only", options_.directory);
-    const std::lock_guard write_lock(write_mutex_);
+    const MutexLock write_lock(write_mutex_);
     const uint64_t max_write_bytes = GetMaxSegmentBytes();
     const bool is_direct = mode == CacheWriteMode::kDirect && options_.allows_direct_writes;
     CacheAppend append{.is_direct = is_direct};
@@ -120,7 +120,7 @@ class SegmentedCache final : public DiskCache {
   }
 
   bool Contains(const Hash& hash) const override {
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     return index_.contains(MakeKey(hash));
   }
 
@@ -135,7 +135,7 @@ class SegmentedCache final : public DiskCache {
   }
 
   DiskCacheStatistics GetStatistics() const override {
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     DiskCacheStatistics statistics = statistics_;
     statistics.entry_count = index_.size();
     return statistics;
@@ -162,7 +162,7 @@ class SegmentedCache final : public DiskCache {
   // Counts as a use of the entry. In the result, `verified_until_seconds` is 0 unless it holds now.
   std::optional<Location> Find(const CacheKey& key) {
     const uint32_t now = GetSeconds();
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     const auto found = index_.find(key);
     if (found == index_.end()) return std::nullopt;
     IndexEntry& entry = found->second;
@@ -176,7 +176,7 @@ class SegmentedCache final : public DiskCache {
   }
 
   void RecordVerification(const CacheKey& key, const IndexEntry& checked, bool is_intact) {
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     const auto found = index_.find(key);
     if (found == index_.end() || found->second.segment_number != checked.segment_number ||
         found->second.offset != checked.offset) {
@@ -194,7 +194,7 @@ class SegmentedCache final : public DiskCache {
   // append in progress looks the same, so the decision is then left to the next append or read.
   bool DetectModification(CacheSegment& segment) {
     if (segment.HasExpectedAttributes()) return false;
-    const std::unique_lock write_lock(write_mutex_, std::try_to_lock);
+    const MutexLock write_lock(write_mutex_, std::try_to_lock);
     return write_lock.owns_lock() && DetectModificationLocked(segment);
   }
 
@@ -202,14 +202,14 @@ class SegmentedCache final : public DiskCache {
   bool DetectModificationLocked(CacheSegment& segment) {
     if (segment.HasExpectedAttributes()) return false;
     segment.RecordAttributes();
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     for (auto& [key, entry] : index_) {
       if (entry.segment_number == segment.number()) entry.verified_until_seconds = 0;
     }
     return true;
   }
 
-  Status Store(const CacheAppend& append) {
+  Status Store(const CacheAppend& append) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     if (append.records.empty()) return OkStatus();
     Status status = Append(append);
     // A user quota, or a lack of inodes, does not show as a lack of free space.
@@ -218,13 +218,13 @@ class SegmentedCache final : public DiskCache {
       status = Append(append);
     }
     if (!status.ok()) {
-      const std::lock_guard lock(index_mutex_);
+      const MutexLock lock(index_mutex_);
       ++statistics_.failed_write_count;
     }
     return status;
   }
 
-  Status Append(CacheAppend append) {
+  Status Append(CacheAppend append) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     const uint64_t record_bytes = append.records.size() * sizeof(CacheRecord);
     const uint64_t required_bytes =
         append.GetMaxDataBytes() + record_bytes + CacheSegment::kOverheadBytes;
@@ -245,7 +245,7 @@ class SegmentedCache final : public DiskCache {
     ZENITH_RETURN_IF_ERROR(segment.Append(append));
     const uint64_t data_bytes = segment.data_bytes() - old_data_bytes;
     const uint32_t verified_until_seconds = GetSeconds() + kVerifiedIdleSeconds;
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     statistics_.used_bytes += data_bytes + record_bytes;
     log_size_ += data_bytes;
     for (const CacheRecord& record : append.records) {
@@ -260,7 +260,7 @@ class SegmentedCache final : public DiskCache {
     return std::clamp(capacity / 256, std::min<uint64_t>(capacity / 16, 8 << 20), kMaxSegmentBytes);
   }
 
-  bool NeedsNewSegment(uint64_t entry_size) const {
+  bool NeedsNewSegment(uint64_t entry_size) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     if (segments_.empty()) return true;
     const uint64_t limit = GetMaxSegmentBytes();
     const CacheSegment& newest = *segments_.rbegin()->second.segment;
@@ -268,14 +268,14 @@ class SegmentedCache final : public DiskCache {
            newest.record_count() > options_.max_entries / 16;
   }
 
-  Status OpenSegment(uint32_t number) {
+  Status OpenSegment(uint32_t number) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     const auto segment =
         std::make_shared<CacheSegment>(*options_.file_system, options_.directory, number);
     ZENITH_ASSIGN_OR_RETURN(const std::vector<CacheRecord> records,
                             segment->Open(options_.is_read_only));
     if (!segments_.empty()) segments_.rbegin()->second.segment->Seal();
     last_segment_number_ = number;
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     for (const CacheRecord& record : records) {
       index_[record.key] = {number, record.offset, record.size, 0};
     }
@@ -285,10 +285,10 @@ class SegmentedCache final : public DiskCache {
     return OkStatus();
   }
 
-  void UpdateCapacity() {
+  void UpdateCapacity() ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     const StatusOr<DiskSpace> space = options_.file_system->GetDiskSpace(options_.directory);
     unchecked_bytes_ = 0;
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     statistics_.capacity_bytes = options_.max_bytes;
     if (!space.ok() || space->total_bytes == 0) return;
     const uint64_t available = statistics_.used_bytes + space->available_bytes;
@@ -299,7 +299,7 @@ class SegmentedCache final : public DiskCache {
         std::clamp(reserve / 16, kMinSpaceCheckIntervalBytes, kMaxSpaceCheckIntervalBytes);
   }
 
-  Status EnsureFreeSpace(uint64_t required_bytes) {
+  Status EnsureFreeSpace(uint64_t required_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     DiskCacheStatistics statistics = GetStatistics();
     const uint64_t capacity = statistics.capacity_bytes;
     const bool can_fit = required_bytes <= std::min(capacity, kMaxSegmentBytes);
@@ -313,11 +313,11 @@ class SegmentedCache final : public DiskCache {
                                   required_bytes, options_.directory, capacity);
   }
 
-  bool EvictOldestSegment() {
+  bool EvictOldestSegment() ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     if (segments_.empty()) return false;
     const std::shared_ptr<CacheSegment> segment = segments_.begin()->second.segment;
     if (!options_.is_read_only) segment->RemoveFiles();
-    const std::lock_guard lock(index_mutex_);
+    const MutexLock lock(index_mutex_);
     absl::erase_if(index_, [number = segment->number()](const auto& item) {
       return item.second.segment_number == number;
     });
@@ -331,18 +331,18 @@ class SegmentedCache final : public DiskCache {
   FileDescriptor directory_lock_;
 
   // Serializes appends, as the kernel would for one file. Acquired before `index_mutex_`.
-  std::mutex write_mutex_;
-  uint32_t last_segment_number_ = 0;
-  uint64_t unchecked_bytes_ = 0;  // Appended since UpdateCapacity.
-  uint64_t space_check_interval_bytes_ = kMinSpaceCheckIntervalBytes;
+  Mutex write_mutex_;
+  uint32_t last_segment_number_ ABSL_GUARDED_BY(write_mutex_) = 0;
+  uint64_t unchecked_bytes_ ABSL_GUARDED_BY(write_mutex_) = 0;  // Appended since UpdateCapacity.
+  uint64_t space_check_interval_bytes_ ABSL_GUARDED_BY(write_mutex_) = kMinSpaceCheckIntervalBytes;
 
   // Guards the members below and is never held during I/O. Changing `segments_` requires both
   // mutexes, so either allows reading it.
-  mutable std::mutex index_mutex_;
-  absl::flat_hash_map<CacheKey, IndexEntry> index_;
+  mutable Mutex index_mutex_;
+  absl::flat_hash_map<CacheKey, IndexEntry> index_ ABSL_GUARDED_BY(index_mutex_);
   std::map<uint32_t, SegmentSlot> segments_;
-  uint64_t log_size_ = 0;
-  DiskCacheStatistics statistics_;
+  uint64_t log_size_ ABSL_GUARDED_BY(index_mutex_) = 0;
+  DiskCacheStatistics statistics_ ABSL_GUARDED_BY(index_mutex_);
 };
 
 }  // namespace

@@ -7,9 +7,9 @@
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace zenith {
@@ -28,10 +28,10 @@ class ObjectLeases {
   friend class ObjectLease;
   friend class SweepBlocker;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable unblocked_;
-  LeaseCounts lease_counts_;
-  int blocker_count_ = 0;
+  LeaseCounts lease_counts_ ABSL_GUARDED_BY(mutex_);
+  int blocker_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 // A set of objects that no sweep deletes until this is destroyed. A lease on a complete catalog

@@ -45,6 +45,7 @@ StatusOr<std::unique_ptr<ObjectStore>> ObjectStore::Open(FileSystem* file_system
   ZENITH_ASSIGN_OR_RETURN(const auto bucket_names, file_system->ListDirectory(objects_directory));
   std::unique_ptr<ObjectStore> store(
       new ObjectStore(file_system, std::move(objects_directory), std::move(staging_directory)));
+  const MutexLock lock(store->mutex_);
   for (const std::string& name : bucket_names) {
     const std::optional<std::string> prefix = DecodeHex(name);
     if (prefix && prefix->size() == 1) store->existing_buckets_.set(uint8_t(prefix->front()));
@@ -68,7 +69,7 @@ std::string ObjectStore::GetStagingPath(uint64_t sequence_number) const {
 
 template <typename Function>
 auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (const auto staged = staged_objects_.find(hash); staged != staged_objects_.end()) {
     const std::string staging_path = GetStagingPath(staged->second);
     lock.unlock();
@@ -94,7 +95,7 @@ Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
   const Status status = file->WriteAt(0, bytes);
   bool is_staged = false;
   if (status.ok()) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
     if (is_staged) staged_sequence_numbers_.insert(sequence_number);
     staged_repairs_.insert(corrupt_objects_.extract(hash));
@@ -130,7 +131,7 @@ void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, std::shared_
     file_system_.RemoveFile(staging_path).IgnoreError();
   }
   const size_t bucket = hash.bytes[0];
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (status.ok()) {
     is_objects_directory_dirty_ |= !existing_buckets_[bucket];
     existing_buckets_.set(bucket);
@@ -147,15 +148,15 @@ void ObjectStore::Flush(const Hash& hash, uint64_t sequence_number, std::shared_
 }
 
 uint64_t ObjectStore::GetLostObjectCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return lost_object_count_;
 }
 
 Status ObjectStore::Sync(uint64_t lost_object_count) {
   {
     const uint64_t end_sequence_number = next_sequence_number_;
-    std::unique_lock lock(mutex_);
-    flush_finished_.wait(lock, [&] {
+    MutexLock lock(mutex_);
+    flush_finished_.wait(lock, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
       return staged_sequence_numbers_.empty() ||
              *staged_sequence_numbers_.begin() >= end_sequence_number;
     });
@@ -165,8 +166,8 @@ Status ObjectStore::Sync(uint64_t lost_object_count) {
 }
 
 Status ObjectStore::SyncDirectories() {
-  const std::lock_guard sync_lock(directory_sync_mutex_);
-  std::unique_lock lock(mutex_);
+  const MutexLock sync_lock(directory_sync_mutex_);
+  MutexLock lock(mutex_);
   const std::bitset<kBucketCount> buckets = std::exchange(dirty_buckets_, {});
   std::vector<std::string> paths;
   if (std::exchange(is_objects_directory_dirty_, false)) paths.push_back(objects_directory_);
@@ -206,7 +207,7 @@ Status ObjectStore::Verify(const Hash& hash, Duration max_age) {
       return last && last->change_time_ns == change_time_ns && now - last->time < max_age;
     };
     if (is_verified()) return OkStatus();
-    const std::lock_guard lock(verification_mutexes_[hash.bytes[0]]);
+    const MutexLock lock(verification_mutexes_[hash.bytes[0]]);
     if (is_verified()) return OkStatus();
     ZENITH_RETURN_IF_ERROR(VerifyObjectFile(file, hash));
     verifications_.Insert(hash, {change_time_ns, now}, 1);
@@ -226,23 +227,23 @@ void ObjectStore::MarkCorrupt(const Hash& hash, const Status& error) {
   static Counter& corruption_count = GetCounter(
       "zenith_object_damage_total", "Stored objects found absent, corrupt or unreadable.");
   verifications_.Erase(hash);
-  if (const std::lock_guard lock(mutex_); !corrupt_objects_.try_emplace(hash).second) return;
+  if (const MutexLock lock(mutex_); !corrupt_objects_.try_emplace(hash).second) return;
   corruption_count.Increment();
   LogError("stored object {} needs repair: {}", hash, error);
 }
 
 void ObjectStore::ClearCorruptionMark(const Hash& hash) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   corrupt_objects_.erase(hash);
 }
 
 bool ObjectStore::IsCorrupt(const Hash& hash) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return corrupt_objects_.contains(hash);
 }
 
 std::vector<Hash> ObjectStore::ListCorruptObjects() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Hash> hashes;
   hashes.reserve(corrupt_objects_.size());
   for (const auto& [hash, mark] : corrupt_objects_) hashes.push_back(hash);
@@ -250,26 +251,26 @@ std::vector<Hash> ObjectStore::ListCorruptObjects() const {
 }
 
 uint64_t ObjectStore::GetCorruptCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return staged_repairs_.size() + std::ranges::count_if(corrupt_objects_, [](const auto& entry) {
            return !entry.second.is_unreachable;
          });
 }
 
 void ObjectStore::SetUnreachable(const Hash& hash, bool is_unreachable) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = corrupt_objects_.find(hash);
   if (found != corrupt_objects_.end()) found->second.is_unreachable = is_unreachable;
 }
 
 void ObjectStore::SetIrreparable(const Hash& hash, bool is_irreparable) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = corrupt_objects_.find(hash);
   if (found != corrupt_objects_.end()) found->second.is_irreparable = is_irreparable;
 }
 
 bool ObjectStore::IsIrreparable(const Hash& hash) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = corrupt_objects_.find(hash);
   return found != corrupt_objects_.end() && found->second.is_irreparable;
 }

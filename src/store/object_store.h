@@ -9,7 +9,6 @@
 #include <condition_variable>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 #include <string_view>
@@ -18,6 +17,7 @@
 #include "base/file_system.h"
 #include "base/hash.h"
 #include "base/lru_cache.h"
+#include "base/mutex.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "format/object_ref.h"
@@ -130,22 +130,23 @@ class ObjectStore {
   ObjectWatcher watcher_{objects_directory_};
   LruCache<Hash, Verification> verifications_{kMaxVerificationCount};
   // By bucket. Concurrent calls of Verify hash an object once.
-  std::array<std::mutex, kBucketCount> verification_mutexes_;
+  std::array<Mutex, kBucketCount> verification_mutexes_;
 
-  std::mutex directory_sync_mutex_;  // Held while dirty directories are flushed.
+  Mutex directory_sync_mutex_;  // Held while dirty directories are flushed.
 
-  mutable std::mutex mutex_;  // Guards the members below, except flush_pool_.
+  mutable Mutex mutex_;
   std::condition_variable flush_finished_;
-  absl::flat_hash_map<Hash, uint64_t> staged_objects_;  // Values are sequence numbers.
-  absl::flat_hash_map<Hash, CorruptionMark> corrupt_objects_;
-  absl::flat_hash_map<Hash, CorruptionMark>
-      staged_repairs_;  // A failed flush restores these marks.
-  std::set<uint64_t> staged_sequence_numbers_;
-  std::bitset<kBucketCount> existing_buckets_;
-  std::bitset<kBucketCount> dirty_buckets_;
-  bool is_objects_directory_dirty_ = true;
-  uint64_t lost_object_count_ = 0;
-  Status last_flush_error_;
+  absl::flat_hash_map<Hash, uint64_t> staged_objects_
+      ABSL_GUARDED_BY(mutex_);  // Values are sequence numbers.
+  absl::flat_hash_map<Hash, CorruptionMark> corrupt_objects_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<Hash, CorruptionMark> staged_repairs_
+      ABSL_GUARDED_BY(mutex_);  // A failed flush restores these marks.
+  std::set<uint64_t> staged_sequence_numbers_ ABSL_GUARDED_BY(mutex_);
+  std::bitset<kBucketCount> existing_buckets_ ABSL_GUARDED_BY(mutex_);
+  std::bitset<kBucketCount> dirty_buckets_ ABSL_GUARDED_BY(mutex_);
+  bool is_objects_directory_dirty_ ABSL_GUARDED_BY(mutex_) = true;
+  uint64_t lost_object_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Status last_flush_error_ ABSL_GUARDED_BY(mutex_);
 
   ThreadPool flush_pool_;  // Last, so that its tasks finish before the other members are destroyed.
 };

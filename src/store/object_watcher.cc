@@ -18,7 +18,7 @@ constexpr uint32_t kContentEvents = IN_MODIFY | IN_CLOSE_WRITE;
 }  // namespace
 
 Status ObjectWatcher::Start() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   inotify_.Reset(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   if (!inotify_.is_valid()) return ErrnoError(errno, "cannot create an inotify instance");
   ZENITH_RETURN_IF_ERROR(AddWatch(""));
@@ -30,19 +30,19 @@ Status ObjectWatcher::Start() {
 }
 
 ObjectWatcher::Changes ObjectWatcher::TakeChanges() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ReadEvents();
   return std::exchange(changes_, {});
 }
 
 bool ObjectWatcher::HasChanged(const Hash& hash) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ReadEvents();
   return changes_.hashes.contains(hash);
 }
 
 Status ObjectWatcher::RunUnreported(const Hash& hash, absl::FunctionRef<Status()> change) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   unreported_hashes_.insert(hash);
   lock.unlock();
   Status status = change();

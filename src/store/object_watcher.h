@@ -5,11 +5,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
-#include <mutex>
 #include <string>
 
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 struct inotify_event;
@@ -40,17 +40,18 @@ class ObjectWatcher {
 
  private:
   // These need mutex_. An empty `bucket_name` stands for the objects directory.
-  Status AddWatch(const std::string& bucket_name);
-  void ReadEvents();
-  void RecordEvent(const inotify_event& event);
+  Status AddWatch(const std::string& bucket_name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ReadEvents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordEvent(const inotify_event& event) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::string objects_directory_;
 
-  std::mutex mutex_;  // Guards the members below.
-  FileDescriptor inotify_;
-  absl::flat_hash_map<int, std::string> bucket_names_;  // By watch descriptor.
-  absl::flat_hash_set<Hash> unreported_hashes_;
-  Changes changes_;
+  Mutex mutex_;
+  FileDescriptor inotify_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<int, std::string> bucket_names_
+      ABSL_GUARDED_BY(mutex_);  // By watch descriptor.
+  absl::flat_hash_set<Hash> unreported_hashes_ ABSL_GUARDED_BY(mutex_);
+  Changes changes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

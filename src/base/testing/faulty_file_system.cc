@@ -13,12 +13,13 @@ class FaultyFileSystem::FaultyFile final : public File {
       : owner_(owner), path_(std::move(path)), file_(std::move(file)) {}
 
   StatusOr<size_t> ReadAt(uint64_t offset, std::span<char> buffer) override {
+    const MutexLock lock(owner_.mutex_);
     ZENITH_RETURN_IF_ERROR(owner_.InjectFault("read", path_));
     return file_->ReadAt(offset, buffer);
   }
 
   Status WriteAt(uint64_t offset, std::string_view data) override {
-    const std::lock_guard lock(owner_.mutex_);
+    const MutexLock lock(owner_.mutex_);
     const struct stat info = GetStat();
     if (!owner_.unsynced_contents_.contains(info.st_ino)) {
       const auto backup = owner_.CreateBackupLink(fmt::format("/proc/self/fd/{}", descriptor()));
@@ -34,7 +35,7 @@ class FaultyFileSystem::FaultyFile final : public File {
   StatusOr<uint64_t> GetSize() override { return file_->GetSize(); }
 
   Status Sync() override {
-    const std::lock_guard lock(owner_.mutex_);
+    const MutexLock lock(owner_.mutex_);
     ZENITH_RETURN_IF_ERROR(owner_.InjectFault("sync", path_));
     owner_.unsynced_contents_.erase(GetStat().st_ino);
     return OkStatus();
@@ -55,7 +56,7 @@ class FaultyFileSystem::FaultyFile final : public File {
 };
 
 void FaultyFileSystem::SetFaultHook(FaultHook hook) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   hook_ = std::move(hook);
 }
 
@@ -67,12 +68,12 @@ void FaultyFileSystem::FailAfter(int64_t operation_count, Status error) {
 }
 
 void FaultyFileSystem::SetDiskSpace(DiskSpace space) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   disk_space_ = space;
 }
 
 void FaultyFileSystem::SimulatePowerLoss(uint64_t seed) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::mt19937_64 random(seed);
   const auto is_lost = [&] { return seed == 0 || random() % 2 == 0; };
   for (const auto& [inode, content] : std::exchange(unsynced_contents_, {})) {
@@ -88,7 +89,7 @@ void FaultyFileSystem::SimulatePowerLoss(uint64_t seed) {
 
 StatusOr<std::unique_ptr<File>> FaultyFileSystem::OpenFile(const std::string& path, OpenMode mode,
                                                            mode_t permissions) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("open", path));
   if (mode != OpenMode::kRead) RecordDurableName(path);
   ZENITH_ASSIGN_OR_RETURN(auto file, real_.OpenFile(path, mode, permissions));
@@ -96,27 +97,30 @@ StatusOr<std::unique_ptr<File>> FaultyFileSystem::OpenFile(const std::string& pa
 }
 
 StatusOr<FileInfo> FaultyFileSystem::GetFileInfo(const std::string& path) {
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("stat", path));
   return real_.GetFileInfo(path);
 }
 
 StatusOr<std::vector<std::string>> FaultyFileSystem::ListDirectory(const std::string& path) {
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("list", path));
   return real_.ListDirectory(path);
 }
 
 StatusOr<DiskSpace> FaultyFileSystem::GetDiskSpace(const std::string& path) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return disk_space_ ? *disk_space_ : real_.GetDiskSpace(path);
 }
 
 Status FaultyFileSystem::CreateDirectories(const std::string& path) {
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("mkdir", path));
   return real_.CreateDirectories(path);
 }
 
 Status FaultyFileSystem::RenameFile(const std::string& from, const std::string& to) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("rename", to));
   RecordDurableName(from);
   RecordDurableName(to);
@@ -124,14 +128,14 @@ Status FaultyFileSystem::RenameFile(const std::string& from, const std::string& 
 }
 
 Status FaultyFileSystem::RemoveFile(const std::string& path) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("remove", path));
   RecordDurableName(path);
   return real_.RemoveFile(path);
 }
 
 Status FaultyFileSystem::SyncDirectory(const std::string& path) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("sync", path));
   std::erase_if(durable_names_, [&](const auto& item) {
     std::error_code ignored;
@@ -141,7 +145,7 @@ Status FaultyFileSystem::SyncDirectory(const std::string& path) {
 }
 
 Status FaultyFileSystem::SyncFileSystem(const std::string& path) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(InjectFault("sync", path));
   durable_names_.clear();
   unsynced_contents_.clear();
@@ -149,7 +153,6 @@ Status FaultyFileSystem::SyncFileSystem(const std::string& path) {
 }
 
 Status FaultyFileSystem::InjectFault(std::string_view operation, const std::string& path) {
-  const std::lock_guard lock(mutex_);
   return hook_ ? hook_(operation, path) : OkStatus();
 }
 

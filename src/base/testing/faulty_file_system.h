@@ -2,11 +2,11 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "base/file_system.h"
+#include "base/mutex.h"
 #include "base/testing/temporary_directory.h"
 
 namespace zenith {
@@ -49,21 +49,23 @@ class FaultyFileSystem final : public FileSystem {
     uint64_t durable_size = 0;
   };
 
-  Status InjectFault(std::string_view operation, const std::string& path);
+  Status InjectFault(std::string_view operation, const std::string& path)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns a new hard link to `path`, or nullopt if it is absent.
-  std::optional<std::string> CreateBackupLink(const std::string& path);
-  void RecordDurableName(const std::string& path);
+  std::optional<std::string> CreateBackupLink(const std::string& path)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordDurableName(const std::string& path) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   FileSystem& real_ = GetRealFileSystem();
   const TemporaryDirectory backup_directory_;
 
-  std::recursive_mutex mutex_;  // Guards every member below.
-  FaultHook hook_;
-  std::optional<DiskSpace> disk_space_;
-  uint64_t backup_count_ = 0;
+  Mutex mutex_;
+  FaultHook hook_ ABSL_GUARDED_BY(mutex_);
+  std::optional<DiskSpace> disk_space_ ABSL_GUARDED_BY(mutex_);
+  uint64_t backup_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // For each path changed since its directory was synced, a link to the file that it named then.
-  std::map<std::string, std::optional<std::string>> durable_names_;
-  std::map<ino_t, UnsyncedContent> unsynced_contents_;
+  std::map<std::string, std::optional<std::string>> durable_names_ ABSL_GUARDED_BY(mutex_);
+  std::map<ino_t, UnsyncedContent> unsynced_contents_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "format/object_ref.h"
 
 namespace zenith {
@@ -13,7 +13,7 @@ class MemoryObjectStore {
  public:
   ObjectLoader GetLoader() {
     return [this](const ObjectRef& ref) -> StatusOr<std::string> {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       const auto found = objects_.find(ref.hash);
       if (found == objects_.end()) return NotFoundError("no object {}", ref.hash);
       loaded_bytes_ += ref.size;
@@ -23,22 +23,22 @@ class MemoryObjectStore {
 
   ObjectWriter GetWriter() {
     return [this](const ObjectRef& ref, std::string bytes) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (objects_.insert_or_assign(ref.hash, std::move(bytes)).second) stored_bytes_ += ref.size;
       return OkStatus();
     };
   }
 
   std::map<Hash, std::string> GetObjects() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return objects_;
   }
   uint64_t loaded_bytes() const { return loaded_bytes_; }
   uint64_t stored_bytes() const { return stored_bytes_; }
 
  private:
-  std::mutex mutex_;
-  std::map<Hash, std::string> objects_;
+  Mutex mutex_;
+  std::map<Hash, std::string> objects_ ABSL_GUARDED_BY(mutex_);
   std::atomic<uint64_t> loaded_bytes_ = 0;
   std::atomic<uint64_t> stored_bytes_ = 0;
 };

@@ -11,13 +11,13 @@ FakeRepository::FakeRepository()
 
 ObjectRef FakeRepository::AddObject(std::string bytes) {
   const ObjectRef object = MakeObjectRef(bytes);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   objects_[object.hash] = std::move(bytes);
   return object;
 }
 
 std::optional<std::string> FakeRepository::FindObject(const Hash& hash) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = objects_.find(hash);
   return found == objects_.end() ? std::nullopt : std::optional(found->second);
 }
@@ -75,24 +75,24 @@ void FakeServer::Pause() {
 }
 
 void FakeServer::SetManifest(std::string manifest) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   manifest_ = std::move(manifest);
 }
 
 void FakeServer::SetFault(Fault fault) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   fault_ = std::move(fault);
 }
 
 void FakeServer::ReportProgress(uint64_t upstream_bytes_per_second) {
   HttpHeaders headers;
   headers.Add(kUpstreamRateHeader, std::to_string(upstream_bytes_per_second));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const HttpResponder& responder : unanswered_) responder.SendInterim(headers);
 }
 
 void FakeServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   HttpResponse response = MakeResponse(request);
   if (fault_ && !fault_(request, response)) return unanswered_.push_back(responder);
   if (kind_ == Kind::kZenithProxy) response.headers.Set(kProxyHeader, "1");
@@ -117,17 +117,17 @@ HttpResponse FakeServer::MakeResponse(const HttpRequest& request) {
 }
 
 std::vector<HttpRequest> FakeServer::GetObjectRequests() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return object_requests_;
 }
 
 size_t FakeServer::CountRequests(const Hash& object) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::count(object_requests_, MakeObjectUrlPath(object), &HttpRequest::path);
 }
 
 std::vector<PrefetchHint> FakeServer::GetHints() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return hints_;
 }
 

@@ -3,10 +3,10 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/signing.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
@@ -33,8 +33,8 @@ class FakeRepository {
  private:
   PrivateKey signing_key_ = PrivateKey::Generate();
   KeyList key_list_;
-  mutable std::mutex mutex_;
-  std::map<Hash, std::string> objects_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::map<Hash, std::string> objects_ ABSL_GUARDED_BY(mutex_);
 };
 
 // A proxy answers from `repository` itself, whichever replica a request names. Thread-safe.
@@ -69,7 +69,7 @@ class FakeServer {
 
  private:
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
-  HttpResponse MakeResponse(const HttpRequest& request);
+  HttpResponse MakeResponse(const HttpRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const FakeRepository& repository_;
   const Kind kind_;
@@ -79,12 +79,12 @@ class FakeServer {
   // Holds the port while the server is stopped or paused, so that no other test gets it.
   FileDescriptor reserved_socket_;
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  std::string manifest_;
-  Fault fault_;
-  std::vector<HttpRequest> object_requests_;
-  std::vector<PrefetchHint> hints_;
-  std::vector<HttpResponder> unanswered_;
+  mutable Mutex mutex_;
+  std::string manifest_ ABSL_GUARDED_BY(mutex_);
+  Fault fault_ ABSL_GUARDED_BY(mutex_);
+  std::vector<HttpRequest> object_requests_ ABSL_GUARDED_BY(mutex_);
+  std::vector<PrefetchHint> hints_ ABSL_GUARDED_BY(mutex_);
+  std::vector<HttpResponder> unanswered_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

@@ -3,8 +3,8 @@
 
 #include <future>
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
 #include "http/client.h"
@@ -21,7 +21,7 @@ class FakeUpstream {
 
   // Also answers the held requests for `path`.
   void SetResponse(const std::string& path, HttpResponse response) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const HttpResponder& responder : std::exchange(files_[path].held, {}))
       responder.Send(response);
     files_[path].response = std::move(response);
@@ -36,17 +36,17 @@ class FakeUpstream {
 
   // Holds the requests for `path` until SetResponse. Long polls are always held.
   void HoldRequests(const std::string& path) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     files_[path].response.reset();
   }
 
   size_t CountRequests(const std::string& path) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return files_[path].request_count;
   }
 
   size_t CountHeldRequests(const std::string& path) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return files_[path].held.size();
   }
 
@@ -58,15 +58,15 @@ class FakeUpstream {
   };
 
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     ServedFile& file = files_[request.path];
     ++file.request_count;
     if (file.response && !ParseLongPoll(request)) return responder.Send(*file.response);
     file.held.push_back(responder);
   }
 
-  std::mutex mutex_;
-  std::map<std::string, ServedFile> files_;
+  Mutex mutex_;
+  std::map<std::string, ServedFile> files_ ABSL_GUARDED_BY(mutex_);
   const std::unique_ptr<HttpServer> server_ =
       StartTestServer(std::bind_front(&FakeUpstream::HandleRequest, this),
                       {.stop_timeout = std::chrono::milliseconds(0)});

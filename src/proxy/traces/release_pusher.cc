@@ -193,7 +193,7 @@ void ReleasePusher::StartFetches() {
         continue;
       }
       pushed_.byte_count += object.size;
-      const std::unique_lock unread_lock(unread_mutex_);
+      const WriterLock unread_lock(unread_mutex_);
       unread_sizes_.Insert(object.hash, object.size);
     }
     ++fetch_counts_[object.hash];
@@ -219,7 +219,7 @@ void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectRef& object, bo
       PushMetrics::Get().pushed_bytes.Increment(static_cast<double>(object.size));
     } else {
       pushed_.byte_count -= std::min(pushed_.byte_count, object.size);
-      const std::unique_lock unread_lock(unread_mutex_);
+      const WriterLock unread_lock(unread_mutex_);
       unread_sizes_.Erase(object.hash);
     }
   }
@@ -227,8 +227,8 @@ void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectRef& object, bo
 }
 
 void ReleasePusher::RecordRequest(const Hash& object) {
-  if (const std::shared_lock lock(unread_mutex_); !unread_sizes_.Contains(object)) return;
-  const std::unique_lock lock(unread_mutex_);
+  if (const ReaderLock lock(unread_mutex_); !unread_sizes_.Contains(object)) return;
+  const WriterLock lock(unread_mutex_);
   if (const uint64_t* size = unread_sizes_.Find(object)) {
     PushMetrics::Get().read_bytes.Increment(static_cast<double>(*size));
     unread_sizes_.Erase(object);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <shared_mutex>
 #include <stop_token>
 
 #include "base/mutex.h"
@@ -67,8 +66,8 @@ class ReleasePusher {
   absl::flat_hash_map<Hash, int> fetch_counts_ ABSL_GUARDED_BY(mutex_);  // In progress.
   PushedVolume pushed_ ABSL_GUARDED_BY(mutex_);
 
-  std::shared_mutex unread_mutex_;  // Guards the next member.
-  RecentMap<Hash, uint64_t> unread_sizes_{131'072};
+  SharedMutex unread_mutex_;
+  RecentMap<Hash, uint64_t> unread_sizes_ ABSL_GUARDED_BY(unread_mutex_){131'072};
 
   ThreadPool pool_{"trace-push", 8, 2 * kMaxTracedReleases};
 };

@@ -38,7 +38,11 @@ SiteTraces::SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissColla
 void SiteTraces::Stop() {
   stop_source_.request_stop();
   intake_.reset();
-  for (const auto& [url, upstream] : upstreams_) upstream->thread.join();
+  const auto upstreams = [this] {
+    const ReaderLock lock(upstreams_mutex_);  // Not held while joining, since the threads take it.
+    return upstreams_;
+  }();
+  for (const auto& [url, upstream] : upstreams) upstream->thread.join();
   pusher_.WaitUntilStopped();
   http_->Stop();
   const MutexLock lock(usage_mutex_);
@@ -46,7 +50,7 @@ void SiteTraces::Stop() {
 }
 
 std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindUpstream(const std::string& url) {
-  const std::shared_lock lock(upstreams_mutex_);
+  const ReaderLock lock(upstreams_mutex_);
   const auto found = upstreams_.find(url);
   return found == upstreams_.end() || found->second->has_ended ? nullptr : found->second;
 }
@@ -54,7 +58,7 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindUpstream(const std::string
 std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(const std::string& url,
                                                                     bool is_configured) {
   if (auto upstream = FindUpstream(url)) return upstream;
-  const std::unique_lock lock(upstreams_mutex_);
+  const WriterLock lock(upstreams_mutex_);
   // No long poll of an upstream is pending once it has been idle for so long.
   std::erase_if(upstreams_, [](const auto& item) {
     return item.second->has_ended &&
@@ -78,7 +82,7 @@ void SiteTraces::HandleRequest(const std::string& upstream_url, HttpRequest requ
   if (!upstream->has_ended) upstream->last_request_time = GetMonotonicTime();
   if (request.method == "POST" || request.headers.Contains(kShardHeader)) {
     SiteShard shard(request.headers.Get(kShardHeader).value_or(""));
-    const std::unique_lock lock(upstreams_mutex_);
+    const WriterLock lock(upstreams_mutex_);
     shard_ = std::move(shard);
   }
   request.origin = upstream_url;  // For ConsumeReport.
@@ -89,7 +93,7 @@ void SiteTraces::HandleRequest(const std::string& upstream_url, HttpRequest requ
 }
 
 SiteShard SiteTraces::GetShard() {
-  const std::shared_lock lock(upstreams_mutex_);
+  const ReaderLock lock(upstreams_mutex_);
   return shard_;
 }
 
@@ -101,7 +105,7 @@ void SiteTraces::RecordObjectRequest(const std::string& upstream_url, const Hash
   if (upstream == nullptr) return;
   std::vector<PushRequest> requests;
   {
-    const std::shared_lock lock(upstreams_mutex_);
+    const ReaderLock lock(upstreams_mutex_);
     for (auto [item, end] = upstream->releases_by_bundle.equal_range(object); item != end; ++item) {
       requests.push_back({item->second, upstream_url});
     }
@@ -136,9 +140,10 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
       for (const auto& [release, entry] : follower.index().releases) {
         releases.emplace(entry.bundle.hash, entry);
       }
-      std::unique_lock lock(upstreams_mutex_);
-      upstream.releases_by_bundle.swap(releases);
-      lock.unlock();
+      {
+        const WriterLock lock(upstreams_mutex_);
+        upstream.releases_by_bundle.swap(releases);
+      }
       upstream.index_server.SetIndex(follower.index());
     }
     if (upstream.is_healthy) UpdatePushes(upstream, previous->releases);

@@ -6,6 +6,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "proxy/proxy.h"
 #include "proxy/traces/release_pusher.h"
 #include "trace/service/index_server.h"
@@ -73,9 +74,9 @@ class SiteTraces {
   RecentMap<size_t, std::shared_ptr<const SiteUsage::Release>> used_directories_
       ABSL_GUARDED_BY(usage_mutex_){131'072};
 
-  std::shared_mutex upstreams_mutex_;  // Guards the next two members.
-  std::map<std::string, std::shared_ptr<Upstream>> upstreams_;
-  SiteShard shard_;
+  SharedMutex upstreams_mutex_;
+  std::map<std::string, std::shared_ptr<Upstream>> upstreams_ ABSL_GUARDED_BY(upstreams_mutex_);
+  SiteShard shard_ ABSL_GUARDED_BY(upstreams_mutex_);
 
   ReleasePusher pusher_;
   std::optional<ReportIntake> intake_;

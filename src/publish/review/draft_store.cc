@@ -20,7 +20,7 @@ StatusOr<EntryPtr> DraftStore::LookUpBase(const TreePath& path) const {
 }
 
 Status DraftStore::KeepObject(const ObjectRef& object, std::string bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (memory_bytes_ + bytes.size() <= kMaxMemoryBytes) {
     memory_bytes_ += bytes.size();
     memory_objects_.try_emplace(object, std::move(bytes));
@@ -36,7 +36,7 @@ Status DraftStore::KeepObject(const ObjectRef& object, std::string bytes) {
 }
 
 StatusOr<std::string> DraftStore::LoadObject(const ObjectRef& object) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (const auto found = memory_objects_.find(object); found != memory_objects_.end()) {
     return found->second;
   }

@@ -3,10 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "base/file_system.h"
+#include "base/mutex.h"
 #include "catalog/tree_reader.h"
 #include "publish/origin_client.h"
 
@@ -36,12 +36,12 @@ class DraftStore {
   const TreeReader reader_;
   const ObjectWriter writer_;
 
-  std::mutex mutex_;  // Guards the members below.
-  absl::flat_hash_map<ObjectRef, std::string> memory_objects_;
-  uint64_t memory_bytes_ = 0;
-  std::unique_ptr<File> spool_;
-  absl::flat_hash_map<ObjectRef, uint64_t> spool_offsets_;
-  uint64_t spool_bytes_ = 0;
+  Mutex mutex_;
+  absl::flat_hash_map<ObjectRef, std::string> memory_objects_ ABSL_GUARDED_BY(mutex_);
+  uint64_t memory_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::unique_ptr<File> spool_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<ObjectRef, uint64_t> spool_offsets_ ABSL_GUARDED_BY(mutex_);
+  uint64_t spool_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace zenith

@@ -21,7 +21,7 @@ void SourceSurvey::AddItem(const TreePath& top_path, std::string_view relative_p
   TreePath release = JoinTreePaths(top_path, *suffix);
   release.pop_back();
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ProfileItems& items = profiles_[FormatTreePath(release).substr(1)];
   items[item.entry.name] = item;
   if (items.size() > kMaxTracesPerSet / 2) items.erase(std::prev(items.end()));

@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "format/path.h"
 #include "publish/source.h"
 
@@ -24,12 +24,15 @@ class SourceSurvey {
 
   uint64_t content_bytes() const { return content_bytes_; }
   // By the path of the release, without a leading slash. Call it after the last AddItem.
-  std::map<std::string, ProfileItems> TakeProfiles() { return std::move(profiles_); }
+  std::map<std::string, ProfileItems> TakeProfiles() {
+    const MutexLock lock(mutex_);
+    return std::move(profiles_);
+  }
 
  private:
   std::atomic<uint64_t> content_bytes_ = 0;
-  std::mutex mutex_;  // Guards profiles_.
-  std::map<std::string, ProfileItems> profiles_;
+  Mutex mutex_;
+  std::map<std::string, ProfileItems> profiles_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

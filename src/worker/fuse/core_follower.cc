@@ -81,7 +81,7 @@ CoreFollower::CoreFollower(int device_descriptor, bool is_enabled,
 
 CoreFollower::~CoreFollower() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_enabled_ = false;
   }
   monitor_needed_.notify_one();
@@ -129,7 +129,7 @@ void CoreFollower::StopFollowing() {
 }
 
 void CoreFollower::WakeMonitor() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_monitor_awake_ = true;
   if (!monitor_.joinable()) monitor_ = std::thread(&CoreFollower::RunMonitor, this);
   monitor_needed_.notify_one();
@@ -146,7 +146,7 @@ void CoreFollower::RunMonitor() {
     const uint64_t job_change_count = job_change_count_;
     std::this_thread::sleep_for(kHoldOffTime);
     if (reply_count_ == reply_count) {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       is_monitor_awake_ = false;
       monitor_needed_.wait(lock, [this] { return is_monitor_awake_ || !is_enabled_; });
     } else if (job_change_count_ <= job_change_count + 1) {

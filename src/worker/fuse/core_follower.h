@@ -6,10 +6,10 @@
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <thread>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace zenith {
 
@@ -60,10 +60,10 @@ class CoreFollower {
   std::atomic<pid_t> follower_id_ = 0;   // The reader that is following.
   std::atomic<MonotonicTime> pause_end_time_ = MonotonicTime();
 
-  std::mutex mutex_;  // Guards monitor_, and the changes of is_monitor_awake_.
+  Mutex mutex_;  // Guards monitor_, and the changes of is_monitor_awake_.
   std::condition_variable monitor_needed_;
   std::atomic<bool> is_monitor_awake_ = false;
-  std::thread monitor_;
+  std::thread monitor_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

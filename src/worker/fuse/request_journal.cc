@@ -70,14 +70,14 @@ std::span<char> RequestJournal::PrepareReceiveBuffer(size_t reader_index) {
 }
 
 ssize_t RequestJournal::ReceiveRequest(int descriptor, std::span<char> buffer) {
-  const std::shared_lock lock(receive_mutex_);
+  const ReaderLock lock(receive_mutex_);
   return read(descriptor, buffer.data(), buffer.size());
 }
 
 std::optional<std::vector<fuse_in_header>> RequestJournal::ListRequests(int descriptor) {
   for (int attempt = 0; attempt < kMaxListingAttemptCount; ++attempt) {
     if (attempt > 0) std::this_thread::sleep_for(kListingRetryDelay);
-    const std::lock_guard receive_lock(receive_mutex_);
+    const WriterLock receive_lock(receive_mutex_);
     const MutexLock lock(mutex_);
     pollfd event = {descriptor, POLLIN, 0};
     if (poll(&event, 1, 0) < 0 || (event.revents & POLLIN) != 0) continue;

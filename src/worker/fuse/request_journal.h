@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
-#include <shared_mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -73,8 +72,8 @@ class RequestJournal {
   std::optional<size_t> StoreInSlot(const Request& request, size_t max_slot_count);
 
   JournalStorage& storage_;
-  std::shared_mutex receive_mutex_;  // Shared while the kernel may write to a receive buffer.
-  Mutex mutex_;                      // Also guards the counts in storage_.
+  SharedMutex receive_mutex_;  // Shared while the kernel may write to a receive buffer.
+  Mutex mutex_;                // Also guards the counts in storage_.
   std::vector<size_t> free_slots_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "fetch/server_status.h"
 #include "worker/job/control_client.h"
 
@@ -44,7 +44,7 @@ class SpaceCounter {
  private:
   Status AddEntry(int cache_index, const ObjectRef& entry) {
     const auto cache = caches_.find(cache_index);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (cache == caches_.end() || !entries_.emplace(cache_index, entry.hash.GetPrefix()).second) {
       return OkStatus();
     }
@@ -60,9 +60,9 @@ class SpaceCounter {
 
   const SourceSelector& sources_;
   const CacheUsages& caches_;
-  std::mutex mutex_;  // Guards the two members below.
-  absl::flat_hash_set<std::pair<int, uint64_t>> entries_;
-  std::map<int, uint64_t> required_bytes_;
+  Mutex mutex_;
+  absl::flat_hash_set<std::pair<int, uint64_t>> entries_ ABSL_GUARDED_BY(mutex_);
+  std::map<int, uint64_t> required_bytes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

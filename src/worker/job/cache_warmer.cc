@@ -3,11 +3,11 @@
 #include <fcntl.h>
 
 #include <atomic>
-#include <mutex>
 #include <semaphore>
 
 #include "base/file_system.h"
 #include "base/first_error.h"
+#include "base/mutex.h"
 #include "base/recent_map.h"
 #include "worker/content/file_reader.h"
 
@@ -43,14 +43,14 @@ CacheWarmer::CacheWarmer(Fetcher& fetcher)
       reader_([&fetcher](const ObjectRef& object) { return fetcher.GetObject(object); }) {}
 
 Status CacheWarmer::WarmProxies(const WarmingTarget& target) {
-  std::mutex mutex;  // Guards `requested_packs` and `result_`.
+  Mutex mutex;  // Guards `requested_packs` and `result_`.
   RecentSet<Hash> requested_packs(1 << 20);
   FirstError error;
   // Shared, because a callback may still be inside release() when the last acquire() returns.
   const auto free_slots = std::make_shared<std::counting_semaphore<>>(kMaxPacksInFlight);
   const auto request_pack = [&](const BlockRef& block) {
     {
-      const std::lock_guard lock(mutex);
+      const MutexLock lock(mutex);
       if (!requested_packs.Insert(block.pack.hash)) return;
       ++result_.pack_count;
       result_.pack_bytes += block.pack.size;

@@ -56,46 +56,46 @@ Revision FakeClient::Publish(const FakeTree& tree, int64_t directory_mtime_secon
   TreeBuilder builder(store_.GetWriter());
   AddDirectory(builder, "", tree, {.seconds = directory_mtime_seconds});
   const ObjectRef root = builder.Finish().value();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [path, content] : tree) contents_[ComputeHash(content)] = content;
   const uint64_t number = revisions_.empty() ? 1 : revisions_.rbegin()->first + 1;
   return revisions_[number] = {.number = number, .root = root};
 }
 
 void FakeClient::ExpireRevision(uint64_t number) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const ObjectRef root = revisions_.extract(number).mapped().root;
   expired_roots_.insert(root);
   blocking_reader_.cache()->Erase(root);
 }
 
 void FakeClient::VoidRevision(uint64_t number) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   voided_numbers_.insert(number);
 }
 
 void FakeClient::SetFetchHook(FetchHook hook) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   fetch_hook_ = std::move(hook);
 }
 
 std::vector<std::string> FakeClient::GetIoErrors() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return io_errors_;
 }
 
 Revision FakeClient::GetAdoptedRevision() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return revisions_.rbegin()->second;
 }
 
 bool FakeClient::IsRevisionVoided(const Revision& revision) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return voided_numbers_.contains(revision.number);
 }
 
 StatusOr<Revision> FakeClient::FindRevision(uint64_t number) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!revisions_.contains(number)) return NotFoundError("no revision {}", number);
   return revisions_.at(number);
 }
@@ -122,20 +122,20 @@ Status FakeClient::Read(const Access& read, std::span<char> output, LoadContext&
   ZENITH_RETURN_IF_ERROR(
       loads.AwaitTask<std::monostate>("content of " + root.hash.ToHex(), fetch_pool_, fetch)
           .status());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   contents_.at(read.entry->content_hash).copy(output.data(), output.size(), read.offset);
   return OkStatus();
 }
 
 void FakeClient::ReportIoError(std::string_view path, const Status& error, uint32_t /*user_id*/) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   io_errors_.push_back(fmt::format("{}: {}", path, error));
 }
 
 nlohmann::json FakeClient::GetStatus() const { return {{"recent_errors", GetIoErrors()}}; }
 
 Status FakeClient::Fetch(const ObjectRef& object, std::string_view path) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (expired_roots_.contains(object)) return UnavailableError("no replica has {}", object.hash);
   const FetchHook hook = fetch_hook_;
   lock.unlock();

@@ -3,11 +3,11 @@
 #include <atomic>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "catalog/testing/memory_object_store.h"
 #include "worker/client.h"
 
@@ -70,13 +70,13 @@ class FakeClient : public Client {
   std::atomic<AccessObserver*> observer_ = nullptr;
   std::atomic<PreloadTarget*> preload_target_ = nullptr;
 
-  mutable std::mutex mutex_;  // Guards every member below.
-  std::map<uint64_t, Revision> revisions_;
-  std::set<ObjectRef> expired_roots_;
-  std::set<uint64_t> voided_numbers_;
-  std::map<Hash, std::string> contents_;
-  std::vector<std::string> io_errors_;
-  FetchHook fetch_hook_;
+  mutable Mutex mutex_;
+  std::map<uint64_t, Revision> revisions_ ABSL_GUARDED_BY(mutex_);
+  std::set<ObjectRef> expired_roots_ ABSL_GUARDED_BY(mutex_);
+  std::set<uint64_t> voided_numbers_ ABSL_GUARDED_BY(mutex_);
+  std::map<Hash, std::string> contents_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> io_errors_ ABSL_GUARDED_BY(mutex_);
+  FetchHook fetch_hook_ ABSL_GUARDED_BY(mutex_);
 
   ThreadPool fetch_pool_{"fake-fetch", 1024};  // Runs the hook, which may block.
 };
