@@ -40,6 +40,9 @@ StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& op
   fetch.timeout = options.fetch.timeout;
   fetch.allow_direct |= options.fetch.allow_direct;
   if (!options.fetch.proxy_urls.empty()) fetch.proxy_urls = options.fetch.proxy_urls;
+  if (!options.fetch.backup_proxy_urls.empty()) {
+    fetch.backup_proxy_urls = options.fetch.backup_proxy_urls;
+  }
   return RepositoryBrowser::Open(
       fetch, has_trusted_key ? options.trusted_root : mounted.options.trusted_root);
 }

@@ -18,6 +18,10 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
   Option& trust = AddTrustOption(command, trusted_root).SetRequired();
   command.AddOption("--proxy", options.proxy_urls, "A site proxy; repeat to shard over several")
       .SetValueName("URL");
+  command
+      .AddOption("--backup-proxy", options.backup_proxy_urls,
+                 "A proxy to use only while no --proxy works; repeatable")
+      .SetValueName("URL");
   command.AddFlag("--allow-direct", options.allow_direct,
                   "Contact the replicas directly when every proxy has failed");
   command
@@ -45,6 +49,8 @@ void AddClientOptions(Command& command, ClientOptions& options) {
                          return error ? ErrnoError(error.value(), Quote(path)) : OkStatus();
                        })
       .SetRequired();
+  command.AddNegatedFlag("--pin-replicas", options.follows_published_replicas,
+                         "Use only the given URLs, not the repository's published replicas");
   command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");
   command.AddNegatedFlag("--no-direct-cache-writes", options.allows_direct_cache_writes,
                          "Write bulk downloads to the disk cache through the page cache");

@@ -25,6 +25,8 @@ void DefineReplicaCommand(Command& command) {
   AddUrlListOption(command, "--upstream", options->upstream_urls,
                    "Origin, replica or static copy to follow")
       .SetRequired();
+  command.AddNegatedFlag("--pin-replicas", options->follows_published_replicas,
+                         "Follow only --upstream, not the repository's published replicas");
   command.AddOption("--sync-interval", options->sync_interval,
                     "Longest time between two polls of an upstream");
   command.AddOption("--parallel-requests", options->parallel_request_count,

@@ -82,7 +82,8 @@ std::string FormatVerdict(const nlohmann::json& status) {
     return fmt::format("WARNING: {}, which may be outdated", summary);
   for (const char* key : {"proxies", "replicas"}) {
     for (const nlohmann::json& source : status.value(key, nlohmann::json::array())) {
-      if (source.contains("url") && source.contains("healthy") && source["healthy"] == false)
+      if (source.contains("url") && source.contains("healthy") && source["healthy"] == false &&
+          !source.contains("removed"))
         return fmt::format("WARNING: {}, but {} is failing", summary,
                            FormatStatusValue(source["url"]));
     }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <future>
-#include <set>
 #include <utility>
 
 #include "base/signing.h"
@@ -26,15 +25,16 @@ StatusOr<std::vector<std::string>> NormalizeUrls(const std::vector<std::string>&
   return urls;
 }
 
-StatusOr<std::set<std::string>> ListAllowedHosts(const FetcherOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(std::vector<std::string> urls, NormalizeUrls(options.redirect_hosts));
-  urls.insert(urls.end(), options.replica_urls.begin(), options.replica_urls.end());
-  std::set<std::string> hosts;
-  for (const std::string& text : urls) {
-    ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(text));
-    hosts.insert(url.authority.host);
+// `allowed_urls` are normalized.
+Status CheckRedirect(const SourceSelector& selector, std::vector<std::string> allowed_urls,
+                     const Url& target) {
+  for (SourceStatus& replica : selector.GetReplicaStatuses()) {
+    allowed_urls.push_back(std::move(replica.url));
   }
-  return hosts;
+  for (const std::string& url : allowed_urls) {
+    if (ParseUrl(url).value_or(Url()).authority.host == target.authority.host) return OkStatus();
+  }
+  return PermissionDeniedError("pass --allow-redirect {} to follow it", target.authority.host);
 }
 
 // An overloaded cache is slow too. Taking its hits for misses would add speculation to its load.
@@ -46,14 +46,18 @@ bool HasWaitedForWan(const HttpClientResponse& response, const SourceSelector& s
       headers.Get("X-Cache").value_or("").starts_with("HIT")) {
     return false;
   }
-  const SourceStatus replica = selector.GetReplicaStatuses()[selector.RankReplicas().front()];
+  const int best_replica = selector.RankReplicas().front();
+  const SourceStatus replica = selector.GetReplicaStatuses()[best_replica];
   return replica.latency.value_or(kMinWanLatency) >= kMinWanLatency;
 }
 
 class FetcherImpl final : public Fetcher {
  public:
-  FetcherImpl(FetcherOptions options, std::unique_ptr<HttpClient> http)
-      : options_(std::move(options)), http_(std::move(http)) {}
+  FetcherImpl(FetcherOptions options, std::unique_ptr<SourceSelector> selector,
+              std::unique_ptr<HttpClient> http)
+      : options_(std::move(options)),
+        owned_selector_(std::move(selector)),
+        http_(std::move(http)) {}
   ~FetcherImpl() override { Stop(); }
 
   std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
@@ -85,8 +89,9 @@ class FetcherImpl final : public Fetcher {
                                         const TransferResult& result);
 
   const FetcherOptions options_;
-  const std::shared_ptr<HttpClient> http_;
-  SourceSelector selector_{options_.replica_urls, options_.proxy_urls, options_.allow_direct};
+  const std::unique_ptr<SourceSelector> owned_selector_;
+  SourceSelector& selector_ = *owned_selector_;
+  const std::shared_ptr<HttpClient> http_;  // Uses `selector_` until Stop.
   FetchCounters counters_;
   std::atomic<MonotonicTime> last_miss_time_;
   std::atomic<bool> has_sent_request_ = false;
@@ -136,6 +141,10 @@ void FetcherImpl::RecordDelivery(const Hash& object, const TransferResult& resul
 void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback callback) {
   const std::vector<int> proxies = selector_.RankProxies(manifest_key_);
   const int replica = selector_.RankReplicas().front();
+  // A report would make another site's proxy push this site's releases.
+  if (request.method != "GET" && selector_.IsBackupProxy(proxies.front())) {
+    return callback(UnavailableError("no primary proxy works"));
+  }
   const auto address_request = [this, request](Route route) {
     HttpClientRequest target = MakeRouteRequest(selector_, route, request.url);
     HttpClientRequest addressed = request;
@@ -147,7 +156,8 @@ void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback ca
   // Every proxy of the site must learn its shard, and which releases the site runs.
   const bool is_first_request = !has_sent_request_.exchange(true);
   for (const int proxy : std::span(proxies).subspan(1)) {
-    if (proxy == kDirect || !selector_.IsProxyHealthy(proxy)) continue;
+    if (proxy == kDirect || selector_.IsBackupProxy(proxy) || !selector_.IsProxyHealthy(proxy))
+      continue;
     if (request.method == "POST" ? !selector_.IsZenithProxy(proxy) : !is_first_request) continue;
     HttpClientRequest copy = address_request({proxy, replica});
     if (copy.method == "GET") copy.method = "HEAD";
@@ -255,17 +265,20 @@ StatusOr<std::unique_ptr<Fetcher>> Fetcher::Create(FetcherOptions options) {
   ZENITH_ASSIGN_OR_RETURN(options.replica_urls, NormalizeUrls(options.replica_urls));
   ZENITH_ASSIGN_OR_RETURN(options.proxy_urls, NormalizeUrls(options.proxy_urls));
   if (options.replica_urls.empty()) return InvalidArgumentError("no repository URL was given");
+  ZENITH_ASSIGN_OR_RETURN(options.backup_proxy_urls, NormalizeUrls(options.backup_proxy_urls));
+  if (options.proxy_urls.empty() && !options.backup_proxy_urls.empty()) {
+    return InvalidArgumentError("--backup-proxy needs --proxy");
+  }
   if (options.timeout <= Duration(0)) return InvalidArgumentError("timeout must be positive");
   ZENITH_CHECK(options.max_concurrent_fetches > 0);
-  ZENITH_ASSIGN_OR_RETURN(const std::set<std::string> hosts, ListAllowedHosts(options));
-  const auto check_redirect = [hosts](const Url& target) {
-    if (hosts.contains(target.authority.host)) return OkStatus();
-    return PermissionDeniedError("pass --allow-redirect {} to follow it", target.authority.host);
-  };
+  ZENITH_ASSIGN_OR_RETURN(const auto redirect_urls, NormalizeUrls(options.redirect_hosts));
+  auto selector = std::make_unique<SourceSelector>(options.replica_urls, options.proxy_urls,
+                                                   options.allow_direct, options.backup_proxy_urls);
+  const auto check_redirect = std::bind_front(&CheckRedirect, std::cref(*selector), redirect_urls);
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http,
                           HttpClient::Create({.check_redirect = check_redirect,
                                               .max_poll_time = options.max_poll_time}));
-  return std::make_unique<FetcherImpl>(std::move(options), std::move(http));
+  return std::make_unique<FetcherImpl>(std::move(options), std::move(selector), std::move(http));
 }
 
 StatusOr<std::string> Fetcher::GetObject(const ObjectRef& object) {

@@ -44,7 +44,7 @@ struct FetchedBytes {
 };
 
 struct ManifestRequest {
-  int replica = 0;  // An index into FetcherOptions::replica_urls.
+  int replica = 0;  // An index of SourceSelector.
   std::optional<LongPoll> long_poll;
   bool bypass_cache = false;
   std::optional<Duration> timeout;  // Instead of FetcherOptions::timeout; excludes the long poll.

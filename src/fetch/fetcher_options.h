@@ -16,6 +16,8 @@ struct FetcherOptions {
   // Base URLs as users type them. An element may be a comma-separated list.
   std::vector<std::string> replica_urls;
   std::vector<std::string> proxy_urls;
+  // Used only while no proxy of `proxy_urls` delivers. They shard among themselves.
+  std::vector<std::string> backup_proxy_urls;
   // Contact replicas directly when every proxy has failed. Off by default, because a whole site
   // that bypasses its proxies overloads the WAN and the replicas (journal/failover.md). Turn it on
   // for a few machines that must work without their proxy.

@@ -18,7 +18,7 @@ constexpr int kSampleCount = 3;  // Some include the cache's handshake with the 
 void LatencyProber::RunAfterProbing(Route route, std::function<void()> task) {
   if (const MonotonicTime now = GetMonotonicTime(); now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
-    for (int replica = 0; replica < selector_.replica_count(); ++replica) {
+    for (const int replica : selector_.ListReplicasInUse()) {
       SendProbe({route.proxy, replica}, kSampleCount, Duration::max());
     }
     http_.Schedule(kMaxWaitTime, [this] { RunWaitingTasks(0); });

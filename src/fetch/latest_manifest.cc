@@ -57,6 +57,7 @@ class ManifestSearch {
   const LatestManifestOptions& options_;
   const std::shared_ptr<ReplyQueue> queue_ = std::make_shared<ReplyQueue>();
   MonotonicTime deadline_ = GetMonotonicTime() + options_.timeout;
+  const std::vector<int> replicas_ = fetcher_.sources().ListReplicasInUse();
   const std::vector<SourceStatus> initial_statuses_ = fetcher_.sources().GetReplicaStatuses();
   int pending_request_count_ = 0;
   std::multimap<MonotonicTime, Reply> retries_;
@@ -70,8 +71,9 @@ class ManifestSearch {
 StatusOr<VerifiedManifest> ManifestSearch::Run() {
   const SourceSelector& sources = fetcher_.sources();
   // A request through every proxy tells which of them serve ranges, and opens their connections.
-  for (int index = 0; index < std::max(sources.replica_count(), sources.proxy_count()); ++index) {
-    ManifestRequest request{.replica = index % sources.replica_count(),
+  for (size_t index = 0; index < std::max<size_t>(replicas_.size(), sources.proxy_count());
+       ++index) {
+    ManifestRequest request{.replica = replicas_[index % replicas_.size()],
                             .bypass_cache = options_.bypass_cache};
     if (sources.proxy_count() > 1) request.max_age = kMaxAgeAmongProxies;
     SendRequest(request, 0);
@@ -86,10 +88,11 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
     } else {
       break;
     }
-    if (newest_ &&
-        std::ssize(verified_replicas_) + std::ssize(failed_replicas_) >= sources.replica_count()) {
-      break;
-    }
+    const auto is_awaited = [&](int replica) {
+      return !initial_statuses_[replica].is_removed && !verified_replicas_.contains(replica) &&
+             !failed_replicas_.contains(replica);
+    };
+    if (newest_ && std::ranges::none_of(replicas_, is_awaited)) break;
   }
   if (newest_) return *std::move(newest_);
   if (!error_.ok()) return error_;
@@ -158,11 +161,10 @@ void ManifestSearch::HandleReply(Reply reply) {
 // Also true if no quorum can be expected, because every other replica has failed before.
 bool ManifestSearch::HasQuorum(const ManifestEvidence& evidence) const {
   if (evidence.quorum_size > 0 && quorum_instances_.size() >= evidence.quorum_size) return true;
-  for (int replica = 0; replica < std::ssize(initial_statuses_); ++replica) {
-    if (initial_statuses_[replica].is_healthy && !verified_replicas_.contains(replica))
-      return false;
-  }
-  return true;
+  return std::ranges::none_of(replicas_, [&](int replica) {
+    const SourceStatus& status = initial_statuses_[replica];
+    return status.is_healthy && !status.is_removed && !verified_replicas_.contains(replica);
+  });
 }
 
 Status ManifestSearch::VerifyReply(int replica, const std::string& text) {

@@ -50,7 +50,10 @@ void PeerAnnouncer::Announce() {
 
   const std::string body = EncodeAnnouncement(announcement);
   std::vector<int> proxies = sources_.RankProxies(Hash());
-  std::erase_if(proxies, [this](int proxy) { return !sources_.IsZenithProxy(proxy); });
+  std::erase_if(proxies, [this](int proxy) {
+    // A backup proxy would introduce the workers of another site.
+    return !sources_.IsZenithProxy(proxy) || sources_.IsBackupProxy(proxy);
+  });
   proxies.resize(std::min(proxies.size(), kTrackerCount));
   for (const int proxy : proxies) SendAnnouncement(proxy, body);
   http_.Schedule(kAnnouncementInterval, [this] { Announce(); });

@@ -15,17 +15,32 @@ int GetCount(const std::map<Key, int>& counts, const Key& key) {
 }  // namespace
 
 std::vector<int> RoutePlanner::RankProxies() const {
-  std::vector<int> proxies = selector_.RankProxies(request_.key);
+  std::vector<int> proxies = selector_.RankProxies(request_.key, allows_backups_);
   // A mere delay of an auxiliary request does not justify bypassing the proxies.
   if (request_.IsAuxiliary() && proxies.front() != kDirect) std::erase(proxies, kDirect);
   const bool is_hot = selector_.IsHotObject(request_.key);
   if (!is_hot && request_.proxy_rotation == 0) return proxies;
-  const size_t healthy_count = std::ranges::count_if(
-      proxies, [&](int proxy) { return proxy != kDirect && selector_.IsProxyHealthy(proxy); });
+  const size_t healthy_count = std::ranges::count_if(proxies, [&](int proxy) {
+    return proxy != kDirect && selector_.IsProxyHealthy(proxy) &&
+           selector_.IsBackupProxy(proxy) == selector_.IsBackupProxy(proxies.front());
+  });
   if (healthy_count < 2) return proxies;
   const size_t first = (is_hot ? context_.worker_id : request_.proxy_rotation) % healthy_count;
   std::swap(proxies[0], proxies[first]);
   return proxies;
+}
+
+std::vector<int> RoutePlanner::AllowBackupProxies() {
+  // A proxy is judged by the manifest of the replica in use only; see RecordWorkingRoute.
+  if (!selector_.HasBackupProxies() || request_.IsAuxiliary() ||
+      (request_.only_replica && request_.only_replica != selector_.RankReplicas().front())) {
+    return {};
+  }
+  const std::vector<int> previous = RankProxies();
+  allows_backups_ = true;
+  std::vector<int> added = RankProxies();
+  for (const int proxy : previous) std::erase(added, proxy);
+  return added;
 }
 
 std::vector<int> RoutePlanner::RankReplicas() const {

@@ -49,6 +49,9 @@ class RoutePlanner {
       : context_(context), selector_(context.selector), request_(request) {}
 
   std::vector<int> RankProxies() const;
+  // Lets RankProxies return the backup proxies although a primary counts as healthy. Returns those
+  // that it has not returned before.
+  std::vector<int> AllowBackupProxies();
   std::vector<int> RankReplicas() const;
   // Returns `route` with each demoted hop replaced by a healthy one, unless that has been tried.
   std::optional<Route> FindHealthierRoute(Route route) const;
@@ -77,6 +80,7 @@ class RoutePlanner {
   RouteContext& context_;
   SourceSelector& selector_;
   const TransferRequest& request_;
+  bool allows_backups_ = false;
   std::map<Route, int> attempt_counts_;
   std::map<int, int> proxy_penalties_;
   std::map<int, int> replica_penalties_;

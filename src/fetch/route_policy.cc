@@ -47,6 +47,7 @@ void RoutePolicy::SetSuspended(bool is_suspended) {
   past_progress_time_ = GetProgressTime(now);
   is_running_ = !is_suspended;
   comparison_.reset();
+  stall_time_.reset();
   for (const AttemptPointer& attempt : attempts_) {
     is_suspended ? attempt->call->Suspend() : attempt->call->Resume();
     attempt->start_time = now;
@@ -212,7 +213,7 @@ void RoutePolicy::HandleErrorResponse(const AttemptPointer& attempt,
   if (response.status == 504 && request_.server_wait > Duration(0)) return FailCallers(error);
   // If every replica has returned 404, skip the remaining proxies.
   if (absl::IsNotFound(error) && request_.IsObject() &&
-      std::ssize(denying_replicas_) == selector_.replica_count()) {
+      std::ranges::includes(denying_replicas_, selector_.ListReplicasInUse())) {
     if (request_.cache_bypass == CacheBypass::kUniqueUrl) return FailCallers(error);
     request_.cache_bypass = CacheBypass::kUniqueUrl;
     return ScheduleRound();
@@ -248,7 +249,11 @@ void RoutePolicy::HandleSuccess(const RouteAttempt& attempt, const HttpClientRes
   if (upstream && selector_.IsZenithProxy(route.proxy)) route.replica = *upstream;
   if (request_.IsObject()) context_.outage_end_time = {};
   for (const AttemptPointer& other : attempts_) {
-    if (other->is_stalled) planner_.AddSuspectRoute(other->route, MakeStallError(other->route));
+    const bool has_lost_to_backup =
+        selector_.IsBackupProxy(route.proxy) && !selector_.IsBackupProxy(other->route.proxy);
+    if (other->is_stalled || has_lost_to_backup) {
+      planner_.AddSuspectRoute(other->route, MakeStallError(other->route));
+    }
     // A hit in another proxy does not show that its WAN is faster.
     if (comparison_ && other->route == route &&
         (upstream || !comparison_->is_waiting_for_upstream)) {
@@ -279,6 +284,7 @@ void RoutePolicy::RetryOrFail() {
   const size_t round_size =
       std::min(proxies.size() * replicas.size(), std::max(kMaxRoundSize, replicas.size()));
   if (round_attempt_count_ < round_size && StartNextAttempt(proxies, replicas)) return;
+  if (attempts_.empty() && StartNextAttempt(planner_.AllowBackupProxies(), replicas)) return;
   if (!request_.IsObject() || (!round_had_transient_error_ && completed_round_count_ > 0)) {
     if (attempts_.empty()) FailCallers(error_);
     return;
@@ -326,6 +332,7 @@ void RoutePolicy::HandleTimer() {
     }
     if (!attempt->is_hedged && !attempt->is_verifying) HedgeIfNeeded(*attempt, now);
   }
+  if (selector_.HasBackupProxies()) HedgeAtBackupProxyIfDue(now);
   if (comparison_ && now >= comparison_->end_time) EndComparison(comparison_->route, now);
 }
 
@@ -374,6 +381,25 @@ void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
 void RoutePolicy::StartHedge(std::span<const int> proxies, std::span<const int> replicas) {
   if (attempts_.size() < (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts) &&
       StartNextAttempt(proxies, replicas)) {
+    context_.counters.hedged_requests.Add();
+  }
+}
+
+// A stall first asks all primaries at once, so the takeover time is independent of their number.
+void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
+  const auto stalled = std::ranges::find_if(attempts_, &RouteAttempt::is_stalled);
+  if (stalled == attempts_.end() || now - GetProgressTime(now) < kStallTime) {
+    return stall_time_.reset();
+  }
+  const std::array replica{(*stalled)->route.replica};
+  if (!stall_time_) {
+    stall_time_ = now;
+    std::vector<int> primaries = planner_.RankProxies();
+    std::erase_if(primaries,
+                  [&](int proxy) { return proxy == kDirect || selector_.IsBackupProxy(proxy); });
+    while (StartNextAttempt(primaries, replica)) context_.counters.hedged_requests.Add();
+  } else if (now - *stall_time_ >= kBackupProxyDelay &&
+             StartNextAttempt(planner_.AllowBackupProxies(), replica)) {
     context_.counters.hedged_requests.Add();
   }
 }

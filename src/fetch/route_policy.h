@@ -99,6 +99,7 @@ class RoutePolicy {
   bool HasSilentProxy(const RouteAttempt& attempt, MonotonicTime now) const;
   void HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now);
   void StartHedge(std::span<const int> proxies, std::span<const int> replicas);
+  void HedgeAtBackupProxyIfDue(MonotonicTime now);
   Comparison MakeComparison(const RouteAttempt& attempt, MonotonicTime now) const;
   void CompareIfSlow(const RouteAttempt& attempt, MonotonicTime now);
   bool DemoteIfSlower(Route other_route, double other_bytes_per_second);
@@ -116,6 +117,8 @@ class RoutePolicy {
   RoutePlanner planner_{context_, request_};
   std::list<AttemptPointer> attempts_;  // In flight.
   std::optional<Comparison> comparison_;
+  // At a site with backup proxies: since when every primary is asked for a stalled transfer.
+  std::optional<MonotonicTime> stall_time_;
   bool is_demand_ = false;
   bool is_running_ = false;           // Neither queued nor suspended.
   MonotonicTime past_progress_time_;  // Of the queue, or of attempts that have failed.

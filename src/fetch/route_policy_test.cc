@@ -357,5 +357,71 @@ TEST_F(RouteDemotionTest, DemotesASlowReplicaOnlyIfAnotherIsTwiceAsFastAsItsHigh
   }
 }
 
+class RouteBackupTest : public RoutePolicyFixture {
+ protected:
+  static constexpr int kBackup = 2;
+
+  RouteBackupTest() : RoutePolicyFixture({"backup"}) {}
+
+  bool IsBackupAsked() const {
+    return std::ranges::count(ListStartedRoutes(), kBackup, &Route::proxy) > 0;
+  }
+};
+
+TEST_F(RouteBackupTest, TakesOverFromUnresponsivePrimariesWithin3Seconds) {
+  for (const int replica : {0, 1}) selector_.ReportReplicaLatency(replica, 300ms);
+  StartTransfer();
+  AdvanceTime(2600ms);
+  EXPECT_FALSE(IsBackupAsked());
+  AdvanceTime(100ms);
+  ASSERT_EQ(attempts_.back()->route, (Route{kBackup, 0}));
+  Respond(attempts_.size() - 1, 200);
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy0", "proxy1"));
+  StartTransfer();
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{kBackup, 0}));
+
+  selector_.ReportProxyAlive(1, now_ + 1s);
+  StartTransfer();
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{1, 0}));
+}
+
+TEST_F(RouteBackupTest, IsNotAskedWhileAnyPrimaryRouteAdvances) {
+  StartTransfer();
+  AdvanceTime(kStallTime);
+  AdvanceTime(1min, [&] { ReportProgress(1, kGiB); });
+  EXPECT_FALSE(IsBackupAsked());
+}
+
+TEST_F(RouteBackupTest, IsNotComparedWithASlowPrimaryOrAskedForAnAbsentObject) {
+  link_.bytes_per_second = 1000;
+  StartTransfer();
+  AdvanceTime(1min, [&] { ReceiveBytes(0, 100); });
+  EXPECT_FALSE(IsBackupAsked());
+  StartTransfer();
+  RunUntilFailure([&] { RespondToAll(404); });
+  EXPECT_FALSE(IsBackupAsked());
+}
+
+TEST_F(RouteBackupTest, IsAskedAfterEveryPrimaryRouteHasFailed) {
+  StartTransfer();
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_FALSE(IsBackupAsked());
+    Respond(index, 502);
+  }
+  EXPECT_TRUE(IsBackupAsked());
+}
+
+TEST_F(RouteRetryTest, AnAbsentObjectFailsWithoutWaitingForARemovedReplica) {
+  selector_.SetPublishedReplicas({1, {"replica1"}, {"replica0"}});
+  selector_.ReportReplicaRevision(1, 7);
+  StartTransfer();
+  const Duration wait_time = RunUntilFailure([&] {
+    if (attempts_.back()->has_ended) return;
+    Respond(attempts_.size() - 1, attempts_.back()->route.replica == 0 ? 502 : 404);
+  });
+  EXPECT_LT(wait_time, 1s);
+  EXPECT_THAT(error_, HasError(StatusCode::kNotFound, "replica1"));
+}
+
 }  // namespace
 }  // namespace zenith

@@ -8,7 +8,7 @@ namespace zenith {
 
 void AddShardHeader(const std::vector<std::string>& proxy_urls, int proxy_index,
                     HttpHeaders& headers) {
-  if (proxy_urls.size() < 2 || proxy_index < 0) return;
+  if (proxy_urls.size() < 2 || proxy_index < 0 || proxy_index >= std::ssize(proxy_urls)) return;
   std::vector<uint64_t> seeds(proxy_urls.size());
   std::ranges::transform(proxy_urls, seeds.begin(), GetProxySeed);
   std::swap(seeds.front(), seeds[proxy_index]);

@@ -23,7 +23,7 @@ inline uint64_t GetProxyScore(const Hash& object, uint64_t seed) {
   return MixBits(object.GetPrefix() ^ seed);
 }
 
-// Adds kShardHeader for the proxy at `proxy_index`, unless it is the only one or kDirect.
+// Adds kShardHeader for the proxy at `proxy_index`, unless it is the only one, a backup or kDirect.
 void AddShardHeader(const std::vector<std::string>& proxy_urls, int proxy_index,
                     HttpHeaders& headers);
 

@@ -5,8 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "fetch/published_replica_store.h"
 #include "fetch/site_shard.h"
-#include "fetch/tuning.h"
 
 namespace zenith {
 namespace {
@@ -31,7 +31,7 @@ void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime no
   status.is_healthy = false;
   is_slow = kind == FailureKind::kSlow;
   backoff_end = now + (is_slow ? kFirstSlowSourceBackoff : first_backoff) * (1 << failure_count);
-  failure_count = std::min(failure_count + 1, kMaxBackoffDoublings);
+  failure_count = std::min(failure_count + 1, max_failure_count);
 }
 
 void SourceSelector::Source::RecordAlive(MonotonicTime now) {
@@ -46,18 +46,37 @@ void SourceSelector::Source::RecordDelivery() {
 }
 
 SourceSelector::SourceSelector(std::vector<std::string> replica_urls,
-                               std::vector<std::string> proxy_urls, bool allow_direct)
-    : replica_urls_(std::move(replica_urls)),
+                               std::vector<std::string> proxy_urls, bool allow_direct,
+                               const std::vector<std::string>& backup_proxy_urls)
+    : configured_replica_urls_(std::move(replica_urls)),
+      primary_proxy_count_(static_cast<int>(proxy_urls.size())),
       proxy_urls_(std::move(proxy_urls)),
       allow_direct_(allow_direct || proxy_urls_.empty()) {
-  for (const std::string& url : replica_urls_) replicas_.emplace_back().status.url = url;
-  for (const std::string& url : proxy_urls_) {
-    proxies_.emplace_back().status.url = url;
-    proxy_seeds_.push_back(GetProxySeed(url));
+  for (const std::string& url : configured_replica_urls_) replicas_.emplace_back().status.url = url;
+  for (const std::string& url : backup_proxy_urls) {
+    if (std::ranges::count(proxy_urls_, url) == 0) proxy_urls_.push_back(url);
+  }
+  for (int proxy = 0; proxy < std::ssize(proxy_urls_); ++proxy) {
+    Source& source = proxies_.emplace_back();
+    source.status = {.url = proxy_urls_[proxy], .is_backup = IsBackupProxy(proxy)};
+    if (HasBackupProxies() && !IsBackupProxy(proxy)) {
+      source.max_failure_count = kMaxPrimaryBackoffDoublings;
+    }
+    proxy_seeds_.push_back(GetProxySeed(proxy_urls_[proxy]));
   }
 }
 
-std::vector<int> SourceSelector::RankProxies(const Hash& key) const {
+int SourceSelector::replica_count() const {
+  const MutexLock lock(mutex_);
+  return static_cast<int>(replicas_.size());
+}
+
+std::string SourceSelector::replica_url(int replica) const {
+  const MutexLock lock(mutex_);
+  return replicas_[replica].status.url;
+}
+
+std::vector<int> SourceSelector::RankProxies(const Hash& key, bool includes_backups) const {
   std::vector<int> order(proxy_urls_.size());
   std::iota(order.begin(), order.end(), 0);
   const MutexLock lock(mutex_);
@@ -65,26 +84,63 @@ std::vector<int> SourceSelector::RankProxies(const Hash& key) const {
     mutex_.AssumeHeld();
     return proxies_[proxy].status.is_healthy;
   };
+  const bool omits_backups = HasBackupProxies() && !includes_backups &&
+                             std::any_of(order.begin(), order.begin() + proxy_count(), is_healthy);
+  if (omits_backups) order.resize(proxy_count());
   std::ranges::sort(order, std::greater(), [&](int proxy) {
-    return std::pair(is_healthy(proxy), GetProxyScore(key, proxy_seeds_[proxy]));
+    return std::tuple(is_healthy(proxy), !IsBackupProxy(proxy),
+                      GetProxyScore(key, proxy_seeds_[proxy]));
   });
-  if (allow_direct_) order.insert(std::ranges::partition_point(order, is_healthy), kDirect);
+  if (allow_direct_ && !omits_backups) {
+    order.insert(std::ranges::partition_point(order, is_healthy), kDirect);
+  }
   return order;
 }
 
-std::vector<int> SourceSelector::RankReplicas() const {
-  std::vector<int> order(replica_urls_.size());
-  std::iota(order.begin(), order.end(), 0);
+void SourceSelector::SetPublishedReplicas(const PublishedReplicas& published) {
+  const std::vector<std::string> urls = SelectReplicaUrls(configured_replica_urls_, published);
   const MutexLock lock(mutex_);
-  uint64_t highest_revision = 0;
-  for (const Source& replica : replicas_) {
-    highest_revision = std::max(highest_revision, replica.status.revision.value_or(0));
+  for (const std::string& url : urls) {
+    const auto has_url = [&](const Source& replica) { return replica.status.url == url; };
+    if (std::ranges::none_of(replicas_, has_url)) replicas_.emplace_back().status.url = url;
   }
+  for (Source& replica : replicas_) {
+    replica.status.is_removed = std::ranges::count(urls, replica.status.url) == 0;
+  }
+}
+
+uint64_t SourceSelector::GetHighestRevision() const {
+  uint64_t revision = 0;
+  for (const Source& replica : replicas_) {
+    revision = std::max(revision, replica.status.revision.value_or(0));
+  }
+  return revision;
+}
+
+std::vector<int> SourceSelector::ListReplicasInUse() const {
+  const MutexLock lock(mutex_);
+  const uint64_t highest_revision = GetHighestRevision();
+  const bool omits_removed = std::ranges::any_of(replicas_, [&](const Source& replica) {
+    const SourceStatus& status = replica.status;
+    return !status.is_removed && status.is_healthy && status.revision == highest_revision;
+  });
+  std::vector<int> result;
+  for (int replica = 0; replica < std::ssize(replicas_); ++replica) {
+    if (!omits_removed || !replicas_[replica].status.is_removed) result.push_back(replica);
+  }
+  return result;
+}
+
+std::vector<int> SourceSelector::RankReplicas() const {
+  const MutexLock lock(mutex_);
+  std::vector<int> order(replicas_.size());
+  std::iota(order.begin(), order.end(), 0);
+  const uint64_t highest_revision = GetHighestRevision();
   const auto get_tier = [&](int replica) {
     mutex_.AssumeHeld();
     const SourceStatus& status = replicas_[replica].status;
     return std::tuple(!status.is_healthy, status.revision != highest_revision,
-                      !replicas_[replica].has_answered);
+                      !replicas_[replica].has_answered, status.is_removed);
   };
   const auto best_tier = get_tier(std::ranges::min(order, {}, get_tier));
   Duration lowest_latency = std::chrono::hours(1);
@@ -103,9 +159,11 @@ std::vector<int> SourceSelector::RankReplicas() const {
 }
 
 std::optional<int> SourceSelector::FindReplica(std::string_view url) const {
-  const auto found = std::ranges::find(replica_urls_, url);
-  if (found == replica_urls_.end()) return std::nullopt;
-  return static_cast<int>(found - replica_urls_.begin());
+  const MutexLock lock(mutex_);
+  for (int replica = 0; replica < std::ssize(replicas_); ++replica) {
+    if (replicas_[replica].status.url == url) return replica;
+  }
+  return std::nullopt;
 }
 
 Duration SourceSelector::GetReplicaLatency(int replica) const {
@@ -131,7 +189,7 @@ bool SourceSelector::IsProxyHealthy(int proxy) const {
 std::vector<int> SourceSelector::ListProxiesToProbe(MonotonicTime now) const {
   std::vector<int> result;
   const MutexLock lock(mutex_);
-  for (int proxy = 0; proxy < proxy_count(); ++proxy) {
+  for (int proxy = 0; proxy < std::ssize(proxies_); ++proxy) {
     const Source& source = proxies_[proxy];
     if (!source.status.is_healthy && now >= source.backoff_end) result.push_back(proxy);
   }
@@ -157,8 +215,9 @@ bool SourceSelector::HasProxyAnswered(int proxy) const {
 bool SourceSelector::IsProxySilent(int proxy) const {
   const MutexLock lock(mutex_);
   return proxy != kDirect && !proxies_[proxy].has_answered &&
-         std::ranges::any_of(proxies_, [](const Source& other) {
-           return other.has_answered && other.status.is_healthy;
+         std::ranges::any_of(proxies_, [is_backup = IsBackupProxy(proxy)](const Source& other) {
+           return other.has_answered && other.status.is_healthy &&
+                  other.status.is_backup == is_backup;
          });
 }
 

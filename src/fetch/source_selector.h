@@ -12,6 +12,8 @@
 #include "base/hash.h"
 #include "base/mutex.h"
 #include "base/status.h"
+#include "fetch/tuning.h"
+#include "format/key_list.h"
 
 namespace zenith {
 
@@ -26,6 +28,8 @@ struct SourceStatus {
   bool is_healthy = true;
   std::string last_error;
   bool is_zenith_proxy = false;      // Proxies only.
+  bool is_backup = false;            // Proxies only.
+  bool is_removed = false;           // Replicas only. See SetPublishedReplicas.
   std::optional<uint64_t> revision;  // Replicas only.
   std::optional<Duration> latency;   // Replicas only.
 };
@@ -37,21 +41,34 @@ class SourceSelector {
  public:
   // The URLs are normalized. Without proxies, every request is direct.
   SourceSelector(std::vector<std::string> replica_urls, std::vector<std::string> proxy_urls,
-                 bool allow_direct);
+                 bool allow_direct, const std::vector<std::string>& backup_proxy_urls = {});
 
-  int replica_count() const { return static_cast<int>(replica_urls_.size()); }
-  int proxy_count() const { return static_cast<int>(proxy_urls_.size()); }
-  const std::string& replica_url(int replica) const { return replica_urls_[replica]; }
+  // Replicas are only ever appended, so an index stays valid.
+  int replica_count() const;
+  std::string replica_url(int replica) const;
+  // Counts the primary proxies. The indexes of the backup proxies follow theirs.
+  int proxy_count() const { return primary_proxy_count_; }
+  bool HasBackupProxies() const { return std::ssize(proxy_urls_) > primary_proxy_count_; }
+  bool IsBackupProxy(int proxy) const { return proxy >= primary_proxy_count_; }
   const std::string& proxy_url(int proxy) const { return proxy_urls_[proxy]; }
 
-  // Returns the healthy proxies in rendezvous order for `key`, then kDirect if it is allowed, then
-  // the failed proxies. Every worker of a site computes the same order.
-  std::vector<int> RankProxies(const Hash& key) const;
+  // Returns the healthy primary proxies in rendezvous order for `key`, then the healthy backups,
+  // then kDirect if it is allowed, then the failed proxies. Every worker of a site computes the
+  // same order. If there are backups and a primary is healthy, only the primaries are returned,
+  // unless `includes_backups` is set.
+  std::vector<int> RankProxies(const Hash& key, bool includes_backups = false) const;
+
+  // Adds the replicas of `published`. One that it removes, or that neither it nor the constructor
+  // names, ranks after its equals. It stays known, since a site's proxies may allow no other.
+  void SetPublishedReplicas(const PublishedReplicas& published);
+  // Returns the replicas to poll. That excludes the removed ones while another replica is healthy
+  // and holds the highest reported revision.
+  std::vector<int> ListReplicasInUse() const;
 
   // Returns the replicas by health, then by whether they hold the highest reported revision, then
-  // by whether they have ever answered, then by latency. Similar latencies keep the configured
-  // order, so that the workers of a site agree and a cache that is keyed by URL stores each object
-  // once.
+  // by whether they have ever answered, then by whether they are removed, then by latency. Similar
+  // latencies keep the configured order, so that the workers of a site agree and a cache that is
+  // keyed by URL stores each object once.
   std::vector<int> RankReplicas() const;
 
   std::optional<int> FindReplica(std::string_view url) const;
@@ -70,7 +87,7 @@ class SourceSelector {
   bool IsHotObject(const Hash& object) const;
 
   bool HasProxyAnswered(int proxy) const;
-  // True if `proxy` has never responded to this node, and a healthy proxy has.
+  // True if `proxy` has never responded to this node, and a healthy proxy of its tier has.
   bool IsProxySilent(int proxy) const;
   // Demotes a silent proxy like a failed one, but only until its first response.
   void ReportProxySilence(int proxy, MonotonicTime now);
@@ -100,6 +117,7 @@ class SourceSelector {
     bool has_answered = false;  // A replica: with a manifest, verified or not.
     bool is_silent = false;     // Only ReportProxySilence has demoted it.
     int failure_count = 0;      // Since the last verified object.
+    int max_failure_count = fetch_tuning::kMaxBackoffDoublings;
     bool is_slow = false;
     std::optional<int> manifest_failure_proxy;  // If that failure alone has demoted it.
     MonotonicTime backoff_end;
@@ -111,9 +129,11 @@ class SourceSelector {
   };
 
   static std::vector<SourceStatus> CopyStatuses(const std::vector<Source>& sources);
+  uint64_t GetHighestRevision() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const std::vector<std::string> replica_urls_;
-  const std::vector<std::string> proxy_urls_;
+  const std::vector<std::string> configured_replica_urls_;
+  const int primary_proxy_count_;
+  std::vector<std::string> proxy_urls_;
   const bool allow_direct_;
   std::vector<uint64_t> proxy_seeds_;
 

@@ -115,5 +115,30 @@ TEST(SourceSelectorTest, SimilarLatenciesKeepTheConfiguredOrder) {
   EXPECT_THAT(selector.RankReplicas(), ElementsAre(0, 1, 2));
 }
 
+TEST(SourceSelectorTest, BackupsAndDirectAccessFollowTheLastHealthyPrimary) {
+  SourceSelector selector(kReplicas, {"http://p"}, true, {"http://p", "http://q"});
+  EXPECT_THAT(selector.RankProxies({}), ElementsAre(0));
+  EXPECT_THAT(selector.RankProxies({}, /*includes_backups=*/true), ElementsAre(0, 1, kDirect));
+  for (int minute = 0; minute < 10; ++minute) {
+    selector.ReportProxyFailure(0, kError, kStart + minute * 1min);
+  }
+  EXPECT_THAT(selector.RankProxies({}), ElementsAre(1, kDirect, 0));
+  EXPECT_THAT(selector.ListProxiesToProbe(kStart + 9min + 2s), ElementsAre(0));
+}
+
+TEST(SourceSelectorTest, UsesARemovedReplicaOnlyWhileNoOtherIsHealthyAndCurrent) {
+  SourceSelector selector({"http://a"}, {}, false);
+  selector.ReportReplicaRevision(0, 7);
+  selector.SetPublishedReplicas({1, {"http://b"}, {"http://a"}});
+  selector.ReportReplicaRevision(1, 6);
+  EXPECT_THAT(selector.ListReplicasInUse(), ElementsAre(0, 1));
+  EXPECT_THAT(selector.RankReplicas(), ElementsAre(0, 1));
+  selector.ReportReplicaRevision(1, 7);
+  EXPECT_THAT(selector.ListReplicasInUse(), ElementsAre(1));
+  EXPECT_THAT(selector.RankReplicas(), ElementsAre(1, 0));
+  selector.ReportReplicaFailure(1, kError, kStart);
+  EXPECT_THAT(selector.ListReplicasInUse(), ElementsAre(0, 1));
+}
+
 }  // namespace
 }  // namespace zenith

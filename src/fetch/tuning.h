@@ -38,6 +38,9 @@ inline constexpr Duration kAuxiliaryHedgeDelay = 200ms;
 // A proxy that has never responded to this node is demoted after this time if another one has. A
 // paused proxy adds it to each new mount.
 inline constexpr Duration kFirstResponseTimeout = 100ms;
+// After a stall, the other primary routes get this long before a backup proxy is asked. With
+// kStallTime, it stays below the shortest timeout of a manifest poll.
+inline constexpr Duration kBackupProxyDelay = 600ms;
 // Concurrent requests of one transfer. Speculation gets one hedge per hop.
 inline constexpr size_t kMaxDemandAttempts = 8;
 inline constexpr size_t kMaxSpeculativeAttempts = 3;
@@ -63,6 +66,8 @@ inline constexpr Duration kFirstProxyBackoff = 500ms;
 inline constexpr Duration kFirstReplicaBackoff = 10s;
 inline constexpr Duration kFirstSlowSourceBackoff = 1min;
 inline constexpr int kMaxBackoffDoublings = 5;
+// For a primary proxy with backups, whose load lies on another site until it is probed.
+inline constexpr int kMaxPrimaryBackoffDoublings = 2;
 
 // Peer exchange. journal/peer-sets.md has the measurements.
 

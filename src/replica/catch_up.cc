@@ -18,7 +18,7 @@ bool AppearsCurrent(const NodeStatus& status) {
 }  // namespace
 
 std::vector<std::string> CatchUp::ListSourceUrls() const {
-  std::vector<std::string> urls = upstream_urls_;
+  std::vector<std::string> urls = upstreams_.ListUrls();
   for (std::string& url : epochs_.GetReplicaUrls()) {
     if (std::ranges::count(urls, url) == 0) urls.push_back(std::move(url));
   }
@@ -76,7 +76,7 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
            });
   };
   const StatusQueryResult upstreams =
-      QueryNodes(http_, upstream_urls_, {}, has_replica_list, stop_token);
+      QueryNodes(http_, upstreams_.ListUrls(), {}, has_replica_list, stop_token);
   DiscoverReplicas(self);
   const NodeStatus* origin = nullptr;
   for (const NodeResponse& upstream : upstreams.responses) {

@@ -26,12 +26,12 @@ namespace zenith {
 class CatchUp {
  public:
   CatchUp(Repository* repository, Synchronizer* synchronizer, const EpochStore* epochs,
-          HttpClient* http, std::vector<std::string> upstream_urls)
+          HttpClient* http, const UpstreamList* upstreams)
       : repository_(*repository),
         synchronizer_(*synchronizer),
         epochs_(*epochs),
         http_(*http),
-        upstream_urls_(std::move(upstream_urls)) {}
+        upstreams_(*upstreams) {}
 
   // Makes one attempt, and returns OK or what it is waiting for. `self` is this replica's status.
   Status TryToCatchUp(const FollowerProgress& progress, const NodeStatus& self,
@@ -54,7 +54,7 @@ class CatchUp {
   Synchronizer& synchronizer_;
   const EpochStore& epochs_;
   HttpClient& http_;
-  const std::vector<std::string> upstream_urls_;
+  const UpstreamList& upstreams_;
 
   // By URL, the first status of each upstream that showed no sign of being stale. Its latest
   // revision would be out of reach for as long as publishes follow each other closely.

@@ -16,6 +16,7 @@ namespace zenith {
 namespace {
 
 constexpr Duration kCatchUpRetryDelay = std::chrono::milliseconds(250);
+constexpr Duration kUpstreamUpdateInterval = std::chrono::milliseconds(250);
 
 // Refuses a directory that belongs to a repository with another root key.
 Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_root) {
@@ -45,12 +46,16 @@ class ReplicaServerImpl final : public ReplicaServer {
     options.max_body_bytes = std::max(8 * kMaxKeyListBytes, kMaxTraceMessageBytes);
     options.max_total_body_bytes = 32 * options.max_body_bytes;
     options.congestion_control = kWanCongestionControl;
+    options.response_headers.Add(kInstanceHeader, service_.instance());
     options.check_health = [this] { return GetCatchUpStatus(); };
     ZENITH_ASSIGN_OR_RETURN(
         server_, HttpServer::Start(options, [this](HttpRequest request, HttpResponder responder) {
           HandleRequest(std::move(request), std::move(responder));
         }));
-    follower_.Start();
+    UpdateUpstreams();
+    upstream_thread_ = std::jthread([this] {
+      while (SleepUnlessStopped(kUpstreamUpdateInterval, stop_token_)) UpdateUpstreams();
+    });
     catch_up_thread_ = std::jthread([this] {
       CatchUpAndServe();
       ReportLag();
@@ -61,6 +66,13 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::string url() const override { return server_->url(); }
 
  private:
+  // A replica with an epoch confirms publishes, and its operator chooses its upstreams.
+  void UpdateUpstreams() {
+    upstreams_.Update(options_.follows_published_replicas && !epochs_.GetEpoch());
+    follower_.StartNewUpstreams();
+    traces_.StartNewUpstreams();
+  }
+
   void HandleRequest(HttpRequest request, HttpResponder responder) {
     if (traces_.TryHandleRequest(request, responder)) return;
     if (request.path == kCollectUrlPath) return collector_.HandleRequest(request, responder);
@@ -134,7 +146,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     if (!is_admitted_) {
       ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
     }
-    ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(options_.upstream_urls));
+    ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(upstreams_.ListUrls()));
     const SweepBlocker sweep_blocker(&repository_->leases());
     const Status repair = RepairObjects(repository_->GetHead()->manifest);
     // What every source lacks too is lost, and waiting for it would only take the rest offline.
@@ -188,6 +200,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{repository_.get()};
+  UpstreamList upstreams_{repository_.get(), options_.upstream_urls, options_.trusted_root};
   Synchronizer synchronizer_{
       repository_.get(),
       {.trusted_root = options_.trusted_root,
@@ -195,23 +208,28 @@ class ReplicaServerImpl final : public ReplicaServer {
        .stop_token = stop_token_,
        .on_head_changed = [this] { service_.NotifyHeadChanged(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairObjects, this)}};
-  CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_, http_.get(),
-                    options_.upstream_urls};
+  CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_, http_.get(), &upstreams_};
   ObjectRepairer repairer_{&repository_->objects(), http_.get(),
                            [this] { return catch_up_.ListSourceUrls(); }, /*is_origin=*/false,
                            stop_token_};
   RepositoryService service_{repository_.get(), &repairer_, kReplicaRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
-  UpstreamFollower follower_{
-      &synchronizer_,         &service_.timestamps(),       http_.get(), options_.upstream_urls,
-      options_.sync_interval, [this] { NotifyProgress(); }, stop_token_};
+  UpstreamFollower follower_{&synchronizer_,
+                             &service_.timestamps(),
+                             http_.get(),
+                             &upstreams_,
+                             service_.instance(),
+                             options_.sync_interval,
+                             [this] { NotifyProgress(); },
+                             stop_token_};
   ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
                               [this] { return CanCollectGarbage(); }, stop_token_};
-  TraceMirror traces_{*repository_, *http_, options_.upstream_urls, stop_token_};
+  TraceMirror traces_{*repository_, *http_, upstreams_, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;
   std::jthread catch_up_thread_;
+  std::jthread upstream_thread_;
 };
 
 }  // namespace

@@ -19,6 +19,7 @@ struct ReplicaOptions {
   HostPort listen_address{"127.0.0.1", 0};
   PublicKey trusted_root;
   std::vector<std::string> upstream_urls;  // Normalized. At least one.
+  bool follows_published_replicas = true;  // Applies to a mirror only.
   Duration sync_interval = std::chrono::seconds(10);
   int parallel_request_count = kDefaultParallelRequestCount;
   Duration gc_interval = std::chrono::days(1);  // Zero: never.

@@ -17,14 +17,9 @@ constexpr Duration kMaxRevisionWait = std::chrono::seconds(10);
 
 }  // namespace
 
-TraceMirror::TraceMirror(Repository& repository, HttpClient& http,
-                         std::vector<std::string> upstream_urls, std::stop_token stop_token)
-    : repository_(repository),
-      http_(http),
-      upstream_urls_(std::move(upstream_urls)),
-      stop_token_(std::move(stop_token)) {
-  for (size_t index = 0; index < upstream_urls_.size(); ++index) {
-    threads_.emplace_back([this, index] { FollowUpstream(index); });
+void TraceMirror::StartNewUpstreams() {
+  for (const std::string& url : upstreams_.ListUrls()) {
+    threads_.try_emplace(url, [this, url] { FollowUpstream(url); });
   }
 }
 
@@ -40,17 +35,26 @@ bool TraceMirror::TryHandleRequest(HttpRequest& request, const HttpResponder& re
 }
 
 void TraceMirror::ForwardReport(const HttpRequest& request) {
-  std::vector<std::string> urls = upstream_urls_;
-  std::swap(urls.front(), urls[origin_index_]);
+  std::vector<std::string> urls = upstreams_.ListUrls();
+  MutexLock lock(origin_mutex_);
+  const auto origin = std::ranges::find(urls, origin_url_);
+  lock.unlock();
+  if (origin != urls.end()) std::iter_swap(urls.begin(), origin);
   ForwardTraceReport(http_, urls, request.body, stop_token_);
 }
 
-void TraceMirror::FollowUpstream(size_t upstream_index) {
-  const std::string& url = upstream_urls_[upstream_index];
+void TraceMirror::FollowUpstream(const std::string& url) {
   TraceIndexFollower follower(http_, url, stop_token_);
   for (Status status; !stop_token_.stop_requested();) {
+    if (!upstreams_.Contains(url)) {
+      SleepUnlessStopped(std::chrono::seconds(1), stop_token_);
+      continue;
+    }
     status = follower.Poll(/*is_retry=*/!status.ok());
-    if (follower.is_origin()) origin_index_ = upstream_index;
+    if (follower.is_origin()) {
+      const MutexLock lock(origin_mutex_);
+      origin_url_ = url;
+    }
     if (status.ok()) status = CopyIndex(url, follower.index(), follower.is_origin());
     if (!status.ok()) LogDebug("cannot copy the traces of {}: {}", url, status);
   }

@@ -1,13 +1,14 @@
 // A replica's part in access traces: it copies the origin's, and forwards reports to it.
 #pragma once
 
-#include <atomic>
+#include <map>
 #include <stop_token>
 #include <thread>
 #include <vector>
 
 #include "http/client.h"
 #include "replica/trace_store.h"
+#include "replica/upstream_list.h"
 #include "trace/service/report_intake.h"
 
 namespace zenith {
@@ -17,28 +18,36 @@ namespace zenith {
 // destroying this.
 class TraceMirror {
  public:
-  TraceMirror(Repository& repository, HttpClient& http, std::vector<std::string> upstream_urls,
-              std::stop_token stop_token);
+  TraceMirror(Repository& repository, HttpClient& http, const UpstreamList& upstreams,
+              std::stop_token stop_token)
+      : repository_(repository),
+        http_(http),
+        upstreams_(upstreams),
+        stop_token_(std::move(stop_token)) {}
+
+  // Starts to follow the URLs of `upstreams` that are new. Not for concurrent calls.
+  void StartNewUpstreams();
 
   // Answers `request` and returns true if it concerns traces. Never blocks.
   bool TryHandleRequest(HttpRequest& request, const HttpResponder& responder);
 
  private:
-  void FollowUpstream(size_t upstream_index);
+  void FollowUpstream(const std::string& url);
   Status CopyIndex(const std::string& url, const VersionedIndex& offered, bool is_from_origin);
   Status CopyBundles(const std::string& url, const VersionedIndex& index);
   void ForwardReport(const HttpRequest& request);
 
   Repository& repository_;
   HttpClient& http_;
-  const std::vector<std::string> upstream_urls_;
+  const UpstreamList& upstreams_;
   const std::stop_token stop_token_;
-  std::atomic<size_t> origin_index_ = 0;  // Of the upstream that gets reports first.
+  Mutex origin_mutex_;
+  std::string origin_url_ ABSL_GUARDED_BY(origin_mutex_);  // Gets reports first.
   TraceStore store_{repository_, /*is_origin=*/false};
   Mutex index_mutex_;  // Serializes changes of the store's index.
   ReportIntake intake_{
       [this](const HttpRequest& request, const TraceReport&) { ForwardReport(request); }};
-  std::vector<std::jthread> threads_;
+  std::map<std::string, std::jthread> threads_;  // By URL.
 };
 
 }  // namespace zenith

@@ -23,35 +23,47 @@ constexpr milliseconds kResponseTimeout{3'000};
 }  // namespace
 
 UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps,
-                                   HttpClient* http, std::vector<std::string> urls,
+                                   HttpClient* http, UpstreamList* list, std::string own_instance,
                                    Duration sync_interval,
                                    std::function<void()> on_attempt_finished,
                                    std::stop_token stop_token)
     : synchronizer_(*synchronizer),
       timestamps_(*timestamps),
       http_(*http),
-      urls_(std::move(urls)),
+      list_(*list),
+      own_instance_(std::move(own_instance)),
       sync_interval_(sync_interval),
       on_attempt_finished_(std::move(on_attempt_finished)),
-      stop_token_(std::move(stop_token)) {
-  for (const std::string& url : urls_) upstreams_.emplace_back().status.url = url;
-}
+      stop_token_(std::move(stop_token)) {}
 
-void UpstreamFollower::Start() {
-  for (size_t index = 0; index < urls_.size(); ++index) {
-    threads_.emplace_back([this, index] { FollowUpstream(index); });
+void UpstreamFollower::StartNewUpstreams() {
+  const std::vector<std::string> urls = list_.ListUrls();
+  const MutexLock lock(mutex_);
+  for (const std::string& url : urls) {
+    const auto has_url = [&](const Upstream& upstream) { return upstream.status.url == url; };
+    if (std::ranges::any_of(upstreams_, has_url)) continue;
+    threads_.emplace_back([this, index = upstreams_.size()] { FollowUpstream(index); });
+    upstreams_.emplace_back().status.url = url;
   }
 }
 
+std::string UpstreamFollower::GetUrl(size_t index) const {
+  const MutexLock lock(mutex_);
+  return upstreams_[index].status.url;
+}
+
 FollowerProgress UpstreamFollower::GetProgress() const {
+  const std::vector<std::string> urls = list_.ListUrls();
   const MutexLock lock(mutex_);
   FollowerProgress progress;
-  progress.has_tried_every_upstream = std::ranges::all_of(upstreams_, &Upstream::has_been_tried);
-  progress.is_disk_full = std::ranges::any_of(upstreams_, &Upstream::is_disk_full);
+  progress.has_tried_every_upstream = !upstreams_.empty();
   progress.has_reached_origin = has_reached_origin_;
   progress.has_reached_copy = has_reached_copy_;
   const MonotonicTime now = GetMonotonicTime();
   for (const Upstream& upstream : upstreams_) {
+    if (std::ranges::count(urls, upstream.status.url) == 0) continue;
+    progress.has_tried_every_upstream &= upstream.has_been_tried;
+    progress.is_disk_full |= upstream.is_disk_full;
     // Another upstream may have delivered what this one offered before it failed.
     if (upstream.lag_start_time && upstream.status.revision > reached_revision_) {
       progress.lag = std::max<Duration>(progress.lag, now - *upstream.lag_start_time);
@@ -70,7 +82,7 @@ StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
   HttpClientRequest request;
   const std::string nonce = GenerateNonce();
   request.url =
-      fmt::format("{}{}{}{}={}", urls_[index],
+      fmt::format("{}{}{}{}={}", GetUrl(index),
                   after_revision ? MakeLongPollUrlPath({*after_revision, wait}) : kManifestUrlPath,
                   after_revision ? '&' : '?', kNonceParameter, nonce);
   request.headers.Add("Cache-Control", "no-cache");
@@ -99,7 +111,10 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   upstream.status.revision = manifest.revision;
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
   lock.unlock();
-  ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls_, index));
+  std::vector<std::string> urls = list_.ListUrls();
+  const size_t source_index = std::ranges::find(urls, GetUrl(index)) - urls.begin();
+  if (source_index == urls.size()) urls.push_back(GetUrl(index));
+  ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls, source_index));
   CopyTimestamp(index, response);
   poll_interval_ =
       std::min<Duration>(sync_interval_, GetTimestampInterval(seconds(manifest.lifetime_seconds)));
@@ -118,7 +133,7 @@ void UpstreamFollower::CopyTimestamp(size_t index, const HttpClientResponse& man
     return timestamps_.OfferTimestamp(timestamp);
   }
   const StatusOr<HttpClientResponse> response =
-      http_.Send(MakeTimestampRequest(urls_[index], seconds(0)), stop_token_);
+      http_.Send(MakeTimestampRequest(GetUrl(index), seconds(0)), stop_token_);
   if (response.ok()) timestamps_.OfferTimestamp(response->body);
 }
 
@@ -132,9 +147,9 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   upstream.is_disk_full = absl::IsResourceExhausted(result);
   const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
   lock.unlock();
-  if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", urls_[index]);
+  if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", GetUrl(index));
   if (upstream.log_throttle.ShouldLog(result)) {
-    LogWarning("upstream {}: {}", urls_[index], result);
+    LogWarning("upstream {}: {}", GetUrl(index), result);
   }
   on_attempt_finished_();
 }
@@ -154,16 +169,28 @@ bool UpstreamFollower::WaitForPollRequest(size_t index, Duration delay) {
 }
 
 void UpstreamFollower::FollowUpstream(size_t index) {
+  using enum UpstreamList::PollResult;
+  const std::string url = GetUrl(index);
   std::optional<uint64_t> known_revision;
   Duration retry_delay = kFirstRetryDelay;
   for (Duration delay(0); true;) {
     if (WaitForPollRequest(index, delay)) known_revision.reset();
     if (stop_token_.stop_requested()) return;
+    if (!list_.Contains(url)) {
+      delay = kMaxPollRetryDelay;
+      continue;
+    }
     const MonotonicTime start_time = GetMonotonicTime();
     const StatusOr<HttpClientResponse> response = PollManifest(index, known_revision);
+    if (response.ok() && response->headers.Get(kInstanceHeader) == own_instance_) {
+      list_.RecordPoll(url, kIsOwnUrl);
+      if (!list_.Contains(url)) continue;
+    }
     const StatusOr<uint64_t> revision =
         response.ok() ? SyncToResponse(index, *response) : response.status();
     if (stop_token_.stop_requested()) return;
+    const bool is_voter = response.ok() && ParseManifestEvidence(response->headers).quorum_size > 0;
+    list_.RecordPoll(url, !revision.ok() ? kFailed : is_voter ? kSyncedFromVoter : kSynced);
     RecordAttempt(index, revision.status());
     if (!revision.ok()) {
       known_revision.reset();

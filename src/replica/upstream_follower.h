@@ -17,8 +17,12 @@
 #include "replica/node_status.h"
 #include "replica/synchronizer.h"
 #include "replica/timestamp_store.h"
+#include "replica/upstream_list.h"
 
 namespace zenith {
+
+// On a replica's responses: NodeStatus::instance, by which a mirror recognizes its own URL.
+inline constexpr std::string_view kInstanceHeader = "Zenith-Instance";
 
 struct FollowerProgress {
   bool has_tried_every_upstream = false;
@@ -38,10 +42,11 @@ class UpstreamFollower {
  public:
   // `on_attempt_finished` runs after each poll and the sync that it caused.
   UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps, HttpClient* http,
-                   std::vector<std::string> urls, Duration sync_interval,
+                   UpstreamList* list, std::string own_instance, Duration sync_interval,
                    std::function<void()> on_attempt_finished, std::stop_token stop_token);
 
-  void Start();
+  // Starts to follow the URLs of `list` that are new. Not for concurrent calls.
+  void StartNewUpstreams();
   // Ends the pauses between polls, and makes the next ones return at once.
   void RequestPoll();
   FollowerProgress GetProgress() const;
@@ -56,6 +61,7 @@ class UpstreamFollower {
     LogThrottle log_throttle;  // Only the upstream's own thread uses it.
   };
 
+  std::string GetUrl(size_t index) const;
   // Waits for `delay`, or a stop. Returns true, and sooner, after RequestPoll.
   bool WaitForPollRequest(size_t index, Duration delay);
   void FollowUpstream(size_t index);
@@ -68,7 +74,8 @@ class UpstreamFollower {
   Synchronizer& synchronizer_;
   TimestampStore& timestamps_;
   HttpClient& http_;
-  const std::vector<std::string> urls_;
+  UpstreamList& list_;
+  const std::string own_instance_;
   const Duration sync_interval_;
   const std::function<void()> on_attempt_finished_;
   const std::stop_token stop_token_;

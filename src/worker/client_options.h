@@ -14,6 +14,7 @@ class AccessObserver;
 
 struct ClientOptions {
   FetcherOptions fetch;
+  bool follows_published_replicas = true;
   PeerOptions peers;
   PublicKey trusted_root;
   std::string cache_directory;  // Created if missing.

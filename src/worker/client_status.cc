@@ -12,6 +12,8 @@ json FormatSources(const std::vector<SourceStatus>& sources, bool are_proxies) {
   for (const SourceStatus& source : sources) {
     json item = {{"url", source.url}, {"healthy", source.is_healthy}};
     if (are_proxies) item["zenith"] = source.is_zenith_proxy;
+    if (source.is_backup) item["backup"] = true;
+    if (source.is_removed) item["removed"] = true;
     if (source.revision) item["revision"] = *source.revision;
     if (source.latency) item["latency_ms"] = ToSeconds(*source.latency) * 1000;
     if (!source.last_error.empty()) item["last_error"] = source.last_error;
@@ -91,10 +93,14 @@ StatusOr<ClientOptions> GetOptionsFromStatus(const json& status) {
     ZENITH_ASSIGN_OR_RETURN(options.trusted_root,
                             PublicKey::FromHex(status.at("root_key").get<std::string>()));
     for (const json& replica : status.at("replicas")) {
-      options.fetch.replica_urls.push_back(replica.at("url"));
+      if (!replica.value("removed", false) || status.at("preferred_replica") == replica.at("url")) {
+        options.fetch.replica_urls.push_back(replica.at("url"));
+      }
     }
     for (const json& proxy : status.at("proxies")) {
-      options.fetch.proxy_urls.push_back(proxy.at("url"));
+      FetcherOptions& fetch = options.fetch;
+      (proxy.value("backup", false) ? fetch.backup_proxy_urls : fetch.proxy_urls)
+          .push_back(proxy.at("url"));
     }
     options.fetch.allow_direct = status.at("allow_direct");
   } catch (const json::exception& error) {

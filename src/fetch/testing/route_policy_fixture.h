@@ -21,12 +21,13 @@ struct FakeHttpCall final : HttpCall {
   bool is_cancelled = false;
 };
 
-// There are two replicas and two proxies, and both rank in the order of their indexes.
+// There are two replicas and two primary proxies, and both rank in the order of their indexes.
 class RoutePolicyFixture : public ::testing::Test, public RouteDriver {
  protected:
   static constexpr Duration kTimeout = std::chrono::seconds(20);
 
-  RoutePolicyFixture() {
+  explicit RoutePolicyFixture(const std::vector<std::string>& backup_proxy_urls = {})
+      : selector_({"replica0", "replica1"}, {"proxy0", "proxy1"}, false, backup_proxy_urls) {
     do {
       key_ = ComputeHash(key_.ToHex());
     } while (selector_.RankProxies(key_).front() != 0);
@@ -122,7 +123,7 @@ class RoutePolicyFixture : public ::testing::Test, public RouteDriver {
   MonotonicTime now_ = MonotonicTime() + std::chrono::hours(1);
   LinkState link_{
       .is_idle = false, .bytes_per_second = 1e9, .max_connection_pause = 2 * kStallTime};
-  SourceSelector selector_{{"replica0", "replica1"}, {"proxy0", "proxy1"}, false};
+  SourceSelector selector_;
   std::optional<RoutePolicy> policy_;
   MonotonicTime start_time_;  // Of the first caller of `policy_`.
   Status error_;

@@ -22,23 +22,30 @@ ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, Error
     : fetcher_(fetcher),
       tracker_(tracker),
       errors_(errors),
-      scheduled_polls_(fetcher.sources().replica_count()),
-      next_timestamp_times_(fetcher.sources().replica_count()),
-      pool_("manifest", fetcher.sources().replica_count() + 1) {}
+      pool_("manifest",
+            fetcher.sources().replica_count() + static_cast<int>(kMaxPublishedReplicaCount) + 1) {}
 
 void ManifestPoller::Start() {
   if (tracker_.GetLastContactTime()) contact_time_.Set(static_cast<double>(GetUnixSeconds()));
   // The age of the answers that the mount saw is not known here, so the first round comes early.
   const Duration delay =
       std::min<Duration>(GetLifetime() / kPollsPerLifetime, kMaxDelayAfterFailure);
-  for (int replica = 0; replica < fetcher_.sources().replica_count(); ++replica) {
-    ScheduleReplicaPoll(replica, delay, false);
-  }
+  SchedulePollsOfNewReplicas(delay);
   ScheduleWatch(tracker_.GetLastContactTime() ? kMinPollInterval : Duration(0), false);
 }
 
 Duration ManifestPoller::GetLifetime() const {
   return seconds(tracker_.GetManifest()->manifest.lifetime_seconds);
+}
+
+void ManifestPoller::SchedulePollsOfNewReplicas(Duration delay) {
+  MutexLock lock(mutex_);
+  const int replica_count = fetcher_.sources().replica_count();
+  const int first_replica = std::exchange(polled_replica_count_, replica_count);
+  lock.unlock();
+  for (int replica = first_replica; replica < replica_count; ++replica) {
+    ScheduleReplicaPoll(replica, delay, false);
+  }
 }
 
 void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache) {
@@ -53,6 +60,9 @@ void ManifestPoller::ScheduleReplicaPoll(int replica, Duration delay, bool bypas
 
 void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
   if (poll.is_started.exchange(true)) return;
+  if (std::ranges::count(fetcher_.sources().ListReplicasInUse(), poll.request.replica) == 0) {
+    return ScheduleReplicaPoll(poll.request.replica, kWatchInterval, false);
+  }
   Poll(poll.request, [this, replica = poll.request.replica](const Outcome& outcome) {
     const Duration lifetime = GetLifetime();
     const Duration max_age = lifetime * 3 / 4;
@@ -67,23 +77,25 @@ void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
 
 void ManifestPoller::PollOtherReplicas(int watched_replica) {
   MutexLock lock(mutex_);
-  const std::vector<std::shared_ptr<ScheduledPoll>> polls = scheduled_polls_;
+  const auto polls = scheduled_polls_;
   lock.unlock();
-  for (const auto& poll : polls) {
-    if (poll->request.replica != watched_replica) StartReplicaPoll(*poll);
+  for (const auto& [replica, poll] : polls) {
+    if (replica != watched_replica) StartReplicaPoll(*poll);
   }
 }
 
 void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
   fetcher_.Schedule(delay, [this, bypass_cache] {
+    SchedulePollsOfNewReplicas(Duration(0));
     const SourceSelector& sources = fetcher_.sources();
     const uint64_t revision = tracker_.GetRevision().number;
     ManifestRequest request{.replica = sources.RankReplicas().front(),
                             .bypass_cache = bypass_cache};
     // Another kind of proxy would cache each query string separately, or not at all.
     bool can_long_poll = true;
-    for (int proxy = 0; proxy < sources.proxy_count(); ++proxy) {
-      can_long_poll &= sources.IsZenithProxy(proxy) || !sources.IsProxyHealthy(proxy);
+    for (const int proxy : sources.RankProxies(Hash())) {
+      can_long_poll &=
+          proxy == kDirect || sources.IsZenithProxy(proxy) || !sources.IsProxyHealthy(proxy);
     }
     if (can_long_poll && !bypass_cache) {
       const seconds half_lifetime = std::chrono::ceil<seconds>(GetLifetime() / 2);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -13,7 +14,8 @@
 namespace zenith {
 
 // Two kinds of polling run side by side:
-// - Every replica is polled three times per manifest lifetime, or more if a cached answer is old.
+// - Every replica in use is polled three times per manifest lifetime, or more if a cached answer is
+// old.
 //   That alone bounds staleness, whichever replicas are frozen and whatever caches lie between.
 // - The preferred replica is watched with long polls, which bring a publish in one round trip.
 //   Where the server or proxy cannot hold a request, it is polled every second instead. A Zenith
@@ -39,6 +41,7 @@ class ManifestPoller {
     std::atomic<bool> is_started{false};
   };
 
+  void SchedulePollsOfNewReplicas(Duration delay);
   void ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache);
   void StartReplicaPoll(ScheduledPoll& poll);  // Does nothing if `poll` has started.
   void PollOtherReplicas(int watched_replica);
@@ -56,9 +59,10 @@ class ManifestPoller {
   Gauge& contact_time_ = GetGauge("zenith_client_last_contact_timestamp_seconds",
                                   "When a replica last confirmed a trusted manifest.");
   Mutex mutex_;
-  std::vector<std::shared_ptr<ScheduledPoll>> scheduled_polls_
-      ABSL_GUARDED_BY(mutex_);                                               // By replica.
-  std::vector<MonotonicTime> next_timestamp_times_ ABSL_GUARDED_BY(mutex_);  // By replica.
+  int polled_replica_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::map<int, std::shared_ptr<ScheduledPoll>> scheduled_polls_
+      ABSL_GUARDED_BY(mutex_);                                                 // By replica.
+  std::map<int, MonotonicTime> next_timestamp_times_ ABSL_GUARDED_BY(mutex_);  // By replica.
   // Not the fetcher, which would demote a replica that lacks the file. Created on demand, under
   // `mutex_`.
   std::unique_ptr<HttpClient> timestamp_client_;

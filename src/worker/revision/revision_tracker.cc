@@ -26,12 +26,15 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       file_system_(MakeCacheFileSystem(options.cache_directory)),
       revision_log_(*file_system_, options.cache_directory + "/trust/revisions",
                     options.trusted_root, catalogs.local_reader()),
-      trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
+      trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root),
+      replica_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
 
 Status RevisionTracker::Start() {
   revision_log_.StartLoad();
   MutexLock lock(adoption_mutex_);
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());
+  replica_store_.Load();
+  if (record) FollowPublishedReplicas(*record);
   lock.unlock();
   if (!record) return Refresh(/*bypass_cache=*/false);
   Install(*std::move(record));
@@ -164,10 +167,17 @@ Status RevisionTracker::SaveManifest(const VerifiedManifest& manifest) {
         DeadlineExceededError("cannot adopt revision {}: a write to the cache {} has not completed",
                               manifest.manifest.revision, Quote(options_.cache_directory))};
   }
+  FollowPublishedReplicas(manifest);
   Status status = trust_store_.Save(manifest);
   const MutexLock lock(mutex_);
   pending_write_failure_ = {};
   return status;
+}
+
+void RevisionTracker::FollowPublishedReplicas(const VerifiedManifest& manifest) {
+  if (!options_.follows_published_replicas) return;
+  replica_store_.OfferManifest(manifest);
+  fetcher_.sources().SetPublishedReplicas(replica_store_.replicas());
 }
 
 void RevisionTracker::Install(VerifiedManifest verified) {

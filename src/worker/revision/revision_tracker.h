@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/mutex.h"
+#include "fetch/published_replica_store.h"
 #include "worker/client.h"
 #include "worker/content/catalog_store.h"
 #include "worker/revision/freshness.h"
@@ -63,6 +64,8 @@ class RevisionTracker {
   Status CacheAndInstall(VerifiedManifest candidate);
   Status SaveManifest(const VerifiedManifest& manifest)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
+  void FollowPublishedReplicas(const VerifiedManifest& manifest)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
   void RecordAnswer(int replica, std::string_view text, const Status& verification_status);
   void Install(VerifiedManifest verified);
 
@@ -76,6 +79,7 @@ class RevisionTracker {
 
   Mutex adoption_mutex_;  // Serializes adoptions.
   TrustStore trust_store_ ABSL_GUARDED_BY(adoption_mutex_);
+  PublishedReplicaStore replica_store_ ABSL_GUARDED_BY(adoption_mutex_);
   std::function<void(const Revision&)> adoption_callback_ ABSL_GUARDED_BY(adoption_mutex_);
 
   mutable Mutex mutex_;  // Never held across I/O.

@@ -1,0 +1,43 @@
+// The upstreams of a replica: its --upstream options and, for a mirror, the published replicas.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "fetch/published_replica_store.h"
+#include "replica/repository.h"
+
+namespace zenith {
+
+// Thread-safe, except that one thread at a time may call Update.
+class UpstreamList {
+ public:
+  enum class PollResult { kFailed, kSynced, kSyncedFromVoter, kIsOwnUrl };
+
+  UpstreamList(Repository* repository, std::vector<std::string> configured_urls,
+               const PublicKey& trusted_root);
+
+  // Takes over the published replicas of the stored manifest if `is_following`, and else none.
+  void Update(bool is_following);
+  void RecordPoll(const std::string& url, PollResult result);
+
+  // Never empty. A configured URL that the publication removes is included only while no other
+  // upstream works. Published mirrors come last, since they may forward a report back to this one.
+  std::vector<std::string> ListUrls() const;
+  bool Contains(const std::string& url) const { return std::ranges::count(ListUrls(), url) > 0; }
+
+ private:
+  Repository& repository_;
+  const std::vector<std::string> configured_urls_;
+  const PublicKey trusted_root_;
+  PublishedReplicaStore store_;
+
+  mutable Mutex mutex_;
+  PublishedReplicas published_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, PollResult> results_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace zenith
