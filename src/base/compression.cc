@@ -39,4 +39,13 @@ StatusOr<std::string> Decompress(std::string_view frame, size_t content_size) {
   return content;
 }
 
+StatusOr<std::string> DecompressFirstFrame(std::string_view data, size_t max_content_size) {
+  // The error values of ZSTD_getFrameContentSize exceed every size.
+  const uint64_t content_size = ZSTD_getFrameContentSize(data.data(), data.size());
+  if (content_size > max_content_size) return DataLossError("no zstd frame of a permitted size");
+  const size_t frame_size = ZSTD_findFrameCompressedSize(data.data(), data.size());
+  if (ZSTD_isError(frame_size)) return DataLossError("incomplete zstd frame");
+  return Decompress(data.substr(0, frame_size), content_size);
+}
+
 }  // namespace zenith

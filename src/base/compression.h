@@ -16,5 +16,7 @@ std::string Compress(std::string_view data, int level, bool has_raw_literals = f
 // Fills `output` exactly. A malformed frame, or content of another size, is kDataLoss.
 Status DecompressInto(std::string_view frame, std::span<char> output);
 StatusOr<std::string> Decompress(std::string_view frame, size_t content_size);
+// Decompresses the frame at the start of `data`, which must state a size up to `max_content_size`.
+StatusOr<std::string> DecompressFirstFrame(std::string_view data, size_t max_content_size);
 
 }  // namespace zenith

@@ -12,21 +12,27 @@ namespace {
 constexpr char kRevisionsDirectory[] = "revisions";
 constexpr char kTagsDirectory[] = "tags";
 constexpr char kTagOwnersDirectory[] = "tag-owners";
+constexpr char kPurgeListDirectory[] = "purge-list";
+constexpr char kReplacedDirectory[] = "replaced";
 constexpr char kUntaggedLink[] = "untagged";
 
 // Zero-padded, so that names sort as numbers do.
 std::string GetRevisionName(uint64_t revision) { return fmt::format("{:020}", revision); }
 
-Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listing) {
+Entry MakeTreeEntry(const ObjectRef& root, const Listing& root_listing) {
   Entry tree = MakeDirectoryEntry("tree");
-  tree.listing = Listing::FromShards({MakeShard(record.root, root_listing)});
+  tree.listing = Listing::FromShards({MakeShard(root, root_listing)});
+  return tree;
+}
+
+Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listing) {
   const std::string details =
       fmt::format("{},{},{}", PercentEncode(record.publisher), PercentEncode(record.publish_id),
                   PercentEncode(record.description));
   Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
   std::vector<Entry> children = {MakeSymlinkEntry("details", details)};
   if (!record.message.empty()) children.push_back(MakeSymlinkEntry("message", record.message));
-  children.push_back(std::move(tree));
+  children.push_back(MakeTreeEntry(record.root, root_listing));
   entry.listing = Listing::FromEntries(std::move(children));
   return entry;
 }
@@ -172,6 +178,48 @@ Status RevisionIndex::RemoveRevisions(const ObjectWriter& writer,
   ZENITH_ASSIGN_OR_RETURN(
       root_,
       TreeEditor(*reader_, writer, {}).RemoveChildren(root_, TreePath{kRevisionsDirectory}, names));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, FindEntry({kReplacedDirectory}));
+  if (replaced == nullptr) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr retained, FindEntry({kRevisionsDirectory}));
+  std::string oldest_name;
+  ZENITH_RETURN_IF_ERROR(reader_->ListDirectory(*retained, 0, [&](const Entry& entry) {
+    oldest_name = entry.name;
+    return false;
+  }));
+  names.clear();
+  ZENITH_RETURN_IF_ERROR(reader_->ListDirectory(*replaced, 0, [&](const Entry& entry) {
+    if (entry.name < oldest_name) names.push_back(entry.name);
+    return true;
+  }));
+  ZENITH_ASSIGN_OR_RETURN(
+      root_,
+      TreeEditor(*reader_, writer, {}).RemoveChildren(root_, TreePath{kReplacedDirectory}, names));
+  return OkStatus();
+}
+
+Status RevisionIndex::SetPurgeList(const ObjectWriter& writer, const ObjectRef& purge_list) {
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, reader_->LoadCatalog(purge_list));
+  ZENITH_ASSIGN_OR_RETURN(
+      root_, TreeEditor(*reader_, writer, {})
+                 .Put(root_, TreePath{kPurgeListDirectory}, MakeTreeEntry(purge_list, *listing)));
+  return OkStatus();
+}
+
+Status RevisionIndex::RetainReplacedObjects(const ObjectLoader& loader, const ObjectWriter& writer,
+                                            uint64_t last_revision,
+                                            const std::set<ObjectRef>& objects) {
+  EditBatch batch;
+  for (const ObjectRef& object : objects) {
+    // A file that uses `object` as its pack makes every version keep it without decoding it.
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, loader(object));
+    const auto size = static_cast<uint32_t>(std::min<uint64_t>(object.size, kMaxBlockContentBytes));
+    const Hash hash = ComputeHash(std::string_view(bytes).substr(0, size));
+    batch.AddEdit({kReplacedDirectory, GetRevisionName(last_revision), object.hash.ToHex()},
+                  Entry{.size = size,
+                        .content_hash = hash,
+                        .extents = {{BlockRef{object, 0, size, size, hash}, 0, size}}});
+  }
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).ApplyBatch(root_, batch));
   return OkStatus();
 }
 

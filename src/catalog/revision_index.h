@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,13 @@ class RevisionIndex {
   // Call before `revision` moves or removes tag `name`: sets `untagged_by` of the revision that the
   // tag names, if there is such a tag.
   Status RecordTagLoss(const ObjectWriter& writer, const std::string& name, uint64_t revision);
+
+  // Makes the index reach the root catalog `purge_list`, so that every version replicates it.
+  Status SetPurgeList(const ObjectWriter& writer, const ObjectRef& purge_list);
+  // Keeps the catalogs and extent pages `objects`, but not what they refer to, for as long as a
+  // revision up to `last_revision` is retained. Running jobs still load them after a purge.
+  Status RetainReplacedObjects(const ObjectLoader& loader, const ObjectWriter& writer,
+                               uint64_t last_revision, const std::set<ObjectRef>& objects);
 
   // Returns the reference for Manifest::revision_index.
   StatusOr<ObjectRef> Write(const ObjectWriter& writer) const;

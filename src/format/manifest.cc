@@ -30,6 +30,10 @@ std::string EncodeManifest(const Manifest& manifest, const PrivateKey& signing_k
   writer.AddObjectRef("key-list", manifest.key_list);
   writer.AddLine("key-list-number {}", manifest.key_list_number);
   writer.AddObjectRef("revision-index", manifest.revision_index);
+  if (manifest.purge_revision != 0) {
+    writer.AddLine("purge-revision {}", manifest.purge_revision);
+    writer.AddObjectRef("purge-list", manifest.purge_list);
+  }
   return writer.Sign({&signing_key});
 }
 
@@ -45,6 +49,10 @@ StatusOr<Manifest> DecodeManifest(std::string_view bytes) {
                     .key_list_number = reader.GetNumber("key-list-number"),
                     .revision_index = reader.GetObjectRef("revision-index"),
                     .signing_key = reader.signers().front()};
+  if (reader.HasKey("purge-revision")) {
+    manifest.purge_revision = reader.GetNumber("purge-revision");
+    manifest.purge_list = reader.GetObjectRef("purge-list");
+  }
   reader.RecordError(ValidateRepositoryName(manifest.repository_name));
   if (manifest.lifetime_seconds == 0 || manifest.lifetime_seconds > kMaxLifetimeSeconds) {
     reader.RecordError(DataLossError("lifetime {} is out of range", manifest.lifetime_seconds));

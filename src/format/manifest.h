@@ -23,7 +23,11 @@ struct Manifest {
   ObjectRef key_list;
   uint64_t key_list_number = 1;
   ObjectRef revision_index;  // Includes this revision.
-  PublicKey signing_key;     // Set by DecodeManifest; EncodeManifest takes it from its key.
+  // The revision that last changed the purge list (catalog/purge_list.h), and its root catalog,
+  // which `revision_index` reaches. 0 and empty if nothing was purged.
+  uint64_t purge_revision = 0;
+  ObjectRef purge_list;
+  PublicKey signing_key;  // Set by DecodeManifest; EncodeManifest takes it from its key.
 };
 
 // 1 to 255 characters of [A-Za-z0-9._-].

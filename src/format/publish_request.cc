@@ -51,7 +51,7 @@ StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes) {
   }
   const std::string_view signer_bytes = reader.ReadBytes(kKeySize);
   PublishRequest request;
-  request.type = ReadEnum(reader, PublishRequest::Type::kDeleteTraces);
+  request.type = ReadEnum(reader, PublishRequest::Type::kPurge);
   request.session_id = reader.ReadBytes(kSessionIdBytes);
   request.sequence_number = reader.ReadVarint();
   request.message = reader.ReadString(kMaxPublishMessageBytes);

@@ -49,6 +49,7 @@ struct PublishRequest {
     kAbort = 5,           // No message and no reply.
     kCollectGarbage = 6,  // The collector's parameters, answered by CollectReply.
     kDeleteTraces = 7,    // DeleteTracesMessage, answered by DeleteTracesReply.
+    kPurge = 8,           // PurgeRequest, answered by CollectReply.
   };
 
   Type type = Type::kBegin;

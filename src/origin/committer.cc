@@ -43,6 +43,42 @@ Status Committer::CommitEmptyRevision() {
   return ApplyChangeSet({}, Principal{"origin", {}}).status();
 }
 
+StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeRequest& request,
+                                       const StoredCopies& copies,
+                                       const std::stop_token& stop_token) {
+  const auto load_object = [&](const ObjectRef& object) {
+    return stop_token.stop_requested() ? UnavailableError("the origin is stopping")
+                                       : LoadObject(object);
+  };
+  const auto build_purge = [&](const Manifest& manifest) {
+    const auto store_object = [&](const ObjectRef& object, const std::string& bytes) {
+      return request.dry_run ? OkStatus() : repository_.objects().Put(object.hash, bytes);
+    };
+    return BuildPurge(load_object, store_object, manifest, request, copies);
+  };
+  const SweepBlocker sweep_blocker(&repository_.leases());
+  if (request.dry_run) {
+    ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, build_purge(repository_.GetHead()->manifest));
+    return draft.report;
+  }
+  const MutexLock lock(mutex_);
+  const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  ZENITH_ASSIGN_OR_RETURN(const Principal principal, AuthenticateSigner(head->key_list, signer));
+  ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
+  ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, build_purge(head->manifest));
+  if (draft.report.pack_count == 0 && draft.report.revisions.empty()) return draft.report;
+  // ReconcilePurgeList stops at complete catalogs, so none of those may reach a purged pack.
+  ZENITH_RETURN_IF_ERROR(repository_.complete_set().RetainOnly(
+      [&](const Reference& member) { return !draft.replaced_objects.contains(member.object); }));
+  const Operation message = Operation::MakeSetMessage(
+      fmt::format("purged {} packs, which changed {} revisions", draft.report.pack_count,
+                  draft.report.revisions.size()));
+  ZENITH_RETURN_IF_ERROR(
+      ApplyChangeSet({signer, "", {head->manifest.revision, {message}}}, principal, &draft)
+          .status());
+  return draft.report;
+}
+
 StatusOr<std::string> Committer::LoadObject(const ObjectRef& object) {
   StatusOr<std::string> bytes = repository_.objects().Get(object);
   if (!IsAbsentOrCorrupt(bytes.status()) || !replication_.get()->RepairObject(object.hash).ok())
@@ -68,11 +104,15 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
 }
 
 StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
-                                                const Principal& principal) {
+                                                const Principal& principal,
+                                                const PurgeDraft* purge) {
   static Histogram& commit_seconds = GetLatencyHistogram(
       "zenith_origin_commit_seconds", "Time to build, sign and store a revision.");
   const MonotonicTime start_time = GetMonotonicTime();
-  const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
+  if (purge != nullptr) {
+    head = std::make_shared<RepositoryHead>(RepositoryHead{"", purge->manifest, head->key_list});
+  }
   ZENITH_ASSIGN_OR_RETURN(const ObjectRef base_root,
                           history_.FindBaseRoot(request.change_set, head->manifest));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, replication_.get()->AllocateRevision());
@@ -82,6 +122,13 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
           std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
           {request.change_set, principal, request.publish_id, revision,
            Timestamp::FromUnixNanoseconds(GetUnixNanoseconds()), request.dry_run, base_root}));
+  if (purge != nullptr) {
+    draft.manifest.purge_revision = revision;
+  } else if (!request.dry_run) {
+    ZENITH_RETURN_IF_ERROR(ReconcilePurgeList(std::bind_front(&Committer::LoadObject, this),
+                                              repository_, request.change_set.base_revision,
+                                              draft));
+  }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> content,
                           ListNamedContent(std::bind_front(&Committer::LoadObject, this),
                                            request.change_set, draft, request.dry_run));

@@ -9,6 +9,7 @@
 #include "format/publish_messages.h"
 #include "origin/authorization.h"
 #include "origin/commit_history.h"
+#include "origin/purge/purge_builder.h"
 #include "origin/replication.h"
 #include "origin/signing_keys.h"
 
@@ -42,6 +43,11 @@ class Committer {
   // Commits a revision with the current tree, on behalf of the origin itself.
   Status CommitEmptyRevision();
 
+  // Commits one revision that takes the content out of all retained ones, unless it is in none and
+  // in no pack. `signer` is authorized. Other commits wait, except during a dry run.
+  StatusOr<PurgeReport> Purge(const PublicKey& signer, const PurgeRequest& request,
+                              const StoredCopies& copies, const std::stop_token& stop_token);
+
  private:
   // Fetches a committed object from the replicas if it is absent or corrupt here.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
@@ -50,7 +56,8 @@ class Committer {
   StatusOr<std::optional<CommitReply>> CheckAgainstHead(const CommitRequest& request,
                                                         const Principal& principal)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  StatusOr<CommitReply> ApplyChangeSet(const CommitRequest& request, const Principal& principal)
+  StatusOr<CommitReply> ApplyChangeSet(const CommitRequest& request, const Principal& principal,
+                                       const PurgeDraft* purge = nullptr)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Repository& repository_;

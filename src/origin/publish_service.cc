@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "catalog/purge_list.h"
 #include "origin/index_rebuilder.h"
 #include "origin/traces/trace_learner.h"
 #include "replica/garbage_collector.h"
@@ -64,7 +65,15 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body) {
     }
     case RequestType::kCollectGarbage:
       ZENITH_RETURN_IF_ERROR(AuthorizeGarbageCollection(principal));
-      return CollectGarbage(*session, request.message);
+      return PollMaintenance(
+          request, std::bind_front(&PublishService::RunCollection, this, request.message));
+    case RequestType::kPurge:
+      if (!principal.OwnsWholeTree()) {
+        return PermissionDeniedError("a purge needs a publisher key with the prefix /");
+      }
+      return PollMaintenance(request,
+                             std::bind_front(&PublishService::RunPurge, this, session->signer,
+                                             session->dry_run, request.message));
     case RequestType::kDeleteTraces:
       return DeleteTraces(*session, principal, request.message);
     default:
@@ -107,10 +116,13 @@ StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
 
   QueryReply reply;
   reply.copies.resize(query.content_hashes.size());
+  const auto head = dependencies_.repository.GetHead();
   const auto find_copies = [&](size_t i) -> Status {
     std::vector<Extent>& copies = reply.copies[i];
     for (const Extent& extent : storage_.index.FindExtents(query.content_hashes[i])) {
       ZENITH_CHECK(extent.block.has_value());
+      // A purged pack may not be deleted yet.
+      if (IsPackPurged(reader_, head->manifest, extent.block->pack.hash).value_or(true)) continue;
       ZENITH_ASSIGN_OR_RETURN(const bool is_present,
                               session.verifier->LeaseObject(extent.block->pack));
       if (is_present) copies.push_back(extent);
@@ -188,19 +200,21 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
   return *reply;
 }
 
-StatusOr<std::string> PublishService::CollectGarbage(const PublishSession& session,
-                                                     const std::string& parameters) {
+StatusOr<std::string> PublishService::PollMaintenance(
+    const PublishRequest& request,
+    std::function<StatusOr<std::string>(const std::stop_token&)> task) {
   MutexLock lock(collection_mutex_);
-  if (const std::string key = session.id + parameters; key != collection_key_) {
+  const std::string key =
+      fmt::format("{}{}{}", request.session_id, static_cast<int>(request.type), request.message);
+  if (key != collection_key_) {
     if (collection_result_.valid() &&
         collection_result_.wait_for(Duration::zero()) != std::future_status::ready) {
-      return FailedPreconditionError("another garbage collection is running");
+      return FailedPreconditionError("another garbage collection is running, or a purge");
     }
-    std::packaged_task<StatusOr<std::string>(std::stop_token)> task(
-        std::bind_front(&PublishService::RunCollection, this, parameters));
+    std::packaged_task<StatusOr<std::string>(std::stop_token)> packaged_task(std::move(task));
     collection_key_ = key;
-    collection_result_ = task.get_future();
-    collection_thread_ = std::jthread(std::move(task));
+    collection_result_ = packaged_task.get_future();
+    collection_thread_ = std::jthread(std::move(packaged_task));
   }
   const std::shared_future<StatusOr<std::string>> result = collection_result_;
   lock.unlock();
@@ -221,6 +235,25 @@ StatusOr<std::string> PublishService::RunCollection(const std::string& parameter
       std::bind_front(&ObjectStore::Contains, &storage_.objects), stop_token);
   if (!status.ok()) LogWarning("cannot compact the deduplication index: {}", status);
   return report;
+}
+
+StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_dry_session,
+                                               const std::string& message,
+                                               const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(PurgeRequest request, DecodePurgeRequest(message));
+  request.dry_run |= is_dry_session;
+  StoredCopies copies;
+  ZENITH_ASSIGN_OR_RETURN(copies.packs,
+                          ScanPacks(storage_.objects, request.fingerprints, stop_token));
+  for (const Hash& hash : request.content_hashes) {
+    std::ranges::copy(storage_.index.FindExtents(hash), back_inserter(copies.extents));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const PurgeReport report,
+                          dependencies_.committer.Purge(signer, request, copies, stop_token));
+  if (!request.dry_run) {
+    RebuildIndex(storage_, dependencies_.repository.GetHead()->manifest.revision_index, stop_token);
+  }
+  return EncodePurgeReport(report);
 }
 
 StatusOr<std::string> PublishService::DeleteTraces(const PublishSession& session,

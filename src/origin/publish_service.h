@@ -43,8 +43,13 @@ class PublishService {
   Status CheckFreeSpace(uint64_t upload_bytes);
   StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
                                         const PublishRequest& request);
-  StatusOr<std::string> CollectGarbage(const PublishSession& session,
-                                       const std::string& parameters);
+  // Starts `task`, a collection or a purge, unless `request` repeats the one that started the
+  // latest. Returns an encoded CollectReply.
+  StatusOr<std::string> PollMaintenance(
+      const PublishRequest& request,
+      std::function<StatusOr<std::string>(const std::stop_token&)> task);
+  StatusOr<std::string> RunPurge(const PublicKey& signer, bool is_dry_session,
+                                 const std::string& message, const std::stop_token& stop_token);
   StatusOr<std::string> RunCollection(const std::string& parameters,
                                       const std::stop_token& stop_token);
   StatusOr<std::string> DeleteTraces(const PublishSession& session, const Principal& principal,
@@ -63,8 +68,8 @@ class PublishService {
   std::once_flag index_wait_flag_;
 
   Mutex collection_mutex_;
-  std::string collection_key_ ABSL_GUARDED_BY(
-      collection_mutex_);  // The session and parameters of the latest garbage collection.
+  // Identifies the request of the latest PollMaintenance.
+  std::string collection_key_ ABSL_GUARDED_BY(collection_mutex_);
   std::shared_future<StatusOr<std::string>> collection_result_ ABSL_GUARDED_BY(collection_mutex_);
   std::jthread collection_thread_;
 

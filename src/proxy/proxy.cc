@@ -14,6 +14,7 @@
 #include "proxy/metrics.h"
 #include "proxy/miss_collapser.h"
 #include "proxy/peer_tracker.h"
+#include "proxy/purge_follower.h"
 #include "proxy/repository_list.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
@@ -118,6 +119,7 @@ class SiteProxy final : public Proxy {
   void HandleRevision(const std::string& upstream_url, const Manifest& manifest) {
     misses_.Prefetch(upstream_url, {{manifest.key_list, manifest.root}},
                      FetchPriority::kSpeculative);
+    purges_.HandleManifest(upstream_url, manifest);
     repositories_.Save([this] { return manifests_.ListFollowedUrls(); });
   }
 
@@ -171,6 +173,7 @@ class SiteProxy final : public Proxy {
       if (status.revision) {
         upstream["revision"] = *status.revision;
         upstream["repository"] = status.repository_name;
+        upstream["purge_revision"] = purges_.GetCompletedRevision(status.url);
         repository_names.insert(status.repository_name);
       }
       if (!status.last_result.ok()) upstream["error"] = GetMessage(status.last_result);
@@ -184,6 +187,7 @@ class SiteProxy final : public Proxy {
                        {"version", GetVersion()},
                        {"revision", highest_revision ? nlohmann::json(*highest_revision) : nullptr},
                        {"upstreams", upstreams},
+                       {"can_purge", true},
                        {"prefetch", traces_.DescribePushes()},
                        {"cache_objects", cache.entry_count},
                        {"cache_used_bytes", cache.used_bytes},
@@ -294,6 +298,7 @@ class SiteProxy final : public Proxy {
   const std::unique_ptr<HttpClient> client_;
   // Separate, so that no long poll occupies a connection that has left slow start.
   const std::unique_ptr<HttpClient> object_client_;
+  PurgeFollower purges_{&cache_, client_.get()};
   ManifestCache manifests_{client_.get(), std::bind_front(&SiteProxy::HandleRevision, this)};
   MissCollapser misses_{&cache_, object_client_.get()};
   RepositoryList repositories_;

@@ -28,13 +28,29 @@ std::optional<HttpBody> ProxyCache::Load(const Hash& hash) {
 
 HttpBody ProxyCache::Store(const Hash& hash, std::string bytes) {
   HttpBody body = HttpBody::FromString(std::move(bytes));
+  if (IsPurged(hash)) return body;
   const Status status = WriteToDisk(hash, body);
   if (status.ok()) return Find(hash).value_or(body);
   if (const uint64_t count = ++memory_only_count_; log_throttle_.ShouldLog()) {
     LogWarning("{} ({} objects so far were kept in memory only)", status, count);
   }
   memory_.Insert(hash, body, body.size() + kEntryOverheadBytes);
+  if (IsPurged(hash)) memory_.Erase(hash);
   return body;
+}
+
+Status ProxyCache::SetPurgedPacks(std::span<const Hash> packs) {
+  {
+    const MutexLock lock(mutex_);
+    purged_packs_ = {packs.begin(), packs.end()};
+  }
+  for (const Hash& hash : packs) memory_.Erase(hash);
+  return disk_->Erase(packs);
+}
+
+bool ProxyCache::IsPurged(const Hash& hash) {
+  const MutexLock lock(mutex_);
+  return purged_packs_.contains(hash);
 }
 
 Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
@@ -55,6 +71,8 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
   std::future<Status> result = promise->get_future();
   write_pool_.Submit([this, hash, body, size, promise] {
     promise->set_value(disk_->Put(hash, body.bytes()));
+    // SetPurgedPacks may have run since Store.
+    if (IsPurged(hash)) disk_->Erase({&hash, 1}).IgnoreError();
     const MutexLock lock(mutex_);
     unwritten_bytes_ -= size;
     write_progress_time_ = GetMonotonicTime();

@@ -1,6 +1,8 @@
 // The proxy's stored objects, as response bodies.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -35,6 +37,9 @@ class ProxyCache {
   // `bytes` must be verified. Waits for the disk only while that completes writes.
   HttpBody Store(const Hash& hash, std::string bytes);
 
+  // Erases `packs`, and stores none of them until the next call. Waits for the disk.
+  Status SetPurgedPacks(std::span<const Hash> packs);
+
   DiskCacheStatistics GetStatistics() const { return disk_->GetStatistics(); }
 
  private:
@@ -44,6 +49,7 @@ class ProxyCache {
   Status WriteToDisk(const Hash& hash, const HttpBody& body);
   // Returns from when on the disk counts as stalled unless it completes a write.
   MonotonicTime GetStallDeadline();
+  bool IsPurged(const Hash& hash);
 
   const std::unique_ptr<DiskCache> disk_;
   std::atomic<uint64_t> memory_only_count_ = 0;
@@ -53,6 +59,7 @@ class ProxyCache {
   Mutex mutex_;
   uint64_t unwritten_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   MonotonicTime write_progress_time_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<Hash> purged_packs_ ABSL_GUARDED_BY(mutex_);
   ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};  // Bounded by kMemoryBytes. Destroyed first.
 };
 

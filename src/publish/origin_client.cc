@@ -149,13 +149,11 @@ class HttpOriginClient final : public OriginClient {
   }
 
   StatusOr<std::string> CollectGarbage(std::string_view parameters) override {
-    CollectReply reply;
-    while (!reply.finished) {
-      ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
-                              Call(RequestType::kCollectGarbage, parameters, {}));
-      ZENITH_ASSIGN_OR_RETURN(reply, DecodeCollectReply(bytes));
-    }
-    return reply.report;
+    return WaitForReport(RequestType::kCollectGarbage, parameters);
+  }
+
+  StatusOr<std::string> Purge(std::string_view request) override {
+    return WaitForReport(RequestType::kPurge, request);
   }
 
   StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) override {
@@ -165,6 +163,15 @@ class HttpOriginClient final : public OriginClient {
   }
 
  private:
+  StatusOr<std::string> WaitForReport(RequestType type, std::string_view message) {
+    CollectReply reply;
+    while (!reply.finished) {
+      ZENITH_ASSIGN_OR_RETURN(const std::string bytes, Call(type, message, {}));
+      ZENITH_ASSIGN_OR_RETURN(reply, DecodeCollectReply(bytes));
+    }
+    return reply.report;
+  }
+
   struct CommitProgress {
     std::string message;
     std::span<const UploadObject> objects;

@@ -86,6 +86,8 @@ class OriginClient {
   // Runs the origin's garbage collector with `parameters`, waits for it, and returns its report.
   // Needs a key for the whole tree.
   virtual StatusOr<std::string> CollectGarbage(std::string_view parameters) = 0;
+  // Likewise for an encoded PurgeRequest.
+  virtual StatusOr<std::string> Purge(std::string_view request) = 0;
 
   // Deletes learned traces, and returns their number. Needs a key that may write `message.path`.
   virtual StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) = 0;

@@ -64,6 +64,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
                           {"problem", status.error},
                           {"unix_seconds", status.unix_seconds},
                           {"lag_seconds", status.lag_seconds},
+                          {"purge_revision", status.purge_revision},
                           {"damaged_objects", status.corrupt_object_count}};
   if (const StatusOr<Manifest> manifest = DecodeManifest(status.manifest); manifest.ok()) {
     value["repository"] = manifest->repository_name;

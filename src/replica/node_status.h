@@ -42,6 +42,7 @@ struct NodeStatus {
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.
   uint64_t corrupt_object_count = 0;
+  uint64_t purge_revision = 0;  // See PurgeSweeper::GetCompletedRevision.
 };
 
 // The query parameter by which a node tells a fresh response from a cached or replayed one.

@@ -108,6 +108,7 @@ NodeStatus RepositoryService::GetStatus() const {
   status.unix_seconds = GetUnixSeconds();
   status.is_serving = is_serving_;
   status.corrupt_object_count = repository_.objects().GetCorruptCount();
+  status.purge_revision = purge_sweeper_.GetCompletedRevision();
   if (const auto head = repository_.GetHead()) {
     status.revision = head->manifest.revision;
     status.manifest = head->text;
@@ -186,7 +187,7 @@ void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers
   const StatusOr<HttpBody> body =
       OpenVerifiedObject(hash, headers.GetCacheDirective("no-cache").has_value());
   if (body.ok()) return SendObject(headers, *body, responder);
-  if (headers.Contains(kRepairHeader)) {
+  if (headers.Contains(kRepairHeader) || IsPurged(repository_, hash)) {
     return responder.Send(MakeObjectErrorResponse(repository_.objects(), hash, body.status()));
   }
   // The download may outlive this service, but not the repository.

@@ -15,6 +15,7 @@
 #include "http/server.h"
 #include "replica/node_status.h"
 #include "replica/object_repairer.h"
+#include "replica/purge_sweeper.h"
 #include "replica/repository.h"
 #include "replica/timestamp_store.h"
 
@@ -76,6 +77,7 @@ class RepositoryService {
   const std::function<void(NodeStatus&)> add_status_;
   std::atomic<bool> is_serving_ = false;
   TimestampStore timestamps_{&repository_};
+  PurgeSweeper purge_sweeper_{&repository_};
 
   Mutex mutex_;
   std::map<uint64_t, Waiter> waiters_ ABSL_GUARDED_BY(mutex_);

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "replica/object_walker.h"
+#include "replica/purge_sweeper.h"
 
 namespace zenith {
 namespace {
@@ -50,16 +51,19 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
 
   CheckOptions options;
   options.load_object = [&](const ObjectRef& object) { return objects.Get(object); };
-  if (!verify_packs) {
-    options.check_pack = [&](const ObjectRef& pack) -> Status {
-      if (pack.hash == hash_to_verify) return objects.Get(pack).status();
-      ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
-      if (!is_present) return NotFoundError("the file is absent or has the wrong size");
-      ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects.GetChangeTimeNs(pack.hash));
-      const bool has_changed = change_time_ns >= repository_.initial_commit_time_ns();
-      return has_changed ? objects.Verify(pack.hash) : OkStatus();
-    };
-  }
+  const auto check_pack = [&](const ObjectRef& pack) -> Status {
+    if (verify_packs || pack.hash == hash_to_verify) return objects.Get(pack).status();
+    ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
+    if (!is_present) return NotFoundError("the file is absent or has the wrong size");
+    ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects.GetChangeTimeNs(pack.hash));
+    const bool has_changed = change_time_ns >= repository_.initial_commit_time_ns();
+    return has_changed ? objects.Verify(pack.hash) : OkStatus();
+  };
+  // A purge that is newer than `head` deletes packs despite the lease.
+  options.check_pack = [&](const ObjectRef& pack) {
+    const Status status = check_pack(pack);
+    return status.ok() || IsPurged(repository_, pack.hash) ? OkStatus() : status;
+  };
   options.handle_error = [&](const ObjectRef& object, const Status& error) {
     objects.MarkCorrupt(object.hash, error);
     objects.SetUnreachable(object.hash, false);

@@ -134,6 +134,22 @@ class SegmentedCache final : public DiskCache {
                        std::move(location->segment)};
   }
 
+  Status Erase(std::span<const Hash> hashes) override {
+    absl::flat_hash_set<CacheKey> keys;
+    for (const Hash& hash : hashes) keys.insert(MakeKey(hash));
+    const MutexLock write_lock(write_mutex_);
+    std::vector<std::shared_ptr<CacheSegment>> segments;
+    {
+      const MutexLock lock(index_mutex_);
+      for (const CacheKey& key : keys) index_.erase(key);
+      for (const auto& [number, slot] : segments_) segments.push_back(slot.segment);
+    }
+    // `index_` has only the newest copy of an entry.
+    Status status;
+    for (const auto& segment : segments) status.Update(segment->Erase(keys));
+    return status;
+  }
+
   DiskCacheStatistics GetStatistics() const override {
     const MutexLock lock(index_mutex_);
     DiskCacheStatistics statistics = statistics_;

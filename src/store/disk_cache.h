@@ -99,6 +99,11 @@ class DiskCache {
   // to be evicted. Otherwise call Get, which restores those conditions or drops the entry.
   virtual std::optional<CacheExtent> FindVerified(const Hash& hash) = 0;
 
+  // Drops the entries `hashes`, and durably overwrites every copy of them in the segment files.
+  virtual absl::Status Erase(std::span<const Hash> /*hashes*/) {
+    return absl::UnimplementedError("this cache cannot erase entries");
+  }
+
   virtual DiskCacheStatistics GetStatistics() const = 0;
 };
 

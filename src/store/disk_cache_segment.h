@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/file_system.h"
 #include "base/status.h"
 
@@ -55,6 +56,9 @@ class CacheSegment {
 
   // On success, the offsets of `append.records` have become positions in the segment.
   Status Append(CacheAppend& append);
+
+  // Durably overwrites the entries `keys` with zeros, and then their records.
+  Status Erase(const absl::flat_hash_set<CacheKey>& keys);
 
   // Releases the descriptors that only Append needs.
   void Seal() {

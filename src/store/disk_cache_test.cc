@@ -58,6 +58,21 @@ class DiskCacheTest : public testing::Test {
   std::unique_ptr<DiskCache> cache_;
 };
 
+TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
+  PutRange(1, 4);
+  Reopen();
+  PutRange(2, 3);  // An entry that this process has not verified is stored again.
+  ASSERT_OK(cache_->Erase({{MakeHash(2)}}));
+  EXPECT_FALSE(cache_->Contains(MakeHash(2)));
+  for (const fs::path& path : ListFiles()) {
+    EXPECT_EQ(ReadFile(GetRealFileSystem(), path, kMiB)->find(MakeContent(2)), std::string::npos);
+  }
+  Reopen();
+  EXPECT_EQ(cache_->GetStatistics().entry_count, 2);
+  EXPECT_EQ(cache_->Get(MakeHash(1)), MakeContent(1));
+  EXPECT_EQ(cache_->Get(MakeHash(3)), MakeContent(3));
+}
+
 TEST_F(DiskCacheTest, EntriesSurviveARestartButNeedVerificationBeforeSendfile) {
   PutRange(0, 50);
   EXPECT_TRUE(cache_->FindVerified(MakeHash(7)));

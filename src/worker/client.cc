@@ -35,6 +35,7 @@ class ClientImpl final : public Client {
   ~ClientImpl() override {
     Stop();
     blocks_.Stop();
+    relocator_.Stop();
     prefetch_pool_.WaitUntilIdle();
   }
 
@@ -132,7 +133,13 @@ class ClientImpl final : public Client {
     return GetShareBytes(kDecodedBlockMemory) + catalog_bytes -
            std::min(catalog_cache_->GetTotalCost(), catalog_bytes);
   }};
-  FileReader files_{blocks_, catalogs_, block_cache_};
+  RefreshLimiter refresh_limiter_{[this](bool) { return tracker_.Refresh(/*bypass_cache=*/true); }};
+  ExtentRelocator relocator_{
+      blocks_,
+      catalogs_,
+      {[this] { return tracker_.GetManifest(); },
+       [this] { return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait); }}};
+  FileReader files_{blocks_, catalogs_, block_cache_, relocator_};
   PrefetchExecutor executor_{*fetcher_, blocks_, block_cache_, catalogs_,
                              std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes())};
   PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, executor_, *errors_, prefetch_pool_},

@@ -30,6 +30,9 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> CollectGarbage(std::string_view /*parameters*/) override {
     return UnimplementedError("FakeOrigin collects no garbage");
   }
+  StatusOr<std::string> Purge(std::string_view /*request*/) override {
+    return UnimplementedError("FakeOrigin purges nothing");
+  }
   StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& /*message*/) override {
     return UnimplementedError("FakeOrigin deletes no traces");
   }

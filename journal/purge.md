@@ -1,0 +1,59 @@
+# Purging a published file
+
+## Problem
+
+A licence file was published by mistake. After `rm`, `repack` and `gc --keep 0 --grace 0` the origin still served it, because its pack had
+other live files. Small files share a block, and the catalogs have the hashes of the block and of the pack. So no byte of the file can be
+deleted without breaking the verification of its neighbours in every revision, including the trees of running jobs. The format stores no
+content in catalogs.
+
+## Options
+
+The first four were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Expire the affected revisions, and let `gc` compact packs | Tags and pinned jobs lose their whole revision. |
+| Overwrite the bytes in place, and sign a list of exceptions | Objects would no longer match their names. Released replicas would repair them or stop syncing, and released workers could never read the neighbours again. |
+| Keep the catalogs, and sign a map from old packs to new ones | Sync, `gc`, `check` and every reader need the map. A released replica with an empty disk waits forever for the old pack, and can make the origin abandon revisions. |
+| Only rewrite the retained revisions | Running jobs hold the old catalogs, and lose up to 2 MiB of neighbours. |
+| **Rewrite the retained revisions, and keep a map for running jobs** | Chosen. The result is an ordinary repository for every version, and the old packs are garbage. Only a worker's read path knows the map. |
+
+The purged entry is removed, not made unreadable. A wrong hash would count against proxies and replicas, and zeros would be a wrong answer.
+The price is that one revision number has had two roots.
+
+## Decisions
+
+- **One commit.** New packs and catalogs are only added, and one manifest switches to them. Deletion follows from the manifest's purge list,
+  with no other state. A crash at any step, a server that was down and a restored backup are therefore one case.
+- **The list is made of catalogs in the revision index,** so released replicas copy it for their mirrors and proxies.
+- **A server deletes a listed pack only after marking from its manifest.** That costs a walk of all catalogs for each purge, but no error in the
+  list can lose a file. A proxy only declines to cache a listed pack, so a forged list costs no read either.
+- **Replaced catalogs stay,** as packs of files in the index. Otherwise the next `gc` would break running jobs.
+- **Packs are deterministic,** so publishing the same file again can produce a listed pack. That commit takes it off the list. Refusing it was
+  rejected, because a mistaken purge could then never be repaired.
+- **A worker loads the list only** after it has adopted a purge while running, or after a failed load. Loading it always would add a
+  request to every cold start for good.
+- **Dead copies need a scan.** After `repack` and an expiry, pages of a file remain in packs that no catalog connects with it. The
+  deduplication index knows only whole small files, and may be lost. So the origin searches all packs for a rolling hash of each page. Samples
+  of 32 bytes were rejected: those of an ELF file would match most packs. A match only drops bytes that no retained file uses.
+
+## Measurements
+
+Single runs on a loaded machine. The repository had `/usr/share` and `/usr/include`: 88,000 files and 1.4 GB, stored in 354 MB, and 50 more
+revisions that each copied `include`.
+
+| Purge of `stdio.h`, at 51 paths in 51 revisions | The origin's CPU time |
+|---|---|
+| Dry run with `--quick` | 0.25 s |
+| With `--quick`; one pack is replaced, and the store grows by 150 kB | 0.3 s |
+| Dry run with the scan, one hash set lookup per byte | 8.7 s |
+| The same behind a filter of 2^20 bits | 4.6 s |
+
+By extrapolation, the scan of 14 TB takes 13 core-hours, and the rewrite of 900 million entries most of an hour, during which publishes wait.
+Neither was measured at that size. Walking before the commit lock is taken, and then only the new catalogs, would shorten the wait.
+
+## Wrong guesses
+
+- A restarted mount with `--tag` was expected to show the rewritten tree. It keeps its recorded root, and reads through the map. That was left,
+  because its cache stays usable offline.

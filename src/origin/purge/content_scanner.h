@@ -1,0 +1,50 @@
+// Finds copies of content in packs without the help of catalogs, which name none that is dead.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <stop_token>
+#include <string_view>
+#include <vector>
+
+#include "store/object_store.h"
+
+namespace zenith {
+
+// A start pack may hold a single page of a file, so each page has a fingerprint.
+inline constexpr size_t kFingerprintBytes = 4096;
+
+// The rolling hashes of windows of content.
+class Fingerprints {
+ public:
+  using HashesByLength = std::map<uint64_t, absl::flat_hash_set<uint64_t>>;
+
+  void AddHash(uint64_t window_length, uint64_t hash) {
+    hashes_[window_length].insert(hash);
+    filter_[GetFilterIndex(hash)] = true;
+  }
+  // A scan calls this for every byte, which is much cheaper than a lookup in `hashes`.
+  bool MayContainHash(uint64_t hash) const { return filter_[GetFilterIndex(hash)]; }
+  const HashesByLength& hashes() const { return hashes_; }
+
+ private:
+  static constexpr int kFilterIndexBits = 20;
+  static size_t GetFilterIndex(uint64_t hash) { return hash >> (64 - kFilterIndexBits); }
+
+  HashesByLength hashes_;
+  std::vector<bool> filter_ = std::vector<bool>(size_t{1} << kFilterIndexBits);
+};
+
+// Adds the windows of `content`, which starts at a multiple of kFingerprintBytes in its file.
+// Shorter content gets windows of a power of two. A window of one repeated byte is omitted.
+void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
+
+// Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.
+bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints);
+
+// Reads every stored object, reachable or not, and returns the packs that contain a window.
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, const Fingerprints& fingerprints,
+                                           const std::stop_token& stop_token);
+
+}  // namespace zenith

@@ -1,0 +1,109 @@
+#include "origin/purge/pack_rewriter.h"
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+constexpr int kCompressionLevel = 3;
+
+// Returns the end of the last range of `block` that begins before `limit`, or 0.
+uint32_t FindRangeEnd(const BlockRanges& ranges, const BlockRef& block, uint64_t limit) {
+  const auto found = ranges.find(block);
+  if (found == ranges.end()) return 0;
+  const auto next = found->second.lower_bound(static_cast<uint32_t>(limit));
+  return next == found->second.begin() ? 0 : std::prev(next)->second;
+}
+
+bool CoversRanges(const BlockRanges& used_ranges, const BlockRanges& purged_ranges) {
+  for (const auto& [block, ranges] : purged_ranges) {
+    for (const auto& [begin, end] : ranges) {
+      if (FindRangeEnd(used_ranges, block, begin + 1) < end) return false;
+    }
+  }
+  return true;
+}
+
+// Stores the blocks of `used_ranges`, whose new stored bytes are `stored_blocks`.
+StatusOr<std::vector<Relocation>> WriteBlocks(const BlockRanges& used_ranges,
+                                              std::span<const std::string> stored_blocks,
+                                              const ObjectWriter& writer) {
+  std::vector<Relocation> relocations;
+  for (auto next = used_ranges.begin(); next != used_ranges.end();) {
+    std::string bytes;
+    size_t count = 0;
+    while (count < stored_blocks.size() &&
+           bytes.size() + stored_blocks[count].size() <= kMaxObjectBytes) {
+      bytes += stored_blocks[count++];
+    }
+    ZENITH_ASSIGN_OR_RETURN(const ObjectRef pack, WriteObject(writer, std::move(bytes)));
+    uint32_t offset = 0;
+    for (const std::string& stored : stored_blocks.first(count)) {
+      const auto& [old_block, ranges] = *next++;
+      const BlockRef block{pack, offset, static_cast<uint32_t>(stored.size()),
+                           old_block.content_size, ComputeHash(stored)};
+      offset += block.stored_size;
+      for (const auto& [begin, end] : ranges) {
+        relocations.push_back({old_block, {block, begin, end - begin}});
+      }
+    }
+    stored_blocks = stored_blocks.subspan(count);
+  }
+  return relocations;
+}
+
+}  // namespace
+
+void AddRange(const Extent& extent, BlockRanges& ranges) {
+  std::map<uint32_t, uint32_t>& block_ranges = ranges[extent.block.value_or(BlockRef())];
+  uint32_t begin = extent.block_offset;
+  auto end = static_cast<uint32_t>(begin + extent.length);
+  for (auto next = block_ranges.upper_bound(end);
+       next != block_ranges.begin() && std::prev(next)->second >= begin;) {
+    begin = std::min(begin, std::prev(next)->first);
+    end = std::max(end, std::prev(next)->second);
+    next = block_ranges.erase(std::prev(next));
+  }
+  block_ranges[begin] = end;
+}
+
+bool OverlapsRange(const Extent& extent, const BlockRanges& ranges) {
+  return extent.block && FindRangeEnd(ranges, *extent.block, extent.block_offset + extent.length) >
+                             extent.block_offset;
+}
+
+StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pack,
+                                                             const BlockRanges& used_ranges,
+                                                             const BlockRanges& purged_ranges,
+                                                             const Fingerprints& fingerprints,
+                                                             const ObjectWriter& writer) {
+  bool has_purged_bytes = !CoversRanges(used_ranges, purged_ranges);
+  const auto check_unused = [&](std::string_view bytes, size_t begin, size_t end) {
+    has_purged_bytes =
+        has_purged_bytes ||
+        (begin < end && ContainsFingerprint(bytes.substr(begin, end - begin), fingerprints));
+  };
+  std::vector<std::string> stored_blocks;
+  size_t pack_position = 0;
+  for (const auto& [block, ranges] : used_ranges) {
+    const std::string_view stored =
+        pack.substr(std::min<size_t>(block.pack_offset, pack.size()), block.stored_size);
+    ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
+    check_unused(pack, pack_position, block.pack_offset);
+    pack_position = std::max<size_t>(pack_position, block.pack_offset + block.stored_size);
+    std::string used_content(content.size(), '\0');
+    size_t position = 0;
+    for (const auto& [begin, end] : ranges) {
+      check_unused(content, std::exchange(position, end), begin);
+      used_content.replace(begin, end - begin, content, begin, end - begin);
+    }
+    check_unused(content, position, content.size());
+    stored_blocks.push_back(used_content == content ? std::string(stored)
+                                                    : EncodeBlock(used_content, kCompressionLevel));
+  }
+  check_unused(pack, pack_position, pack.size());
+  if (!has_purged_bytes) return std::nullopt;
+  return WriteBlocks(used_ranges, stored_blocks, writer);
+}
+
+}  // namespace zenith

@@ -1,0 +1,30 @@
+// Copies the bytes of a pack that retained files use, and no others, to a new pack.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "catalog/purge_list.h"
+#include "origin/purge/content_scanner.h"
+
+namespace zenith {
+
+// Byte ranges in the content of the blocks of one pack, as a map from their begin to their end.
+using BlockRanges = std::map<BlockRef, std::map<uint32_t, uint32_t>>;
+
+// Merges the range of `extent`, which has a block, with those that it touches.
+void AddRange(const Extent& extent, BlockRanges& ranges);
+bool OverlapsRange(const Extent& extent, const BlockRanges& ranges);
+
+// Writes the blocks of `used_ranges` with zeros for their unused bytes, and returns where each
+// range is now. A fully used block keeps its hash, and thus its copies in workers' caches. Returns
+// nullopt, and writes nothing, if the unused bytes include neither a byte of `purged_ranges` nor
+// one of `fingerprints`.
+StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pack,
+                                                             const BlockRanges& used_ranges,
+                                                             const BlockRanges& purged_ranges,
+                                                             const Fingerprints& fingerprints,
+                                                             const ObjectWriter& writer);
+
+}  // namespace zenith

@@ -1,0 +1,161 @@
+#include "origin/purge/purge_client.h"
+
+#include <algorithm>
+
+#include "base/file_system.h"
+#include "catalog/revision_index.h"
+#include "fetch/server_status.h"
+#include "format/key_list.h"
+#include "http/url.h"
+#include "replica/status_query.h"
+#include "trace/file_aligner.h"
+
+namespace zenith {
+namespace {
+
+constexpr uint64_t kReadBytes = 16 * kMiB;
+constexpr Duration kStatusTimeout = std::chrono::seconds(3);
+constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+
+using RangeReader = std::function<StatusOr<std::string>(uint64_t offset, uint64_t size)>;
+
+// `known_hash`, if set, spares reading a file that needs no fingerprints.
+Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Hash>& known_hash,
+                  bool skips_scan, PurgeRequest& request) {
+  if (size == 0) return InvalidArgumentError("the file is empty");
+  Hasher hasher;
+  for (uint64_t offset = 0; offset < size && !(known_hash && skips_scan); offset += kReadBytes) {
+    const uint64_t length = std::min(kReadBytes, size - offset);
+    // A short last part is extended backwards, because a short window would match too much.
+    const uint64_t overlap = offset > 0 && length < kFingerprintBytes ? kFingerprintBytes : 0;
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, read(offset - overlap, length + overlap));
+    if (bytes.size() != length + overlap) return DataLossError("the file has changed its size");
+    hasher.Update(std::string_view(bytes).substr(overlap));
+    if (!skips_scan) AddFingerprints(bytes, request.fingerprints);
+    size_t count = 0;
+    for (const auto& [window_length, hashes] : request.fingerprints.hashes())
+      count += hashes.size();
+    if (count > kMaxFingerprintCount) {
+      return ResourceExhaustedError("one purge searches for at most {} of content; use --quick",
+                                    FormatByteSize(kMaxFingerprintCount * kFingerprintBytes));
+    }
+  }
+  request.content_hashes.insert(known_hash.value_or(hasher.Finish()));
+  return OkStatus();
+}
+
+Status AddLocalFile(const std::string& path, bool skips_scan, PurgeRequest& request) {
+  ZENITH_ASSIGN_OR_RETURN(const auto file, GetRealFileSystem().OpenFile(path, OpenMode::kRead));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  const auto read = [&](uint64_t offset, uint64_t length) -> StatusOr<std::string> {
+    std::string bytes(length, '\0');
+    ZENITH_ASSIGN_OR_RETURN(const size_t read_size, file->ReadAt(offset, bytes));
+    bytes.resize(read_size);
+    return bytes;
+  };
+  return AddContent(read, size, std::nullopt, skips_scan, request);
+}
+
+Status AddPublishedFile(OriginClient& origin, const TreeReader& reader, const std::string& path,
+                        const RevisionRecord& record, bool skips_scan, PurgeRequest& request) {
+  ZENITH_ASSIGN_OR_RETURN(const TreePath names, ParseTreePath(path));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(record.root));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, reader.LookUpPath(root, names));
+  if (file == nullptr) {
+    return NotFoundError(
+        "revision {} has no such file; name another with --revision, or a copy with --content",
+        record.revision);
+  }
+  if (!file->is_file()) return InvalidArgumentError("it is a {}, not a file", GetTypeName(*file));
+  std::pair<ObjectRef, std::string> last_pack;
+  const BlockLoader load_block = [&](const BlockRef& block) -> StatusOr<std::string> {
+    if (std::exchange(last_pack.first, block.pack) != block.pack) {
+      ZENITH_ASSIGN_OR_RETURN(last_pack.second, origin.GetObject(block.pack));
+    }
+    return last_pack.second.substr(block.pack_offset, block.stored_size);
+  };
+  const auto read = [&](uint64_t offset, uint64_t length) {
+    return ReadFileRange(reader, load_block, *file, offset, length);
+  };
+  return AddContent(read, file->size, file->content_hash, skips_scan, request);
+}
+
+bool CanPurge(const nlohmann::json& status) {
+  return status.contains("purge_revision") || status.contains("can_purge");
+}
+
+// A proxy reports a purge for each of its upstreams, and any one of them suffices.
+std::string FindProblem(const nlohmann::json& status, const Manifest& manifest) {
+  if (status.contains("error")) return "no answer: " + SerializeJson(status["error"]);
+  if (!CanPurge(status)) return "its software cannot purge";
+  const auto has_purged = [&](const nlohmann::json& value) {
+    return value.contains("repository") && value["repository"] == manifest.repository_name &&
+           value.contains("purge_revision") && value["purge_revision"].is_number_unsigned() &&
+           value["purge_revision"] >= manifest.purge_revision;
+  };
+  const bool is_complete =
+      has_purged(status) ||
+      (status.contains("upstreams") && std::ranges::any_of(status["upstreams"], has_purged));
+  return is_complete ? "" : "in progress, or behind its upstream";
+}
+
+}  // namespace
+
+StatusOr<PurgeRequest> MakePurgeRequest(OriginClient& origin, const PurgeSelection& selection) {
+  const Manifest& manifest = origin.base_manifest();
+  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+  ZENITH_ASSIGN_OR_RETURN(
+      const uint64_t revision,
+      ResolveRevisionName(reader, manifest.revision_index,
+                          selection.revision.value_or(std::to_string(manifest.revision))));
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(revision));
+  PurgeRequest request;
+  for (const std::string& path : selection.paths) {
+    ZENITH_RETURN_IF_ERROR(
+        AddContext(AddPublishedFile(origin, reader, path, record, selection.skips_scan, request),
+                   Quote(path)));
+  }
+  for (const std::string& path : selection.local_paths) {
+    ZENITH_RETURN_IF_ERROR(
+        AddContext(AddLocalFile(path, selection.skips_scan, request), Quote(path)));
+  }
+  return request;
+}
+
+StatusOr<PurgeProgress> WaitForPurge(const OriginClientOptions& options, OriginClient& origin,
+                                     const std::vector<std::string>& other_urls, Duration timeout) {
+  const MonotonicTime deadline = GetMonotonicTime() + timeout;
+  const Manifest& manifest = origin.base_manifest();
+  PurgeProgress progress{manifest.purge_revision};
+  if (manifest.purge_revision == 0) return progress;
+  ZENITH_ASSIGN_OR_RETURN(const std::string origin_url, NormalizeUrl(options.url));
+  ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
+  ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,
+                          FetchNodeStatus(*http, origin_url, {}, options.stop_token));
+  ZENITH_ASSIGN_OR_RETURN(const std::string key_list_bytes, origin.GetObject(manifest.key_list));
+  ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(key_list_bytes));
+  std::vector<std::string> urls = {origin_url};
+  for (const auto* list : {&status.replica_urls, &key_list.replicas.urls, &other_urls}) {
+    for (const std::string& text : *list) {
+      ZENITH_ASSIGN_OR_RETURN(std::string url, NormalizeUrl(text));
+      if (std::ranges::count(urls, url) == 0) urls.push_back(std::move(url));
+    }
+  }
+  bool is_pending = false;
+  do {
+    ZENITH_ASSIGN_OR_RETURN(const auto statuses, FetchServerStatuses(urls, kStatusTimeout));
+    progress.servers.clear();
+    is_pending = false;
+    for (size_t index = 0; index < urls.size(); ++index) {
+      const nlohmann::json& server = statuses[index];
+      progress.servers.push_back({urls[index], FindProblem(server, manifest)});
+      is_pending |= !progress.servers.back().problem.empty() &&
+                    (server.contains("error") || CanPurge(server));
+    }
+  } while (is_pending && GetMonotonicTime() < deadline &&
+           SleepUnlessStopped(kPollInterval, options.stop_token));
+  return progress;
+}
+
+}  // namespace zenith

@@ -1,0 +1,40 @@
+// What `zenith purge` asks of the origin, and the origin's report.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "origin/purge/content_scanner.h"
+
+namespace zenith {
+
+// With at most 10 bytes each, they fit kMaxPublishMessageBytes. They cover 2 GiB of content.
+inline constexpr size_t kMaxFingerprintCount = size_t{1} << 19;
+inline constexpr size_t kMaxPurgedContentCount = 65536;
+inline constexpr size_t kMaxReportedPathCount = 1000;
+
+struct PurgeRequest {
+  std::set<Hash> content_hashes;  // Of whole files.
+  Fingerprints fingerprints;      // Of the same files. If empty, no dead copy is searched for.
+  bool dry_run = false;
+};
+
+struct PurgeReport {
+  std::vector<uint64_t> revisions;  // Those that lose a file, and the tags that name them.
+  std::vector<std::string> tags;
+  std::set<std::string> paths;  // Of those files; at most kMaxReportedPathCount.
+  // The names of other files that use some of the same stored bytes, which therefore stay.
+  std::set<std::string> sharing_file_names;
+  uint64_t pack_count = 0;  // If 0, and `revisions` is empty, there is nothing to purge.
+};
+
+std::string EncodePurgeRequest(const PurgeRequest& request);
+StatusOr<PurgeRequest> DecodePurgeRequest(std::string_view bytes);
+
+// As a JSON object.
+std::string EncodePurgeReport(const PurgeReport& report);
+StatusOr<PurgeReport> DecodePurgeReport(std::string_view text);
+
+}  // namespace zenith

@@ -1,0 +1,139 @@
+// Power losses at every step of a purge, and publishes that overlap one.
+#include <atomic>
+#include <filesystem>
+#include <random>
+
+#include "base/testing/wait_until.h"
+#include "origin/purge/pack_rewriter.h"
+#include "origin/purge/purge_messages.h"
+#include "origin/testing/test_origin.h"
+#include "replica/check_target.h"
+
+namespace zenith {
+namespace {
+
+using Files = std::map<std::string, std::string>;
+
+class PurgeTest : public OriginTest {
+ protected:
+  // Returns a directory whose files `kept` and `secret` are two blocks of one pack.
+  static ObjectRef AddRelease(TestUpload& upload, const std::string& secret) {
+    Entry kept_file = upload.AddFile("kept", {"kept", secret});
+    Entry secret_file = kept_file;
+    secret_file.name = "secret";
+    secret_file.extents.erase(secret_file.extents.begin());
+    kept_file.extents.pop_back();
+    for (auto [file, content] :
+         {std::pair(&kept_file, std::string("kept")), {&secret_file, secret}}) {
+      file->size = content.size();
+      file->content_hash = ComputeHash(content);
+    }
+    return upload.AddDirectory({kept_file, secret_file});
+  }
+
+  Status PublishRelease(const std::string& secret) {
+    TestUpload upload;
+    const ObjectRef root = AddRelease(upload, secret);
+    return Begin()->Commit({Operation::MakePut({"a"}, root)}, upload.objects()).status();
+  }
+
+  Status Purge(const std::string& secret) {
+    ZENITH_ASSIGN_OR_RETURN(const auto client, TryBegin({.retry_timeout = Duration::zero()}));
+    PurgeRequest request{{ComputeHash(secret)}};
+    AddFingerprints(secret, request.fingerprints);
+    return client->Purge(EncodePurgeRequest(request)).status();
+  }
+
+  bool IsStored(const std::string& secret) const {
+    return std::filesystem::exists(GetObjectFilePath(ComputeHash("kept" + secret)));
+  }
+};
+
+TEST_F(PurgeTest, APowerLossAtAnyStepLosesNothingElse) {
+  const Files kept_files = {{"/a/kept", "kept"}};
+  for (int64_t step = 0, completed_count = 0; completed_count < 2; ++step) {
+    SCOPED_TRACE(step);
+    ASSERT_LT(step, 1000);
+    const std::string secret = fmt::format("secret {:09}", step);
+    ASSERT_OK(PublishRelease(secret));
+    std::atomic<int64_t> write_count = 0;
+    file_system_.SetFaultHook([&](std::string_view operation, const std::string&) {
+      const bool is_write = operation == "write" || operation == "sync" || operation == "rename" ||
+                            operation == "remove";
+      return (write_count += is_write ? 1 : 0) > step ? ErrnoError(EIO, "injected") : OkStatus();
+    });
+    const Status result = Purge(secret);
+    ASSERT_TRUE(WaitUntil([&] { return write_count > step || !IsStored(secret); }));
+    completed_count += IsStored(secret) ? 0 : 1;
+    file_system_.FailAfter(0, ErrnoError(EIO, "injected"));
+    server_.reset();
+    file_system_.SimulatePowerLoss(step % 2 == 0 ? 0 : step);
+    ASSERT_OK(RestartOrigin());
+    if (ReadManifest().purge_revision != ReadManifest().revision) {
+      ASSERT_FALSE(result.ok());
+      ASSERT_EQ(ReadTree().value(), (Files{{"/a/kept", "kept"}, {"/a/secret", secret}}));
+      ASSERT_OK(Purge(secret));
+    }
+    ASSERT_TRUE(WaitUntil([&] { return !IsStored(secret); }));
+    ASSERT_EQ(ReadTree().value(), kept_files);
+    const CheckTargetOptions check{
+        .report_error = [](const Hash&, const Status& error, const Status&) { FAIL() << error; }};
+    ASSERT_OK(CheckDirectory(options_.directory, check));
+  }
+}
+
+TEST_F(PurgeTest, AnOverlappingPublishFailsOnlyIfItUsesAPurgedPack) {
+  ASSERT_OK(PublishRelease("secret"));
+  const auto unrelated_client = Begin({.paths = {{"b"}}});
+  const auto stale_client = Begin({.paths = {{"c"}}});
+  ASSERT_OK(Purge("secret"));
+  // Although a session has leased the revision before the purge.
+  ASSERT_TRUE(WaitUntil([&] { return !IsStored("secret"); }));
+  TestUpload upload;
+  const ObjectRef root = AddRelease(upload, "secret");
+  EXPECT_THAT(stale_client->Commit({Operation::MakePut({"c"}, root)}, upload.objects()),
+              HasError(StatusCode::kAborted, "purged"));
+  EXPECT_OK(Publish(*unrelated_client, {"b"}, {{"file", "1"}}));
+  EXPECT_EQ(ReadTree().value(), (Files{{"/a/kept", "kept"}, {"/b/file", "1"}}));
+}
+
+TEST_F(PurgeTest, AMalformedRequestIsRefused) {
+  EXPECT_THAT(Begin()->Purge("\x01\x05"), HasError(StatusCode::kInvalidArgument, "malformed"));
+}
+
+TEST(PackRewriterTest, KeepsExactlyTheUsedBytes) {
+  std::mt19937 random(1);
+  const std::string pack(64, 'x');
+  const BlockRef block{MakeObjectRef(pack), 0, 64, 64, ComputeHash(pack)};
+  for (int round = 0; round < 1000; ++round) {
+    BlockRanges used_ranges;
+    BlockRanges purged_ranges;
+    std::string expected(pack.size(), '\0');
+    const auto draw_extent = [&] {
+      return Extent{block, static_cast<uint32_t>(random() % 48), 1 + random() % 16};
+    };
+    for (int count = 0; count <= round % 8; ++count) {
+      const Extent extent = draw_extent();
+      AddRange(extent, used_ranges);
+      expected.replace(extent.block_offset, extent.length, extent.length, 'x');
+    }
+    const Extent purged = draw_extent();
+    AddRange(purged, purged_ranges);
+    const std::string kept_part = expected.substr(purged.block_offset, purged.length);
+    ASSERT_EQ(OverlapsRange(purged, used_ranges), kept_part.find('x') != std::string::npos);
+    std::string new_pack;
+    const auto keep_pack = [&](const ObjectRef&, std::string bytes) {
+      new_pack = std::move(bytes);
+      return OkStatus();
+    };
+    ASSERT_OK_AND_ASSIGN(const auto relocations,
+                         RewritePack(pack, used_ranges, purged_ranges, {}, keep_pack));
+    ASSERT_EQ(relocations.has_value(), kept_part.find('\0') != std::string::npos);
+    for (const Relocation& relocation : relocations.value_or(std::vector<Relocation>())) {
+      ASSERT_EQ(DecodeBlock(relocation.extent.block.value_or(block), new_pack).value(), expected);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace zenith

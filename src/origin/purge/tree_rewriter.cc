@@ -1,0 +1,90 @@
+#include "origin/purge/tree_rewriter.h"
+
+#include "format/catalog_codec.h"
+#include "origin/purge/purge_messages.h"
+
+namespace zenith {
+
+TreeRewriter::TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
+                           const std::set<Hash>& content_hashes, const PurgedPacks& packs)
+    : reader_(reader), writer_(writer), content_hashes_(content_hashes) {
+  for (const auto& [pack, relocations] : packs) {
+    for (const auto& [old_block, extent] : relocations) {
+      new_blocks_[old_block] = extent.block.value_or(old_block);
+    }
+  }
+}
+
+StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& catalog) {
+  if (const auto found = results_.find(catalog); found != results_.end()) return found->second;
+  Result result;
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr old_listing, reader_.LoadCatalog(catalog));
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing,
+                          RewriteListing(old_listing, "", result.removed_paths));
+  ObjectRef new_catalog = catalog;
+  if (listing != old_listing) replaced_objects_.insert(catalog);
+  if (listing->name_count() > 0) {
+    if (listing != old_listing) {
+      ZENITH_ASSIGN_OR_RETURN(new_catalog, WriteObject(writer_, EncodeCatalog(*listing)));
+    }
+    result.shard = MakeShard(new_catalog, *listing);
+  }
+  return results_[catalog] = std::move(result);
+}
+
+// Returns `listing` itself if nothing in it changes.
+StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
+                                                  const std::string& path,
+                                                  std::set<std::string>& removed_paths) {
+  const auto add_path = [&](const std::string& suffix) {
+    if (removed_paths.size() < kMaxReportedPathCount) removed_paths.insert(path + suffix);
+  };
+  std::vector<Shard> shards;
+  for (const Shard& shard : listing->shards()) {
+    ZENITH_ASSIGN_OR_RETURN(const Result result, RewriteCatalog(shard.catalog));
+    if (result.shard) shards.push_back(*result.shard);
+    for (const std::string& suffix : result.removed_paths) add_path(suffix);
+  }
+  std::vector<Entry> entries;
+  for (Entry entry : listing->entries()) {
+    if (entry.is_file() && content_hashes_.contains(entry.content_hash)) {
+      for (const ExtentPageRef& page : entry.extent_pages) replaced_objects_.insert(page.object);
+      add_path("/" + entry.name);
+      continue;
+    }
+    if (entry.is_directory()) {
+      ZENITH_ASSIGN_OR_RETURN(
+          entry.listing, RewriteListing(entry.listing, path + "/" + entry.name, removed_paths));
+    }
+    ZENITH_RETURN_IF_ERROR(RewriteFile(entry));
+    entries.push_back(std::move(entry));
+  }
+  if (shards == listing->shards() && entries == listing->entries()) return listing;
+  return shards.empty() ? Listing::FromEntries(std::move(entries))
+                        : Listing::FromShards(std::move(shards));
+}
+
+Status TreeRewriter::RewriteFile(Entry& file) {
+  RelocateExtents(file.extents);
+  for (ExtentPageRef& page : file.extent_pages) {
+    ZENITH_ASSIGN_OR_RETURN(const ExtentPagePtr old_extents, reader_.LoadExtentPage(page));
+    std::vector<Extent> extents = *old_extents;
+    if (!RelocateExtents(extents)) continue;
+    replaced_objects_.insert(page.object);
+    ZENITH_ASSIGN_OR_RETURN(page.object, WriteObject(writer_, EncodeExtentPage(extents)));
+  }
+  return OkStatus();
+}
+
+bool TreeRewriter::RelocateExtents(std::span<Extent> extents) const {
+  bool has_changed = false;
+  for (Extent& extent : extents) {
+    const auto found = extent.block ? new_blocks_.find(*extent.block) : new_blocks_.end();
+    if (found == new_blocks_.end()) continue;
+    extent.block = found->second;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+}  // namespace zenith

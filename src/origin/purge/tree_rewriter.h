@@ -1,0 +1,45 @@
+// Rewrites trees without the purged files, and with the other files in their new blocks.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+#include <string>
+
+#include "catalog/purge_list.h"
+
+namespace zenith {
+
+// Everything else stays as it is, including directories' mtimes and the boundaries of catalogs.
+// Reads each catalog once, over all calls. The arguments must outlive it. Not thread-safe.
+class TreeRewriter {
+ public:
+  struct Result {
+    std::optional<Shard> shard;           // Of the new catalog; unset if it has become empty.
+    std::set<std::string> removed_paths;  // At most kMaxReportedPathCount, each after a '/'.
+  };
+
+  TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
+               const std::set<Hash>& content_hashes, const PurgedPacks& packs);
+
+  StatusOr<Result> RewriteCatalog(const ObjectRef& catalog);
+
+  // The catalogs and extent pages that the results no longer reach.
+  const std::set<ObjectRef>& replaced_objects() const { return replaced_objects_; }
+
+ private:
+  StatusOr<ListingPtr> RewriteListing(const ListingPtr& listing, const std::string& path,
+                                      std::set<std::string>& removed_paths);
+  Status RewriteFile(Entry& file);
+  // Returns whether any of `extents` has changed.
+  bool RelocateExtents(std::span<Extent> extents) const;
+
+  const TreeReader& reader_;
+  const ObjectWriter& writer_;
+  const std::set<Hash>& content_hashes_;
+  std::map<BlockRef, BlockRef> new_blocks_;
+  absl::flat_hash_map<ObjectRef, Result> results_;
+  std::set<ObjectRef> replaced_objects_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,37 @@
+// Deletes the packs that the purge list of an origin's or a replica's manifest names.
+#pragma once
+
+#include <atomic>
+#include <stop_token>
+#include <thread>
+
+#include "replica/repository.h"
+
+namespace zenith {
+
+// Whether the purge list of the current manifest names `hash`. False if that list is unreadable.
+bool IsPurged(Repository& repository, const Hash& hash);
+
+// Deletes the listed packs without a grace period, and despite leases: a commit checks again that
+// its objects are present. Whatever the list says, an object that the manifest reaches stays. Walks
+// all catalogs, unless none of the packs is stored.
+Status RemovePurgedPacks(Repository& repository, const std::stop_token& stop_token = {});
+
+// Runs RemovePurgedPacks until it succeeds: after a start, and when the purge list changes. It
+// stores no state, so a crash, a power loss or a restored backup only repeats the work.
+class PurgeSweeper {
+ public:
+  explicit PurgeSweeper(Repository* repository) : repository_(*repository) {}
+
+  // The Manifest::purge_revision whose packs are deleted, or 0. Thread-safe.
+  uint64_t GetCompletedRevision() const { return completed_revision_; }
+
+ private:
+  void Run(const std::stop_token& stop_token);
+
+  Repository& repository_;
+  std::atomic<uint64_t> completed_revision_ = 0;
+  std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};
+};
+
+}  // namespace zenith

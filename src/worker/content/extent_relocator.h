@@ -1,0 +1,44 @@
+// Lets a tree that was mounted before a purge read the files that shared a pack with purged ones.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "format/trust.h"
+#include "worker/content/catalog_store.h"
+
+namespace zenith {
+
+// A relocated extent has the same bytes, so relocation is correct in any tree, and optional. Trees
+// that are mounted after a purge do not need it. The purge list is therefore loaded only once a
+// purge has been adopted while running, or a load has failed. Thread-safe.
+class ExtentRelocator {
+ public:
+  struct ManifestSource {
+    std::function<std::shared_ptr<const VerifiedManifest>()> get_manifest;
+    std::function<Status()> refresh;  // Blocks.
+  };
+
+  ExtentRelocator(BlockStore& blocks, CatalogStore& catalogs, ManifestSource source)
+      : blocks_(blocks), catalogs_(catalogs), source_(std::move(source)) {}
+
+  // Changes those of `extents` whose block is neither cached nor available any more. The only error
+  // is a pending one.
+  Status RelocateExtents(std::span<FileExtent> extents, LoadContext& loads);
+
+  void Stop() { refresh_pool_.WaitUntilIdle(); }
+
+ private:
+  static constexpr uint64_t kUnknownRevision = UINT64_MAX;
+
+  BlockStore& blocks_;
+  CatalogStore& catalogs_;
+  const ManifestSource source_;
+  std::atomic<uint64_t> first_purge_revision_ = kUnknownRevision;  // At the first read.
+  std::atomic<bool> has_failed_load_ = false;
+  ThreadPool refresh_pool_{"purge-refresh", /*max_threads=*/4, /*max_queued_tasks=*/1024};
+};
+
+}  // namespace zenith
