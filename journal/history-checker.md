@@ -69,15 +69,37 @@ No run has shown a wrong byte, a mixed or backward revision, a lost confirmed pu
 - Seed 501 gave 25 reports, all for reads of revision 1002, "which no server stored". A disk fault had destroyed the only copy
   of one of its packs before the auditor decoded it, and a replay fault delivered its signed manifest to a mount. The origin
   then abandoned it, unconfirmed. With that revision's versions taken from the publishers' records, the history has no
-  violation. The checker is unchanged, so this coincidence would be reported again.
-- Seed 15107 reported that the origin had served revision 4039 without one object. That audit ended 15.3 s after the reply, and a
-  `gc` ran within it, 12.6 s after the revision was replaced, which is past the grace period of 10 s. The audits before and after it
-  found nothing missing. We infer that the object belonged to the replaced revision index, but the disk was gone, so this is not
-  proven. The checker is unchanged.
-- Seed 15108 gave 15,050 reports. Its audits took up to 37 s, so `gc` expired 28 revisions that no auditor had decoded, although the
-  driver records the origin's revisions before each `gc`: that recording was as slow. With those revisions taken from the publishers'
-  records, every read is right. Five reports of one absent object remain, each from an audit that outlasted the grace period. We did
-  not find why the audits were slow. They are threads of the driver, and share its interpreter lock with the relays.
+  violation. [Copies of the objects](#audits-that-run-late) now prevent this.
+- Seeds 15107 and 15108 gave 1 and 15,050 reports, because their audits took up to 37 s. The next section has the cause.
+
+## Audits that run late
+
+An audit read the directory some time after the manifest was served. In seeds 15107 and 15108 that was 11 to 37 s later, with a grace period of
+10 s and a retention of 10 s. `gc` expired 28 revisions before anybody had decoded them, and six audits each lacked one object. The auditors are
+threads of the driver, and wait for its interpreter lock after every system call; we did not establish that this was the cause of the delay.
+
+The disks were gone, but the records settle three of the six. An audit first walks all objects, and then decodes the revisions, which adds
+one more missing object if it fails. The three replicas' audits of revision 54 recorded no revision, so their decoding failed. Each
+list has one entry, so their walks had found every object. The object was there after the manifest was served, and was removed later.
+The origin's three audits cannot be decided in that way, so we reproduced the reports instead.
+
+| Option | Verdict |
+|---|---|
+| Excuse an audit that outlasts the grace period | It would hide real violations exactly on a loaded machine. |
+| Make `gc` wait for the auditors, or lengthen the grace period | It changes the workload, and replicas collect by themselves. |
+| Audit in separate processes | Faster, but still a race. |
+| Keep hard links to the objects | A link changes the ctime, which the servers read. |
+| **Record each installation and removal inside the server** | Chosen. A preloaded library logs the time and keeps a copy. An object counts as missing if it arrived after the reply, or was removed within the grace period. Revisions are decoded from the copies of all manifests, which also closes the gap of seed 501. |
+
+A late audit was wrong in both directions. All runs are of 993cbf0, once each, at a load of 35 to 85:
+
+| Run | Old checker | New checker |
+|---|---|---|
+| Seeds 15107 and 15108, with 115 and 117 faults | 1 and 15,050 reports, at eb7cbf4 | 0 and 0 |
+| Seed 15108, 45 faults, every 30th audit delayed by 20 s | 3 reports of one absent object | 0 |
+| A replica that was changed to fetch its packs 0.3 s after it serves the manifest; each audit after the fifth delayed by 2 s | **0 reports** | 6 reports |
+
+The first such mutation changed only the origin by mistake, and neither checker reported it. `test_store_journal.py` keeps both directions as tests.
 
 ## Review of those changes
 
@@ -105,8 +127,8 @@ Of 492 unmounts at random moments just after a job, a worker kill or a reload, n
 
 ## Slow machines
 
-Three limits are wall-clock times, so a starved machine can exceed them without a bug: the freshness bounds (6 and 7 s),
-the grace period within which an audit must finish (10 s), and a mount's `--timeout 3s` in two tests. None did in these
+Three limits were wall-clock times, so a starved machine could exceed them without a bug: the freshness bounds (6 and 7 s),
+the grace period within which an audit had to finish (10 s, no longer), and a mount's `--timeout 3s` in two tests. None did in these
 runs, one each, pinned to two cores. The audit has the least margin that was measured.
 
 | Beside the tests | Short fault run | Longest audit |

@@ -55,10 +55,11 @@ def record_reads(arguments: argparse.Namespace) -> int:
 def record_audits(arguments: argparse.Namespace) -> int:
     """Audit the directory of an origin or replica after each manifest that it serves."""
     from .auditor import Auditor  # Readers and publishers need only the standard library.
+    from .repository import Repository
 
     url = urllib.parse.urlsplit(arguments.url)
-    auditor = Auditor(arguments.name, not arguments.origin, arguments.directory, arguments.trust,
-                      arguments.areas, EventLog(arguments.events))
+    auditor = Auditor(arguments.name, not arguments.origin, Repository(arguments.directory),
+                      arguments.trust, arguments.areas, EventLog(arguments.events))
     auditor.run(lambda: (url.hostname, url.port or 80), _make_stop_event(arguments.duration))
     return 0
 

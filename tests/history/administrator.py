@@ -14,7 +14,6 @@ from .events import EventLog
 from .publisher import record_update
 
 RETENTION_S = 10
-# An auditor reads a server's directory within this long of receiving its manifest.
 GC_GRACE_S = 10
 INTERVAL_RANGE_S = (0.5, 3.0)
 # The origin is started with both files, so that one is listed while the other is replaced.
@@ -25,15 +24,11 @@ class Administrator:
     """`keys` is the directory that `zenith init` filled, and the origin reads its keys from it."""
 
     def __init__(self, origin_url: str, keys: Path, area_count: int, log: EventLog,
-                 choose_revision: Callable[[random.Random], int],
-                 record_revisions: Callable[[], None]) -> None:
-        """`choose_revision` returns a recent revision in which every area exists.
-
-        `record_revisions` runs before each gc, which may expire revisions that no auditor has seen.
-        """
+                 choose_revision: Callable[[random.Random], int]) -> None:
+        """`choose_revision` returns a recent revision in which every area exists."""
         self._origin_url, self._keys = origin_url, keys
         self._area_count, self._log = area_count, log
-        self._choose_revision, self._record_revisions = choose_revision, record_revisions
+        self._choose_revision = choose_revision
         self._publisher_key = keys / "publisher.key"
         self._root_key, self._signing_key = keys / "root.key", keys / SIGNING_KEY_FILES[0]
         self._key_count = self._signing_rotation_count = 0
@@ -60,7 +55,6 @@ class Administrator:
                                          "--key", self._publisher_key])
 
     def _collect_garbage(self, generator: random.Random) -> None:
-        self._record_revisions()
         record_update(self._log, "gc", ["gc", self._origin_url, "--key", self._publisher_key,
                                         "--keep", f"{RETENTION_S}s", "--grace", f"{GC_GRACE_S}s"])
 

@@ -45,12 +45,12 @@ class Auditor:
     fetches it first, which would hide a premature manifest.
     """
 
-    def __init__(self, name: str, is_replica: bool, directory: Path, trust_key: Path,
+    def __init__(self, name: str, is_replica: bool, repository: Repository, trust_key: Path,
                  area_count: int, log: EventLog) -> None:
         self._name, self._is_replica = name, is_replica
         self._trusted_key = read_public_key(trust_key)
         self._area_count, self._log = area_count, log
-        self._repository = Repository(directory)
+        self._repository = repository
         self._recorded: set[tuple[int, Reference]] = set()
         self._visited: set[Reference] = set()
         self._lock = threading.Lock()
@@ -73,12 +73,11 @@ class Auditor:
         """Makes the audit of the next requested manifest visit every object."""
         self._full_audit_time = 0.0
 
-    def record_stored_manifest(self) -> None:
-        """Records the revisions on the server's disk, before they are erased or expired."""
-        path = self._repository.directory / "manifest"
-        if path.exists():
-            with self._lock:
-                self._record_revisions(parse_manifest(path.read_bytes()), 0)
+    def record_stored_revisions(self) -> None:
+        """Records the revisions of the stored manifests, including those that no audit saw."""
+        with self._lock:
+            for data in self._repository.list_manifests():
+                self._record_revisions(parse_manifest(data), 0)
 
     def _follow_manifests(self, connection: http.client.HTTPConnection,
                           stop: threading.Event) -> None:
@@ -100,20 +99,22 @@ class Auditor:
                 stop.wait(RETRY_INTERVAL_S)
                 continue
             with self._lock:
-                served = self._audit_manifest(data, start, end, first_revision)
+                served = self.audit_manifest(data, start, end, first_revision)
             self._log.append(served)
             self.served_manifests.append(data)
             self.last_served, previous, first_revision = served, data, max(0, served.revision)
             query = f"?after={first_revision}&wait={LONG_POLL_S}"
 
-    def _audit_manifest(self, data: bytes, start: float, end: float,
-                        first_revision: int) -> ServedManifest:
+    def audit_manifest(self, data: bytes, start: float, end: float,
+                       first_revision: int = 0) -> ServedManifest:
+        """Audits the manifest `data`, which the server returned between `start` and `end`."""
         served = ServedManifest(self._name, self._is_replica, start, end, end, revision=-1,
                                 is_full_audit=not self._visited)
         try:
             manifest = parse_manifest(data)
             served.revision = manifest.get_number("revision")
-            served.missing_objects = self._repository.list_missing_objects(manifest, self._visited)
+            served.missing_objects = self._repository.audit_objects(
+                manifest, self._visited, start, end)
             verify_manifest(manifest, self._trusted_key, self._repository.load_object)
             self._record_revisions(manifest, first_revision)
         except MissingObjectError as error:

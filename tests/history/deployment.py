@@ -13,9 +13,10 @@ from harness.cluster import repeat_option
 from .administrator import GC_GRACE_S, SIGNING_KEY_FILES
 from .auditor import Address, Auditor
 from .events import EventLog, Route
-from .host_faults import HostFaults
-from .nodes import Node, build_clock_library
+from .host_faults import HostFaults, build_preload_library
+from .nodes import Node, build_clock_library, mount_tmpfs, unmount_tmpfs
 from .relay import LOOPBACK_HOST, Relay
+from .store_journal import JournaledRepository
 
 AREA_COUNT = 2
 REPLICA_COUNT = 3
@@ -96,16 +97,26 @@ class Deployment(contextlib.ExitStack):
         stop = threading.Event()
         self.callback(stop.set)
         self._start_stale_origin()
+        library = build_preload_library("store_journal.c", self.directory)
+        for node in self.list_nodes("origin", "replica"):
+            self._add_auditor(node, library)
         for node in self.list_nodes("origin", "replica", "proxy"):
             node.start()
         for node in self.list_nodes("origin", "replica"):
             def get_address(node: Node = node) -> Optional[Address]:
                 return (LOOPBACK_HOST, port) if (port := node.port) else None
 
-            self.auditors[node.name] = auditor = Auditor(
-                node.name, node.role == "replica", node.data_directory, self.trust_key, AREA_COUNT,
-                self.log)
-            self.log.start_recorder(node.name, auditor.run, get_address, stop)
+            self.log.start_recorder(node.name, self.auditors[node.name].run, get_address, stop)
+
+    def _add_auditor(self, node: Node, journal_library: Path) -> None:
+        # On a tmpfs, so that a busy disk does not delay the server.
+        journal_directory = self.directory / "journals" / node.name
+        mount_tmpfs(journal_directory)
+        self.callback(unmount_tmpfs, journal_directory)
+        repository = JournaledRepository(node.data_directory, journal_directory, GC_GRACE_S)
+        repository.extend_environment(journal_library, node.environment)
+        self.auditors[node.name] = Auditor(node.name, node.role == "replica", repository,
+                                           self.trust_key, AREA_COUNT, self.log)
 
     def _start_stale_origin(self) -> None:
         self._set_server_arguments(self.stale_origin, "--key", self.keys / SIGNING_KEY_FILES[0])

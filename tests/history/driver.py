@@ -17,7 +17,6 @@ from harness import wait_until
 
 from . import commands
 from .administrator import Administrator
-from .catalog_format import FormatError
 from .deployment import AREA_COUNT, Deployment
 from .events import EventLog, Fault, Phase, ProcessFailure, get_time
 from .injector import FaultInjector
@@ -76,6 +75,8 @@ class Driver:
                 self._injector.stop_node(node, graceful=True)
                 for report in node.list_sanitizer_reports():
                     self._log.append(ProcessFailure(node.name, get_time(), report))
+            for name, auditor in deployment.auditors.items():
+                self._log.start_recorder(name, auditor.record_stored_revisions).join()
 
     def _start_cluster(self) -> None:
         deployment = self._deployment
@@ -135,16 +136,11 @@ class Driver:
     def _choose_recent_revision(self, generator: random.Random) -> int:
         return generator.choice(self._publishers[-1].confirmed_revisions[-10:])
 
-    def _record_origin_revisions(self) -> None:
-        # A concurrent fault may have damaged or erased the directory.
-        with contextlib.suppress(FormatError, FileNotFoundError):
-            self._deployment.auditors["origin"].record_stored_manifest()
-
     @contextlib.contextmanager
     def _run_publishers(self) -> Iterator[None]:
         deployment = self._deployment
         administrator = Administrator(deployment.origin_url, deployment.keys, AREA_COUNT, self._log,
-                                      self._choose_recent_revision, self._record_origin_revisions)
+                                      self._choose_recent_revision)
         stop = threading.Event()
         with concurrent.futures.ThreadPoolExecutor() as executor:
             futures = [executor.submit(publisher.run, stop, PUBLISH_INTERVAL_S)

@@ -15,9 +15,13 @@ from typing import Any, Callable, Iterable, Optional, TypeVar
 _WALL_CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 
+def convert_monotonic_time(monotonic_time: float) -> float:
+    return round(monotonic_time + _WALL_CLOCK_OFFSET_S, 6)
+
+
 def get_time() -> float:
     """Returns the wall-clock time, unaffected by clock steps after this process started."""
-    return round(time.monotonic() + _WALL_CLOCK_OFFSET_S, 6)
+    return convert_monotonic_time(time.monotonic())
 
 
 @dataclass

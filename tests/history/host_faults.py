@@ -20,6 +20,12 @@ def build_preload_library(source_name: str, output_directory: Path) -> Path:
     return library
 
 
+def add_preload_library(library: Path, environment: dict[str, str]) -> None:
+    environment.update(
+        LD_PRELOAD=f"{environment.get('LD_PRELOAD', '')} {library}".strip(),
+        ASAN_OPTIONS=os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0")
+
+
 def _write_in_place(path: Path, offset: int, content: bytes) -> None:
     with path.open("r+b", buffering=0) as file:
         os.pwrite(file.fileno(), content, offset)
@@ -37,11 +43,9 @@ class HostFaults:
     def extend_environment(self, node_name: str, environment: dict[str, str]) -> None:
         """Makes the faults apply to the process that is started with `environment`."""
         self._get_device_path(node_name).write_bytes(bytes(8))
-        environment.update(
-            LD_PRELOAD=f"{environment.get('LD_PRELOAD', '')} {self._library}".strip(),
-            HISTORY_HUNG_DEVICE_FILE=str(self._get_device_path(node_name)),
-            HISTORY_ADDRESS_FILE=str(self._address_path),
-            ASAN_OPTIONS=os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0")
+        add_preload_library(self._library, environment)
+        environment.update(HISTORY_HUNG_DEVICE_FILE=str(self._get_device_path(node_name)),
+                           HISTORY_ADDRESS_FILE=str(self._address_path))
 
     @contextlib.contextmanager
     def hang_disk(self, node_name: str, directory: Path) -> Iterator[None]:

@@ -139,8 +139,6 @@ class FaultInjector:
             node.damage_files(generator, DAMAGED_CACHE_FILE_COUNT)
             time.sleep(plan.duration_s)
         self.stop_node(node, graceful=plan.kind == "terminate")
-        if plan.kind in DATA_LOSS_FAULTS and node.name in self._deployment.auditors:
-            self._deployment.auditors[node.name].record_stored_manifest()
         if plan.kind == "damaged_disk":
             node.damage_files(generator, DAMAGED_CACHE_FILE_COUNT)
         elif plan.kind == "empty_disk":
@@ -178,7 +176,6 @@ class FaultInjector:
                                      generator: random.Random) -> None:
         """Runs `origin` on an old disk with no or one --replica, unless it refuses to start."""
         self.stop_node(origin)
-        self._deployment.auditors[origin.name].record_stored_manifest()
         origin.restore_snapshot()
         arguments = origin.arguments
         origin.arguments = arguments[:arguments.index("--replica") + generator.choice((0, 2))]

@@ -14,7 +14,7 @@ from typing import Iterator, Optional
 from harness.processes import SANITIZER_REPORT, Process, wait_until
 
 from . import commands
-from .host_faults import build_preload_library
+from .host_faults import add_preload_library, build_preload_library
 from .relay import flip_random_bit
 
 DISK_SIZE_BYTES = 2 << 30
@@ -24,17 +24,24 @@ def _run_checked(*command: object) -> None:
     commands.require_success(commands.run_command(list(map(str, command))))
 
 
+def mount_tmpfs(directory: Path) -> None:
+    directory.mkdir(parents=True)
+    _run_checked("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE_BYTES}", "tmpfs", directory)
+
+
+def unmount_tmpfs(directory: Path) -> None:
+    _run_checked("umount", "--lazy", directory)
+
+
 def build_clock_library(output_directory: Path) -> Path:
     return build_preload_library("clock_offset.c", output_directory)
 
 
 def make_clock_environment(clock_library: Path, offset_path: Path) -> dict[str, str]:
     """Returns the variables that shift a process's clock by the int64 seconds in `offset_path`."""
-    return {
-        "LD_PRELOAD": str(clock_library),
-        "HISTORY_CLOCK_OFFSET_FILE": str(offset_path),
-        "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
-    }
+    environment = {"HISTORY_CLOCK_OFFSET_FILE": str(offset_path)}
+    add_preload_library(clock_library, environment)
+    return environment
 
 
 def damage_file(path: Path, generator: random.Random) -> None:
@@ -63,11 +70,11 @@ class Node(Process):
         self.data_directory = self._disk / "data"
         self._snapshot = work_directory / "snapshots" / name
         self._clock_path = work_directory / "clocks" / name
-        for path in (self.log_path.parent, self.mountpoint, self._disk, self._clock_path.parent):
+        for path in (self.log_path.parent, self.mountpoint, self._clock_path.parent):
             path.mkdir(parents=True, exist_ok=True)
         self._clock_path.write_bytes(bytes(8))
         self.environment = make_clock_environment(clock_library, self._clock_path)
-        _run_checked("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE_BYTES}", "tmpfs", self._disk)
+        mount_tmpfs(self._disk)
 
     def start(self) -> "Node":
         """Starts the process and waits until it is usable. Raises AssertionError if it exits."""
@@ -98,7 +105,7 @@ class Node(Process):
 
     def close(self) -> None:
         self.shut_down()
-        _run_checked("umount", "--lazy", self._disk)
+        unmount_tmpfs(self._disk)
         shutil.rmtree(self._snapshot, ignore_errors=True)
 
     def list_sanitizer_reports(self) -> list[str]:

@@ -49,7 +49,7 @@ class Repository:
             raise MissingObjectError(reference.hash)
         return data
 
-    def _verify_object(self, reference: Reference) -> None:
+    def verify_object(self, reference: Reference) -> None:
         """Like `load_object`, but does not hash a file again while its inode is unchanged."""
         try:
             status = os.stat(self.get_object_path(reference.hash))
@@ -94,11 +94,22 @@ class Repository:
             if reference not in visited:
                 visited.add(reference)
                 try:
-                    self._verify_object(reference)
+                    self.verify_object(reference)
                     pending += self._list_references(kind, reference)
                 except MissingObjectError:
                     missing.append(reference.hash)
         return missing
+
+    def audit_objects(self, manifest: SignedText, visited: set[Reference], start: float,
+                      end: float) -> list[str]:
+        """Like `list_missing_objects`, for a manifest that was served between `start` and `end`.
+
+        This class sees only the present, so the audit must end within the grace period of gc.
+        """
+        return self.list_missing_objects(manifest, visited)
+
+    def list_manifests(self) -> list[bytes]:
+        return [(self.directory / "manifest").read_bytes()]
 
     def load_catalog(self, reference: Reference) -> Listing:
         return _decode_catalog(self.load_object(reference))[0]

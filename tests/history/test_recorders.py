@@ -9,6 +9,7 @@ from .auditor import Auditor
 from .checker import check_history
 from .events import EventLog, StoredRevision, Update, load_history
 from .reader import MountReader, ReaderOptions
+from .repository import Repository
 from .scenario import list_object_paths
 
 
@@ -54,8 +55,8 @@ def test_auditor_catches_a_manifest_that_is_served_without_an_object(cluster, tm
                                        tmp_path / "source", log).publish_until_confirmed()
     replica = cluster.start_replica()
     replica.wait_for_revision(revision)
-    auditor = Auditor("replica", True, replica.directory, cluster.trust_key, 1, log)
-    auditor.record_stored_manifest()
+    auditor = Auditor("replica", True, Repository(replica.directory), cluster.trust_key, 1, log)
+    auditor.record_stored_revisions()
     record_until_violated(
         lambda stop: auditor.run(lambda: ("127.0.0.1", replica.port), stop),
         tmp_path / "events.jsonl", "complete replica",
