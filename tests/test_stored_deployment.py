@@ -1,13 +1,17 @@
-"""The directories of every tier, as version 0.1.0 (19ae344) left them, must open whole.
+"""The directories of every tier, as versions 0.1.0 (19ae344) and 0.2.0 (514d599) left them, must
+open whole.
 
-With ZENITH_BINARY set to that version, running this file as a program writes the archive.
+Running this file as a program, with a key of ARCHIVES as its argument and that version as
+ZENITH_BINARY, writes the archive.
 """
 
+import contextlib
 import os
 import random
 import re
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -16,9 +20,13 @@ import pytest
 from harness import Cluster, run_zenith, wait_until
 from harness.processes import PROJECT_ROOT
 from harness.static_server import serve_directory
+from harness.traces import (
+    list_reads, list_trace_paths, post_report, wait_for_push, wait_for_release,
+)
 from harness.worker_node import enter_network_namespace
 
-ARCHIVE = PROJECT_ROOT / "tests/golden/deployment-v1.tar.xz"
+ARCHIVES = {"0.1.0": PROJECT_ROOT / "tests/golden/deployment-v1.tar.xz",
+            "0.2.0": PROJECT_ROOT / "tests/golden/deployment-v2.tar.xz"}
 DIRECTORIES = ["keys", "origin", "replica0", "proxy0", "mount0.cache"]
 FILES = {
     "empty": b"",
@@ -27,6 +35,7 @@ FILES = {
     **{f"many/{index}": b"%d\n" % index * 100 for index in range(300)},
 }
 PROFILED_NAMES = ["random", "many/7", "many/100", "many/200", "large"]
+TRACED_NAMES = [f"many/{index}" for index in range(290, 270, -1)]
 
 
 def assert_release_matches(mount):
@@ -36,7 +45,7 @@ def assert_release_matches(mount):
     assert [name for name, content in FILES.items() if (root / name).read_bytes() != content] == []
 
 
-def write_archive(directory):
+def write_archive(directory, version):
     cluster = Cluster(directory)
     try:
         cluster.start_origin(replica_count=1)
@@ -51,32 +60,44 @@ def write_archive(directory):
         cluster.publish(directory / ".zenith-profiles", "/app/.zenith-profiles", "--overlay")
         mount.restart().wait_for_revision(3)
         assert_release_matches(mount)
+        if version != "0.1.0":  # It learned no traces.
+            post_report(cluster.replicas[0], list_reads("app", FILES, TRACED_NAMES),
+                        cluster.proxies[0])
+            wait_for_push(cluster, cluster.proxies[0], "/app")
     finally:
         cluster.close()
-    subprocess.check_call(["tar", "-cJf", ARCHIVE, "-C", directory, "--sparse", *DIRECTORIES])
+    subprocess.check_call(
+        ["tar", "-cJf", ARCHIVES[version], "-C", directory, "--sparse", *DIRECTORIES])
 
 
-@pytest.fixture
-def stored(cluster):
+@pytest.fixture(params=ARCHIVES)
+def stored(cluster, request):
     """A cluster whose first node of each kind starts from the stored directory."""
     for name in ("keys", "origin"):
         shutil.rmtree(cluster.directory / name)
-    subprocess.check_call(["tar", "-xf", ARCHIVE, "-C", cluster.directory])
+    subprocess.check_call(["tar", "-xf", ARCHIVES[request.param], "-C", cluster.directory])
     return cluster
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a network namespace")
-def test_origin_keeps_its_history_and_publishes_to_its_replica(stored):
-    trust_option = ["--trust", stored.trust_key]
-    for name in ("origin", "replica0"):
-        run_zenith("check", stored.directory / name, *trust_option)
-    shutil.rmtree(stored.directory / "mount0.cache")
+@contextlib.contextmanager
+def start_origin_and_replica(stored):
+    if os.geteuid() != 0:
+        pytest.skip("needs root for a network namespace")
     # The origin has recorded the replica's port, which is free only in a new namespace.
     epoch = (stored.directory / "origin/state/epoch").read_text()
     replica_url, port = re.search(r"(http://127.0.0.1:(\d+))", epoch).groups()
     with enter_network_namespace():
         origin = stored.start_origin("--replica", replica_url)
         stored.start_replica(port=int(port))
+        yield origin
+
+
+def test_origin_keeps_its_history_and_publishes_to_its_replica(stored):
+    trust_option = ["--trust", stored.trust_key]
+    for name in ("origin", "replica0"):
+        run_zenith("check", stored.directory / name, *trust_option)
+    shutil.rmtree(stored.directory / "mount0.cache")
+    with start_origin_and_replica(stored) as origin:
         assert stored.publish({"file": "new"}, "/other")["revision"] == 4
         assert_release_matches(stored.start_mount(sources=[origin]))
         tagged = run_zenith("cat", origin.url, "app/file", "--tag", "first", *trust_option)
@@ -105,6 +126,22 @@ def test_replica_serves_without_its_upstream_and_the_profile_is_replayed(stored,
     assert "profile" not in str(mount.get_status()["recent_errors"])
 
 
+@pytest.mark.parametrize("stored", ["0.2.0"], indirect=True)
+def test_origin_keeps_its_traces_and_a_new_release_inherits_them(stored):
+    with start_origin_and_replica(stored):
+        wait_for_release(stored, "/app")
+        paths = list_trace_paths(stored, "/app")
+        assert set(paths) >= set(TRACED_NAMES)
+        stored.publish({**FILES, "new": b"1"}, "/app-2")
+        wait_for_release(stored, "/app-2", server=stored.replicas[0])
+        assert set(list_trace_paths(stored, "/app-2")) >= set(paths) & FILES.keys()
+
+
+@pytest.mark.parametrize("stored", ["0.2.0"], indirect=True)
+def test_replica_serves_its_traces_without_its_upstream(stored, empty_server):
+    wait_for_release(stored, "/app", server=stored.start_replica(upstreams=[empty_server]))
+
+
 def test_proxy_cache_has_every_object(stored, empty_server, tmp_path):
     shutil.copytree(stored.directory / "replica0", tmp_path / "served", dirs_exist_ok=True,
                     ignore=shutil.ignore_patterns("objects"))
@@ -121,4 +158,4 @@ def test_worker_cache_serves_offline(stored, empty_server):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary_directory:
-        write_archive(Path(temporary_directory))
+        write_archive(Path(temporary_directory), sys.argv[1])
