@@ -1,6 +1,5 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
-import os
 import subprocess
 
 import pytest
@@ -310,17 +309,17 @@ def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
     assert_converges(cluster, ["first", "fourth", "second", "third", "replicated"])
 
 
-def test_restore_into_the_existing_directory_needs_the_next_revision(cluster, tmp_path):
+@pytest.mark.parametrize("options", ["-a --delete", "-a --inplace", "-r --inplace", "-rc"])
+def test_restore_into_the_existing_directory_needs_the_next_revision(cluster, tmp_path, options):
     origin = cluster.start_origin()
     publish(cluster, "first")
     origin.stop()
-    os.utime(origin.directory / "manifest", (0, 0))  # Quick commits advance it into the future.
     subprocess.run(["rsync", "-a", f"{origin.directory}/", tmp_path / "backup"], check=True)
     start_with_next_revision(origin, 10)
     for revision in (100, 200):
         publish(cluster, "lost")
         origin.stop()
-        subprocess.run(["rsync", "-a", "--delete", f"{tmp_path}/backup/", origin.directory],
+        subprocess.run(["rsync", *options.split(), f"{tmp_path}/backup/", origin.directory],
                        check=True)
         origin.start()
         assert_next_revision_is_demanded(cluster)

@@ -9,10 +9,13 @@
 
 #include "base/logging.h"
 #include "base/mutex.h"
+#include "base/text.h"
 #include "replica/object_walker.h"
 
 namespace zenith {
 namespace {
+
+constexpr char kManifestRecordName[] = "/manifest-identity";
 
 StatusOr<struct stat> GetAttributes(const std::string& path) {
   struct stat info {};
@@ -124,15 +127,39 @@ Status Repository::LoadHead() {
   return OkStatus();
 }
 
+// The record is not flushed: it may lag behind the manifest, and then proves nothing.
+void Repository::RecordManifestFingerprint(uint64_t revision) {
+  const StatusOr<std::string> fingerprint = GetFileFingerprint(manifest_path_);
+  const auto file =
+      file_system_.OpenFile(state_directory_ + kManifestRecordName, OpenMode::kTruncate);
+  if (!fingerprint.ok() || !file.ok()) return;
+  (*file)->WriteAt(0, fmt::format("{} {}", revision, *fingerprint)).IgnoreError();
+}
+
+// A restore either brings back the record of its manifest, whose ctime it cannot reproduce, or
+// leaves the record of a later one.
+bool Repository::IsManifestRestored() const {
+  const std::string record =
+      ReadFile(file_system_, state_directory_ + kManifestRecordName, kKiB).value_or("");
+  const std::optional<uint64_t> revision = ParseUint64(record.substr(0, record.find(' ')));
+  const auto head = GetHead();
+  if (head == nullptr || !record.ends_with('\n') || revision < head->manifest.revision) {
+    return false;
+  }
+  return record != fmt::format("{} {}", head->manifest.revision,
+                               GetFileFingerprint(manifest_path_).value_or(""));
+}
+
 Status Repository::DetectRestoredCopy() {
   const std::string identity_path = state_directory_ + "/identity";
   const std::string marker_path = state_directory_ + "/restored";
   ZENITH_ASSIGN_OR_RETURN(std::string fingerprint, GetFileFingerprint(state_directory_ + "/lock"));
-  // rsync into the existing directory skips the unchanged lock file, but replaces the manifest.
-  // The next commit makes this suffix empty again.
+  // rsync into the existing directory skips the unchanged lock file. This suffix recognizes a
+  // backup of a version that lacks RecordManifestFingerprint. The next commit makes it empty again.
   fingerprint += GetCopyFingerprint(manifest_path_);
   const StatusOr<std::string> recorded = ReadFile(file_system_, identity_path, kKiB);
-  const bool has_same_identity = recorded.ok() && recorded->starts_with(fingerprint);
+  const bool has_same_identity =
+      recorded.ok() && recorded->starts_with(fingerprint) && !IsManifestRestored();
   // A copy of a directory in use may hold a newer log than objects.
   if (!has_same_identity || GetHead() == nullptr) {
     ZENITH_RETURN_IF_ERROR(complete_set_->RetainOnly([](const Reference&) { return false; }));
@@ -146,6 +173,7 @@ Status Repository::DetectRestoredCopy() {
   // On a full disk these writes fail, and the next start reaches the same conclusion.
   if (!is_restored_copy_ || WriteFileDurably(file_system_, marker_path, "").ok()) {
     WriteFileDurably(file_system_, identity_path, fingerprint).IgnoreError();
+    if (const auto head = GetHead()) RecordManifestFingerprint(head->manifest.revision);
   }
   return OkStatus();
 }
@@ -231,6 +259,7 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
   if (previous == nullptr || previous->text != manifest_text) {
     if (previous != nullptr) ZENITH_RETURN_IF_ERROR(retired_manifests_.Add(previous->text));
     ZENITH_RETURN_IF_ERROR(ReplaceManifest(file_system_, manifest_path_, manifest_text));
+    RecordManifestFingerprint(manifest.revision);
   }
   complete_set_->Add(completed);
   const MutexLock head_lock(head_mutex_);

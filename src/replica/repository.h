@@ -85,6 +85,8 @@ class Repository {
 
   Status CreateLayout();
   Status LoadHead();
+  void RecordManifestFingerprint(uint64_t revision);
+  bool IsManifestRestored() const;
   Status DetectRestoredCopy();
   Status ReadCommitTime();
   StatusOr<std::shared_ptr<const RepositoryHead>> MakeHead(std::string_view manifest_text);
