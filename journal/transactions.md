@@ -52,7 +52,7 @@ A loop such as `while ...; do echo >>file; done &` holds no handle between its w
 all descendants. The first rule ignored any process that changed nothing for 10 s; by that rule it would publish without the file of
 `(sleep 15; echo >file) &`. Refusing every remaining process would refuse each build that starts `gpg-agent`. The second rule ignored
 processes in other sessions. A model's review showed that it published without the file of `setsid sh -c 'sleep 15; echo >file'`, and the half-done
-work of a detached `tmux`. Now every remaining process must also have a listening socket. A server that writes on a timer still loses the view.
+work of a detached `tmux`. Now every remaining process must also have a listening socket. A server that writes on a timer still lost the view, until [only key agents were exempt](caveat-review.md).
 The check also ran after the view had ended, when a job could already have exited on its first error.
 
 The work is not synced, since `syncfs` waits for everybody's writes and `fsync` costs a flush per file. A changed boot id refuses the resume instead.

@@ -29,9 +29,11 @@ FORMAT_1_LOG = (
     "83010000cbddbcc502a0ce86b40d00000001001801060000a483020000cbefb0c702a0ce86b40d0001010101"
 )
 REINSTALL = "rm -r lib; mkdir lib; echo 1 >lib/large"
-# Detaches like gpg-agent, and then executes its argument.
+# Detaches and listens, and then executes its argument.
 SERVER = (f"setsid {sys.executable} -c 'import os, socket, sys, time; "
           "s = socket.socket(socket.AF_UNIX); s.bind(\"\"); s.listen(); exec(sys.argv[1])'")
+KEY_AGENT = SERVER.replace(
+    "exec(", 'print(end="gpg-agent", file=open("/proc/self/comm", "w")); exec(')
 
 
 def assert_refused(cluster, directory, script, message, *options):
@@ -65,9 +67,10 @@ def test_ignored_error_on_a_full_disk_publishes_nothing(cluster, release, small_
         "setsid sh -c 'while touch etc; do sleep 0.05; done'",
         "timeout 600 sh -c 'sleep 500; echo 1 >late'",
         "cd /; setsid timeout 600 sh -c 'sleep 500; echo 1 >$0/late' $0",
-        f"{SERVER} 'while True: time.sleep(0.05); os.utime(\"etc\")'",
-        f"{SERVER.removeprefix('setsid ')} 'time.sleep(500)'",
-        f"{SERVER} 'os.system(\"sleep 30; echo 1 >late\")'",
+        f"{SERVER} 'time.sleep(500); open(\"late\", \"w\")'",
+        f"{KEY_AGENT} 'while True: time.sleep(0.05); os.utime(\"etc\")'",
+        f"{KEY_AGENT.removeprefix('setsid ')} 'time.sleep(500)'",
+        f"{KEY_AGENT} 'os.system(\"sleep 30; echo 1 >late\")'",
     ],
 )
 def test_background_writer_that_outlasts_the_timeout_is_refused(cluster, release, tmp_path, writer):
@@ -78,8 +81,9 @@ def test_background_writer_that_outlasts_the_timeout_is_refused(cluster, release
         assert_refused(cluster, release, "true", "may be incomplete", *get_resume_option(errors))
 
 
-def test_idle_server_does_not_prevent_the_commit(cluster, release, tmp_path):
-    script = f"""echo 1 >new; {SERVER} 'print(flush=True); time.sleep(600)' >{tmp_path}/ready 2>&1 &
+def test_idle_key_agent_does_not_prevent_the_commit(cluster, release, tmp_path):
+    script = f"""echo 1 >new
+        {KEY_AGENT} 'print(flush=True); time.sleep(600)' >{tmp_path}/ready 2>&1 &
         echo $! >{tmp_path}/pid; until test -s {tmp_path}/ready; do sleep 0.05; done"""
     result = run_transaction(cluster, release, script, "--background-timeout=1s")
     run_command(["kill", (tmp_path / "pid").read_text().strip()])

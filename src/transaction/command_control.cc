@@ -4,11 +4,11 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <termios.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -24,7 +24,6 @@ namespace {
 
 constexpr int kAnswerTimeoutMilliseconds = 60'000;
 constexpr int kMaxProcessDepth = 256;
-constexpr int kMaxSearchedDescriptorCount = 1024;
 constexpr int kSignalExitBase = 128;
 constexpr std::array kForwardedSignals = {SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -56,17 +55,18 @@ bool IsDescendant(pid_t pid) {
   return false;
 }
 
-// Uses a pidfd, because key agents make their /proc/PID/fd unreadable.
-bool HasListeningSocket(pid_t pid) {
-  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  for (int number = 0; number < kMaxSearchedDescriptorCount; ++number) {
-    const FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
-    int is_listening = 0;
-    socklen_t size = sizeof(is_listening);
-    getsockopt(copy.get(), SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &size);
-    if (is_listening != 0) return true;
-  }
-  return false;
+// Returns "" if `pid` has exited.
+std::string ReadProcessName(pid_t pid) {
+  const std::string line =
+      ReadFile(GetRealFileSystem(), fmt::format("/proc/{}/comm", pid), kKiB).value_or("");
+  return line.substr(0, line.find('\n'));
+}
+
+// These programs write only while they answer a client. Any other server may write on a timer.
+bool IsKeyAgent(pid_t pid) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"dirmngr", "gpg-agent", "keyboxd", "scdaemon", "ssh-agent"});
+  return std::ranges::count(kNames, ReadProcessName(pid)) > 0;
 }
 
 // Returns the wait status of `pid`.
@@ -105,17 +105,20 @@ bool HasRunningChildren() {
   }
 }
 
-bool HasBackgroundJobs() {
-  if (!HasRunningChildren()) return false;
-  bool has_servers = false;
+std::optional<std::string> FindBackgroundProcess() {
+  if (!HasRunningChildren()) return std::nullopt;
+  bool has_key_agents = false;
   for (const std::string& name :
        GetRealFileSystem().ListDirectory("/proc").value_or(std::vector<std::string>())) {
     const auto pid = static_cast<pid_t>(ParseUint64(name).value_or(0));
     if (!IsDescendant(pid) || ReadStatusField(pid, "State").starts_with('Z')) continue;
-    if (getsid(pid) == getsid(0) || !HasListeningSocket(pid)) return true;
-    has_servers = true;
+    if (getsid(pid) == getsid(0) || !IsKeyAgent(pid)) {
+      return fmt::format("the background process {} ({})", pid, Quote(ReadProcessName(pid)));
+    }
+    has_key_agents = true;
   }
-  return !has_servers;
+  if (has_key_agents) return std::nullopt;
+  return "a background process";
 }
 
 bool IsTerminalOwnedByDescendant() { return IsDescendant(tcgetpgrp(STDIN_FILENO)); }

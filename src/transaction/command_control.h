@@ -3,6 +3,9 @@
 
 #include <sys/types.h>
 
+#include <optional>
+#include <string>
+
 #include "base/status.h"
 
 namespace zenith {
@@ -15,9 +18,9 @@ StatusOr<int> WaitForExitCode(pid_t pid);
 // Reaps the children that have ended, and returns whether one is left.
 bool HasRunningChildren();
 
-// True if a descendant is running that is not a server, such as gpg-agent. A server has left this
-// process's session and has a listening socket, so it is taken to act only for its clients.
-bool HasBackgroundJobs();
+// Describes a running descendant, unless all are key agents, such as gpg-agent, that have left this
+// process's session.
+std::optional<std::string> FindBackgroundProcess();
 
 // True if a descendant leads the foreground process group of the terminal on standard input, as an
 // interactive shell or its job does.

@@ -73,7 +73,7 @@ class WritableView {
       if (exit_code.ok()) WaitForWriters(command.background_timeout, *exit_code == 0);
       // Checked while the view is served, because a job may exit at its first error afterwards.
       has_daemons_ = HasRunningChildren();
-      has_background_jobs_ = HasBackgroundJobs();
+      background_process_ = FindBackgroundProcess();
       eventfd_write(exit_event.get(), 1);
       return exit_code;
     });
@@ -136,24 +136,24 @@ class WritableView {
     }
   }
 
-  // Only servers may remain, and only if nothing has changed since the command ended.
+  // Only key agents may remain, and only if nothing has changed since the command ended.
   Status CheckWritersHaveEnded(Duration timeout) const {
     const WriteActivity& activity = tree_->activity();
-    if (activity.writer_count > 0 || has_background_jobs_ ||
+    if (activity.writer_count > 0 || background_process_ ||
         (has_daemons_ && activity.change_count != change_count_at_exit_)) {
       return FailedPreconditionError(
-          "a background process was still running or writing {} s after the command ended "
+          "{} was still running or writing {} s after the command ended "
           "(--background-timeout); nothing was published",
-          ToSeconds(timeout));
+          background_process_.value_or("a background process"), ToSeconds(timeout));
     }
     if (has_daemons_)
-      fmt::print(stderr, "warning: the daemons that the command started lose the view\n");
+      fmt::print(stderr, "warning: the key agents that the command started lose the view\n");
     return OkStatus();
   }
 
   std::atomic<bool> is_interactive_ = false;  // The command has taken control of the terminal.
   bool has_daemons_ = false;
-  bool has_background_jobs_ = false;
+  std::optional<std::string> background_process_;
   uint64_t change_count_at_exit_ = 0;
   std::unique_ptr<WorkLog> log_;
   std::unique_ptr<PublishedEntries> published_;
