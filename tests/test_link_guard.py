@@ -55,6 +55,7 @@ def test_removing_the_target_of_a_link_needs_force(cluster, link_path, target):
     ("sw/tools/app", "../app/v1"),
     ("bin/tool", "../sw/app/v1/bin/tool"),
     ("experiment/stable/app", "../../sw/app/v1"),
+    ("stacks/2027/x86_64/gcc-12/opt/app", "../../../../../sw/app/v1"),
 ])
 def test_link_beside_other_files_is_protected(cluster, link_path, target):
     files = {f"file-{index}": str(index) for index in range(1500)}

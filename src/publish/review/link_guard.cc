@@ -17,6 +17,8 @@ constexpr uint64_t kMaxViewEntryCount = 1'000;
 // For each level that SearchTopLevels reads. Each directory may be a catalog to download.
 constexpr size_t kMaxLevelDirectoryCount = 256;
 constexpr uint64_t kMaxLevelNameCount = 2'000;  // Of one directory.
+// Below the depth of the removed path, SearchTopLevels starts no level after this many directories.
+constexpr size_t kMaxSearchedDirectoryCount = 1'000;
 constexpr int kListingThreadCount = 32;
 constexpr int kMaxSymlinkCount = 40;  // As in Linux.
 
@@ -116,11 +118,14 @@ class BrokenLinkFinder {
     return DiffTrees(change_.reader, subtree.before.get(), subtree.after.get(), visit);
   }
 
-  // Checks the links anywhere in the tree that are no deeper than a written path that is removed,
-  // and that have its last name in their target. Each level is read concurrently.
+  // Checks the links anywhere in the tree that have the last name of a written path that is removed
+  // in their target. Each level is read concurrently.
   Status SearchTopLevels() {
     std::vector<std::pair<TreePath, Entry>> level = {{{}, *change_.after}};
-    for (size_t depth = 0; depth < removed_depth_ && !description_; ++depth) {
+    size_t directory_count = 0;
+    for (size_t depth = 0; removed_depth_ > 0 && !level.empty() && !description_; ++depth) {
+      if (depth >= removed_depth_ && directory_count >= kMaxSearchedDirectoryCount) break;
+      directory_count += level.size();
       std::vector<std::vector<Entry>> children(level.size());
       RunInParallel(level.size(), kListingThreadCount, [&](size_t index) {
         const auto visit = [&](const Entry& child) {

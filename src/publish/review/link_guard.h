@@ -15,7 +15,7 @@ enum class LinkSearch {
   // The written paths, and the links in the directories above them.
   kAboveWrittenPaths,
   // Also links to directories below the written paths, at a cost that follows the difference,
-  // and links elsewhere that are no deeper than a written path that is removed.
+  // and, if a written path is removed, links in a bounded number of directories elsewhere.
   kWholeChange,
 };
 
