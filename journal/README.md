@@ -18,6 +18,6 @@ An entry describes the code and the figures of its time, and names at its top an
 | Deployment | [Job pinning](job-pinning.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md) |
 | Checks | [History checker](history-checker.md), [which checks run where](ci-time.md) |
-| Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md) |
+| Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md), [the caveats](caveat-review.md) |
 
 [experiments/](experiments) holds code that was measured and not adopted.

@@ -371,6 +371,25 @@ def test_scripts_for_apptainer_reproduce_the_configuration_literally(cluster, tm
         assert output.decode() == f"{text}|{expected}"
 
 
+@pytest.mark.parametrize("options", [[], ["--world-readable"], ["--keep-modes", "--image=v1"]])
+def test_credentials_in_the_environment_are_private(cluster, tmp_path, options):
+    layout = tmp_path / "layout"
+    settings = ["BEARER_TOKEN_FILE=/tmp/token", "TOKENIZERS_PARALLELISM=false", "GPG_KEY=A035",
+                "DB_PASSWORD=", "SOURCE=ssh://git@host:22/a:b@c"]
+    names = ["HF_TOKEN", "aws_secret_access_key", "PGPASSWORD"]
+    credentials = [*(f"{name}=hunter2" for name in names),
+                   "PIP_EXTRA_INDEX_URL=https://host/simple https://user:hunter2@host/simple"]
+    config = {"Env": settings + credentials}
+    write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})
+    errors = cluster.run_publisher_command("publish", layout, "--path=image", *options).stderr
+    directory = cluster.start_mount().path / "image/.singularity.d"
+    environment = json.loads((directory / "oci-config.json").read_text())["Env"]
+    assert environment == (config["Env"] if options else settings)
+    content = "".join(path.read_text() for path in directory.rglob("*") if path.is_file())
+    assert ("hunter2" in content) == bool(options) and "hunter2" not in errors
+    assert options or all(name in errors for name in names)
+
+
 @pytest.mark.parametrize("entrypoint", [None, [""]])
 def test_arguments_replace_the_command_without_an_entrypoint(cluster, tmp_path, entrypoint):
     layout = tmp_path / "layout"

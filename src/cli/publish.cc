@@ -10,14 +10,14 @@ struct PublishCommandOptions : PublishRunOptions {
   std::string source;
   std::optional<TreePath> path;
   bool overlay = false;
-  ImageSelector image;
+  ImageOptions image;
 };
 
 std::optional<PathChange> GetMainChange(const PublishCommandOptions& options) {
   if (!options.path) return std::nullopt;
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
   PathChange change{type, *options.path, options.source};
-  if (!options.image.IsEmpty()) {
+  if (options.image.SelectsImage()) {
     change.open_source = [&options](const DraftStore&) {
       return OpenSource(options.source, options.image);
     };
@@ -34,6 +34,7 @@ void RecordPipedPath(const PathChange& change, LossGuardOptions& guard) {
 }
 
 StatusOr<int> RunPublishCommand(PublishCommandOptions& options) {
+  options.image.keeps_credentials = options.publish.filter.PublishesPrivateEntries();
   const std::optional<PathChange> main_change = GetMainChange(options);
   LossGuardOptions& guard = options.publish.review.guard;
   if (main_change) RecordPipedPath(*main_change, guard);

@@ -110,7 +110,10 @@ class ChangePreparer {
 
   StatusOr<std::unique_ptr<Source>> OpenChangeSource(const PathChange& change) const {
     if (change.open_source) return change.open_source(draft_);
-    if (change.type != PathChange::Type::kRepack) return OpenSource(change.source);
+    if (change.type != PathChange::Type::kRepack) {
+      return OpenSource(change.source,
+                        {.keeps_credentials = options_.filter.PublishesPrivateEntries()});
+    }
     ZENITH_ASSIGN_OR_RETURN(EntryPtr base, draft_.LookUpBase(change.path));
     if (IsDirectory(base.get())) return OpenPublishedSource(base_reader_, std::move(base));
     const std::string path = Quote(FormatTreePath(change.path));

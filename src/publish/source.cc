@@ -40,24 +40,24 @@ bool HasArchiveHeader(const std::string& path) {
 // `file` is the regular file that `descriptor` reads, if there is one.
 StatusOr<std::unique_ptr<Source>> OpenArchive(FileDescriptor descriptor,
                                               const StatusOr<SourceFile>& file,
-                                              const ImageSelector& selector) {
+                                              const ImageOptions& options) {
   auto input = file.ok() && IsPlainArchive(*file) ? ArchiveInput::OpenPlainFile(*file)
                                                   : ArchiveInput::Open(std::move(descriptor));
   if (!input.ok()) return AddContext(input.status(), kNoArchiveContext);
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<TarSource> archive, TarSource::Create());
   ZENITH_RETURN_IF_ERROR(archive->LoadArchive(*std::move(input)));
   const auto find_file = [&](const std::string& path) { return archive->FindFile(path); };
-  if (ContainsImage(find_file)) return OpenImageSource(find_file, selector);
+  if (ContainsImage(find_file)) return OpenImageSource(find_file, options);
   return archive;
 }
 
 StatusOr<std::unique_ptr<Source>> OpenDirectory(FileDescriptor descriptor, const std::string& path,
-                                                const ImageSelector& selector) {
+                                                const ImageOptions& options) {
   const auto find_file = [&](const std::string& relative_path) -> StatusOr<SourceFile> {
     ZENITH_ASSIGN_OR_RETURN(const TreePath names, ParseTreePath(relative_path));
     return OpenRegularFile(path + FormatTreePath(names));
   };
-  if (ContainsImage(find_file)) return OpenImageSource(find_file, selector);
+  if (ContainsImage(find_file)) return OpenImageSource(find_file, options);
   return OpenDirectorySource(std::move(descriptor), path);
 }
 
@@ -68,14 +68,14 @@ StatusOr<std::unique_ptr<Source>> AddSourceName(StatusOr<std::unique_ptr<Source>
 }
 
 StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path,
-                                                const ImageSelector& selector) {
+                                                const ImageOptions& options) {
   if (path == "-") {
     if (isatty(STDIN_FILENO) != 0) {
       return InvalidArgumentError(
           "source \"-\" expects a tar archive, but the input is a terminal");
     }
     return AddSourceName(
-        OpenArchive(FileDescriptor(dup(STDIN_FILENO)), NotFoundError("no regular file"), selector),
+        OpenArchive(FileDescriptor(dup(STDIN_FILENO)), NotFoundError("no regular file"), options),
         "standard input");
   }
   FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -84,21 +84,20 @@ StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path,
     return ErrnoError(errno, fmt::format("cannot open source {}", Quote(path)));
   }
   if (S_ISDIR(attributes.st_mode)) {
-    return AddSourceName(OpenDirectory(std::move(descriptor), path, selector), Quote(path));
+    return AddSourceName(OpenDirectory(std::move(descriptor), path, options), Quote(path));
   }
   if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
     return OpenFileSource(path);
   }
-  return AddSourceName(OpenArchive(std::move(descriptor), OpenRegularFile(path), selector),
+  return AddSourceName(OpenArchive(std::move(descriptor), OpenRegularFile(path), options),
                        Quote(path));
 }
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path,
-                                             const ImageSelector& selector) {
-  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, OpenAnySource(path, selector));
-  if (selector.IsEmpty() || source->IsImage()) return source;
+StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path, const ImageOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, OpenAnySource(path, options));
+  if (!options.SelectsImage() || source->IsImage()) return source;
   return InvalidArgumentError(
       "--image and --platform need an OCI layout or a `docker save` archive, and {} is neither",
       Quote(path));

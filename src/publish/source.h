@@ -92,18 +92,19 @@ class Source {
   virtual bool IsProvenComplete() const { return IsImage(); }
 };
 
-// Chooses among the images of a source. An empty member matches any.
-struct ImageSelector {
-  bool IsEmpty() const { return name.empty() && platform.empty(); }
+struct ImageOptions {
+  bool SelectsImage() const { return !name.empty() || !platform.empty(); }
 
+  // These choose among the images of a source. An empty one matches any.
   std::string name;
-  std::string platform;  // OS/ARCHITECTURE[/VARIANT].
+  std::string platform;            // OS/ARCHITECTURE[/VARIANT].
+  bool keeps_credentials = false;  // Whether the variables of Env that hold one are published.
 };
 
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.
 // A regular file is an archive if its name or its first header says so. A directory or archive that
 // holds a container image yields the image's root filesystem.
 StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path,
-                                             const ImageSelector& selector = {});
+                                             const ImageOptions& options = {});
 
 }  // namespace zenith

@@ -182,8 +182,7 @@ class FilteredSource : public Source {
 
   // Nearly every image has private entries, which an unprivileged job could not read anyway.
   bool OmitsPrivateEntries() const {
-    return source_.IsImage() && !filter_.options.keeps_modes &&
-           !filter_.options.makes_world_readable;
+    return source_.IsImage() && !filter_.options.PublishesPrivateEntries();
   }
 
   // A private directory itself stays, because it may be a mount point.

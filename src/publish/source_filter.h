@@ -14,6 +14,8 @@
 namespace zenith {
 
 struct FilterOptions {
+  bool PublishesPrivateEntries() const { return makes_world_readable || keeps_modes; }
+
   // Shell patterns. One with a '/' before its end matches a path from the top of the source, and
   // any other a name at any depth. One that ends in '/' matches only directories.
   std::vector<std::string> exclude_patterns;

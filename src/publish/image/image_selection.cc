@@ -50,13 +50,13 @@ std::string DescribeImages(const std::vector<ImageManifest>& images) {
 }  // namespace
 
 StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images,
-                                    const ImageSelector& selector) {
+                                    const ImageOptions& options) {
   if (images.empty()) return InvalidArgumentError("it contains no image manifest");
   const std::string descriptions = DescribeImages(images);
-  const bool uses_host_platform = selector.platform.empty();
-  Platform platform = Platform::Parse(uses_host_platform ? "linux" : selector.platform);
+  const bool uses_host_platform = options.platform.empty();
+  Platform platform = Platform::Parse(uses_host_platform ? "linux" : options.platform);
   if (platform.architecture.empty()) platform.architecture = GetHostArchitecture();
-  KeepHighestRank(images, [&](const auto& image) { return RankNames(image, selector.name); });
+  KeepHighestRank(images, [&](const auto& image) { return RankNames(image, options.name); });
   // The default platform must not decide between images with different names.
   if (!uses_host_platform || std::ranges::all_of(images, [&](const ImageManifest& image) {
         return image.names == images.front().names;

@@ -6,9 +6,8 @@
 
 namespace zenith {
 
-// Returns the only one of `images` that `selector` matches best, or an error that lists them all.
-// Without selector.platform, the image must be for this machine's architecture.
-StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images,
-                                    const ImageSelector& selector);
+// Returns the only one of `images` that `options` matches best, or an error that lists them all.
+// Without options.platform, the image must be for this machine's architecture.
+StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images, const ImageOptions& options);
 
 }  // namespace zenith

@@ -91,13 +91,14 @@ Status UnpackLayer(ImageLayer& layer) {
   return InvalidArgumentError("it does not match its digest in the image's configuration");
 }
 
-StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageSelector& selector,
+StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageOptions& options,
                                   std::vector<GeneratedFile>& runtime_files) {
   try {
     ZENITH_ASSIGN_OR_RETURN(std::vector<ImageManifest> manifests, ListImages(find_file));
     ZENITH_ASSIGN_OR_RETURN(const ImageManifest manifest,
-                            SelectImage(std::move(manifests), selector));
+                            SelectImage(std::move(manifests), options));
     ZENITH_ASSIGN_OR_RETURN(Image image, LoadImage(find_file, manifest));
+    if (!options.keeps_credentials) RemoveCredentials(image.execution_parameters);
     ZENITH_ASSIGN_OR_RETURN(runtime_files, GenerateRuntimeFiles(image.execution_parameters));
     return image;
   } catch (const nlohmann::json::exception& error) {
@@ -108,9 +109,9 @@ StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageSelector& sel
 }  // namespace
 
 StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
-                                                  const ImageSelector& selector) {
+                                                  const ImageOptions& options) {
   std::vector<GeneratedFile> runtime_files;
-  StatusOr<Image> image = LoadSelectedImage(find_file, selector, runtime_files);
+  StatusOr<Image> image = LoadSelectedImage(find_file, options, runtime_files);
   if (!image.ok()) return InvalidArgumentError("cannot read the image: {}", image.status());
   std::vector<ImageLayer>& layers = image->layers;
   ZENITH_RETURN_IF_ERROR(RunInParallel(

@@ -4,8 +4,10 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
+#include "base/logging.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -20,11 +22,15 @@ constexpr std::string_view kBaseScript =
 // Apptainer interprets a runscript that contains this line itself, so the image needs no /bin/sh.
 constexpr std::string_view kInterpreterMarker = R"(eval "set ${SINGULARITY_OCI_RUN}")";
 
-StatusOr<Strings> ReadStrings(const nlohmann::json& parameters, const char* key) {
+Strings GetStrings(const nlohmann::json& parameters, const char* key) {
   const nlohmann::json member = parameters.value(key, nlohmann::json());
-  if (member.is_null()) return Strings();
+  if (member.is_null()) return {};
   // Docker also accepts one string in place of an array.
-  Strings values = member.is_string() ? Strings{member.get<std::string>()} : member.get<Strings>();
+  return member.is_string() ? Strings{member.get<std::string>()} : member.get<Strings>();
+}
+
+StatusOr<Strings> ReadStrings(const nlohmann::json& parameters, const char* key) {
+  Strings values = GetStrings(parameters, key);
   for (const std::string& value : values) {
     if (value.find('\0') != std::string::npos) {
       return InvalidArgumentError("{} has the value {} with a null byte", key, Quote(value));
@@ -75,7 +81,45 @@ std::string GenerateRunScript(const Strings& entrypoint, const Strings& command)
                      kInterpreterMarker, QuoteShellWords(command), QuoteShellWords(entrypoint));
 }
 
+bool ContainsUrlWithPassword(std::string_view text) {
+  constexpr std::string_view kSchemeEnd = "://";
+  for (size_t start = 0; (start = text.find(kSchemeEnd)) != std::string_view::npos;) {
+    text.remove_prefix(start + kSchemeEnd.size());
+    const std::string_view authority = text.substr(0, text.find_first_of("/ "));
+    const size_t user_end = authority.rfind('@');
+    if (user_end != std::string_view::npos && authority.find(':') < user_end) return true;
+  }
+  return false;
+}
+
+// Only the end of a name counts, because BEARER_TOKEN_FILE and TOKENIZERS_PARALLELISM are settings.
+bool IsCredential(std::string_view name, std::string_view value) {
+  constexpr auto kSuffixes = std::to_array<std::string_view>(
+      {"ACCESS_KEY", "API_KEY", "APIKEY", "_PASS", "PASSPHRASE", "PASSWD", "PASSWORD",
+       "PRIVATE_KEY", "_PWD", "SECRET", "SECRET_KEY", "TOKEN"});
+  const std::string upper_name = absl::AsciiStrToUpper(std::string(name));
+  const auto is_suffix = [&](std::string_view suffix) { return upper_name.ends_with(suffix); };
+  return (!value.empty() && std::ranges::any_of(kSuffixes, is_suffix)) ||
+         ContainsUrlWithPassword(value);
+}
+
 }  // namespace
+
+void RemoveCredentials(nlohmann::json& execution_parameters) {
+  if (execution_parameters.empty()) return;
+  Strings assignments = GetStrings(execution_parameters, "Env");
+  const size_t removed_count = std::erase_if(assignments, [](std::string_view assignment) {
+    const size_t separator = assignment.find('=');
+    const std::string_view name = assignment.substr(0, separator);
+    if (name == assignment || !IsCredential(name, assignment.substr(separator + 1))) return false;
+    LogWarning(
+        "omitted the image's variable {}, which looks like a credential; --world-readable or "
+        "--keep-modes publishes it",
+        Quote(name));
+    return true;
+  });
+  if (removed_count > 0) execution_parameters["Env"] = assignments;
+}
 
 StatusOr<std::vector<GeneratedFile>> GenerateRuntimeFiles(
     const nlohmann::json& execution_parameters) {

@@ -7,6 +7,10 @@
 
 namespace zenith {
 
+// Removes the variables that look like credentials from the Env of `execution_parameters`, and logs
+// their names. A member of the wrong type throws nlohmann::json::exception.
+void RemoveCredentials(nlohmann::json& execution_parameters);
+
 // Returns the files of /.singularity.d from which Apptainer takes the Env, Entrypoint and Cmd of
 // `execution_parameters`, with a copy of that object for other runtimes. Returns none if it is
 // empty. A member of the wrong type throws nlohmann::json::exception.
