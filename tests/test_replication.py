@@ -1,5 +1,6 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
+import os
 import subprocess
 
 import pytest
@@ -309,11 +310,18 @@ def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
     assert_converges(cluster, ["first", "fourth", "second", "third", "replicated"])
 
 
-@pytest.mark.parametrize("options", ["-a --delete", "-a --inplace", "-r --inplace", "-rc"])
-def test_restore_into_the_existing_directory_needs_the_next_revision(cluster, tmp_path, options):
+@pytest.mark.parametrize("options, is_from_old_version", [
+    ("-a --delete", True), ("-a --delete", False), ("-a --inplace", False), ("-r --inplace", False),
+    ("-rc", False),
+])
+def test_restore_into_the_existing_directory_needs_the_next_revision(
+        cluster, tmp_path, options, is_from_old_version):
     origin = cluster.start_origin()
     publish(cluster, "first")
     origin.stop()
+    if is_from_old_version:
+        (origin.directory / "state/manifest-identity").unlink()
+        os.utime(origin.directory / "manifest", (0, 0))  # Quick commits advance it into the future.
     subprocess.run(["rsync", "-a", f"{origin.directory}/", tmp_path / "backup"], check=True)
     start_with_next_revision(origin, 10)
     for revision in (100, 200):
