@@ -31,6 +31,10 @@ The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates t
   six emulated machines at once. It took 97 s and 6 CPU minutes at a load of 100. `worker_test` alone takes 15 minutes
   there, and one seed of the transactions' differential test was stopped after 4.
 - That stage needs both kernels. Its test of mapped writes fails with 514d599 on 6.1, and passes with it on 5.10.
+- The rolling upgrades need the earlier programs. Committing them would add 60 MB, so CI builds them from the git history, by hash: 39 CPU
+  minutes for both at a load of 55, which machines with fewer than 8 cores omit. Each upgrade takes 155 s, mostly idle. They and the fault
+  history start first in different processes, so they overlap the other cluster tests; xdist would give all three to one process.
+- A skipped test fails the run unless `.ci/run` lists it. The check reads the JUnit reports, so it covers CTest and pytest alike.
 
 ## What only the slower stages found
 
@@ -38,6 +42,10 @@ The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates t
 - Two test helpers named `WaitUntil` differed only in their return type, and so shared a symbol. Only the
   ASan build did not inline one of them, and eight tests read an undefined result.
 - Fuzzing found that Boost 1.81 parses `http://host:80x` with the path `x`.
+- The fuzzer of HTTP responses hit an assertion of Boost 1.81 that the last chunk has five bytes at its second read. The release build lacks
+  it and parses correctly, so the fuzzer does too. Seven minutes each found nothing else: 0.8 million responses, 2.0 million peer
+  messages and 0.3 million broker messages.
+- Two tests downloaded HTCondor or Apptainer from inside their network namespace, and passed only if another test had done so first.
 - TSan defers a signal handler while its thread is in a restarted `waitpid`, so the test of the signals
   that `zenith transaction` forwards hangs there, and is not marked for the sanitizers.
 - A daemon once outlived its unmount by 3 minutes: the mount namespace of a concurrent benchmark had a copy

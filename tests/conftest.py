@@ -1,17 +1,25 @@
+import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster
+from harness.processes import PROJECT_ROOT
 from harness.worker_node import start_worker_node  # noqa: F401 (a fixture)
 
 HAS_FAILED = pytest.StashKey[bool]()
 
 
-def pytest_collection_modifyitems(items):
-    """Starts the longest test first, so that it overlaps the others."""
-    items.sort(key=lambda item: item.path.name != "test_faults.py")
+def pytest_collection_modifyitems(config, items):
+    """Starts the longest tests first and in different processes, so that they overlap the rest."""
+    long_items = [item for item in items if item.name.startswith("test_promises_hold")]
+    # The number of consecutive tests that xdist first gives to each process.
+    chunk_size = len(items) // getattr(config, "workerinput", {}).get("workercount", 1) // 4
+    items[:] = [item for item in items if item not in long_items]
+    for index, item in enumerate(long_items):
+        items.insert(index * max(chunk_size, 2), item)
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -42,3 +50,21 @@ def running_cluster(cluster):
     cluster.replicas[0].wait_for_revision(0)
     cluster.start_proxy()
     return cluster
+
+
+# The scope makes these download before a test enters a network namespace.
+@pytest.fixture(scope="session")
+def htcondor_root():
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    subprocess.check_call([PROJECT_ROOT / "scripts/unpack-htcondor"])
+    return PROJECT_ROOT / "build/htcondor"
+
+
+@pytest.fixture(scope="session")
+def apptainer():
+    if not shutil.which("micromamba"):
+        pytest.skip("installing Apptainer needs micromamba")
+    prefix = PROJECT_ROOT / "build/apptainer"
+    subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
+    return prefix

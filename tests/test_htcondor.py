@@ -1,12 +1,8 @@
 """Unchanged jobs of an ordinary user under HTCondor, on a worker that has the package."""
 
-import os
-import subprocess
-
 import pytest
 
 from harness import wait_until
-from harness.processes import PROJECT_ROOT
 from harness.worker_node import publish_during_job
 
 # HTCondor reads this file after the package's.
@@ -46,14 +42,6 @@ STARTD_ATTRS = $(STARTD_ATTRS) DedicatedScheduler
 RANK = Scheduler =?= $(DedicatedScheduler)
 STARTER = /mnt/shared/starter
 """
-
-
-@pytest.fixture(scope="module")
-def htcondor_root():
-    if os.geteuid() != 0:
-        pytest.skip("needs root")
-    subprocess.check_call([PROJECT_ROOT / "scripts/unpack-htcondor"])
-    return PROJECT_ROOT / "build/htcondor"
 
 
 @pytest.fixture

@@ -55,9 +55,7 @@ def test_read_only_slurm_configuration_does_not_fail_the_installation(start_work
     assert node.run(LIST_REFERENCES) == "/etc/condor/config.d/99-zenith.conf"
 
 
-def test_only_a_node_with_the_package_uses_its_htcondor_starter(start_worker_node):
-    subprocess.check_call([PROJECT_ROOT / "scripts/unpack-htcondor"])
-    htcondor_root = PROJECT_ROOT / "build/htcondor"
+def test_only_a_node_with_the_package_uses_its_htcondor_starter(htcondor_root, start_worker_node):
     node, other_node = (start_worker_node(htcondor_root / "usr") for _ in range(2))
     node.run(f"cp -r /etc/condor .; cp {htcondor_root}/etc/condor/condor_config condor")
     query = "CONDOR_IDS=1.1 condor_config_val -subsystem STARTD STARTER"

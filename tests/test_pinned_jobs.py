@@ -1,6 +1,5 @@
 """`zenith run` on a worker that has the package: the life of a pin, nesting, and the launcher."""
 
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -283,15 +282,6 @@ def test_mpi_ranks_that_are_pinned_separately_read_each_other_s_memory(node):
             --mca btl_vader_single_copy_mechanism cma \
             zenith run /mnt/sw --tag stable -- ./exchange /mnt/sw/app/file
     """) == "one one"
-
-
-@pytest.fixture(scope="module")
-def apptainer():
-    if not shutil.which("micromamba"):
-        pytest.skip("installing Apptainer needs micromamba")
-    prefix = PROJECT_ROOT / "build/apptainer"
-    subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
-    return prefix
 
 
 def test_apptainer_container_sees_the_revision_of_its_job(apptainer, node):

@@ -16,7 +16,6 @@ import pytest
 import zstandard
 
 from harness.browsing import describe_published_tree, run_reader_command
-from harness.processes import PROJECT_ROOT
 from harness.trees import describe_tree, write_tree
 
 MEDIA_TYPE = "application/vnd.oci.image"
@@ -401,10 +400,8 @@ def test_arguments_replace_the_command_without_an_entrypoint(cluster, tmp_path, 
     assert subprocess.check_output([runscript, "printf", "given"]) == b"given"
 
 
-@pytest.mark.skipif(not shutil.which("micromamba"), reason="installing Apptainer needs micromamba")
-def test_apptainer_runs_an_image_without_a_shell_as_configured(start_worker_node, tmp_path):
-    prefix = PROJECT_ROOT / "build/apptainer"
-    subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
+def test_apptainer_runs_an_image_without_a_shell_as_configured(
+        apptainer, start_worker_node, tmp_path):
     node = start_worker_node()
     text = "it's \"$HOME\" `false` \\n \\\n \r\n *"
     program = (
@@ -422,7 +419,7 @@ def test_apptainer_runs_an_image_without_a_shell_as_configured(start_worker_node
     write_index(layout, {"v1": write_manifest(layout, [layer], config=config)})
     node.wait_for_revision(node.cluster.publish(layout, "image")["revision"])
     # The user may have no access to the source directory.
-    node.run(f"mkdir /mnt/apptainer; mount --bind {prefix} /mnt/apptainer; touch libdriver.so")
+    node.run(f"mkdir /mnt/apptainer; mount --bind {apptainer} /mnt/apptainer; touch libdriver.so")
     for given, expected in (("", config["Cmd"]), ("-x '$a b'", ["-x", "$a b"])):
         node.run(
             "HOST_SET=host $AS_USER /mnt/apptainer/bin/apptainer --silent run --no-home "
