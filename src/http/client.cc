@@ -13,11 +13,10 @@
 #include "absl/strings/str_cat.h"
 #include "http/client_call.h"
 #include "http/message.h"
+#include "http/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr std::chrono::milliseconds kProgressCheckInterval{100};
 
 Status MakeStoppedError() { return CancelledError("the HTTP client has stopped"); }
 
@@ -70,7 +69,7 @@ class EventLoopClient final : public HttpClient {
 
   void ScheduleProgressCheck() {
     if (calls_.empty() || std::exchange(is_check_scheduled_, true)) return;
-    loop_->Schedule(kProgressCheckInterval, [this] {
+    loop_->Schedule(http_tuning::kProgressCheckInterval, [this] {
       is_check_scheduled_ = false;
       const MonotonicTime now = GetMonotonicTime();
       for (const auto& call : CopyCalls()) call->CheckProgress(now);

@@ -3,14 +3,12 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "http/tuning.h"
 
 namespace zenith {
 namespace {
 
 constexpr int kMaxRedirects = 5;
-constexpr int kMaxReconnectDoublings = 8;
-// A server that fails may have been replaced by one at another address.
-constexpr std::chrono::seconds kMaxAddressAgeAfterFailure{1};
 
 bool IsRedirect(int status) {
   return status == 301 || status == 302 || status == 303 || status == 307 || status == 308;
@@ -155,8 +153,8 @@ bool ClientCall::IsConnectionSuspect(MonotonicTime now) const {
   const ClientExchange& exchange = repeated_exchange_ ? *repeated_exchange_ : *exchange_;
   const Duration wait_time = now - std::max(activity_time_, reconnect_time_);
   if (exchange.socket() == nullptr || wait_time < 2 * kMinRetransmissionTimeout) return false;
-  const Duration delay =
-      request_.reconnect_delay * (1 << std::min(reconnect_count_, kMaxReconnectDoublings));
+  const Duration delay = request_.reconnect_delay *
+                         (1 << std::min(reconnect_count_, http_tuning::kMaxReconnectDoublings));
   // While other connections receive, or on one that just worked, congestion or a slow server is the
   // likelier cause.
   const bool is_endpoint_active = now - endpoint_->last_receive_time < delay;
@@ -170,7 +168,7 @@ bool ClientCall::IsConnectionSuspect(MonotonicTime now) const {
 void ClientCall::Reconnect(MonotonicTime now) {
   ++reconnect_count_;
   reconnect_time_ = now;
-  endpoint_->resolver->Refresh(kMaxAddressAgeAfterFailure);
+  endpoint_->resolver->Refresh(http_tuning::kMaxAddressAgeAfterFailure);
   if (!exchange_->parser().has_header() || !SavePartialResponse()) {
     repeated_exchange_ = StartExchange(true);
     return;
@@ -248,7 +246,7 @@ void ClientCall::Finish(StatusOr<HttpClientResponse> result) {
                                                      request_.proxy_url));
   }
   if (endpoint_ && (result.ok() ? result->status >= 400 : !absl::IsCancelled(result.status()))) {
-    endpoint_->resolver->Refresh(kMaxAddressAgeAfterFailure);
+    endpoint_->resolver->Refresh(http_tuning::kMaxAddressAgeAfterFailure);
   }
   progress_.has_connected = exchange_ && exchange_->has_connected();
   exchange_.reset();

@@ -1,10 +1,11 @@
 #include "http/client_exchange.h"
 
+#include "http/tuning.h"
+
 namespace zenith {
 namespace {
 
 constexpr size_t kMaxCopiedBodyBytes = 16 << 10;
-constexpr int kMaxReadsPerTurn = 16;  // The other connections of the loop then get their turn.
 
 }  // namespace
 
@@ -92,7 +93,7 @@ Status ClientExchange::WriteRequest() {
 Status ClientExchange::ReadResponse(bool& has_input) {
   // Until a byte is written, only writing drives the TLS handshake.
   for (int read_count = 0; written_bytes_ > 0 && !parser_.is_done(); ++read_count) {
-    if (read_count == kMaxReadsPerTurn) {
+    if (read_count == http_tuning::kMaxReadsPerTurn) {
       PostSocketEvent();
       break;
     }

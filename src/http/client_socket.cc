@@ -7,14 +7,12 @@
 
 #include <algorithm>
 
+#include "http/tuning.h"
 #include "http/wan_socket.h"
 
 namespace zenith {
 namespace {
 
-// Keepalive probes hold a firewall's state for an idle connection, and detect its loss.
-constexpr int kKeepaliveIdleSeconds = 25;
-constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr uint64_t kMaxWindowBytes = 1 << 30;  // The limit of TCP.
 constexpr size_t kMaxTlsCallBytes = 1 << 20;
 
@@ -39,8 +37,8 @@ StatusOr<std::unique_ptr<ClientSocket>> ClientSocket::Open(EventLoop& loop,
   if (!descriptor.is_valid()) return MakeSocketError(errno, "cannot create a socket");
   SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, http_tuning::kKeepaliveIdleSeconds);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, http_tuning::kKeepaliveIntervalSeconds);
   if (connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&storage), size) != 0 &&
       errno != EINPROGRESS) {
     return MakeSocketError(errno, "cannot connect");

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "http/server_metrics.h"
+#include "http/tuning.h"
 #include "http/wan_socket.h"
 
 namespace zenith {
@@ -18,10 +19,6 @@ using boost::system::error_code;
 
 constexpr size_t kInitialInputBytes = 1 << 10;
 constexpr size_t kMaxBodyReadBytes = 256 << 10;
-// A connection yields to the others of its loop after sending this much.
-constexpr uint64_t kMaxBytesPerTurn = 1 << 20;
-// How long input is discarded before a close, whose reset could otherwise destroy the response.
-constexpr std::chrono::seconds kDrainTimeout{2};
 
 // The exchange whose handler runs on this thread. Its response needs no trip through the mailbox.
 thread_local const void* current_exchange = nullptr;
@@ -116,7 +113,7 @@ void HttpConnection::CheckTimeouts(TimePoint now, std::chrono::milliseconds idle
   }
   std::chrono::milliseconds timeout = loop_.server->options.stall_timeout;
   if (state_ == State::kIdle) timeout = idle_timeout;
-  if (state_ == State::kDraining) timeout = kDrainTimeout;
+  if (state_ == State::kDraining) timeout = http_tuning::kDrainTimeout;
   if (now - last_progress_time_ > timeout) Close();
 }
 
@@ -249,7 +246,7 @@ void HttpConnection::Respond(HttpResponse response) {
 
 void HttpConnection::Write() {
   const uint64_t total_size = response_header_.size() + response_body_.size();
-  const uint64_t turn_end = std::min(total_size, sent_size_ + kMaxBytesPerTurn);
+  const uint64_t turn_end = std::min(total_size, sent_size_ + http_tuning::kMaxBytesPerTurn);
   while (sent_size_ < turn_end) {
     const ssize_t size = SendNextPart();
     if (size < 0 && errno == EAGAIN) break;
@@ -268,7 +265,8 @@ ssize_t HttpConnection::SendNextPart() {
   const size_t header_offset = std::min<uint64_t>(sent_size_, response_header_.size());
   const std::string_view header = std::string_view(response_header_).substr(header_offset);
   const uint64_t body_offset = sent_size_ - header_offset;
-  const uint64_t body_size = std::min(response_body_.size() - body_offset, kMaxBytesPerTurn);
+  const uint64_t body_size =
+      std::min(response_body_.size() - body_offset, http_tuning::kMaxBytesPerTurn);
   const int descriptor = socket_.native_handle();
   if (!response_body_.is_file()) {
     std::array<iovec, 2> parts{

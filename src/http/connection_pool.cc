@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "http/tuning.h"
+
 namespace zenith {
 namespace {
 
 constexpr size_t kMaxUnusedEndpoints = 4096;
-constexpr std::chrono::seconds kMaxIdleTime{280};  // Just under the server's idle timeout.
-constexpr std::chrono::seconds kMaxAddressAge{30};
-constexpr uint64_t kWarmConnectionBytes = 1 << 20;
 
 }  // namespace
 
@@ -26,7 +25,7 @@ StatusOr<std::shared_ptr<Endpoint>> ConnectionPool::GetEndpoint(std::string_view
 }
 
 Endpoint::IdleConnection ConnectionPool::TakeConnection(Endpoint& endpoint, int group) {
-  endpoint.resolver->Refresh(kMaxAddressAge);
+  endpoint.resolver->Refresh(http_tuning::kMaxAddressAge);
   const std::vector<SocketAddress>& addresses = endpoint.resolver->addresses();
   std::vector<Endpoint::IdleConnection>& connections = endpoint.idle_connections;
   while (true) {
@@ -37,13 +36,13 @@ Endpoint::IdleConnection ConnectionPool::TakeConnection(Endpoint& endpoint, int 
       if (best == connections.rend() || received_bytes > best->socket->received_bytes()) {
         best = candidate;
       }
-      if (received_bytes >= kWarmConnectionBytes) break;
+      if (received_bytes >= http_tuning::kWarmConnectionBytes) break;
     }
     if (best == connections.rend()) return {};
     Endpoint::IdleConnection connection = std::move(*best);
     connections.erase(std::next(best).base());
     --idle_connection_count_;
-    if (GetMonotonicTime() - connection.idle_start_time < kMaxIdleTime &&
+    if (GetMonotonicTime() - connection.idle_start_time < http_tuning::kMaxIdleTime &&
         std::ranges::find(addresses, connection.socket->address()) != addresses.end()) {
       return connection;
     }

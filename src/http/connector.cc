@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
+#include "http/tuning.h"
+
 namespace zenith {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr milliseconds kNextAddressDelay{250};
-constexpr milliseconds kSameAddressDelay{1000};
-constexpr milliseconds kMinLookupInterval{500};
-constexpr size_t kMaxHandshakes = 4;
 
 }  // namespace
 
@@ -48,27 +45,28 @@ void Connector::Advance() {
     return Finish(DeadlineExceededError("cannot connect within {:g} s", ToSeconds(timeout_)));
   }
   if (handshakes_.empty() ? !std::exchange(has_refreshed_addresses_, true)
-                          : elapsed >= kNextAddressDelay) {
-    resolver_.Refresh(kMinLookupInterval);
+                          : elapsed >= http_tuning::kNextAddressDelay) {
+    resolver_.Refresh(http_tuning::kMinLookupInterval);
   }
   if (handshakes_.empty()) {
     // A refused connection is reported soon even if the name server is unresponsive.
-    if (!resolver_.is_resolving() || elapsed >= kNextAddressDelay) {
+    if (!resolver_.is_resolving() || elapsed >= http_tuning::kNextAddressDelay) {
       return Finish(error_.ok() ? resolver_.last_error() : error_);
     }
     resolver_.NotifyWhenResolved(advance_);
   }
-  if (first_handshake_time_ && now >= timer_time_) ScheduleAdvance(kNextAddressDelay);
+  if (first_handshake_time_ && now >= timer_time_) ScheduleAdvance(http_tuning::kNextAddressDelay);
 }
 
 void Connector::StartDueHandshake(MonotonicTime now) {
-  if (!handshakes_.empty() && now - handshakes_.back().start_time < kNextAddressDelay) return;
+  if (!handshakes_.empty() && now - handshakes_.back().start_time < http_tuning::kNextAddressDelay)
+    return;
   const std::vector<SocketAddress>& addresses = resolver_.addresses();
   for (size_t count = 0; count < addresses.size(); ++count) {
     const SocketAddress& address = addresses[next_address_index_++ % addresses.size()];
     const auto is_recent = [&](const Handshake& handshake) {
       return handshake.socket->address() == address &&
-             now - handshake.start_time < kSameAddressDelay;
+             now - handshake.start_time < http_tuning::kSameAddressDelay;
     };
     if (failed_addresses_.contains(address) || std::ranges::any_of(handshakes_, is_recent))
       continue;
@@ -79,7 +77,7 @@ void Connector::StartDueHandshake(MonotonicTime now) {
       RecordFailure(address, status);
       continue;
     }
-    if (handshakes_.size() == kMaxHandshakes) handshakes_.pop_front();
+    if (handshakes_.size() == http_tuning::kMaxHandshakes) handshakes_.pop_front();
     return handshakes_.push_back({*std::move(socket), now});
   }
 }

@@ -9,12 +9,10 @@
 
 #include "base/poll_policy.h"
 #include "base/process.h"
+#include "http/tuning.h"
 
 namespace zenith {
 namespace {
-
-// Without an idle core, or with a distant server, waking the thread in advance is wasted.
-constexpr std::chrono::milliseconds kPollBackoff{20};
 
 thread_local const EventLoop* current_loop = nullptr;
 
@@ -116,7 +114,7 @@ void EventLoop::Run(Duration max_poll_time) {
     };
     if (expects_response_.exchange(false) && !has_tasks_) {
       poll_policy.PollUntil([&] { return wait_for_events(0); });
-      if (event_count <= 0) next_poll_time_ = GetMonotonicTime() + kPollBackoff;
+      if (event_count <= 0) next_poll_time_ = GetMonotonicTime() + http_tuning::kPollBackoff;
     }
     if (event_count <= 0) wait_for_events(has_tasks_ ? 0 : -1);
     const MutexLock lock(run_mutex_);

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "absl/strings/str_cat.h"
-#include "base/file_system.h"
+#include "base/status.h"
 
 namespace zenith {
 namespace {
@@ -70,13 +70,6 @@ HttpBody HttpBody::FromDescriptor(int descriptor, ByteRange range,
   body.range_ = range;
   body.owner_ = std::move(owner);
   return body;
-}
-
-absl::StatusOr<HttpBody> HttpBody::OpenFile(const std::string& path) {
-  ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<File> file,
-                          GetRealFileSystem().OpenFile(path, OpenMode::kRead));
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-  return FromDescriptor(file->descriptor(), {0, size}, file);
 }
 
 HttpBody HttpBody::Slice(ByteRange range) const {

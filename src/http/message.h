@@ -38,9 +38,6 @@ class HttpBody {
   static HttpBody FromDescriptor(int descriptor, ByteRange range,
                                  std::shared_ptr<const void> owner);
 
-  // The whole file at `path`. Returns NotFound only if it does not exist.
-  static absl::StatusOr<HttpBody> OpenFile(const std::string& path);
-
   // Returns a part of this body. `range` must lie inside it.
   HttpBody Slice(ByteRange range) const;
 

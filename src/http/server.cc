@@ -12,6 +12,7 @@
 #include "base/thread_pool.h"
 #include "http/connection.h"
 #include "http/protocol.h"
+#include "http/tuning.h"
 #include "http/wan_socket.h"
 
 namespace zenith {
@@ -22,11 +23,6 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using std::chrono::milliseconds;
 using std::chrono::steady_clock;
-
-constexpr milliseconds kSweepInterval{500};
-constexpr milliseconds kAcceptRetryInterval{20};
-// The idle timeout beyond three quarters of the connection limit, so that accepting rarely pauses.
-constexpr milliseconds kCrowdedIdleTimeout{1'000};
 
 // Raises the descriptor limit, and returns how many connections fit beside the process's files.
 size_t GetConnectionCapacity() {
@@ -118,14 +114,14 @@ class LoopThread {
     const steady_clock::time_point now = steady_clock::now();
     const milliseconds idle_timeout =
         server.connection_count * 4 >= server.options.max_connections * 3
-            ? std::min(kCrowdedIdleTimeout, server.options.idle_timeout)
+            ? std::min(http_tuning::kCrowdedIdleTimeout, server.options.idle_timeout)
             : server.options.idle_timeout;
     for (const auto& connection : CopyConnections()) {
       connection->CheckTimeouts(now, idle_timeout);
       if (now >= stop_deadline_) connection->Close();
     }
     if (loop_.is_stopping && loop_.connections.empty()) return loop_.context.stop();
-    sweep_timer_.expires_after(loop_.is_stopping ? milliseconds(5) : kSweepInterval);
+    sweep_timer_.expires_after(loop_.is_stopping ? milliseconds(5) : http_tuning::kSweepInterval);
     sweep_timer_.async_wait([this](error_code error) {
       if (!error) Sweep();
     });
@@ -228,7 +224,7 @@ class AsioServer final : public HttpServer {
         break;  // Out of descriptors or memory.
       }
     }
-    retry_timer_.expires_after(kAcceptRetryInterval);
+    retry_timer_.expires_after(http_tuning::kAcceptRetryInterval);
     retry_timer_.async_wait(accept_again);
   }
 
@@ -258,6 +254,25 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions 
   } catch (const std::runtime_error& error) {
     return absl::UnavailableError(prefix + error.what());
   }
+}
+
+HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count,
+                                size_t max_queued_requests) {
+  struct State {
+    State(BlockingHttpHandler function, int max_threads, size_t max_queued_tasks)
+        : handler(std::move(function)), pool("http-handler", max_threads, max_queued_tasks) {}
+
+    BlockingHttpHandler handler;
+    ThreadPool pool;  // Destroyed first, so its tasks may use `handler`.
+  };
+  const auto state = std::make_shared<State>(std::move(handler), thread_count, max_queued_requests);
+  return [state](HttpRequest request, const HttpResponder& responder) {
+    const bool is_queued =
+        state->pool.TrySubmit([&handler = state->handler, request = std::move(request), responder] {
+          responder.Send(handler(request));
+        });
+    if (!is_queued) responder.Send(MakeTextResponse(503, "too many requests are queued"));
+  };
 }
 
 }  // namespace zenith

@@ -106,7 +106,9 @@ TEST(HttpServerTest, SendsFilesPastStalledAndVanishedReaders) {
   const TemporaryDirectory directory;
   const std::string content = GenerateRandomBytes(24 << 20);
   ASSERT_OK(WriteFileDurably(GetRealFileSystem(), directory.GetPath("file"), content));
-  ASSERT_OK_AND_ASSIGN(const HttpBody body, HttpBody::OpenFile(directory.GetPath("file")));
+  ASSERT_OK_AND_ASSIGN(const std::shared_ptr<File> file,
+                       GetRealFileSystem().OpenFile(directory.GetPath("file"), OpenMode::kRead));
+  const HttpBody body = HttpBody::FromDescriptor(file->descriptor(), {0, content.size()}, file);
   const auto server = StartTestServer(
       [&](const HttpRequest& request, const HttpResponder& responder) {
         responder.Send(MakeRangeResponse(request.headers, body));

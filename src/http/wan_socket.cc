@@ -5,14 +5,9 @@
 #include <sys/ioctl.h>
 
 #include "http/server.h"
+#include "http/tuning.h"
 
 namespace zenith {
-namespace {
-
-constexpr uint64_t kMinResponseBytes = 256 << 10;
-constexpr std::chrono::milliseconds kMinRoundTripTime{5};
-
-}  // namespace
 
 TcpState GetTcpState(int socket_descriptor) {
   tcp_info info{};
@@ -38,9 +33,9 @@ uint64_t GetSendQueueBytes(int socket_descriptor) {
 }
 
 void RestartBandwidthProbing(int socket_descriptor, uint64_t response_size) {
-  if (response_size < kMinResponseBytes) return;
+  if (response_size < http_tuning::kMinProbingResponseBytes) return;
   const TcpState state = GetTcpState(socket_descriptor);
-  if (state.min_round_trip_time < kMinRoundTripTime ||
+  if (state.min_round_trip_time < http_tuning::kMinProbingRoundTripTime ||
       state.retransmitted_bytes > state.sent_bytes / 50)
     return;
   // Selecting an algorithm initializes it, unless it is the current one. Reno is always allowed.
