@@ -48,7 +48,8 @@ void WriteLogLine(LogLevel level, std::string_view message) {
   };
   ThreadPool* const writer = log_writer;
   if (writer == nullptr) return write();
-  // The caller normally waits, so that a line precedes the effects of what it reports, and a crash.
+  // Wait for the write unless `is_log_stalled`, so that the line is written before the caller acts
+  // on the logged event or crashes.
   const auto task = std::make_shared<std::packaged_task<void()>>(write);
   const std::future<void> is_written = task->get_future();
   if (writer->TrySubmit([task] { (*task)(); }) && !is_log_stalled) {

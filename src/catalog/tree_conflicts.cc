@@ -33,7 +33,8 @@ StatusOr<Conflict> FindChange(const TreeReader& reader, const Entry* base_top,
 
 // True if merging the directories `head` and `edited` would undo an attribute of one of them.
 bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry& edited) {
-  if (!IsDirectory(base)) {  // Both sides have created it. Its owner matters only if it is private.
+  // Both sides have created the directory. Different owners conflict only if it lacks S_IXOTH.
+  if (!IsDirectory(base)) {
     return head.mode != edited.mode || ((head.mode & S_IXOTH) == 0 && !HaveSameOwner(head, edited));
   }
   const auto differs = [&](uint32_t Entry::*member) {

@@ -22,7 +22,8 @@ Status CopyItemsBefore(const Entry* change, const Listing& old_listing, ListingC
       cursor.Advance();
       continue;
     }
-    // The last leaf need not end at a boundary, and alone it may be small enough to inline.
+    // Rebuild the last leaf if entries follow it, since it may not end at a boundary, or if it is
+    // the only leaf, since it may then be small enough to inline.
     const bool is_last = shard->last_name == old_listing.shards().back().last_name;
     const bool is_unchanged = change == nullptr ? !(is_last && builder.IsEmpty())
                                                 : !is_last && shard->last_name < change->name;
@@ -227,7 +228,8 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
   };
   if (!IsDirectory(base)) return merged;
   merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid);
-  // entry.mtime may precede, or repeat, an mtime that was published with other names since `base`.
+  // Take entry.mtime only if no commit has changed the mtime since `base`. Otherwise the mtime
+  // could go backwards, or stay equal although the names differ.
   if (old_entry->mtime == base->mtime) merge_attributes(&Entry::mtime);
   return merged;
 }
@@ -256,7 +258,7 @@ StatusOr<Entry> TreeEditor::ReconcileMtimes(const Entry* old_entry, Entry entry,
   entry.mtime = old_mtime;
   if (has_same_names) return entry;
   UpdateMtime(entry);
-  // A fixed mtime may be in the future.
+  // The mtime must increase even if `old_mtime` is in the future, as a build's fixed mtime can be.
   if (entry.mtime <= old_mtime && old_mtime.seconds < INT64_MAX) {
     entry.mtime.seconds = old_mtime.seconds + 1;
   }

@@ -66,7 +66,8 @@ class OperationApplier {
     return records;
   }
 
-  // Alone, each operation would rewrite and store every catalog above its path.
+  // Collects puts and removals in `batch_`, so that their common ancestor catalogs are written
+  // once.
   Status BatchOrEditTree(const Operation& operation) {
     const bool is_batchable = operation.type == Type::kPut || operation.type == Type::kRemove;
     if (!is_batchable || !batch_.CanAdd(operation.path)) {
@@ -112,7 +113,7 @@ class OperationApplier {
   }
 
   StatusOr<Entry> MakeReplacement(const Operation& operation, const Entry& entry) {
-    // A rollback restores each mtime together with the names that it stood for.
+    // A rollback keeps the mtimes of `entry`, since it also restores the names that they describe.
     if (operation.type == Type::kCopy && operation.source_path == operation.path) return entry;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry,
                             reader_.LookUpPath(std::make_shared<Entry>(root_), operation.path));

@@ -8,7 +8,7 @@
 namespace zenith {
 
 bool IsLocalTarget(const std::string& target, bool has_trusted_key) {
-  // With a key, "replica" is a host even if a directory has that name.
+  // If `has_trusted_key`, a bare name is a host even if a directory of that name exists.
   std::error_code error;
   return target.starts_with('/') || target.starts_with('.') ||
          (!has_trusted_key && std::filesystem::exists(target, error));

@@ -37,7 +37,8 @@ Status CheckRedirect(const SourceSelector& selector, std::vector<std::string> al
   return PermissionDeniedError("pass --allow-redirect {} to follow it", target.authority.host);
 }
 
-// An overloaded cache is slow too. Taking its hits for misses would add speculation to its load.
+// A slow response is no proof of a miss, since an overloaded cache is slow too. Counting its hits
+// as misses would add speculative requests to its load.
 bool HasWaitedForWan(const HttpClientResponse& response, const SourceSelector& selector) {
   constexpr std::chrono::milliseconds kMinWanLatency{8};
   const HttpHeaders& headers = response.headers;

@@ -168,8 +168,8 @@ bool ManifestSearch::HasQuorum(const ManifestEvidence& evidence) const {
 }
 
 Status ManifestSearch::VerifyReply(int replica, const std::string& text) {
-  // Revision 0 ranks above an unknown one, so the key list and root catalog come from `replica`. A
-  // proxy's copy of another replica's manifest does not show that the other still answers.
+  // Rank `replica` above the replicas with an unknown revision, so that it serves the key list and
+  // the root catalog. Those replicas may be down even if a proxy still has their manifests.
   SourceSelector& sources = fetcher_.sources();
   if (!sources.GetReplicaStatuses()[replica].revision) sources.ReportReplicaRevision(replica, 0);
   if (options_.on_unverified_manifest && !newest_) {

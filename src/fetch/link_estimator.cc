@@ -21,7 +21,8 @@ constexpr double kSteadyGain = 1.5;
 constexpr double kRisingGain = 3;
 constexpr double kMaxGain = 16;
 constexpr double kMinRise = 1.25;
-// Per sample. Without the growth, other traffic that lengthens the round trip would take the link.
+// `rate_limit_` grows by this factor per sample. Otherwise competing traffic that lengthens the
+// round trip would take over the link.
 constexpr double kLimitGrowth = 1.02;
 constexpr double kLimitReduction = 0.8;
 
@@ -60,7 +61,8 @@ void LinkEstimator::EvaluateSamples(MonotonicTime now) {
                           ? kRisingGain
                           : kSteadyGain;
   rate_limit_ = GetRateLimit(now);
-  // The initial guess yields to the first evidence. A measurement must outlast one slow connection.
+  // Three samples suffice to replace kInitialBytesPerSecond. Replacing a measured rate takes all of
+  // `samples_`, so that one slow connection cannot lower it.
   const bool is_measured = bytes_per_second_ != kInitialBytesPerSecond;
   const size_t min_sample_count = is_measured ? samples_.size() : 3;
   for (size_t sample_count = samples_.size(); sample_count >= min_sample_count; --sample_count) {

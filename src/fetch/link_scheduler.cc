@@ -8,7 +8,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kUpdateInterval{10};
-// Whatever the window, so that one slow connection neither idles the link nor blocks other readers.
+// This many transfers may run even beyond the window, so that one slow connection neither idles the
+// link nor blocks other readers.
 constexpr size_t kMinDemandTransfers = 4;
 constexpr size_t kMinSpeculativeTransfers = 2;
 constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
@@ -185,8 +186,8 @@ bool LinkScheduler::FitsWindow(const LinkTransfer& transfer, uint64_t window_cou
   const SizeClass& size_class = size_classes_[transfer.is_large_];
   const Load& load = IsDemand(transfer) ? size_class.demand_load : size_class.total_load;
   if (!(IsDemand(transfer) && transfer.is_large_) && window_count == 1 && estimator_.IsSlow()) {
-    // Its first byte should arrive just as the link becomes idle. Small responses come as bursts,
-    // which no congestion control restrains.
+    // Start `transfer` only when the outstanding bytes will have arrived within `lead_time`. An
+    // earlier response would come as a burst, which congestion control does not restrain.
     const Duration lead_time = estimator_.round_trip_time() + kUpdateInterval;
     return static_cast<double>(load.outstanding_bytes) <=
            estimator_.bytes_per_second() * ToSeconds(lead_time);
@@ -209,9 +210,9 @@ void LinkScheduler::AddLoad(const LinkTransfer& transfer, MonotonicTime now) {
   if (!transfer.was_promoted_in_flight_) demand_time_ = now;
 }
 
-// A preemption still costs the reader the bytes in flight, perhaps a retransmission timeout, and a
-// new connection. So the next one is risked only once that cost is a twentieth of the time since,
-// or when the readers have paused.
+// On a slow link, preempting speculation costs a reader `cost`: the bytes in flight, perhaps a
+// retransmission timeout, and a new connection. So speculation stays blocked for 20 times `cost`
+// after a preemption, unless the readers pause.
 bool LinkScheduler::IsSpeculationBlocked(MonotonicTime now) const {
   if (!estimator_.IsSlow()) return false;
   const Duration cost = kMinIdleTime + 3 * estimator_.round_trip_time();
@@ -219,7 +220,8 @@ bool LinkScheduler::IsSpeculationBlocked(MonotonicTime now) const {
          (now - preemption_time_ < 20 * cost && now - demand_time_ < 4 * cost);
 }
 
-// The shares are equal. A sender that has learned a low rate would keep it after a promotion.
+// Divides the rate limit equally, whatever the priority, because a sender that has adapted to a low
+// rate would keep it after a promotion.
 void LinkScheduler::ControlCongestion(MonotonicTime now) {
   if (now - control_time_ < kUpdateInterval) return;
   control_time_ = now;

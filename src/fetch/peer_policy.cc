@@ -26,7 +26,7 @@ void SourceLoad::EndRequest(const Ticket& ticket, bool is_delivered, MonotonicTi
   requested_bytes_ -= ticket.size;
   const Duration elapsed = std::max(now - ticket.start_time, Duration(1));
   if (!is_delivered) {
-    // The response would have taken longer than `elapsed`, which says something only if it is long.
+    // `elapsed` is a lower bound of the response time, so use it only if it exceeds the estimate.
     if (elapsed > EstimateResponseTime(ticket.size)) UpdateResponseTime(ticket.size, elapsed);
     return;
   }
@@ -129,7 +129,7 @@ bool PeerPolicy::AreProxiesSlower() const {
 }
 
 bool PeerPolicy::AreProxiesFaster(const SourceLoad& peer_load) const {
-  // The first request measures them.
+  // While the proxies are unmeasured, prefer them for one request, which measures them.
   if (proxy_load_.seconds_per_byte() == 0) {
     return proxy_load_.request_count() == 0 && peer_load_.seconds_per_byte() > 0;
   }

@@ -124,7 +124,8 @@ class PendingFetches::Transfer final : public LinkTransfer,
                        attempt.is_range ? request_.range : std::nullopt};
     if (request_.IsObject()) owner_.on_delivery_(request_.key, *result);
     FinishCalls(result);
-    // Calls that were made before these callbacks had cached the bytes are still on their way here.
+    // Erase the transfer in a later task, so that calls which are already posted get `result`
+    // instead of fetching the bytes again.
     owner_.http_->Post([self = shared_from_this(), result = std::move(result)] {
       self->owner_.transfers_.erase(self->key_);
       self->FinishCalls(result);

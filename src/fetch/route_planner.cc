@@ -111,7 +111,8 @@ void RoutePlanner::RecordWorkingRoute(Route route, bool is_replica_known) {
   } else {
     if (route.proxy != kDirect) selector_.ReportProxyAlive(route.proxy, context_.get_time());
     selector_.ReportReplicaAlive(route.replica, context_.get_time());
-    // Another proxy's cached manifest says little, so a proxy is judged by the replica in use only.
+    // Judge the proxy only by a manifest of the preferred replica, since that of any other replica
+    // may come from a cache.
     if (route.replica != selector_.RankReplicas().front()) return;
   }
   for (const auto& [failed_route, error] : suspect_routes_) {

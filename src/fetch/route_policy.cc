@@ -242,7 +242,8 @@ void RoutePolicy::HandleInvalidBody(const AttemptPointer& attempt, const Status&
 
 void RoutePolicy::HandleSuccess(const RouteAttempt& attempt, const HttpClientResponse& response) {
   if (request_.IsAuxiliary()) return;
-  // A proxy answers every request for an object as soon as any replica has delivered it.
+  // Credit the replica that kUpstreamHeader names, since a proxy answers all waiting requests for
+  // an object from whichever replica delivered it first.
   Route route = attempt.route;
   const std::optional<int> upstream =
       selector_.FindReplica(response.headers.Get(kUpstreamHeader).value_or(""));
@@ -277,7 +278,8 @@ void RoutePolicy::FailAttempt(const AttemptPointer& attempt, const Status& error
 }
 
 void RoutePolicy::RetryOrFail() {
-  // An attempt that is not hedged leads here again when it fails, or is hedged when it stalls.
+  // Wait for any attempt that is not hedged: its failure calls this again, and its stall starts a
+  // hedge.
   if (!std::ranges::all_of(attempts_, &RouteAttempt::is_hedged)) return;
   const std::vector<int> proxies = planner_.RankProxies();
   const std::vector<int> replicas = planner_.RankReplicas();
@@ -325,7 +327,8 @@ void RoutePolicy::HandleTimer() {
         now - GetAttemptProgressTime(*attempt, now) < kStallTime) {
       comparison_ = MakeComparison(*attempt, now);
     }
-    // One reading is too low if it falls on slow start or a burst of loss.
+    // Keep the highest rate, since a single reading is too low during slow start or a burst of
+    // loss.
     if (comparison_ && comparison_->route == attempt->route) {
       comparison_->bytes_per_second =
           std::max(comparison_->bytes_per_second, MakeComparison(*attempt, now).bytes_per_second);
@@ -513,7 +516,8 @@ Status RoutePolicy::CheckCaller(MonotonicTime start_time) {
   planner_.DemoteSuspectReplicas();
   if (error.ok())
     return MakeStallError({planner_.RankProxies().front(), planner_.RankReplicas().front()});
-  // These two codes are for answers that are definite at every source.
+  // Callers take kNotFound and kDataLoss as the answer of every source, which a timeout has not
+  // shown.
   return absl::IsNotFound(error) || absl::IsDataLoss(error) ? UnavailableError("{}", error) : error;
 }
 

@@ -119,7 +119,8 @@ class SourceSelector {
     int failure_count = 0;      // Since the last verified object.
     int max_failure_count = fetch_tuning::kMaxBackoffDoublings;
     bool is_slow = false;
-    std::optional<int> manifest_failure_proxy;  // If that failure alone has demoted it.
+    // Set while only a manifest failure via this proxy demotes it.
+    std::optional<int> manifest_failure_proxy;
     MonotonicTime backoff_end;
 
     void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff,

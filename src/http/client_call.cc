@@ -155,8 +155,8 @@ bool ClientCall::IsConnectionSuspect(MonotonicTime now) const {
   if (exchange.socket() == nullptr || wait_time < 2 * kMinRetransmissionTimeout) return false;
   const Duration delay = request_.reconnect_delay *
                          (1 << std::min(reconnect_count_, http_tuning::kMaxReconnectDoublings));
-  // While other connections receive, or on one that just worked, congestion or a slow server is the
-  // likelier cause.
+  // A dropped connection is likely only if no connection of `endpoint_` receives, and this one had
+  // been idle for `delay` or its response has begun. Otherwise assume congestion or a slow server.
   const bool is_endpoint_active = now - endpoint_->last_receive_time < delay;
   const bool is_drop_likely = !is_endpoint_active && (exchange.connection_idle_time() >= delay ||
                                                       exchange.time_to_first_byte());
@@ -221,7 +221,8 @@ void ClientCall::LimitReceiveRate(double bytes_per_second) {
   ClientSocket* socket = exchange_ ? exchange_->socket() : nullptr;
   if (socket == nullptr) return;
   if (bytes_per_second == 0) return socket->LimitReceiveWindow(0);
-  // A connection that was opened under load has never seen the path with an empty queue.
+  // `round_trip` includes queueing if the socket was opened under load, so prefer the endpoint's
+  // minimum, down to half of `round_trip`.
   const Duration round_trip = socket->GetMinRoundTripTime();
   endpoint_->min_round_trip_time =
       std::clamp(endpoint_->min_round_trip_time, round_trip / 2, round_trip);

@@ -53,7 +53,7 @@ class EventLoop {
   bool RunPostedTasks();
   void RunDueTimers();
   void DiscardTimers();
-  void ArmTimer(MonotonicTime due_time);  // Requires queue_mutex_.
+  void ArmTimer(MonotonicTime due_time) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_mutex_);
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_event_;

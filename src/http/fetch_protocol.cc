@@ -30,8 +30,8 @@ FetchHeader ParseFetchHeader(const HttpHeaders& headers) {
       .needs_progress_reports = headers.Get("Connection") == kProgressOption};
 }
 
-// The proxy declares kProxyHeader hop-by-hop, but not every cache then removes it. Those that do
-// not add one of the other two headers, which no Zenith server sends.
+// kProxyHeader is declared hop-by-hop, but some caches forward it anyway. Those caches add "Via" or
+// "Server", which no Zenith server sends.
 bool IsFromZenithProxy(const HttpHeaders& response_headers) {
   return response_headers.Contains(kProxyHeader) && !response_headers.Contains("Via") &&
          !response_headers.Contains("Server");

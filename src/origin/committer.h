@@ -52,7 +52,6 @@ class Committer {
   // Fetches a committed object from the replicas if it is absent or corrupt here.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
 
-  // These need mutex_.
   StatusOr<std::optional<CommitReply>> CheckAgainstHead(const CommitRequest& request,
                                                         const Principal& principal)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -109,8 +109,8 @@ Status ContentIndex::RewriteLog(const PresenceCheck& is_present) {
   ZENITH_ASSIGN_OR_RETURN(const uint64_t offset, CopyLiveRecords(*source, 0, is_present, *target));
   ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(target_path));
   {
-    // Only what was appended during the copy delays other appends. Its owners are new, so a cached
-    // "absent" must not apply to them.
+    // Appends are blocked only while the records after `offset` are copied. Those records are newer
+    // than any cached result of `is_present`, so all of them are kept.
     const MutexLock append_lock(append_mutex_);
     const auto keep_all = [](const ObjectRef&) { return true; };
     ZENITH_RETURN_IF_ERROR(CopyLiveRecords(*source, offset, keep_all, *target).status());

@@ -99,9 +99,9 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
   std::set<uint64_t> tagged_revisions;
   for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
   std::vector<uint64_t> expired_revisions;
-  // A revision that is dated before a predecessor was committed with the clock set back, so only a
-  // later, ascending time shows when its predecessor was replaced. A time in the future retains
-  // only its predecessor, not all later revisions.
+  // A revision counts as replaced at the time of the next record that is not dated before
+  // `latest_time`; an earlier date means that the clock was set back. A date in the future retains
+  // only the preceding revision, not all later ones.
   int64_t latest_time = 0;
   size_t expired_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {

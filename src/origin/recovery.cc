@@ -69,7 +69,9 @@ void Recovery::RejectForgedRevisions(StatusQueryResult& query) {
           fmt::format("{}: no origin has issued its revision {}; the signing key may be stolen",
                       response.url, revision));
       SkipRevision(revision);
-      // The forged manifest has replaced a genuine one, which only an intact directory has too.
+      // The forged manifest has overwritten a genuine one that may have been confirmed. The
+      // response counts, without its manifest, only if `is_intact_` ensures that this origin has
+      // the genuine one.
       if (!is_intact_) continue;
       status.revision.reset();
       status.manifest.clear();
@@ -78,8 +80,8 @@ void Recovery::RejectForgedRevisions(StatusQueryResult& query) {
   }
 }
 
-// Such a revision may be forged, and nobody was promised that it stays. To the protocol, this is
-// the same as if those responses had been lost.
+// Drops the responses with the newest revision while the others satisfy `rule`. That revision may
+// be forged and cannot have been confirmed. The protocol treats this like lost responses.
 void Recovery::RejectUnconfirmedRevisions(StatusQueryResult& query, const QuorumRule& rule) {
   std::vector<NodeResponse>& responses = query.responses;
   const auto get_revision = [](const NodeResponse& response) { return response.status.revision; };
@@ -91,7 +93,8 @@ void Recovery::RejectUnconfirmedRevisions(StatusQueryResult& query, const Quorum
     const auto newest =
         std::ranges::lower_bound(responses, get_revision(responses.back()), {}, get_revision);
     const std::span<const NodeResponse> others(responses.begin(), newest);
-    // Only the root key can sign a new key list, and workers that have seen one insist on it.
+    // Never drop a response with a newer key list: only the root key can have signed that list, and
+    // workers that have seen it refuse older ones.
     if (others.empty() || !get_revision(others.back()) ||
         get_key_list_number(*newest) > get_key_list_number(others.back()) ||
         !HasQuorumInEach(lists_.ListPrevious(), others, rule)) {
@@ -145,7 +148,8 @@ Status Recovery::QueryReplicas() {
   if (!std::ranges::includes(queried_urls, MergeLists(lists))) {
     return UnavailableError("an epoch names replicas that have not been asked yet");
   }
-  // Without an overlap, a later epoch may still show that a revision is genuine.
+  // Unless forced, reject revisions as forged only with `has_overlap_`: a missing response may hold
+  // a later epoch, which would show that they are genuine.
   const auto can_proceed = [&] {
     has_overlap_ = HasQuorumInEach(lists, query.responses, HasOverlap);
     return has_overlap_ || options_.is_forced;
@@ -176,7 +180,7 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
   const auto head = repository.GetHead();
   if (options_.is_forced) return repository.Commit(head->text, {.ignore_lost_objects = true});
 
-  // The answers overlap every confirmation, so what follows the newest of them is unconfirmed.
+  // The responses overlap every confirmation quorum, so revisions above `newest` are unconfirmed.
   const NodeStatus& newest = query.responses.front().status;
   if (!synchronizer.GetMissingObject() || newest.revision < dependencies_.confirmed_revision ||
       newest.revision >= head->manifest.revision) {
@@ -189,7 +193,8 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
   return repository.retired_manifests().RemoveBefore(MonotonicTime::max());
 }
 
-// Keeps the proposal of an earlier attempt if it is still valid, since a new one skips its numbers.
+// Keeps `proposal_` if it is still valid, since a new epoch would skip the numbers that it
+// reserves.
 Status Recovery::PlanProposal() {
   const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
   const uint64_t last_revision = std::max(head_revision, skipped_revision_);
@@ -243,7 +248,8 @@ Status Recovery::StoreOnMajorities(const EpochOffer& offer, std::span<const Repl
 }
 
 StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
-  // Once a record names the new list, a later recovery may ask only that list.
+  // A later recovery may ask only the new list, so that list must hold the head before a record
+  // names it.
   const std::optional<uint64_t> head_revision = GetHeadRevision();
   const auto holds_head = [&](size_t replica_count, std::span<const NodeResponse> responses) {
     const size_t count = std::ranges::count_if(responses, [&](const NodeResponse& response) {

@@ -122,21 +122,24 @@ ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
   actions.empty_revision = is_old_revision_awaited_ && head_revision_ < first_confirmable_revision_;
   actions.empty_revision |=
       !abandoned_ranges_.empty() && head_revision_ < abandoned_ranges_.back().second;
-  // A worker may be the only node left with a revision in the gap, and be unable to read it.
+  // A worker may have adopted a lost revision between `head_revision_` and `epoch_.first_revision`.
+  // An empty revision with a higher number moves that worker to a readable tree.
   actions.empty_revision |=
       head_revision_ + 1 < epoch_.first_revision && GetMonotonicTime() >= gap_deadline_;
   uint64_t rival_limit = 0;
   for (const Replica& replica : replicas_) {
     if (!replica.status) continue;
     const NodeStatus& status = *replica.status;
-    // An earlier origin committed that revision, and this one could not recover it.
+    // Supersede `status.revision` if an earlier origin committed it and this one could not recover
+    // it.
     actions.empty_revision |=
         status.revision > head_revision_ && status.revision < epoch_.first_revision;
     if (status.missing_object && status.revision < head_revision_ &&
         status.revision >= confirmed_revision_.value_or(0)) {
       actions.missing_objects.push_back(*status.missing_object);
     }
-    // A failed start of an origin left this record. Only a higher established limit replaces it.
+    // A record of another epoch stems from a failed start of an origin. The replica replaces it
+    // only with an established epoch whose limit exceeds `rival_limit`.
     if (status.epoch && status.epoch->id != epoch_.id) {
       rival_limit = std::max(rival_limit, status.epoch->limit);
     }
@@ -193,14 +196,12 @@ void ReplicaMonitor::UpdateQuorums() {
   for (const Replica& replica : replicas_) {
     if (!replica.status || !replica.status->revision) continue;
     const uint64_t revision = std::min(*replica.status->revision, head_revision_);
-    const auto serves_revision = [&](const NodeStatus& status)
-                                     ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-                                       // No origin has issued a number from the next one on, so
-                                       // such a manifest is forged.
-                                       return status.is_voter && status.is_serving &&
-                                              status.revision >= revision &&
-                                              status.revision < ComputeNextRevision();
-                                     };
+    const auto serves_revision = [&](const NodeStatus& status) {
+      mutex_.AssumeHeld();
+      // A revision from ComputeNextRevision() on has never been issued, so it is forged.
+      return status.is_voter && status.is_serving && status.revision >= revision &&
+             status.revision < ComputeNextRevision();
+    };
     if (confirmed_revision_ < revision && CountReplicas(serves_revision) >= quorum) {
       confirmed_revision_ = revision;
       confirmed_gauge.Set(static_cast<double>(revision));

@@ -72,7 +72,6 @@ class ReplicaMonitor {
     MonotonicTime request_time;         // When the request for `status` began.
   };
 
-  // These need mutex_.
   uint64_t ComputeNextRevision() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   size_t CountReplicas(const std::function<bool(const NodeStatus&)>& predicate,
                        MonotonicTime min_request_time = {}) const

@@ -209,7 +209,7 @@ class ReplicationImpl final : public Replication {
       if (log_throttle.ShouldLog(result.status())) {
         LogWarning("not accepting publishes yet: {}", result.status());
       }
-      // Nothing suggests that the disk is old, so readers and new replicas need not wait.
+      // Serve the manifest during recovery if no object was lost and nothing indicates an old disk.
       if (revision_before_loss_ == 0 && recovery.CanServeManifest()) {
         service_.StartServing();
       } else {
@@ -241,14 +241,15 @@ class ReplicationImpl final : public Replication {
     return false;
   }
 
-  // What follows is the same as a restart on an old disk.
+  // Ends the epoch, so that recovery runs again as after a restart on an old disk.
   void EndEpochAfterLoss() {
     const MutexLock lock(commit_mutex_);
     SetReadiness(UnavailableError("the origin is recovering from a lost object"));
     service_.StopServing();
     monitor_.Stop();
     loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
-    // No catalog counts as complete any more, so a commit notices an absent object without a mark.
+    // Absent objects need no corruption mark: the complete set is empty now, so the next commit
+    // checks the presence of every object.
     ObjectStore& objects = repository_.objects();
     for (const Hash& hash : objects.ListCorruptObjects()) {
       if (absl::IsNotFound(objects.GetObjectInfo(hash).status()))

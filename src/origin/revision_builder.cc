@@ -65,8 +65,9 @@ class RevisionBuilder {
                           request_.change_set.operations, LinkSearch::kAboveWrittenPaths);
   }
 
-  // The publisher has checked the links of its base revision. A link that breaks there too was
-  // forced, and any other breaks because of a concurrent change.
+  // Fails if the change breaks a symlink in the head but not in its base revision, where the
+  // publisher has reviewed it. A link that also breaks in the base revision was accepted with
+  // --force.
   Status CheckForLinkConflict(const TreeOperationContext& context, const Entry& root) const {
     if (request_.dry_run || request_.base_root == head_.manifest.root) return OkStatus();
     ZENITH_ASSIGN_OR_RETURN(const auto broken_link, FindLinkBrokenBy(head_.manifest.root, root));
@@ -140,7 +141,8 @@ class RevisionBuilder {
     absl::flat_hash_set<uint64_t> tagged_revisions;
     for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
     for (const uint64_t revision : revisions) {
-      // The client selected `revisions` before this tag was set and removed again.
+      // Keep a revision that lost a tag after base_revision: the client selected `revisions`
+      // without knowing of that tag.
       ZENITH_ASSIGN_OR_RETURN(const auto record, index_.FindRevision(revision));
       if (record && record->untagged_by > request_.change_set.base_revision) {
         tagged_revisions.insert(revision);

@@ -61,7 +61,7 @@ class SessionTable {
     absl::btree_set<uint64_t> sequence_numbers;
   };
 
-  void ReportSessionCount() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);  // Needs mutex_.
+  void ReportSessionCount() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;  // Sessions are destroyed outside it.
   absl::flat_hash_map<std::string, Slot> slots_ ABSL_GUARDED_BY(mutex_);

@@ -173,7 +173,8 @@ Status TreeVerifier::RequireObject(const ObjectRef& object,
 Status TreeVerifier::RequireContent(const Listing& listing,
                                     std::optional<ObjectRef>& absent_object) {
   std::vector<Reference> references = ListReferences(listing);
-  // The newest objects come last, so starting there saves a wait for each earlier one.
+  // Start with the last reference, which is uploaded last. Once it is present, the earlier ones
+  // usually are too, so the catalog waits only once.
   while (!references.empty()) {
     const Reference reference = references.back();
     references.pop_back();

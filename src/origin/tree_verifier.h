@@ -52,7 +52,7 @@ class TreeVerifier {
     std::vector<Shard> shards;  // Empty if the catalog is already committed.
   };
 
-  // Both need mutex_. The first ignores a catalog that is running or verified.
+  // Ignores a catalog that is running or verified.
   Status ScheduleCatalog(const ObjectRef& catalog) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   StatusOr<std::vector<ObjectRef>> CheckTrees(std::span<const ObjectRef> root_catalogs) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -181,7 +181,8 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   std::optional<MountTable> table = ReadMountTable();
   if (table && revision == kNotMounted) {
     if (!IsolatePath(*table, mount_point)) return DescribeErrno("isolate " + mount_point);
-    // A mount that has arrived since the caller looked is covered below.
+    // Read the table again: a Zenith mount may have arrived before IsolatePath, and must be
+    // covered.
     table = ReadMountTable();
     const MountInfo* arrived = table ? FindTopMount(*table, mount_point) : nullptr;
     if (table && (arrived == nullptr || !arrived->is_zenith())) return std::nullopt;
@@ -251,7 +252,8 @@ bool PassToJob(int descriptor) {
 std::optional<std::string> MountRevisions(const Pins& pins) {
   std::array<char, PATH_MAX> buffer;
   const std::string working_directory = getcwd(buffer.data(), buffer.size()) ? buffer.data() : "";
-  // Without a path it would stay in the live tree, where later revisions can still change it.
+  // A working directory without a path cannot be re-entered in the pinned tree, so it would stay in
+  // the live tree.
   struct statfs file_system = {};
   if (working_directory.empty() && statfs("/proc/self/cwd", &file_system) == 0 &&
       file_system.f_type == kFuseSuperMagic) {

@@ -12,10 +12,11 @@ constexpr double kMinGain = 1.25;
 constexpr double kPacingRoundTrips = 1.25;
 // Even a tiny object takes a connection.
 constexpr uint64_t kMinReservedBytes = 512 * kKiB;
-// A pack takes nine round trips on a new connection, so a fetch first waits for a used one.
+// A fetch waits this many round trips for a connection that has left slow start, because a pack
+// takes nine round trips on a new connection.
 constexpr int kMaxDemandWaitRoundTrips = 4;
 constexpr int kMaxHintWaitRoundTrips = 9;
-constexpr int kDemandConnectionCount = 2;  // Of the used ones; hints leave these idle.
+constexpr int kDemandConnectionCount = 2;  // Warm connections that hints leave idle for demand.
 constexpr uint64_t kMinDemandBytes = 32 * FetchWindow::kTypicalObjectBytes;
 constexpr std::chrono::minutes kRoundTripLifetime{10};
 // Shorter delays are noise of the two hosts rather than a queue on the path.
@@ -67,7 +68,8 @@ void FetchWindow::RecordDelivery(const Fetch& fetch, uint64_t size, Duration tim
   const double bytes_per_round_trip =
       static_cast<double>(delivered_bytes_ - fetch.delivered_bytes_at_start) *
       ToSeconds(round_trip_time_) / ToSeconds(std::max(now - fetch.start_time, Duration(1)));
-  // A low rate alone may mean few requests or new connections, so the queue decides the direction.
+  // `queue_delay` decides whether the window grows or shrinks, since a low rate alone may also mean
+  // few requests or new connections.
   const Duration queue_delay = time_to_first_byte - round_trip_time_ - kMinQueueDelay;
   const double gain = static_cast<double>(window_bytes_) / std::max(bytes_per_round_trip, 1.0);
   if (queue_delay < round_trip_time_ / 8 && gain < kMaxGain && fetch.wait_time > round_trip_time_) {

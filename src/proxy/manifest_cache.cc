@@ -24,11 +24,12 @@ constexpr seconds kMaxPollWait{2};
 // An upstream counts as unresponsive if a probe takes this much longer than two round trips, of
 // which one may open a connection.
 constexpr milliseconds kProbeMargin{200};
-// A starting mount waits for every replica, so one that has been unresponsive gets only this long.
+// How long a request waits for an upstream whose last fetch timed out. A starting mount waits for
+// every replica, so this bounds its delay.
 constexpr milliseconds kWaitAfterTimeout{500};
 constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
-// A stopping server also does. The interval grows from this value, so that a poll fails, and the
-// copy is no longer served, before that server has restarted and may have a newer revision.
+// The first value of `poll_interval`. A stopping server also answers long polls at once; the next
+// poll must fail, and invalidate the copy, before that server restarts with a newer revision.
 constexpr milliseconds kFirstPollInterval{4};
 // Polling lasts this long after a worker's request, and kFollowingPeriod for up to
 // kMaxFollowedUpstreams repositories below the allowed URLs.
@@ -110,9 +111,9 @@ struct ManifestCache::Upstream {
   std::optional<Duration> latency;
   bool is_configured = false;
   bool has_request = false;
-  MonotonicTime last_request_time = GetMonotonicTime();  // Or when it was added.
-  uint64_t missed_revision =
-      0;  // The highest that other upstreams got while this one was unresponsive.
+  MonotonicTime last_request_time = GetMonotonicTime();  // Initially the creation time.
+  // The highest revision that other upstreams got while this one was unresponsive.
+  uint64_t missed_revision = 0;
 
   std::string timestamp_file;  // Fetched only if manifest responses carry no timestamp.
   MonotonicTime next_timestamp_time;
@@ -124,7 +125,7 @@ struct ManifestCache::Upstream {
   std::vector<Waiter> no_cache_waiters;  // They need a fetch that starts after they arrived.
 
   bool is_polling = false;    // A poll is in progress or scheduled.
-  Duration poll_interval{0};  // Grows while it answers polls at once, like a static server.
+  Duration poll_interval{0};  // Grows while the upstream answers long polls at once.
   std::shared_ptr<HttpCall> poll_call;
   std::map<uint64_t, Waiter> long_polls;  // Of workers, by serial number.
 };
@@ -136,7 +137,8 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   const MutexLock lock(mutex_);
   const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
   if (!upstream) return responder.Send(MakeTextResponse(503, "too many repositories are in use"));
-  // The copy from a static server may be kMinPollInterval behind, which only a busy site accepts.
+  // A static server's copy may be kMinPollInterval old, so fetch anew for the first request, and
+  // for one after an idle period.
   const Duration idle_time = GetMonotonicTime() - upstream->last_request_time;
   upstream->needs_fetch |= upstream->poll_interval > Duration(0) &&
                            (!upstream->has_request || idle_time > kMinPollingPeriod);
@@ -317,7 +319,8 @@ void ManifestCache::RecordResult(const UpstreamPointer& upstream, MonotonicTime 
   if (is_stopped_) return;
   const Status status = CheckUpstreamResult(upstream->url + std::string(kManifestUrlPath), result);
   const bool has_timed_out = !result.ok() && GetMonotonicTime() - start_time > kMinPollInterval;
-  // A fetch and a poll may overlap. The one that started first must not undo the other's result.
+  // Fetches and polls overlap. A result is overtaken if the copy was received after `start_time`,
+  // and must not undo that copy.
   const bool is_overtaken = upstream->copy && upstream->copy->receive_time > start_time;
   if (status.ok()) {
     ManifestCopy copy = MakeCopy(*std::move(result));

@@ -60,19 +60,18 @@ class ManifestCache {
   struct Waiter;
   using UpstreamPointer = std::shared_ptr<Upstream>;
 
-  // These require `mutex_`.
   UpstreamPointer FindOrAddUpstream(const std::string& url) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ServeWaiter(const UpstreamPointer& upstream, Waiter waiter)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool NeedsPolling(Upstream& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartFetch(const UpstreamPointer& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartPoll(const UpstreamPointer& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void FetchTimestampIfDue(const UpstreamPointer& upstream);
+  void FetchTimestampIfDue(const UpstreamPointer& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordResult(const UpstreamPointer& upstream, MonotonicTime start_time,
                     StatusOr<HttpClientResponse> result) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ProbeLaggingUpstreams(const std::string& repository_name, uint64_t revision)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void ReleaseLongPolls(const UpstreamPointer& upstream);
+  void ReleaseLongPolls(const UpstreamPointer& upstream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   HttpClient& client_;
   const RevisionObserver on_revision_;

@@ -52,7 +52,7 @@ MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client)
       client_(*client),
       check_timer_(client_, [this] { CheckPendingObjects(); }),
       load_pool_("proxy-load", std::max(4, GetCoreCount())),
-      // The windows of the links bound this queue.
+      // The links' windows already bound the number of queued verifications.
       verification_pool_("proxy-verify", std::max(4, GetCoreCount()), SIZE_MAX) {}
 
 void MissCollapser::Fetch(MissRequest request, MissWaiter waiter) {
@@ -64,7 +64,7 @@ void MissCollapser::Fetch(MissRequest request, MissWaiter waiter) {
 void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
                              FetchPriority priority, std::optional<uint64_t> flow_id) {
   std::vector<ObjectRef> absent_objects(objects.begin(), objects.end());
-  // In a storm, all of them are usually cached.
+  // Filter on the caller's thread, since in a storm all of `objects` are usually cached.
   std::erase_if(absent_objects,
                 [&](const ObjectRef& object) { return cache_.Contains(object.hash); });
   if (absent_objects.empty()) return;

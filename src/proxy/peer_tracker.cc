@@ -16,7 +16,8 @@ constexpr size_t kMaxHoldersPerObject = 512;
 constexpr size_t kMaxDraws = 8 * kMaxPeersPerResponse;
 constexpr std::chrono::minutes kAnnouncementLifetime{10};
 constexpr double kLoadAverageSeconds = 1;
-// Peer exchange lowers the load, which must not turn it off again at once.
+// Introductions last at least this long. They lower the load, which would otherwise end them at
+// once.
 constexpr std::chrono::seconds kMinIntroductionTime{10};
 
 }  // namespace

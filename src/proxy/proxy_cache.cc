@@ -22,7 +22,7 @@ std::optional<HttpBody> ProxyCache::Find(const Hash& hash) {
 std::optional<HttpBody> ProxyCache::Load(const Hash& hash) {
   std::optional<std::string> bytes = disk_->Get(hash);
   if (!bytes) return memory_.Find(hash);
-  // Here and in Store, the file is preferred, so that slow readers hold no memory.
+  // As in Store, prefer the cache file to `bytes`, so that slow readers hold no memory.
   return Find(hash).value_or(HttpBody::FromString(*std::move(bytes)));
 }
 

@@ -75,7 +75,7 @@ class UpstreamFetch final : public LinkTransfer {
   const MonotonicTime creation_time_ = GetMonotonicTime();
   const std::shared_ptr<Callback> callback_;   // The request refers to it weakly.
   MonotonicTime queue_time_ = creation_time_;  // When it got its present priority.
-  MonotonicTime start_time_;                   // Or when it was resumed.
+  MonotonicTime start_time_;                   // Of the start or the last resumption.
   std::optional<FetchWindow::Fetch> reservation_;
   std::shared_ptr<HttpCall> call_;
   bool is_running_ = false;

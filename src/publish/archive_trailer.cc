@@ -18,7 +18,7 @@ bool IsTarHeader(std::string_view block) {
   int checksum = 0;
   if (std::from_chars(field.begin(), field.end(), checksum, 8).ec != std::errc()) return false;
   int unsigned_sum = 0;
-  int signed_sum = 0;  // That of some old programs.
+  int signed_sum = 0;  // Some old tar programs sum signed bytes.
   for (size_t index = 0; index < block.size(); ++index) {
     const bool is_in_field = index >= kChecksumOffset && index < kChecksumOffset + kChecksumBytes;
     const char byte = is_in_field ? ' ' : block[index];

@@ -41,7 +41,8 @@ Status ArchiveTree::AddMember(const ArchiveMember& member, MemberRecord record) 
     }
   }
   record.layer_number = layer_number_;
-  // Such a device node replaces the lower entry and is then skipped, so it does delete that entry.
+  // In a layer, a whiteout device needs no special case: it replaces the lower entry and is then
+  // skipped, which deletes that entry.
   if (has_layers() && record.special_kind == SpecialKind::kWhiteout) {
     record.special_kind = SpecialKind::kOther;
   }

@@ -40,7 +40,7 @@ Status ReadPreparedSegment(BatchItem& item, char* buffer) {
 
 Status BatchReader::ReadBatch(Batch& batch) const {
   const Status status = ReadItems(batch);
-  // After an error too, since the next segment waits for it.
+  // Signal `done` also after an error, since the next segment waits for it.
   if (batch.hash_chain) batch.hash_chain->done.set_value();
   ZENITH_RETURN_IF_ERROR(status);
   return FindCopies(batch);
@@ -55,7 +55,7 @@ Status BatchReader::ReadItems(Batch& batch) const {
     if (item.source.content == nullptr) continue;
     const Status status = ReadSegment(item, position, hash_chain);
     if (!status.ok() && hash_chain != nullptr && hash_chain->previous_done.valid()) {
-      hash_chain->previous_done.wait();  // The next segment must not overtake it.
+      hash_chain->previous_done.wait();  // Keeps the segments in order after an error.
     }
     ZENITH_RETURN_IF_ERROR(status);
     item.source.content = nullptr;  // Closes its directory.

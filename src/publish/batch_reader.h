@@ -31,7 +31,7 @@ class BatchReader {
   Status FindCopies(Batch& batch) const;
   // Marks the pieces that the published file at the same path has too.
   Status MarkUnchangedPieces(BatchItem& item) const;
-  // Reverts that for the packs that the origin has lost, so that publishing again repairs them.
+  // Unmarks the pieces whose packs the origin has lost, so that publishing again repairs them.
   Status UnmarkLostPieces(Batch& batch) const;
 
   OriginClient& origin_;

@@ -87,7 +87,8 @@ ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece, uint64_t file_siz
   for (const Extent& copy : piece.copies) candidate.copies.push_back(DescribeCopy(copy));
   const bool shares_block = pack_writer_.IsSharingBlock(candidate.size, file_size);
   if (const LocalPiece* local = local_pieces_.Find(piece.hash)) {
-    // Even ids are packs and odd ones blocks. No id that comes from a hash is this small.
+    // Synthetic container ids: even for packs, odd for blocks. They are too small to collide with
+    // ids that come from a hash.
     const uint64_t block_number = shares_block ? local->shared_position / block_bytes_ : 0;
     const double size = candidate.size;
     candidate.copies.push_back(
@@ -135,7 +136,8 @@ PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision, uint64_
   }
   const LocalPiece* found = local_pieces_.Find(piece.hash);
   LocalPiece local = found != nullptr ? *found : LocalPiece{new_bytes_, new_shared_bytes_};
-  // A copy that this publish has just stored is as near as another one would be.
+  // Reuse `local` if it was written within the last kNearBlockCount blocks, since a new copy would
+  // be no nearer.
   if (local.location.block != nullptr &&
       (is_reused || written_bytes_ - local.written_position <= kNearBlockCount * block_bytes_)) {
     pack_writer_.SkipPiece(piece.bytes.size(), file_size);

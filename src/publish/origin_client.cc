@@ -249,7 +249,8 @@ class HttpOriginClient final : public OriginClient {
     }
     has_responded_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);
-    // An origin that restarted between two copies of a request does not know of the first.
+    // If `response.was_resent`, an error proves nothing: the origin may have executed the first
+    // copy and then restarted.
     if (was_refused != nullptr) *was_refused = !IsOutcomeUnknown(code) && !response.was_resent;
     if (response.body.ends_with('\n')) response.body.pop_back();
     return Status(code, EscapeControlCharacters(response.body));
@@ -320,7 +321,8 @@ class HttpOriginClient final : public OriginClient {
     }
     progress.session_with_objects = session_id;
     if (reply->state == State::kPending) return OkStatus();
-    // Only an earlier run of the publisher counts as "already", not an earlier attempt of this one.
+    // `already_applied` refers to an earlier run of the publisher, not to an earlier attempt of
+    // this run.
     const bool already_applied = progress.reply.state == State::kPending
                                      ? reply->already_applied && !progress.may_be_applied
                                      : progress.reply.already_applied;

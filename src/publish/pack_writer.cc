@@ -6,8 +6,8 @@ namespace zenith {
 namespace {
 
 constexpr size_t kCompressingBlocksPerThread = 8;
-// A gap is this many blocks' worth of skipped content. It ends a block or pack that has reached its
-// normal size divided by its divisor.
+// Skipped content of kGapBlockCount blocks ends the open block if that has 1/kMinBlockDivisor of
+// its normal size, and the open pack if that has 1/kMinPackDivisor of its normal size.
 constexpr uint64_t kGapBlockCount = 2;
 constexpr uint64_t kMinBlockDivisor = 8;
 constexpr uint64_t kMinPackDivisor = 4;

@@ -111,7 +111,8 @@ std::vector<int> ReusePolicy::DecideWindow() {
   }
   windows_.pop_front();
 
-  // Sparse packs are the cheapest to leave. Blocks come next: every worker downloads them.
+  // Spend the rewrite budget first on sparse packs, which cost the fewest bytes to abandon, then on
+  // blocks, whose unused bytes every worker downloads, and then on the other packs.
   AbandonContainers(&StoredCopy::pack, options_.sparse_pack_utilization, true, references);
   AbandonContainers(&StoredCopy::block, options_.sufficient_block_utilization, false, references);
   AbandonContainers(&StoredCopy::pack, options_.sufficient_pack_utilization, false, references);

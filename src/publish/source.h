@@ -57,7 +57,7 @@ struct SourceItem {
   bool ends_directory = false;
   // A directory that an archive has no entry for, so its attributes are defaults.
   bool is_implied = false;
-  SpecialKind special_kind = SpecialKind::kNone;  // Otherwise, `entry` has only a name.
+  SpecialKind special_kind = SpecialKind::kNone;  // Unless kNone, `entry` has only a name.
   bool has_extended_attributes = false;
   // The mode comes from the repository, and is therefore neither checked nor changed.
   bool has_published_mode = false;

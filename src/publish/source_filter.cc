@@ -235,7 +235,8 @@ class FilteredSource : public Source {
     if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
     if (options.keeps_modes || IsWorldReadable(entry) || OmitsPrivateEntries()) return OkStatus();
     refusals_->unreadable_paths.AddPath(GetPath());
-    // No option publishes a key file, so its refusal must not suggest one.
+    // Check whether the unreadable file is a private key, whose error must not suggest an option to
+    // publish it.
     if (item.content == nullptr || entry.size > kMaxKeyFileBytes ||
         refusals_->unreadable_paths.GetCount() > PathSample::kMaxKeptCount) {
       return OkStatus();

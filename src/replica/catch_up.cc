@@ -56,7 +56,8 @@ Status CatchUp::CatchUpAsMirror(const FollowerProgress& progress, const NodeStat
       (replica_urls_.empty() && (progress.has_reached_origin || progress.has_reached_copy)) ||
       std::ranges::any_of(
           upstreams, [&](const NodeResponse& upstream) { return HoldsManifestOf(upstream, self); });
-  // With an epoch, it may be a confirming replica that cannot reach its own URL.
+  // A node with an epoch and `replica_urls_` is not taken for a mirror: it may be a confirming
+  // replica that cannot reach its own URL.
   const bool is_intact_mirror =
       self.revision && !repository_.IsRestoredCopy() && (!self.epoch || replica_urls_.empty());
   return has_reached_upstream || is_intact_mirror
@@ -97,7 +98,8 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
   const auto is_own = [&](const NodeResponse& response) {
     return response.status.instance == self.instance;
   };
-  // Its public URL may be unreachable from the replica itself.
+  // Counts `self` as a response if this replica is listed, since it may be unable to reach its own
+  // public URL.
   const auto add_self = [&](std::span<const NodeResponse> responses) {
     std::vector<NodeResponse> result(responses.begin(), responses.end());
     if (is_listed && std::ranges::none_of(result, is_own)) result.push_back({"", self});

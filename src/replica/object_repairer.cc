@@ -10,8 +10,8 @@ namespace {
 // A reader waits for the repair, and has other replicas to turn to.
 constexpr std::chrono::milliseconds kConnectTimeout{2'000};
 constexpr std::chrono::milliseconds kStallTimeout{3'000};
-// Within one period, the sources are asked once for an object that they all lack, and no longer
-// for any unknown object after this many.
+// Per kAbsencePeriod, the sources are asked at most once for each absent object, and for no further
+// unknown object once kMaxAbsentObjectsPerPeriod were absent.
 constexpr Duration kAbsencePeriod = std::chrono::seconds(2);
 constexpr size_t kMaxAbsentObjectsPerPeriod = 32;
 

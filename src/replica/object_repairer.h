@@ -68,7 +68,7 @@ class ObjectRepairer {
   // With `should_store`, this is Repair. `after_revision` is the value of kAfterRevisionHeader.
   StatusOr<HttpBody> FetchObject(const Hash& hash, bool should_store,
                                  std::optional<uint64_t> after_revision);
-  bool ShouldAskSources(const Hash& hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);  // Needs mutex_.
+  bool ShouldAskSources(const Hash& hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body);
 
   ObjectStore& objects_;

@@ -57,7 +57,7 @@ class ObjectWalker::Traversal {
   const Visitor& visit_;
   const Filter& should_skip_;
 
-  Mutex mutex_;  // Guards walker_ and the three members below.
+  Mutex mutex_;  // Also guards walker_.
   std::vector<Reference> stack_ ABSL_GUARDED_BY(mutex_);
   int worker_count_ ABSL_GUARDED_BY(mutex_) = 1;
   Status status_ ABSL_GUARDED_BY(mutex_);

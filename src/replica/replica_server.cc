@@ -149,7 +149,8 @@ class ReplicaServerImpl final : public ReplicaServer {
     ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(upstreams_.ListUrls()));
     const SweepBlocker sweep_blocker(&repository_->leases());
     const Status repair = RepairObjects(repository_->GetHead()->manifest);
-    // What every source lacks too is lost, and waiting for it would only take the rest offline.
+    // Serve despite kNotFound: no source has that object, so waiting would only keep the other
+    // objects offline.
     if (repair.ok() || absl::IsNotFound(repair)) return OkStatus();
     return UnavailableError("waiting for a source of {} absent or corrupt objects: {}",
                             repository_->objects().GetCorruptCount(), repair);

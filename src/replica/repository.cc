@@ -160,7 +160,8 @@ Status Repository::DetectRestoredCopy() {
   const StatusOr<std::string> recorded = ReadFile(file_system_, identity_path, kKiB);
   const bool has_same_identity =
       recorded.ok() && recorded->starts_with(fingerprint) && !IsManifestRestored();
-  // A copy of a directory in use may hold a newer log than objects.
+  // Clear the complete set of a copied directory: if it was copied while in use, the set may list
+  // objects that the copy lacks.
   if (!has_same_identity || GetHead() == nullptr) {
     ZENITH_RETURN_IF_ERROR(complete_set_->RetainOnly([](const Reference&) { return false; }));
   }

@@ -117,7 +117,8 @@ void Scrubber::DetectCorruption() {
   const ObjectWatcher::Changes changes = repository_.objects().watcher().TakeChanges();
   for (const Hash& hash : changes.hashes) VerifyHeldObject(hash);
   if (changes.is_incomplete) CheckRepository(/*verify_packs=*/false).IgnoreError();
-  // A repair is cheaper than the walk that tells whether the object is needed. Run does the rest.
+  // Repair changed objects without checking that they are reachable, which would cost more. Run
+  // repairs those that remain at `deadline`.
   const MonotonicTime deadline = GetMonotonicTime() + kTickInterval;
   for (const Hash& hash : changes.hashes) {
     if (GetMonotonicTime() >= deadline) break;

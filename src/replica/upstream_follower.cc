@@ -64,7 +64,8 @@ FollowerProgress UpstreamFollower::GetProgress() const {
     if (std::ranges::count(urls, upstream.status.url) == 0) continue;
     progress.has_tried_every_upstream &= upstream.has_been_tried;
     progress.is_disk_full |= upstream.is_disk_full;
-    // Another upstream may have delivered what this one offered before it failed.
+    // An upstream causes no lag once `reached_revision_` covers its revision, whichever upstream
+    // delivered that.
     if (upstream.lag_start_time && upstream.status.revision > reached_revision_) {
       progress.lag = std::max<Duration>(progress.lag, now - *upstream.lag_start_time);
     }

@@ -214,8 +214,7 @@ class SegmentedCache final : public DiskCache {
     return write_lock.owns_lock() && DetectModificationLocked(segment);
   }
 
-  // This and the following functions require `write_mutex_`.
-  bool DetectModificationLocked(CacheSegment& segment) {
+  bool DetectModificationLocked(CacheSegment& segment) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     if (segment.HasExpectedAttributes()) return false;
     segment.RecordAttributes();
     const MutexLock lock(index_mutex_);

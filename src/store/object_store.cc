@@ -74,7 +74,7 @@ auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
     const std::string staging_path = GetStagingPath(staged->second);
     lock.unlock();
     auto result = access(staging_path);
-    if (!absl::IsNotFound(result.status())) return result;  // Else it was renamed meanwhile.
+    if (!absl::IsNotFound(result.status())) return result;  // kNotFound: a flush has renamed it.
   } else {
     lock.unlock();
   }
@@ -105,7 +105,7 @@ Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
       Flush(hash, sequence_number, std::move(file));
     });
   } else {
-    file_system_.RemoveFile(path).IgnoreError();  // The next Open removes it otherwise.
+    file_system_.RemoveFile(path).IgnoreError();  // After a failure, the next Open removes it.
   }
   return AddContext(status, fmt::format("cannot store object {}", hash));
 }
@@ -178,7 +178,8 @@ Status ObjectStore::SyncDirectories() {
   }
   Status status = RunInParallel(paths.size(), kFlushThreadCount, [&](size_t index) {
     const Status result = file_system_.SyncDirectory(paths[index]);
-    return absl::IsNotFound(result) ? OkStatus() : result;  // Its objects count as missing.
+    // A removed bucket's objects count as absent.
+    return absl::IsNotFound(result) ? OkStatus() : result;
   });
   if (!status.ok()) {
     lock.lock();

@@ -39,7 +39,7 @@ class ObjectWatcher {
   Status RunUnreported(const Hash& hash, absl::FunctionRef<Status()> change);
 
  private:
-  // These need mutex_. An empty `bucket_name` stands for the objects directory.
+  // An empty `bucket_name` stands for the objects directory.
   Status AddWatch(const std::string& bucket_name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ReadEvents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordEvent(const inotify_event& event) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -127,7 +127,7 @@ class PackPredictor {
     return OkStatus();
   }
 
-  // Those with the bytes directly before and after each range.
+  // Appends the packs that hold the bytes directly before and after each traced range.
   Status AppendAdjacentPacks(const EntryPtr& release) {
     PathLookup lookup(reader_, release);
     absl::flat_hash_set<std::pair<uint32_t, uint64_t>> visited;

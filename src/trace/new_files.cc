@@ -86,7 +86,8 @@ class NewFilePredictor {
         ZENITH_RETURN_IF_ERROR(RecordRead(file.old_path, file.path, step_index, uses));
       }
     }
-    // A job whose files are unchanged has no reason to read others.
+    // Predict new files only if a traced file has changed, since unchanged code reads the same
+    // files.
     if (has_changed_file) AppendCandidates(uses, read_paths, candidates);
     SelectCandidates(std::move(candidates), read_bytes, trace);
     return OkStatus();

@@ -14,7 +14,8 @@ namespace {
 constexpr double kMaxMissedFraction = 0.03;
 constexpr double kMaxWastedFraction = 0.1;
 constexpr double kMaxUnknownFraction = 0.01;
-// Fewer skipped regions cost less than the miss at which a worker would tell two traces apart.
+// A job may always skip this many regions of a trace: fetching them costs less than the miss by
+// which a worker would tell two traces apart.
 constexpr size_t kMaxFreeRegionCount = 12;
 // An inexact trace names some files that its job skips, and whole extents of rebuilt files.
 constexpr double kMinCorrectedFileFraction = 0.85;
@@ -44,7 +45,7 @@ constexpr uint32_t kMaxInheritedReportCount = 16;
 constexpr double kRecencyPeriodsPerLifetime = 720;  // By default, a period is one hour.
 // A candidate needs this multiple of a trace's weight, so that equal programs do not alternate.
 constexpr double kAdmissionRatio = 1.5;
-// That of one report after a tenth of the lifetime.
+// The weight of a trace with one report that is a tenth of the lifetime old.
 constexpr double kFirstReportWeight = 10 / kRecencyPeriodsPerLifetime;
 
 // A trace with few reports is probably an earlier version of a newer one that is this similar.
@@ -269,7 +270,8 @@ void ReleaseHistory::DemoteScans(uint64_t new_trace_id, int64_t unix_seconds) {
     if (trace.record.id != new_trace_id) last_scan_ = {trace.record.id, unix_seconds};
     return true;
   });
-  // A job that replays a scan reports files that it skipped, and later jobs would repeat those.
+  // For kMaxBundleAgeSeconds after `last_scan_` was demoted, jobs may still replay it and report
+  // files that they never read. Demote such traces too.
   if (!last_scan_ || unix_seconds > last_scan_->demotion_unix_seconds + kMaxBundleAgeSeconds)
     return;
   DemoteTraces([&](const StoredTrace& trace) {
@@ -315,7 +317,8 @@ void ReleaseHistory::DemoteUnconfirmedTraces() {
 void ReleaseHistory::DemoteLeastPopularTraces(uint64_t new_trace_id, int64_t unix_seconds) {
   const auto get_weight = [&](const StoredTrace& trace) {
     const double report_count = GetReportCount(trace);
-    // The present report does not count, so a flood of different ones evicts only idle traces.
+    // The new trace's latest report adds only kFirstReportWeight, so that a flood of different
+    // reports evicts only idle traces.
     if (trace.record.id == new_trace_id) {
       return (report_count - 1) / kAdmissionRatio + kFirstReportWeight;
     }

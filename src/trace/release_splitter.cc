@@ -15,7 +15,8 @@ namespace {
 
 // A job that reads from this many subdirectories uses their parent as a whole.
 constexpr size_t kMinWideChildCount = 8;
-// A job reads a larger release for longer than its own bundle takes to load.
+// A release counts as a package up to these sizes. A larger one takes a job longer to read than its
+// own bundle takes to load.
 constexpr uint64_t kMaxPackageBytes = 64 * kMiB;
 constexpr size_t kMaxPackageSteps = 2048;
 
@@ -86,7 +87,8 @@ bool IsRelease(const UsedDirectory& directory) {
   if (name.empty() || (directory.children.size() == 1 && directory.direct_file_count == 0)) {
     return false;
   }
-  // No unrelated software of any size lies beside the subdirectories that the job has entered.
+  // Tests whether the subdirectories that the job has entered hold at least half the entries of
+  // `directory`.
   uint64_t entry_count = directory.entry->listing->name_count();
   for (const UsedDirectory* child : directory.children) {
     entry_count += child->entry->listing->counts().entry_count;

@@ -18,8 +18,8 @@ namespace {
 // Code moves into the gaps between the ranges of a rebuilt file, so those up to this size are
 // filled. Unlike a margin, that adds nothing when it is repeated.
 constexpr uint64_t kMaxFilledGapBytes = 512 * kKiB;
-// An exact trace lacks the kernel's read-around, which gives the others this margin. It becomes
-// inexact, so it gets the margin once.
+// Added around the ranges of an exact trace, which lacks the kernel's read-around. The mapped trace
+// is inexact, so the margin is added only once.
 constexpr uint64_t kExactMarginBytes = 64 * kKiB;
 // Only the largest rebuilt files are parsed. Filled gaps cover most of a small one.
 constexpr size_t kMaxAlignedFileCount = 256;

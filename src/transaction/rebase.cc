@@ -114,7 +114,8 @@ class LogRebaser {
     return OkStatus();
   }
 
-  // To remove a directory, the transaction has displaced every child that it had then.
+  // Finds the children that others have added to a directory which the transaction has removed.
+  // Every child that the transaction has seen is in displaced_children.
   Status FindUnseenChildren() {
     for (const auto& [node, entry] : entries_) {
       if (node->link_count > 0 || !entry->is_directory()) continue;

@@ -15,8 +15,8 @@ struct ViewCommand {
   bool writes_output_to_standard_error = false;
   // How long to wait, after the command has ended, for its descendants and their open files.
   Duration background_timeout;
-  // On a terminal, success then needs the word "commit", as for any command that takes control of
-  // the terminal.
+  // If set and on a terminal, the user must type "commit" to publish, as after any command that
+  // takes control of the terminal.
   bool is_default_shell = false;
   // Whether access to published entries may depend on their group, so that an attempt to preserve
   // an unmapped group must fail.

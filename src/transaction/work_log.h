@@ -30,7 +30,8 @@ struct WorkNode {
   Timestamp ctime;  // Neither ctime nor atime is published.
   Timestamp atime;
   std::string symlink_target;
-  // What the transaction has set. The rest is that of the base entry.
+  // Whether the transaction has set each attribute. An attribute that is not set comes from the
+  // base entry.
   bool has_own_mode = false;
   bool has_own_uid = false;
   bool has_own_gid = false;

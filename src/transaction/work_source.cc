@@ -57,7 +57,8 @@ class WorkSource : public Source {
       if (child == nullptr) continue;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
       item.entry.name = name;
-      item.is_excludable = is_new_name;  // Omitting any other would remove a published entry.
+      // Excluding an existing name would remove its published entry.
+      item.is_excludable = is_new_name;
       return item;
     }
     return std::nullopt;

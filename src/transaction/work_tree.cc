@@ -136,7 +136,8 @@ StatusOr<WorkNode*> WorkTree::CreateNode(const ChildName& name, WorkNode initial
 
 Status WorkTree::LinkNode(WorkNode& node, const ChildName& name) {
   ZENITH_RETURN_IF_ERROR(CheckWritable(name));
-  // RemoveUnusedContent has removed the content of such a node.
+  // A node without links or handles cannot be linked again, since RemoveUnusedContent has deleted
+  // its content.
   if (node.link_count == 0 && node.open_count == 0) return MakeFileSystemError(ENOENT);
   return node.is_writable ? SetLinks({{name, &node}}) : MakeFileSystemError(EXDEV);
 }
@@ -255,7 +256,7 @@ Status WorkTree::CopyContent(WorkNode& node, uint64_t kept_bytes) {
   }
   node.has_own_content = true;
   const Status status = log_.SaveNode(node);
-  node.has_own_content = status.ok();  // A write must not succeed in a copy that the log omits.
+  node.has_own_content = status.ok();  // Writes must not go to a copy that the log does not record.
   ZENITH_RETURN_IF_ERROR(status);
   std::move(remove_copy).Cancel();
   node.content = std::move(copy);

@@ -9,7 +9,8 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kMaxHistoryBytes = 32 * kMiB;  // Of cached ones, and again of changed ones.
+// Applies separately to the cached histories and to the changed ones.
+constexpr uint64_t kMaxHistoryBytes = 32 * kMiB;
 constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
 constexpr uint64_t kMaxTotalPathBytes = kMaxTraceMessageBytes / 2;
 constexpr int kBundleThreadCount = 4;
@@ -67,7 +68,8 @@ void ReleaseTable::RecordVotes(const std::string& release, const HistoryPtr& his
   CacheHistory(release, history);  // It may have candidates without having a trace.
   const auto found = state_.releases.find(release);
   if (found == state_.releases.end() || changes_.contains(release)) return;
-  // Every site that runs the release fetches a new bundle, so its attributes are only approximate.
+  // Rebuild the bundle only if the rounded attributes change, since every site that runs the
+  // release fetches each new bundle.
   const auto approximate = [&](const TraceRecord& record) {
     return std::pair(std::bit_width(record.attributes.report_count),
                      GetLastReportTime(record) * kRemovalPeriodsPerLifetime / lifetime_seconds_);
@@ -94,7 +96,7 @@ StatusOr<ObjectRef> ReleaseTable::WriteBundle(const std::string& release, Releas
   history.SortTraces();
   const std::vector<Trace> traces = history.ListTraces();
   if (traces.empty() || !IsDirectory(directory.get())) return ObjectRef();
-  // A report includes its job's misses, so only a trace that was mapped from other content has any.
+  // Only an inherited, inexact trace can lack reads of its job, since a report includes its misses.
   const bool has_predicted_trace = std::ranges::any_of(
       history.ListRecords(),
       [](const TraceRecord& record) { return record.is_inherited && !record.attributes.is_exact; });
@@ -183,8 +185,9 @@ void ReleaseTable::RemoveRelease(const std::string& release) {
 }
 
 void ReleaseTable::EnforceLimits() {
-  // Idle releases are evicted first, the longest idle before the others. Then come the newest of
-  // those that only reports have created, so a flood evicts only itself.
+  // Eviction order: releases idle since before `idle_time`, the longest idle first; then releases
+  // that only reports have created, the newest first, so that a flood of reports evicts its own
+  // releases.
   const int64_t idle_time = GetUnixSeconds() - lifetime_seconds_ / kIdlePeriodsPerLifetime;
   std::vector<std::tuple<int, int64_t, std::string>> ranked;
   for (const auto& [release, entry] : index_.releases) {

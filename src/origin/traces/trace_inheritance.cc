@@ -137,7 +137,8 @@ Status TraceInheritance::PropagateReports(const std::set<std::string>& changed_r
     return ++successor_counts[succession.predecessor] > kMaxLateSuccessors;
   });
 
-  // A release that gets its first report also learns the other programs of an established one.
+  // Each of `new_releases` also inherits the traces of an established predecessor, for the programs
+  // that have not run on it yet.
   const std::vector<std::string> paths(new_releases.begin(), new_releases.end());
   const auto is_first_report = [&](const Succession& succession) {
     return new_releases.contains(succession.release) &&
@@ -175,7 +176,8 @@ Status TraceInheritance::ApplySuccession(const Succession& succession, const Ent
       .predecessor = {{old_root == nullptr ? tree_.root : old_root, predecessor}},
       .predicted_files = &old_files,
       .aligner = &aligner_};
-  // A new package beside the traced ones is not a new file of their jobs.
+  // Add no new files to the traces of a package tree: a package that is added beside the traced
+  // ones is unrelated to their jobs.
   if (release == predecessor && IsPackageTree(releases, release)) context.predecessor.reset();
   ZENITH_ASSIGN_OR_RETURN(MappedTraceSet mapped, MapTraces(context, {&bundle.set, 1}));
   if (release != predecessor) mapped.predicted_files.merge(predicted_files_.LoadFiles(release));
@@ -186,7 +188,8 @@ Status TraceInheritance::ApplySuccession(const Succession& succession, const Ent
   std::optional<std::string> recorded_predecessor = predecessor;
   if (release == predecessor) {
     history->ReplaceSteps(std::move(traces));
-    // Sites that have run only the earlier release must still fetch this one after a fix.
+    // Keep the recorded predecessor after a change in place, so that sites that have run only that
+    // predecessor still prefetch this release.
     if (target->second.predecessor) recorded_predecessor.reset();
   } else {
     history->AddInheritedTraces(std::move(traces));

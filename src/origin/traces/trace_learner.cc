@@ -18,7 +18,7 @@ constexpr Duration kHeadCheckInterval = milliseconds(50);
 constexpr Duration kMinFlushInterval = milliseconds(250);
 constexpr Duration kMinSaveInterval = seconds(2);
 constexpr Duration kMaxExpiryInterval = std::chrono::minutes(10);
-// At each commit. Otherwise the catalogs of releases that no job runs any more fill the cache.
+// Each commit trims the catalog cache to this size, which evicts the catalogs of unused releases.
 constexpr uint64_t kRetainedCatalogBytes = 8 * kMiB;
 // Each new bundle crosses the WAN to every site that runs its release.
 const TokenBucket kReleaseChangeLimit(64, seconds(30));
@@ -66,7 +66,8 @@ void TraceLearner::RunUntilStopped(const std::stop_token& stop_token) {
 
 void TraceLearner::ConsumeReport(TraceReport report) {
   const MutexLock lock(mutex_);
-  RunDueTasks(false);  // A stream of reports could keep the other thread from the lock.
+  // Run them here too, since a stream of reports can starve `thread_` of `mutex_`.
+  RunDueTasks(false);
   if (const Status status = LearnReport(std::move(report)); !status.ok()) {
     CountLearnedReport("invalid");
     LogDebug("ignoring a trace report: {}", status);
@@ -127,7 +128,7 @@ Status TraceLearner::FollowHead() {
   const Manifest& manifest = head->manifest;
   followed_revision_ = manifest.revision;
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, tree_.reader.LoadRoot(manifest.root));
-  table_.Flush();  // The pending changes fit the old tree.
+  table_.Flush();  // Before `tree_` changes, since the pending changes refer to the old tree.
   tree_.reader.cache()->Trim(kRetainedCatalogBytes);
   EntryPtr old_root = std::exchange(tree_.root, root);
   tree_.root_catalog = manifest.root;
@@ -163,7 +164,8 @@ void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, co
   for (const ProfileStep& step : trace.steps) contribution.byte_count += step.length;
   const size_t key = absl::HashOf(report_id, release);
   if (const Contribution* earlier = contributions_.Find(key)) {
-    // Reports can overtake each other. A longer one may have fewer steps, since ranges merge.
+    // Ignore a report that is no larger than `earlier`, since reports can arrive out of order.
+    // Bytes are compared first, because merged ranges can lower a later report's step count.
     if (std::pair(contribution.byte_count, contribution.step_count) <=
         std::pair(earlier->byte_count, earlier->step_count)) {
       return CountLearnedReport("ignored");

@@ -59,7 +59,8 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(const std::s
                                                                     bool is_configured) {
   if (auto upstream = FindUpstream(url)) return upstream;
   const WriterLock lock(upstreams_mutex_);
-  // No long poll of an upstream is pending once it has been idle for so long.
+  // An ended upstream is safe to remove after kUnusedTimeout without a request, since all its long
+  // polls have been answered by then.
   std::erase_if(upstreams_, [](const auto& item) {
     return item.second->has_ended &&
            GetMonotonicTime() - item.second->last_request_time.load() > kUnusedTimeout;
@@ -192,7 +193,8 @@ void SiteTraces::UpdatePushes(const Upstream& upstream, const ReleaseMap& previo
   UpdateUsage(index->releases);
   std::vector<PushRequest> requests;
   for (PushRequest& request : SelectReleasesToPush(usage_, previous, index->releases)) {
-    // Another replica than the one that the workers prefer may be much farther away.
+    // Leave the push to the workers' preferred upstream while that is healthy, since `upstream` may
+    // be much farther away.
     const auto preferred = FindUpstream(request.upstream_url);
     if (preferred.get() != &upstream && preferred != nullptr && preferred->is_healthy) continue;
     requests.push_back({std::move(request.entry), upstream.url});

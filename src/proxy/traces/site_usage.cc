@@ -8,7 +8,7 @@ namespace zenith {
 namespace {
 
 constexpr std::string_view kMagic = "ZTU1";
-// A site may skip some releases.
+// Successors are followed for this many generations, since a site may skip releases.
 constexpr int kMaxGenerationCount = 3;
 constexpr int kMaxSuccessorsPerRelease = 2;
 
@@ -56,7 +56,8 @@ StatusOr<SiteUsage> DecodeSiteUsage(std::string_view bytes) {
 std::vector<PushRequest> SelectReleasesToPush(const SiteUsage& usage, const ReleaseMap& previous,
                                               const ReleaseMap& current) {
   std::vector<PushRequest> requests;
-  // A new release may inherit from the same one as the release that the site runs.
+  // `related` adds the predecessors of the used releases, since a new release may inherit from such
+  // a predecessor instead of from the used release.
   auto related = usage.releases;
   for (const auto& [release, used] : usage.releases) {
     const auto found = current.find(release);

@@ -12,7 +12,8 @@ namespace {
 
 // No directory of releases has more names, and listing a larger one would make `rm` slow.
 constexpr uint64_t kMaxSearchedNameCount = 100'000;
-// For all directories that SearchChild enters. Resolving each link may load a catalog.
+// The limit on the entries of all directories that SearchChild enters. Each link may load a
+// catalog.
 constexpr uint64_t kMaxViewEntryCount = 1'000;
 // For each level that SearchTopLevels reads. Each directory may be a catalog to download.
 constexpr size_t kMaxLevelDirectoryCount = 256;

@@ -40,8 +40,8 @@ StatusOr<bool> LosesMostSubdirectories(TreeChange change, bool is_root) {
     if (lost_count == 0) return false;
     ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
     if (is_root || before.count > 1) return IsMajorLoss(lost_count, before.count, is_root);
-    // The only subdirectory may hold every release, as "x86_64" does, or just have a new name, as
-    // "app-1.0" does in the next archive. Its own subdirectories tell these apart.
+    // Compare one level deeper: the only subdirectory may hold every release, as "x86_64" does, or
+    // be a renamed release, as "app-1.0" is in the next archive.
     ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
     change.before = before.first;
     change.after = after.count == 1 ? after.first : nullptr;

@@ -58,8 +58,8 @@ class ChangeReviewer {
     });
   }
 
-  // The origin has compared the types and paths of the operations. They also have the content of
-  // `revision` if applying them to it once more changes nothing.
+  // Fails if applying the operations to `revision` would change its tree. The origin compares only
+  // their types and paths with those of the earlier commit.
   Status CheckSameContent(uint64_t revision) const {
     const std::string& publish_id = draft_.origin().publish_id();
     if (revision > head_.revision) {

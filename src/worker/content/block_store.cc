@@ -135,7 +135,8 @@ BlockStore::Transfer& BlockStore::FindOrAddTransfer(const BlockRef& block, Fetch
   TransferPtr& transfer = transfers_by_block_[block.hash];
   if (transfer != nullptr) return *transfer;
   const bool is_on_disk = IsOnDisk(block);
-  // Demand for one block of a speculative request would wait for all of them.
+  // On a slow link, each speculative block gets its own request, so that a later read of one block
+  // does not wait for the others.
   const bool needs_own_request = priority != FetchPriority::kDemand && fetcher_.IsLinkSlow();
   if (is_on_disk || needs_own_request || new_transfers.empty() ||
       new_transfers.back()->is_reading_disk ||
@@ -265,7 +266,8 @@ void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<Shar
   lock.unlock();
   for (const Waiter& waiter : waiters) {
     const StatusOr<SharedBytes>& outcome = outcomes.at(waiter.block.hash);
-    // The waiter's own copy of the block may be in a pack that garbage collection has kept.
+    // A waiter retries after a failure if it names another pack, which garbage collection may have
+    // kept, or if it joined more than kMaxFailureAge after the transfer began.
     const bool may_succeed_alone = waiter.block.pack != first.pack ||
                                    waiter.start_time - transfer->start_time > kMaxFailureAge;
     if (outcome.ok() || !may_succeed_alone) {

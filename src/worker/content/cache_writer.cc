@@ -17,7 +17,8 @@ constexpr uint64_t kMinDirectBatchBytes = 256 * kKiB;
 // How long writes stay buffered after the backlog was half full.
 constexpr std::chrono::milliseconds kDirectWritePause{250};
 constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
-// A use protects an entry only during the last eighth of its time in the disk cache.
+// RetainCatalogs runs this often per turnover of the disk cache, because a use renews an entry only
+// during the last eighth of the entry's lifetime.
 constexpr uint64_t kRetentionsPerCacheTurnover = 32;
 
 }  // namespace

@@ -24,8 +24,8 @@ namespace {
 // More than the daemon has threads, so requests that wait for a stalled disk delay no others.
 constexpr int kMaxThreadCount = 64;
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
-// Whoever kills both the supervisor and the daemon intends to end the mount. The daemon keeps
-// serving during this time.
+// The broker waits this long before it replaces a dead supervisor. If the daemon dies too in that
+// time, the mount was killed on purpose and is not restarted.
 constexpr Duration kTakeoverDelay = std::chrono::milliseconds(200);
 constexpr Duration kTakeoverTimeout = std::chrono::seconds(10);
 
@@ -154,7 +154,8 @@ Status StartBroker(const DaemonProcess& process, const BrokerOptions& options) {
   const FileDescriptor broker_end(sockets[1]);
   Broker broker(process, options);
   if (!broker.can_monitor_daemon()) return ErrnoError(errno, "pidfd_open");
-  // With the second fork, a signal to the children of either other process misses the broker.
+  // Fork twice, so that the broker is a child of neither the daemon nor the supervisor, and
+  // survives a signal to all their children.
   const pid_t pid = fork();
   if (pid == 0) {
     daemon_end.Reset();

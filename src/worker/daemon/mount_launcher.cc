@@ -55,7 +55,7 @@ Status ReattachMount(const LaunchOptions& options, const std::string& mount_poin
   ZENITH_ASSIGN_OR_RETURN(const FileDescriptor device,
                           RequestDevice(options.cache_directory, name));
   Status status = ReattachFileSystem(device, mount_point, options.kernel);
-  // The second request waits for a daemon that is exiting.
+  // After a failure the daemon is probably exiting. RequestDevice blocks until it has exited.
   if (!status.ok()) RequestDevice(options.cache_directory, name).IgnoreError();
   return status;
 }
@@ -164,7 +164,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   WarnAboutAnonymousCallers();
   FileDescriptor log_file;
   if (!options.stay_in_foreground) {
-    // The caller may be waiting for the end of a pipe that it passed on.
+    // Close inherited descriptors: the caller may wait for end of file on a pipe among them.
     close_range(STDERR_FILENO + 1, ~0U, 0);
     ZENITH_ASSIGN_OR_RETURN(log_file, OpenLogFile(options.log_path));
     const Status status = ReattachMount(options, handover.mount_point, log_file);
@@ -198,7 +198,8 @@ std::string GetReattachmentName(const LaunchOptions& options, const std::string&
                                 int log_descriptor) {
   if (options.stay_in_foreground) return "";
   std::string identity = fmt::format("{} {} {}", geteuid(), Quote(mount_point), options.settings);
-  // A new log file means that the cache directory was removed.
+  // The log file is part of `identity`, because a new one means that the cache directory was
+  // removed.
   const std::string log_path = fmt::format("/proc/self/fd/{}", log_descriptor);
   for (const char* path : {"/proc/self/exe", "/proc/self/ns/mnt", log_path.c_str()}) {
     struct stat attributes = {};

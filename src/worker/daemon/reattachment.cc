@@ -124,7 +124,8 @@ ReattachmentServer::ReattachmentServer(FileDescriptor socket, int device_descrip
   thread_ = std::jthread([this, device_descriptor, is_reusable = std::move(is_reusable)] {
     std::array<pollfd, 3> events = {
         {{socket_.get(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}, {device_descriptor, 0, 0}}};
-    // Every request would wake a thread that waits for the device, so that is only checked.
+    // The blocking poll omits the device, since each FUSE request would wake it. The second poll
+    // checks for a stop or a disconnected device.
     while (TEMP_FAILURE_RETRY(poll(events.data(), 2, -1)) > 0 && poll(&events[1], 2, 0) <= 0) {
       const FileDescriptor connection(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!connection.is_valid()) std::this_thread::sleep_for(kAcceptRetryInterval);

@@ -81,7 +81,8 @@ Status Supervisor::StartDaemon() {
     daemon_start_time_ = GetMonotonicTime();
     return OkStatus();
   }
-  argument_reader_.Reset();  // With it, the daemon could cut the start off checked arguments.
+  // By reading this pipe, the daemon could truncate the checked arguments.
+  argument_reader_.Reset();
   const Status status =
       daemon_main_(DaemonProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
                                  early_crash_count_ >= kCrashLoopCount));
@@ -92,7 +93,8 @@ Status Supervisor::StartDaemon() {
 
 void Supervisor::KillDaemon() {
   if (handover_.daemon_pid == 0) return;
-  // The daemon is no child of a supervisor that was its broker.
+  // Use a pidfd instead of waitpid: after a broker has become the supervisor, the daemon is not its
+  // child.
   const ProcessHandle daemon(handover_.daemon_pid);
   daemon.SendSignal(SIGKILL);
   while (!daemon.WaitForExit(kKillWarningInterval))

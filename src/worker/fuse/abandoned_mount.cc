@@ -22,7 +22,8 @@ namespace {
 
 // Far longer than the replacement of a killed daemon takes.
 constexpr unsigned kReplyTimeoutSeconds = 5;
-// For a mount whose lock is free. That alone proves nothing, because older releases take no lock.
+// The reply timeout if no process holds the mount's lock. A reply is still awaited, because older
+// releases serve without the lock.
 constexpr unsigned kUnlockedReplyTimeoutSeconds = 1;
 // For the preload process to receive its signal, or for a new supervisor to take the lock.
 constexpr std::chrono::milliseconds kUnlockDelay{300};
@@ -33,7 +34,7 @@ bool IsKilledPreloadProcess(const std::string& process_id) {
   if (!status.starts_with("Name:\tzenith-preload\n") ||
       GetProcessStatusField(status, "Threads") == "1")
     return false;
-  // Any user can give a process that name.
+  // Check `user_id` too, since any user can give a process the preload process's name.
   const auto user_id = ParseUint64(SplitText(GetProcessStatusField(status, "Uid"), '\t').front());
   return (GetProcessStatusField(status, "State").starts_with('Z') ||
           HasFatalSignal(ParseUint64(process_id).value_or(0))) &&

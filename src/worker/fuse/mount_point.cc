@@ -129,7 +129,8 @@ StatusOr<FileDescriptor> MountFileSystem(const std::string& mount_point,
 
 Status ReattachFileSystem(const FileDescriptor& device, const std::string& mount_point,
                           const KernelMountOptions& options) {
-  // Whoever unmounts and mounts by hand expects a new daemon, so an unused one gets time to end.
+  // Except under autofs, give an unused connection time to end: after a manual unmount and mount,
+  // the user expects a new daemon.
   struct statfs statistics = {};
   const bool is_automount =
       statfs(mount_point.c_str(), &statistics) == 0 && statistics.f_type == AUTOFS_SUPER_MAGIC;

@@ -27,8 +27,8 @@ std::optional<uint64_t> UserBacklog::AddQueuedRead(const Request& request) {
   queued_reads_[header.unique] = header.pid;
   const bool is_too_long = queued_reads_.size() > GetMaxActiveReadCount() / 4;
   if (is_too_long && IsReadAhead(request.GetArgument<fuse_read_in>())) return header.unique;
-  // A thread waits for a READ that is not read-ahead, so only its last READ can be one. Thread ID 0
-  // stands for every caller outside the PID namespace.
+  // A thread blocks on a synchronous READ, so all of its queued READs but the last are read-ahead.
+  // That does not hold for thread ID 0, which all callers outside the PID namespace share.
   if (header.pid == 0) return std::nullopt;
   uint64_t& last_unique = last_uniques_by_thread_[header.pid];
   const uint64_t earlier_unique = std::min<uint64_t>(last_unique, header.unique);

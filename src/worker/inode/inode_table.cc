@@ -143,7 +143,8 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   }
   if (kind == NodeKind::kFile) {
     if (record.layout_digest != layout_digest) record.layout_digest = 0;
-    // A switch may not learn of an uncached file, so such a file cannot follow the live revision.
+    // Unless `is_cacheable`, bind the node to `parent.revision` instead of the live revision, since
+    // the running switch may not invalidate it.
     graph_.SetRevision(id, is_cacheable ? parent.revision_id : FindOrAddRevision(parent.revision));
     return {id, is_cacheable, true, graph_.GetInodeNumber(id)};
   }

@@ -18,7 +18,7 @@ namespace {
 
 constexpr long kPidfdOpenCall = 434;  // The headers of glibc 2.28 lack it.
 
-// A file, because the descriptor of a directory would lead out of a container.
+// Opens a regular file, because a directory's descriptor would let a job escape its container.
 FileDescriptor OpenFileInMount(const std::string& mount_point) {
   return FileDescriptor(open(JoinPath(mount_point, kRevisionFilePath).c_str(), O_PATH | O_CLOEXEC));
 }

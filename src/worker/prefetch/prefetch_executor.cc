@@ -78,7 +78,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
     content_bytes += block.content_size;
   }
   if (batch.blocks.empty() && !batch.on_done) return;
-  // More would be evicted before its use.
+  // Decode only a batch that fits kDecodedBlockMemory, since more would be evicted before its use.
   const bool should_decode =
       stream->should_decode && content_bytes <= GetShareBytes(kDecodedBlockMemory);
   Enqueue({stream, std::move(batch), /*is_guess=*/true, should_decode});

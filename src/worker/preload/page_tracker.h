@@ -43,7 +43,8 @@ class PageTracker {
   struct Chunk {
     uint64_t claimed_pages = 0;
     uint64_t cached_pages = 0;
-    uint64_t eviction_count = 0;  // `cached_pages` is void unless this is the tracker's.
+    // `cached_pages` is valid only while this equals the tracker's count.
+    uint64_t eviction_count = 0;
   };
 
   // Calls `visit` with each chunk of `range`, the mask of the range in it, and its first page

@@ -24,7 +24,7 @@ namespace {
 constexpr int kMaxThreadsPerKind = 8;
 // What a thread needs for its slot and its decoder.
 constexpr uint64_t kBytesPerThread = 3 * kMiB / 4;
-// So many tasks wait in a socket, so that a thread need not wait for the daemon between two.
+// Tasks queued beyond the thread count, to keep the threads busy.
 constexpr size_t kSpareSlotCount = 2;
 
 int GetThreadCount(PreloadTaskKind kind) {
@@ -134,7 +134,8 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
     if (TEMP_FAILURE_RETRY(recv(socket, &slot_index, sizeof(slot_index), MSG_PEEK)) <= 0) _exit(0);
     iovec part{&slot_index, sizeof(slot_index)};
     FileDescriptor mount;
-    if (ReceiveWithDescriptor(socket, {&part, 1}, mount) <= 0) continue;  // Another thread has it.
+    // Another thread took the task.
+    if (ReceiveWithDescriptor(socket, {&part, 1}, mount) <= 0) continue;
     PreloadSlot& slot = GetSlot(kind, slot_index);
     ++slot.handover_count;
     kind == PreloadTaskKind::kStore

@@ -13,7 +13,7 @@ namespace zenith {
 struct PreloadOptions {
   std::shared_ptr<PreloadProcess> process;  // Null disables preloading.
   MountOpener open_mount;                   // By default, CloneMountAsAnyUser.
-  // Otherwise the kernel is made to read the end of each file.
+  // If false, a file's last, partial page is read through the kernel instead of being stored.
   bool stores_partial_pages = CanStorePartialPages(GetKernelRelease());
 };
 

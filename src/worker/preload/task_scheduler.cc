@@ -38,7 +38,8 @@ void TaskScheduler::Submit(PreloadTaskKind kind, PreloadTask task) {
   queue.insert(
       task.is_urgent ? std::ranges::find(queue, false, &PreloadTask::is_urgent) : queue.end(),
       std::move(task));
-  // Otherwise the scheduler is awake, or waits for a free slot.
+  // Only the first queued task needs a wake-up. With more, the scheduler is awake or waits for a
+  // slot.
   const bool is_first = queue.size() == 1;
   lock.unlock();
   if (is_first) eventfd_write(wake_event_.get(), 1);
@@ -97,7 +98,8 @@ void TaskScheduler::FinishTasks(PreloadTaskKind kind) {
   if (const std::optional<size_t> slot_index = process_.ReceiveFinishedSlot(kind)) {
     return finish_task(tasks_by_slot_[GetIndex(kind)][*slot_index]);
   }
-  // Every thread of the process holds both sockets, so none of them is running any more.
+  // A closed socket proves that all threads of the process have exited, so the slots are safe to
+  // release.
   if (is_process_running_.exchange(false)) LogWarning("preloading is off: its process has exited");
   for (auto& tasks : tasks_by_slot_) std::ranges::for_each(tasks, finish_task);
 }

@@ -7,8 +7,8 @@ namespace {
 
 using std::chrono::seconds;
 
-// A route may be unable to deliver timestamps. The last publish is then the only signed evidence,
-// and a quiet repository cannot be told from a frozen one any sooner than this.
+// The maximum age if no source delivers timestamps. The last publish time is then the only signed
+// evidence, and a shorter limit would report a quiet repository as frozen.
 constexpr std::chrono::days kMaxAgeWithoutTimestamp{7};
 constexpr seconds kMaxRepresentableAge = std::chrono::years(100);
 

@@ -13,7 +13,8 @@ constexpr seconds kMaxDelayAfterFailure{5};
 constexpr seconds kMinTimeout{2};
 constexpr seconds kMaxTimeout{10};
 constexpr std::chrono::milliseconds kMinPollInterval{250};
-// The rest of a lifetime is for fetching the new catalogs, which may need hedged requests.
+// Polling every third of a lifetime leaves two thirds for fetching the new catalogs, which may need
+// hedged requests.
 constexpr int kPollsPerLifetime = 3;
 
 }  // namespace
@@ -27,7 +28,7 @@ ManifestPoller::ManifestPoller(Fetcher& fetcher, RevisionTracker& tracker, Error
 
 void ManifestPoller::Start() {
   if (tracker_.GetLastContactTime()) contact_time_.Set(static_cast<double>(GetUnixSeconds()));
-  // The age of the answers that the mount saw is not known here, so the first round comes early.
+  // The first poll comes early, because the manifests seen at mount time may already have been old.
   const Duration delay =
       std::min<Duration>(GetLifetime() / kPollsPerLifetime, kMaxDelayAfterFailure);
   SchedulePollsOfNewReplicas(delay);

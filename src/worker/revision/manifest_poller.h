@@ -63,8 +63,8 @@ class ManifestPoller {
   std::map<int, std::shared_ptr<ScheduledPoll>> scheduled_polls_
       ABSL_GUARDED_BY(mutex_);                                                 // By replica.
   std::map<int, MonotonicTime> next_timestamp_times_ ABSL_GUARDED_BY(mutex_);  // By replica.
-  // Not the fetcher, which would demote a replica that lacks the file. Created on demand, under
-  // `mutex_`.
+  // Separate from the fetcher, which would demote a replica that lacks the timestamp file. Created
+  // on demand, under `mutex_`.
   std::unique_ptr<HttpClient> timestamp_client_;
   // Verification may fetch a key list, which must not happen on the network thread. One thread per
   // poll keeps a replica that names unavailable objects from delaying the others.

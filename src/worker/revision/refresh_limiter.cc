@@ -34,7 +34,8 @@ std::optional<Status> RefreshLimiter::TryRefresh(const std::function<bool()>& is
   std::this_thread::sleep_until(last_start_time_ + kMinRefreshInterval);
   last_start_time_ = GetMonotonicTime();
   last_result_ = refresh_(is_name_absent());
-  // A name that the poller has adopted meanwhile was not mistyped either.
+  // Charge the budget only if the name is still absent, whether the refresh or the poller would
+  // have found it.
   if (is_name_absent()) {
     budget_refill_time_ = std::clamp(budget_refill_time_ + kAbsentNameInterval,
                                      last_start_time_ + kAbsentNameInterval,

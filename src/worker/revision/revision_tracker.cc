@@ -118,7 +118,8 @@ Status RevisionTracker::CheckAdoption() const {
       now - pending_write_failure_.time > options_.fetch.timeout) {
     return pending_write_failure_.error;
   }
-  // Anybody can forge an untrusted manifest, so it counts only if no replica has the adopted one.
+  // Report `verification_failure_` only if no replica has sent the adopted manifest within
+  // `lifetime` before it, since anybody can forge a manifest that fails verification.
   const bool is_matched = verification_failure_.time - last_match_time_ <= lifetime;
   return is_current(verification_failure_) && !is_matched ? verification_failure_.error
                                                           : OkStatus();

@@ -34,7 +34,7 @@ void Heuristics::ObserveAccess(const Access& access, const TraceState& traces) {
   if (!event) return;
   if (!traces.holds_access) RecordUntracedRead(*event, traces);
   PredictBlocks(*event, traces);
-  // The others spend WAN bytes, on packs that traces predict far better.
+  // PredictPacks spends WAN bytes, so skip it while a trace predicts the packs.
   if (!traces.is_followed) PredictPacks(*event);
 }
 
