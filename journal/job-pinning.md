@@ -130,3 +130,21 @@ is set in the starter's environment, which overrides every configuration file. T
 Its mounts are now empty.
 
 conda-forge's HTCondor has no daemons (10.1, 23.0, 24.12 and 25.7 were checked), so the test uses 23.9 from Debian 13.
+
+## Entries and mounts that a job cannot be pinned on
+
+**An autofs entry that failed to mount,** in a map with a wildcard or an include for other filesystems, arrived live once its source was published.
+Only the automounter may create its directory, so nothing can be mounted on that one name in advance, and a process that covers the mount when it
+arrives loses a race. The directory is now private, with a warning, although the job then loses the map's wildcard: the alternative is a wrong result.
+The automounter's negative cache had hidden another fault from the tests: a job that entered a private direct entry after the host had mounted it hung. Such an
+entry is now covered with an empty directory.
+
+**A mount that a Slurm job's first node lacks** got a revision on each node. To agree, every `srun` of every batch job would need a step on all
+nodes, because the first node cannot know what it lacks. Selecting by publish time fails for tags and lagging replicas. So only the last node selects
+one, which keeps jobs of one and two nodes working, and the others get an empty directory. Where `srun` runs its step on all nodes anyway, it merges their records.
+The test for that showed that this step had used one node under Slurm 22.05, because of `--ntasks-per-node`. A first version read the node list in
+`slurmstepd`, where it can be that of the step.
+
+**A stopped mount** blocked every job start. It now gets 10 s to answer `listxattr`, which needs no catalog, from an orphaned process, since a request that
+the daemon has read cannot be killed. A mount on top of it would wait for its pending lookups, so it is detached first, which a user namespace cannot do.
+A job that would have read it after a longer pause now fails. An autofs trigger in the job's namespace could serve both kinds of job; it was not built.

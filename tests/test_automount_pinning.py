@@ -53,11 +53,12 @@ def test_job_pins_an_entry_that_is_not_mounted_and_never_reads_its_replacement(c
     ("{directory}", "* -fstype=bind :{mount}/&"),
     ("{directory}", "other -fstype=bind :/etc\n* -fstype=bind :{mount}/&"),
     ("{directory}", "app :{mount}/app\nadded :{mount}/added\nother -fstype=bind :/etc"),
+    ("{directory}", "app :{mount}/app\nadded :{mount}/added\nother :/etc\n* :/usr/&"),
     ("/-", "{directory}/app -fstype=bind :{mount}/app"),
     ("/-", "{directory}/app :{mount}/app\n{directory}/added :{mount}/added"),
 ], ids=[
-    "exclusive", "mixed", "wildcard", "mixed_wildcard", "mixed_absent_source", "direct",
-    "direct_absent_source",
+    "exclusive", "mixed", "wildcard", "mixed_wildcard", "mixed_absent_source",
+    "absent_source_and_foreign_wildcard", "direct", "direct_absent_source",
 ])
 @pytest.mark.parametrize("pins_all_mounts", [True, False], ids=["all", "single"])
 def test_bind_entry_shows_the_revision_of_the_job(cluster, master_key, map_text, pins_all_mounts):
@@ -71,12 +72,15 @@ def test_bind_entry_shows_the_revision_of_the_job(cluster, master_key, map_text,
     map_path.write_text(map_text.format(directory=directory, mount=source.path) + "\n")
     file = directory / "app/file"
     subprocess.check_call(["mount", "--make-rshared", "/"])  # As under systemd.
-    command = ["automount", "--foreground", "--dont-check-daemon", master]
+    command = ["automount", "--foreground", "--dont-check-daemon", "--negative-timeout=1", master]
     with subprocess.Popen(command, process_group=0) as automounter:
         try:
             wait_until(lambda: is_mounted(directory) or is_mounted(file.parent), "the trigger")
             selector = "--all" if pins_all_mounts else source.path
-            with Shell(ZENITH_BINARY, "run", selector, "--") as job:
+            warnings_path = directory.with_name("warnings")
+            redirection = ["sh", "-c", 'exec "$@" 2>"$0"', warnings_path]
+            with Shell(*redirection, ZENITH_BINARY, "run", selector, "--") as job:
+                assert ("no later mounts" in warnings_path.read_text()) == ("/usr/&" in map_text)
                 time.sleep(3 * IDLE_TIMEOUT_SECONDS)
                 source.wait_for_revision(cluster.publish({"file": "changed"}, "/app")["revision"])
                 assert file.read_text() == "changed"

@@ -1,12 +1,13 @@
 """`zenith run` on a worker that has the package: the life of a pin, nesting, and the launcher."""
 
+import select
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from harness.processes import PROJECT_ROOT
+from harness.processes import PROJECT_ROOT, TIMEOUT_SECONDS
 from harness.shell import Shell
 from harness.worker_node import AS_USER, publish_during_job
 
@@ -122,6 +123,29 @@ def test_job_starts_beside_a_dead_mount_and_never_reads_its_replacement(node, ca
     publish_during_job(node, process=job)
     assert job.communicate()[0] == "one\n"
     assert "not connected" in node.run("cat errors")
+
+
+def test_job_starts_beside_a_stopped_mount_and_never_reads_it(node):
+    node.mount_repository("/mnt/stopped")
+    node.run("mkdir /mnt/app; mount --bind /mnt/stopped/app /mnt/app")
+    daemon_pid = node.run("zenith status /mnt/stopped --json | grep -Po '\"worker_pid\": *\\K\\d+'")
+    node.run(f"kill -STOP {daemon_pid}")
+    node.write_script("job", "echo started; wait_for_publish; find /mnt/stopped /mnt/app; "
+                             "cat /mnt/sw/app/file")
+    try:
+        # This lookup holds the lock of the root directory.
+        lookup = node.start("test ! -e /mnt/stopped/absent")
+        jobs = [node.start(f"{CALLERS[name]} zenith run --all -- ./job 2>{name}.errors")
+                for name in ("root", "launcher")]
+        for job in jobs:
+            assert select.select([job.stdout], [], [], TIMEOUT_SECONDS)[0]
+    finally:
+        node.run(f"kill -CONT {daemon_pid}")
+    publish_during_job(node)
+    for job in jobs:
+        assert job.communicate()[0].split() == ["started", "/mnt/stopped", "/mnt/app", "one"]
+    assert lookup.communicate()[0] == ""
+    assert "did not answer" in node.run("cat root.errors")
 
 
 def test_daemon_in_its_own_pid_namespace_drops_only_unused_trees(node):

@@ -31,17 +31,21 @@ NodeName=first NodeAddr=127.0.0.1 Port=7001 RealMemory=1000
 NodeName=second NodeAddr=127.0.0.1 Port=7002 RealMemory=1000
 PartitionName=all Nodes=ALL Default=YES
 """
+THIRD_NODE = "NodeName=third NodeAddr=127.0.0.1 Port=7003 RealMemory=1000\n"
 READ = "cat /mnt/sw/app/file"
 
 
 @pytest.fixture
 def nodes(start_worker_node, request):
-    """A login node without a Zenith mount, and two workers. The parameter extends slurm.conf."""
+    """A login node without a Zenith mount, and two workers. The parameter extends slurm.conf, and
+    may define a third worker."""
     configuration = CONFIGURATION + getattr(request, "param", "")
     login, first, second = (start_worker_node() for _ in range(3))
     (login.shared_directory / "slurm.conf").write_text(configuration)
     login.run("umount /mnt/sw; mungekey --create --keyfile munge.key")
     daemons = {login: "slurmctld", first: "slurmd -N first", second: "slurmd -N second"}
+    if THIRD_NODE in configuration:
+        daemons[start_worker_node()] = "slurmd -N third"
     for node, daemon in daemons.items():
         node.run(f"""
             cp slurm.conf /etc/slurm/
@@ -51,8 +55,8 @@ def nodes(start_worker_node, request):
                 --pid-file /run/munge.pid --log-file /run/munge.log --seed-file /run/munge.seed
             {daemon}
         """)
-    wait_until(lambda: login.run("sinfo --noheader --format '%D %t'") == "2 idle")
-    return login, first, second
+    wait_until(lambda: login.run("sinfo --noheader --format '%D %t'") == f"{len(daemons) - 1} idle")
+    return tuple(daemons)
 
 
 def test_batch_job_has_one_revision_in_all_steps_and_a_job_that_it_submits_has_its_own(nodes):
@@ -274,6 +278,44 @@ def test_steps_agree_on_a_mount_that_the_first_node_lacks(nodes):
     publish_during_job(second)
     job.communicate(timeout=TIMEOUT_SECONDS)
     assert login.run("cat job.out") == "one one"
+
+
+@pytest.mark.parametrize("nodes", [THIRD_NODE], indirect=True, ids=["three_nodes"])
+def test_nodes_never_read_two_revisions_of_a_mount_that_the_first_node_lacks(nodes):
+    login, first, second, third = nodes
+    first.run("umount /mnt/sw")
+    second.run("umount /mnt/sw")
+    second.mount_repository(options="--switch manual")
+    third.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
+    read = f"sh -c '/bin/{READ} 2>/dev/null || true'"
+    assert login.run(f"$AS_USER srun --quiet -N3 {read}") == "one one"
+    login.write_script("job", f"env -i /usr/bin/srun --jobid=$SLURM_JOB_ID /bin/{read}")
+    assert login.run("$AS_USER salloc --quiet -N3 ./job") == "one one"
+
+    steps = [f"srun {options} {read}"
+             for options in ("-N1 -w second --export=PATH", "-N1 -w third", "")]
+    login.write_script("job", "{ %s; } >job.out 2>errors" % "; ".join(steps))
+    for command in ("sbatch --wait -N3", "salloc -N3"):
+        login.run(f"rm -f job.out errors; $AS_USER {command} --quiet ./job")
+        assert login.run("cat job.out") == "two two", command
+        assert "is empty for new jobs" in login.run("cat errors")
+
+
+@pytest.mark.parametrize("allocation, groups", [("-N2", ""), ("-w first : -w second", "0,1")])
+def test_nodes_never_read_two_revisions_of_a_mount_that_follows_the_job_s_start(
+        nodes, allocation, groups):
+    login, first, second = nodes
+    for worker in (first, second):
+        worker.run("umount /mnt/sw")
+    step = f"srun {groups and '--het-group=' + groups} sh -c '{READ} 2>/dev/null || true'"
+    login.write_script("job", f"wait_for_publish; {step} >job.out")
+    job = login.start(f"$AS_USER sbatch --quiet --wait {allocation} ./job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    first.mount_repository(options="--switch manual")
+    second.mount_repository()
+    publish_during_job(second)
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert login.run("cat job.out") == "two"
 
 
 def test_environment_selects_neither_paths_nor_the_record_or_namespace_of_another_job(nodes):

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
@@ -58,7 +59,10 @@ bool AttachMount(const FileDescriptor& clone, const FileDescriptor& target) {
 }
 
 bool IsDirectory(const FileDescriptor& file) {
-  return OpenPath(file.get(), ".").is_valid() || errno != ENOTDIR;
+  // A lookup of "." would check the permissions, and so wait for a file system daemon.
+  struct statx attributes = {};
+  return statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &attributes) != 0 ||
+         S_ISDIR(attributes.stx_mode);
 }
 
 bool WriteProcessFile(const std::string& path, const std::string& content) {

@@ -149,6 +149,12 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
   if (is_directory && live_path != "/" && mount.root == live_path) {
     target = DetachMounts(table, mount);
     if (!target.is_valid() || !MountMarker(target, live_path)) return false;
+  } else if (!tree.is_valid()) {
+    // A mount on `target` waits for the lookups in it, which an unresponsive daemon never answers.
+    FileDescriptor mount_point = DetachMounts(table, mount);
+    if (!mount_point.is_valid() && errno != EINVAL) return false;
+    if (mount_point.is_valid() && !MountEmptyDirectory(target = std::move(mount_point), "tmpfs"))
+      return false;
   }
   if (!tree.is_valid()) return MountEmptyDirectory(target, "tmpfs");
   const FileDescriptor new_root = CloneMount(source);
@@ -192,7 +198,10 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   if (!root.is_valid()) return DescribeErrno(operation + mount_point);
   const MountInfo* named = FindMountOfDescriptor(*table, root.get());
   if (named != nullptr && named->type == "autofs" && revision == kNoRevision) {
-    if (CallMount(root, MS_PRIVATE)) return std::nullopt;
+    // The automounter never answers a direct trigger whose entry it has already mounted.
+    const bool is_direct = named->file_system_options.find(",direct") != std::string::npos;
+    if (CallMount(root, MS_PRIVATE) && (!is_direct || MountEmptyDirectory(root, "tmpfs")))
+      return std::nullopt;
     return DescribeErrno("make " + mount_point + " private");
   }
   if (named == nullptr || !named->is_zenith()) return mount_point + " is not a Zenith mount";

@@ -12,6 +12,8 @@ namespace zenith {
 inline constexpr const char* kRecordVariable = "SLURM_ZENITH_PINS";
 // The revisions that srun itself sees, which take precedence over the job's in its step.
 inline constexpr const char* kCallerPinsVariable = "SLURM_ZENITH_CALLER_PINS";
+// The job's last node. In a step, SLURM_JOB_NODELIST may hold only that step's nodes.
+inline constexpr const char* kLastNodeVariable = "SLURM_ZENITH_LAST_NODE";
 
 struct PinRecord {
   uint32_t job_id = 0;  // 0 if there is no record.

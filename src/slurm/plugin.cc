@@ -86,11 +86,22 @@ Pins GetCallerPins(spank_t spank) {
   return IsBatchStep(spank) ? Pins() : ParsePins(GetJobVariable(spank, kCallerPinsVariable));
 }
 
+// Runs in slurmstepd, whose own environment names the node.
+bool IsLastNode(spank_t spank) {
+  const char* name = std::getenv("SLURMD_NODENAME");
+  return name != nullptr && GetJobVariable(spank, kLastNodeVariable) == name;
+}
+
 // Stores the job's record on this node. `node_pins` apply to the mounts that the job has no
 // revision for. Returns the record, or nullopt with errno set.
 std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
   for (auto& [mount_point, revision] : node_pins) {
     if (revision == kNotMounted) revision = kNoRevision;  // Version 0.1.0 parses no other word.
+  }
+  // Nodes cannot agree on a mount that the job's record lacks, so only one of them may read it.
+  Pins late_pins = node_pins;
+  if (!IsLastNode(spank)) {
+    for (auto& [mount_point, revision] : late_pins) revision = kNoRevision;
   }
   // A batch step starts the job, also when that is requeued.
   const std::optional<PinRecord> inherited =
@@ -101,12 +112,12 @@ std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
       // The user controls `inherited`, so its paths must not accumulate from step to step.
       if (!inherited || node_pins.contains(pin.first)) record.pins.insert(pin);
     }
-    record.pins.insert(node_pins.begin(), node_pins.end());
+    record.pins.insert(late_pins.begin(), late_pins.end());
     return record;
   };
-  const std::optional<PinRecord> stored = StoreNodeRecord(make_record({}), IsBatchStep(spank));
+  const std::optional<PinRecord> stored =
+      StoreNodeRecord(make_record(inherited ? Pins() : node_pins), IsBatchStep(spank));
   if (!stored) return std::nullopt;
-  // A mount that the first node lacks keeps the revision of the first step that has seen it here.
   PinRecord record = make_record(stored->pins);
   if (record.pins != stored->pins && !StoreNodeRecord(record, /*overwrite=*/true))
     return std::nullopt;
@@ -156,6 +167,7 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   if (const Pins readable = GetReadablePins(step.pins); !readable.empty())
     step.watcher.Start({zenith_path, "pins", "--watch", FormatPins(readable).c_str()});
   spank_unsetenv(spank, kCallerPinsVariable);
+  spank_unsetenv(spank, kLastNodeVariable);
   spank_unsetenv(spank, "ZENITH_REVISION");
   if (const Pins readable = GetReadablePins(step.pins); readable.size() == 1)
     spank_setenv(spank, "ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
@@ -227,6 +239,8 @@ int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** argument
     zenith::InitializeStep(spank, argument_count > 0 ? arguments[0] : "/usr/bin/zenith");
   } else if (spank_context() == zenith::kSpankContextSrun) {
     setenv(zenith::kCallerPinsVariable, zenith::FormatPins(zenith::ListOwnPins()).c_str(), 1);
+    if (!zenith::IsAuxiliaryStep(spank))
+      setenv(zenith::kLastNodeVariable, zenith::GetLastNodeName().c_str(), 1);
   } else if (std::strcmp(program_invocation_short_name, "sbatch") == 0) {
     zenith::WarnAboutSubmitterPins(spank);
   }

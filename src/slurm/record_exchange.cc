@@ -1,6 +1,7 @@
 #include "slurm/record_exchange.h"
 
 #include <cstdlib>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -21,18 +22,20 @@ int GetComponentCount() { return std::atoi(GetVariable("SLURM_HET_SIZE").c_str()
 
 bool HasOneNode() { return GetComponentCount() <= 1 && GetVariable("SLURM_JOB_NUM_NODES") == "1"; }
 
-// Returns "" outside an allocation.
-std::string GetFirstNodeName() {
-  hostlist* nodes = slurm_hostlist_create(GetVariable("SLURM_JOB_NODELIST").c_str());
-  char* first = slurm_hostlist_shift(nodes);
-  std::string name = first != nullptr ? first : "";
-  std::free(first);
+// `variable` holds a list such as "node[1-3]".
+std::vector<std::string> ListNodeNames(const std::string& variable) {
+  std::vector<std::string> names;
+  hostlist* nodes = slurm_hostlist_create(GetVariable(variable.c_str()).c_str());
+  while (char* name = slurm_hostlist_shift(nodes)) {
+    names.emplace_back(name);
+    std::free(name);
+  }
   slurm_hostlist_destroy(nodes);
-  return name;
+  return names;
 }
 
 // Runs a task on each node that `node_options` select in the first `component_count` components.
-// Exports the record of the first task, and adds all to `records`.
+// Adds their records to `records`, and exports their union, in which the lowest task ID wins.
 std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
                                           int component_count, std::set<std::string>& records) {
   const std::string group_option = "--het-group=0-" + std::to_string(component_count - 1);
@@ -40,34 +43,51 @@ std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
   // The marker tells the line from the output of a task prolog.
   const std::string script =
       std::string(R"(printf 'zenith-pin %s %s\n' $SLURM_PROCID "$)") + kRecordVariable + '"';
-  node_options.insert(node_options.end(), {"--ntasks-per-node=1", "/bin/sh", "-c", script.c_str()});
+  node_options.insert(node_options.end(), {"/bin/sh", "-c", script.c_str()});
   std::string output;
   if (!RunAuxiliaryStep(GetVariable("SLURM_JOB_ID"), node_options, output))
     return "the step that reads the job's revisions failed: " + output;
+  std::map<int, PinRecord> records_by_task;
   std::istringstream lines(output);
   for (std::string line; std::getline(lines, line);) {
     std::istringstream fields(line);
-    std::string marker, task_id, record;
+    std::string marker, record;
+    int task_id = 0;
     if (!(fields >> marker >> task_id) || marker != "zenith-pin") continue;
     std::getline(fields >> std::ws, record);
-    if (task_id == "0") setenv(kRecordVariable, record.c_str(), 1);
+    records_by_task[task_id] = ParsePinRecord(record);
     records.insert(record);
   }
+  PinRecord merged;
+  for (auto& [task_id, record] : records_by_task) {
+    if (merged.job_id == 0) merged.job_id = record.job_id;
+    merged.pins.merge(record.pins);
+  }
+  if (merged.job_id != 0) setenv(kRecordVariable, FormatPinRecord(merged).c_str(), 1);
   return std::nullopt;
 }
 
 }  // namespace
 
+std::string GetLastNodeName() {
+  const int component_count = GetComponentCount();
+  const std::vector<std::string> names = ListNodeNames(
+      "SLURM_JOB_NODELIST" +
+      (component_count > 1 ? "_HET_GROUP_" + std::to_string(component_count - 1) : ""));
+  return names.empty() ? "" : names.back();
+}
+
 std::optional<std::string> FetchRecord() {
-  const std::string node_name = GetFirstNodeName();
-  if (node_name.empty() || HasOneNode()) return std::nullopt;
+  const std::vector<std::string> names = ListNodeNames("SLURM_JOB_NODELIST");
+  if (names.empty() || HasOneNode()) return std::nullopt;
   std::set<std::string> records;
-  return CollectRecords({"--nodes=1", "--nodelist", node_name.c_str()}, 1, records);
+  return CollectRecords({"--nodes=1", "--ntasks=1", "--nodelist", names[0].c_str()}, 1, records);
 }
 
 std::optional<std::string> SynchronizeRecords() {
   if (HasOneNode()) return std::nullopt;
   std::set<std::string> records;
+  // By default each node gets one task. With --ntasks-per-node, Slurm 22.05 would use one node.
   std::optional<std::string> error = CollectRecords({}, GetComponentCount(), records);
   if (error || records.size() <= 1) return error;
   return CollectRecords({}, GetComponentCount(), records);

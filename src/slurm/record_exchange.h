@@ -1,6 +1,6 @@
-// How srun gets the PinRecord of a job that has no batch script to inherit it from. Both functions
-// put the record of the job's first node in srun's environment, and return an error message or
-// nullopt. They do nothing for a job with one node.
+// How srun gets the PinRecord of a job that has no batch script to inherit it from. The last two
+// functions put the record of the job's first node in srun's environment, and return an error
+// message or nullopt. They do nothing for a job with one node.
 #pragma once
 
 #include <optional>
@@ -8,11 +8,15 @@
 
 namespace zenith {
 
+// Returns "" outside an allocation.
+std::string GetLastNodeName();
+
 // For an srun in the shell of salloc. Runs a step on the first node.
 std::optional<std::string> FetchRecord();
 
 // For an srun that can no longer change the environment of its tasks. Runs a step on all nodes, and
-// if their records differ, a second one that replaces them.
+// if their records differ, a second one that replaces them. A mount that the first node lacks gets
+// the revision of the first one that has it.
 std::optional<std::string> SynchronizeRecords();
 
 }  // namespace zenith

@@ -19,11 +19,15 @@ struct Automounts {
   // The indirect autofs directories whose later mounts a job must not receive, each with all its
   // mount points.
   std::map<std::string, std::set<std::string>> exclusive_directories;
+  // The other indirect autofs directories, each with the mount points that its map names.
+  std::map<std::string, std::set<std::string>> mixed_directories;
 };
 
 // Reads /etc/fstab and the map files of the autofs mounts in `table`. The keys of a wildcard entry
 // are those for which the file in its `config` or `trust` option, or the source of its bind
-// mount, exists. Listing those sources mounts their file system.
-Automounts ListAutomounts(const MountTable& table);
+// mount, exists. Listing those sources mounts their file system, and skips
+// `unresponsive_paths`.
+Automounts ListAutomounts(const MountTable& table,
+                          const std::set<std::string>& unresponsive_paths = {});
 
 }  // namespace zenith

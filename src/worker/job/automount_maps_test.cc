@@ -28,6 +28,7 @@ TEST(AutomountMapsTest, ListsTheKeysOfAWildcardAndTellsWhetherOtherEntriesExist)
     std::ofstream(map_path) << "sw -fstype=zenith :url\n" << entry;
     EXPECT_TRUE(ListAutomounts(table).mount_points.contains("/auto/sw"));
     EXPECT_TRUE(ListAutomounts(table).exclusive_directories.empty()) << entry;
+    EXPECT_TRUE(ListAutomounts(table).mixed_directories["/auto"].contains("/auto/sw")) << entry;
   }
 }
 

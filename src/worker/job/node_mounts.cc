@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <fstream>
 #include <set>
 #include <sstream>
@@ -14,11 +15,14 @@
 #include "worker/job/automount_maps.h"
 #include "worker/job/control_client.h"
 #include "worker/job/pinned_mount.h"
+#include "worker/job/unresponsive_mounts.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kDefaultFirstUserId = 1000;
+// Far longer than the replacement of a mount daemon takes.
+constexpr std::chrono::seconds kReplyTimeout{10};
 
 // Returns UID_MIN of /etc/login.defs, below which the accounts are the system's.
 uint64_t ReadFirstOrdinaryUserId() {
@@ -61,14 +65,54 @@ void PrintWarning(const std::string& mount_point, std::string_view cause) {
   fmt::print(stderr, "zenith: warning: {} is empty for new jobs: {}\n", Quote(mount_point), cause);
 }
 
+// Returns the mount points, bind mounts included, of the file systems that a job would get pinned
+// and that do not answer.
+std::set<std::string> ListUnresponsivePaths(const MountTable& table) {
+  std::map<dev_t, std::string> paths_by_device;
+  for (const MountInfo& mount : table) {
+    if (mount.is_zenith() && IsOwnOrSystemMount(mount))
+      paths_by_device.emplace(mount.device_number, mount.mount_point);
+  }
+  const std::set<dev_t> device_numbers = FindUnresponsiveMounts(paths_by_device, kReplyTimeout);
+  std::set<std::string> paths;
+  for (const MountInfo& mount : table) {
+    if (device_numbers.contains(mount.device_number)) paths.insert(mount.mount_point);
+  }
+  return paths;
+}
+
+// Each of `entry_paths` leads into a live tree, and has been triggered. One that is not mounted
+// could arrive later, and the kernel cannot stop the mounts of one name. So this adds kNoRevision
+// for its autofs directory to `pins`, after it has mounted the other entries that the map names.
+void IsolateMixedDirectories(const Automounts& automounts, const std::set<std::string>& entry_paths,
+                             const MountTable& table, Pins& pins) {
+  for (const std::string& path : entry_paths) {
+    const std::string directory = std::filesystem::path(path).parent_path();
+    const auto named_paths = automounts.mixed_directories.find(directory);
+    if (named_paths == automounts.mixed_directories.end() || FindTopMount(table, path) != nullptr ||
+        !IsAutofsMount(table, directory) || !pins.emplace(directory, kNoRevision).second) {
+      continue;
+    }
+    for (const std::string& named_path : named_paths->second) {
+      if (!entry_paths.contains(named_path)) TriggerAutomount(named_path);
+    }
+    fmt::print(stderr,
+               "zenith: warning: the autofs entry {} could not be mounted, so new jobs receive no "
+               "later mounts in {}\n",
+               Quote(path), Quote(directory));
+  }
+}
+
 }  // namespace
 
 StatusOr<Pins> SelectNodeRevisions() {
-  const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
+  const MountTable initial_table = ReadMountTable().value_or(MountTable());
+  const std::set<std::string> unresponsive_paths = ListUnresponsivePaths(initial_table);
+  const Automounts automounts = ListAutomounts(initial_table, unresponsive_paths);
   std::set<std::string> autofs_paths = automounts.mount_points;
   for (const std::string& path : automounts.mount_points) TriggerAutomount(path);
   for (const auto& [path, source] : automounts.bind_sources) {
-    TriggerAutomount(path);
+    if (!IsInAnyDirectory(source, unresponsive_paths)) TriggerAutomount(path);
     autofs_paths.insert(path);
   }
   for (const auto& [path, entries] : automounts.exclusive_directories) autofs_paths.insert(path);
@@ -87,7 +131,10 @@ StatusOr<Pins> SelectNodeRevisions() {
         !device_numbers.insert(mount.device_number).second) {
       continue;
     }
-    const StatusOr<uint64_t> revision = SelectRevision(path, {});
+    const StatusOr<uint64_t> revision =
+        unresponsive_paths.contains(path)
+            ? DeadlineExceededError("its daemon did not answer within {} s", kReplyTimeout.count())
+            : SelectRevision(path, {});
     if (!revision.ok()) PrintWarning(path, GetMessage(revision.status()));
     pins[path] = revision.value_or(kNoRevision);
   }
@@ -103,6 +150,7 @@ StatusOr<Pins> SelectNodeRevisions() {
   for (const std::string& path : autofs_paths) {
     if (IsAutofsMount(*table, path)) pins[path] = kNoRevision;
   }
+  IsolateMixedDirectories(automounts, autofs_paths, *table, pins);
   return pins;
 }
 
@@ -122,6 +170,7 @@ Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
   for (const auto& [directory, mount_points] : automounts.exclusive_directories) {
     if (std::ranges::includes(pinned_paths, mount_points)) pins[directory] = kNoRevision;
   }
+  IsolateMixedDirectories(automounts, pinned_paths, table, pins);
   return pins;
 }
 
