@@ -248,6 +248,19 @@ TEST_F(PreloaderTest, ProcessKeepsTheInputOfAnUnfinishedTask) {
   EXPECT_TRUE(weak_input.expired());
 }
 
+TEST(PreloadProcessTest, EndsAProcessThatItsOwnerMayNotSignal) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  const FileDescriptor device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  EXPECT_OK(RunInChildProcess(device.get(), [&] {
+    constexpr uid_t kUserId = 65534;
+    auto process = PreloadProcess::Start(device.get());  // It stays root.
+    if (!process.ok() || setresuid(kUserId, kUserId, kUserId) != 0) return EPERM;
+    alarm(60);
+    process->reset();
+    return 0;
+  }));
+}
+
 TEST_F(PreloaderTest, StoresAgainOnlyAfterAReadHasShownAnEviction) {
   Mount({{"file", GenerateContent(2 * kPageBytes, random_)},
          {"other", GenerateContent(kPageBytes, random_)}});
