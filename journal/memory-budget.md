@@ -37,6 +37,34 @@ limit gave 5.9, 6.3 and 6.9 s, and the full catalog cache 5.5 s. Not tried: drop
 A walk of 1.3 million entries under 128 MiB was killed twice in one of several runs, with 102 MB of slab from directories that the preload process had listed
 ahead of it. A mount whose shares are reduced no longer does that.
 
+## The slowdown had three causes
+
+Each figure is one run under 256 MiB at a load of 40 to 80, so only the READ count is reliable. Without a limit it is 23,000 to 32,000.
+
+| Step | READs |
+|---|---|
+| Before | 74,000 to 80,000 |
+| Prefetching only to the disk cache, so that the job's own read brings the page in | 124,000, and slower even without a limit |
+| The full trace share | 59,000 to 63,000 |
+| That, and each page stored twice | 48,000 |
+| Twice the shares of traces, the windows and the preload process, with one store | 69,000 |
+| **Both** | 34,000 to 35,000 |
+| Both, and twice the lookahead; direct cache writes only; two malloc arenas | 34,000; 40,000; 41,000 |
+
+- We had blamed reclaim alone. But the trace share held four of the six jobs' traces, and the other two jobs set the time. Shrinking one share
+  at a time on a mount without a limit showed that.
+- A store is a page's first access and the job's read its second, which activates it. So the inactive list, at times 9 MB, held the pages that were
+  still needed, and the active list the used ones. A second store activates a page at once, and reclaim then takes the oldest. It costs about 1 s of CPU per GB.
+- With four preload threads and a window of 7 MB, the jobs overtook the stores. Shares now have weights, and these three shrink last.
+- Moving the preload process to another cgroup was rejected on paper: it would escape the administrator's limit.
+
+Under 128 MiB the READs fell from 120,000 to 81,000. The heuristics' history of all jobs now has a share too, and a job beyond it loses its history.
+
+## Mounts without privileges
+
+A mount by `fusermount3` cannot reconfigure its superblock. Invalidating entries was rejected on paper, because that detaches the mounts on them, such as a
+container's `/etc/hosts`, and marks running programs as deleted. `FUSE_NOTIFY_PRUNE` drops only unused inodes, but needs Linux 6.18.
+
 ## The endless loop
 
 The daemon sets `PR_SET_IO_FLUSHER`, so that its reclaim never waits for a page that it has yet to read. The preload process inherited the flag,

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
 
 LIMIT_BYTES = 128 << 20
@@ -48,6 +49,7 @@ def limited_mount(cluster, tmp_path):
         mount.binary.write_text(
             f'#!/bin/sh\necho $$ >{cgroup}/cgroup.procs\nexec {ZENITH_BINARY} "$@"\n')
         mount.binary.chmod(0o755)
+        mount.cgroup = cgroup
         try:
             yield mount.start()
             assert mount.get_status()["restart_count"] == 0
@@ -82,6 +84,30 @@ def test_jobs_that_read_more_than_the_limit(cluster, limited_mount):
     for _ in range(2):
         run_zenith("run", limited_mount.path, "--", "sh", "-c", script,
                    limited_mount.path / "app", cluster.directory / "source1")
+
+
+@pytest.mark.skipif(Path("/sys/kernel/mm/lru_gen").exists(), reason="needs the two LRU lists")
+def test_preloaded_pages_are_active_so_that_reclaim_takes_older_ones_first(cluster, limited_mount):
+    if len(os.sched_getaffinity(0)) < 2:
+        pytest.skip("a mount with one core does not preload")
+    file_bytes = 64 << 10
+    files = {f"{index:03}": f"{index:{file_bytes}}" for index in range(100)}
+    profile = "".join(f"0 {file_bytes} {file_bytes} {name}\n" for name in files)
+    files[".zenith-profiles/job"] = "zenith-profile 1\n" + profile
+    limited_mount.wait_for_revision(cluster.publish(files, "/app")["revision"])
+    run_zenith("run", limited_mount.path, "--", "sh", "-c", "cd $0; cat 000 001 002",
+               limited_mount.path / "app")
+
+    def get_preloaded_bytes():
+        metrics = run_zenith("status", limited_mount.path, "--metrics").stdout
+        return sum_metric(metrics, "zenith_mount_preloaded_bytes_total")
+
+    def get_active_bytes():
+        lines = (limited_mount.cgroup / "memory.stat").read_text().splitlines()
+        return int(dict(line.split() for line in lines)["active_file"])
+
+    wait_until(lambda: get_preloaded_bytes() > 3 << 20)
+    wait_until(lambda: get_active_bytes() > get_preloaded_bytes() / 2)
 
 
 def test_lookups_of_absent_names_of_every_length(cluster, limited_mount):

@@ -24,6 +24,9 @@ class RecentMap {
     return nullptr;
   }
   bool Contains(const Key& key) const { return newer_.contains(key) || older_.contains(key); }
+  size_t GetMemoryBytes() const {
+    return (newer_.capacity() + older_.capacity()) * (sizeof(std::pair<Key, Value>) + 1);
+  }
 
   // Returns false, and changes nothing, if `key` is present.
   bool Insert(const Key& key, Value value = {}) {

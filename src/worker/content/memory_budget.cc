@@ -10,9 +10,9 @@ namespace {
 
 // What the processes of an idle mount need.
 constexpr uint64_t kFixedBytes = 32 * kMiB;
-// With this much beyond kFixedBytes, every share has its full size. The shares sum to less, and
-// are rarely all in use.
-constexpr uint64_t kFullBudgetBytes = 768 * kMiB;
+// With this much beyond kFixedBytes, a share's size is its weight. The weights sum to less, and the
+// shares are rarely all in use.
+constexpr uint64_t kReferenceBudgetBytes = 768 * kMiB;
 // Below this budget, a share could not hold one request.
 constexpr uint64_t kMinBudgetBytes = 32 * kMiB;
 // An inode's record, its index entries, and its part of a switch plan and of the files that are
@@ -29,12 +29,15 @@ uint64_t GetMemoryLimit() {
 }  // namespace
 
 uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
-  const uint64_t budget_bytes = std::clamp(limit_bytes - std::min(limit_bytes, kFixedBytes),
-                                           kMinBudgetBytes, kFullBudgetBytes);
-  return share.max_mib * budget_bytes / (kFullBudgetBytes / kMiB);
+  const uint64_t budget_bytes =
+      std::max(limit_bytes - std::min(limit_bytes, kFixedBytes), kMinBudgetBytes);
+  const uint64_t bytes_per_weight = budget_bytes / (kReferenceBudgetBytes / kMiB);
+  return std::min(share.max_mib * kMiB, share.weight_mib * bytes_per_weight);
 }
 
 uint64_t GetShareBytes(MemoryShare share) { return ComputeShareBytes(share, GetMemoryLimit()); }
+
+bool IsMemoryScarce() { return GetMemoryLimit() < kFixedBytes + kReferenceBudgetBytes; }
 
 uint64_t ComputeMaxInodeCount(uint64_t limit_bytes) {
   return std::min(limit_bytes / 4 / kInodeBytes, kMaxInodeCount);

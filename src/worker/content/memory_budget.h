@@ -6,28 +6,35 @@
 
 namespace zenith {
 
-// Each value is the size in MiB on a mount that has enough memory.
 struct MemoryShare {
-  uint64_t max_mib = 0;
+  uint64_t max_mib = 0;  // The size on a mount that has enough memory.
+  // Below max_mib, the size is proportional to this and to the limit.
+  uint64_t weight_mib = max_mib;
 };
-inline constexpr MemoryShare kCatalogMemory{48};         // Decoded catalogs and extent pages.
-inline constexpr MemoryShare kDecodedBlockMemory{32};    // Plus what catalogs leave unused.
-inline constexpr MemoryShare kFetchedBlockMemory{24};    // Verified blocks, still compressed.
-inline constexpr MemoryShare kWriteBacklogMemory{40};    // Blocks on their way to the disk cache.
-inline constexpr MemoryShare kPrefetchWindowMemory{24};  // Blocks on their way to the page cache.
-inline constexpr MemoryShare kPreloadBlockMemory{12};    // Decoded blocks of the preload process.
-inline constexpr MemoryShare kTraceMemory{64};           // The traces that jobs replay.
-inline constexpr MemoryShare kRecorderMemory{64};        // The traces that jobs record.
-inline constexpr MemoryShare kPeerUploadMemory{32};      // Blocks on their way to other workers.
-inline constexpr MemoryShare kPageMapMemory{8};          // The model of the page cache.
-inline constexpr MemoryShare kCacheIndexMemory{128};     // The index of the disk cache.
+inline constexpr MemoryShare kCatalogMemory{48};       // Decoded catalogs and extent pages.
+inline constexpr MemoryShare kDecodedBlockMemory{32};  // Plus what catalogs leave unused.
+inline constexpr MemoryShare kFetchedBlockMemory{24};  // Verified blocks, still compressed.
+inline constexpr MemoryShare kWriteBacklogMemory{40};  // Blocks on their way to the disk cache.
+inline constexpr MemoryShare kRecorderMemory{64};      // The traces that jobs record.
+inline constexpr MemoryShare kPeerUploadMemory{32};    // Blocks on their way to other workers.
+inline constexpr MemoryShare kPageMapMemory{8};        // The model of the page cache.
+inline constexpr MemoryShare kCacheIndexMemory{128};   // The index of the disk cache.
+inline constexpr MemoryShare kHistoryMemory{128, 16};  // The reads that heuristics remember.
+// These shrink last, because without them a job sends a request for every file.
+inline constexpr MemoryShare kPrefetchWindowMemory{24, 48};  // Blocks waiting to be preloaded.
+inline constexpr MemoryShare kPreloadBlockMemory{12, 24};    // Decoded, in the preload process.
+inline constexpr MemoryShare kTraceMemory{64, 112};          // The traces that jobs replay.
 
-// Returns the bytes of `share` for a mount that may use `limit_bytes`. All shares shrink by the
-// same factor, so that they leave room for the kernel's caches and the allocator's overhead.
+// Returns the bytes of `share` for a mount that may use `limit_bytes`. The shares together leave
+// room for the kernel's caches and the allocator's overhead.
 uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes);
 
 // Like ComputeShareBytes, for the limit that this process had at its first call. Thread-safe.
 uint64_t GetShareBytes(MemoryShare share);
+
+// True if the limit of GetShareBytes is so low that the kernel reclaims the mount's pages and
+// inodes while a job starts.
+bool IsMemoryScarce();
 
 // Returns how many inodes a mount with `limit_bytes` lets the kernel keep.
 uint64_t ComputeMaxInodeCount(uint64_t limit_bytes);

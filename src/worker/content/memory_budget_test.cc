@@ -15,7 +15,7 @@ TEST(MemoryBudgetTest, AllSharesTogetherFitEveryLimit) {
     for (const MemoryShare share :
          {kCatalogMemory, kDecodedBlockMemory, kFetchedBlockMemory, kWriteBacklogMemory,
           kPrefetchWindowMemory, kPreloadBlockMemory, kTraceMemory, kRecorderMemory, kPageMapMemory,
-          kCacheIndexMemory}) {
+          kCacheIndexMemory, kHistoryMemory}) {
       EXPECT_GT(ComputeShareBytes(share, 0), 0);
       EXPECT_EQ(ComputeShareBytes(share, UINT64_MAX), share.max_mib * kMiB);
       total_bytes += ComputeShareBytes(share, limit_bytes);
@@ -23,6 +23,10 @@ TEST(MemoryBudgetTest, AllSharesTogetherFitEveryLimit) {
     EXPECT_LE(total_bytes + 24 * kMiB + limit_bytes / 4, limit_bytes);
     EXPECT_LE(total_bytes + 24 * kMiB + 200 * ComputeMaxInodeCount(limit_bytes), limit_bytes);
   }
+}
+
+TEST(MemoryBudgetTest, TracesOfSixLargeJobsFitUnder256MiB) {
+  EXPECT_GE(ComputeShareBytes(kTraceMemory, 256 * kMiB), 6 * 5 * kMiB);
 }
 
 class MemoryLimitTest : public testing::Test {

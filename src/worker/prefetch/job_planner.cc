@@ -151,6 +151,12 @@ uint64_t JobPlanner::GetRecorderBytes() const {
   return recorder_ ? recorder_->memory_bytes() : 0;
 }
 
+uint64_t JobPlanner::LimitHistory(uint64_t max_bytes) {
+  const MutexLock lock(mutex_);
+  if (heuristics_->GetHistoryBytes() > max_bytes) heuristics_->ClearHistory();
+  return heuristics_->GetHistoryBytes();
+}
+
 std::optional<TraceReport> JobPlanner::TakeReport(bool is_final) {
   MutexLock lock(mutex_);
   std::optional<TraceReport> report;

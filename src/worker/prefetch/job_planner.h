@@ -34,6 +34,8 @@ class JobPlanner {
 
   MonotonicTime last_access_time() const { return last_access_time_; }
   uint64_t GetRecorderBytes() const;
+  // Clears the heuristics' history if it exceeds `max_bytes`. Returns the bytes that remain.
+  uint64_t LimitHistory(uint64_t max_bytes);
 
   // Returns a report if the trace has grown by much since the last one. With `is_final`, recording
   // ends and its memory is freed.

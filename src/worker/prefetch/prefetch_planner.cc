@@ -96,7 +96,9 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
   const auto jobs = jobs_;
   lock.unlock();
   uint64_t recorder_bytes = 0;
+  uint64_t free_history_bytes = GetShareBytes(kHistoryMemory);
   for (const auto& [job, planner] : jobs) {
+    free_history_bytes -= planner->LimitHistory(free_history_bytes);
     const uint64_t own_bytes = planner->GetRecorderBytes();
     const Duration idle_time = GetMonotonicTime() - planner->last_access_time();
     const bool has_ended = is_final || idle_time > kJobTimeout;

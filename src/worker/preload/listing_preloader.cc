@@ -60,8 +60,7 @@ void ListingPreloader::ObserveListing(const Request& request, const Node& direct
                                       const Listing& listing, const TreeReader& reader) {
   // The inodes of a walk would count against the mount's cgroup instead of the job's, and can grow
   // faster than reclaim frees them.
-  const bool is_memory_limited = GetShareBytes(kCatalogMemory) < kCatalogMemory.max_mib * kMiB;
-  if (!preloader_.IsAvailable() || is_memory_limited) return;
+  if (!preloader_.IsAvailable() || IsMemoryScarce()) return;
   const MutexLock lock(mutex_);
   if (!preloader_.IsOwnRequest(request)) {
     ++listings_since_read_;

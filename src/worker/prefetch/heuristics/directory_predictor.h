@@ -31,6 +31,9 @@ class DirectoryPredictor {
   void RecordRead(const ReadEvent& event);
   // True while the job reads files in the order of their packs.
   bool IsSequential() const { return sequential_bytes_ >= kFileStartBytes; }
+  size_t GetHistoryBytes() const {
+    return directories_.GetMemoryBytes() + read_block_ends_.GetMemoryBytes();
+  }
 
  private:
   struct DirectoryState {

@@ -41,6 +41,16 @@ class Heuristics {
 
   void ObserveAccess(const Access& access, const TraceState& traces);
 
+  // The history is what grows with each read. Without it, some guesses are repeated.
+  size_t GetHistoryBytes() const {
+    return read_blocks_.GetMemoryBytes() + files_.GetMemoryBytes() + directories_.GetHistoryBytes();
+  }
+  void ClearHistory() {
+    read_blocks_.Clear();
+    files_.Clear();
+    directories_ = {};
+  }
+
  private:
   struct FileState {
     uint64_t read_bytes = 0;
