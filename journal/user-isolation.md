@@ -62,3 +62,8 @@ With `fs.fuse.default_request_timeout`, the kernel aborted the connection while 
 the timeout off, so it asks for 65,535 s. It does so only if a default is set, since otherwise a paused daemon may pause for ever.
 `max_request_timeout` cannot be overridden, so the monitor fails a request first. The limit is kept in the shared state, because the
 sysctl may change after INIT. A replayed request's age starts again, so a restart during such a wait can still miss the limit.
+
+## The log line of a slow job
+
+The monitor already wakes every 200 ms while requests wait, so it samples them, and a request pays nothing. Timing each request would be exact, but
+needs its job's identity from `/proc` before the reply. The byte counts are the whole mount's, since a fetch serves several jobs.

@@ -81,6 +81,16 @@ def test_handled_signal_does_not_fail_a_waiting_job(cluster, mount, operation):
 
 
 @pytest.mark.sanitizers
+def test_slow_job_leaves_one_log_line(cluster, mount):
+    with subprocess.Popen(["cat", mount.path / "app/data"], stdout=subprocess.DEVNULL) as job:
+        wait_for_pending_requests(mount, 1)
+        time.sleep(6)
+        cluster.origin.send_signal(signal.SIGCONT)
+    wait_until(lambda: "slow job" in mount.read_log())
+    [line] = [line for line in mount.read_log().splitlines() if "slow job" in line]
+    assert " s for file content; " in line and f'"/app/data" in thread {job.pid};' in line
+
+
 def test_waiting_requests_occupy_no_threads(cluster, mount):
     names = list(FILES)[:300]
     with ThreadPoolExecutor(len(names)) as executor:

@@ -81,15 +81,16 @@ bool RequestDispatcher::IsPinnedRequest(const Request& request) {
   return pinned_trees_.HasMountedTree(request, /*number=*/std::nullopt);
 }
 
+std::optional<std::string> RequestDispatcher::GetJobPath(const Request& request) {
+  if (context_.preloader.IsOwnRequest(request)) return std::nullopt;
+  const std::string path = GetNode(request).path;
+  return "/" + (request.header().opcode == FUSE_LOOKUP ? JoinPath(path, request.GetName()) : path);
+}
+
 void RequestDispatcher::FailRequest(const Request& request, const Status& error) {
-  const Node node = GetNode(request);
-  const bool is_absent_revision = !IsResolved(node.revision) && absl::IsNotFound(error);
-  if (!context_.preloader.IsOwnRequest(request) && !is_absent_revision) {
-    const std::string& path = node.path;
-    const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
-    context_.client.ReportIoError("/" + (is_lookup ? JoinPath(path, request.GetName()) : path),
-                                  error, request.header().uid);
-  }
+  const bool is_absent_revision = !IsResolved(GetNode(request).revision) && absl::IsNotFound(error);
+  if (const std::optional<std::string> path = GetJobPath(request); path && !is_absent_revision)
+    context_.client.ReportIoError(*path, error, request.header().uid);
   context_.channel.SendError(request, EIO);
 }
 

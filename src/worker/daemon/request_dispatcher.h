@@ -24,6 +24,7 @@ class RequestDispatcher final : public RequestHandler {
   Status HandleRequest(const Request& request, RequestContext& call) override;
   bool IsPinnedRequest(const Request& request) override;
   bool IsUrgentRequest(const Request& request) override { return IsPinningRequest(request); }
+  std::optional<std::string> GetJobPath(const Request& request) override;
   void FailRequest(const Request& request, const Status& error) override;
 
  private:

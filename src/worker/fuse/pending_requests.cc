@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "worker/fuse/fatal_signal.h"
 
@@ -16,6 +17,8 @@ constexpr std::chrono::milliseconds kMonitorInterval{200};
 constexpr std::chrono::seconds kRetryInterval{1};
 constexpr std::chrono::seconds kUrgentWaitTime{2};
 constexpr std::chrono::seconds kLongWaitTime{20};
+// Bounds the reads of /proc for one sample of the slow jobs.
+constexpr size_t kMaxSampledThreadCount = 256;
 // For the time that a request spends in the kernel's queue, and for a late monitor.
 constexpr uint64_t kTimeoutMarginSeconds = 5;
 
@@ -258,18 +261,48 @@ void PendingRequests::InspectRequest(const PendingPtr& pending, bool is_killed) 
   ResumeRequest(pending);
 }
 
+std::vector<SlowJobLog::Wait> PendingRequests::ListWaits() {
+  using enum SlowJobLog::Cause;
+  absl::flat_hash_map<uint32_t, const Pending*> oldest_by_thread;
+  for (const auto& [unique, pending] : requests_) {
+    // In these two states the reply may have been sent, and the node freed.
+    if (pending->state == State::kRunning || pending->state == State::kCancelled) continue;
+    const Pending*& oldest = oldest_by_thread[pending->request.header().pid];
+    if (oldest == nullptr || pending->start_time < oldest->start_time) oldest = pending.get();
+  }
+  std::vector<SlowJobLog::Wait> waits;
+  for (const auto& [thread_id, pending] : oldest_by_thread) {
+    if (waits.size() == kMaxSampledThreadCount) break;
+    std::optional<std::string> path = handler_.GetJobPath(pending->request);
+    if (!path) continue;
+    const fuse_in_header& header = pending->request.header();
+    SlowJobLog::Cause cause = header.opcode == FUSE_READ ? kContent : kCatalog;
+    if (pending->is_pinned) cause = kOutage;
+    if (header.opcode == FUSE_IOCTL || pending->is_absent) cause = kRevision;
+    if (pending->state == State::kQueued) cause = kUserLimit;
+    waits.push_back({0, thread_id, header.uid, cause, GetMonotonicTime() - pending->start_time,
+                     *std::move(path)});
+  }
+  return waits;
+}
+
 void PendingRequests::RunMonitor() {
   pthread_setname_np(pthread_self(), "fuse-pending");
   MutexLock lock(mutex_);
+  SlowJobLog slow_jobs;
   while (!is_stopping_ || !requests_.empty()) {
-    is_monitor_idle_ = requests_.empty();
+    is_monitor_idle_ = requests_.empty() && slow_jobs.IsEmpty();
     if (is_monitor_idle_) {
       monitor_needed_.wait(lock);
       if (is_stopping_) continue;
     }
     monitor_needed_.wait_for(lock, kMonitorInterval);
     const auto requests = requests_;
+    std::vector<SlowJobLog::Wait> waits = ListWaits();
     lock.unlock();
+    for (SlowJobLog::Wait& wait : waits) wait.job = IdentifyJob(wait.thread_id);
+    for (const std::string& line : slow_jobs.AddSample(waits, kMonitorInterval, GetMonotonicTime()))
+      LogInfo("{}", line);
     absl::flat_hash_map<uint32_t, bool> is_killed_by_thread;
     for (const auto& [unique, pending] : requests) {
       if (GetMonotonicTime() - pending->start_time < kMonitorInterval) continue;

@@ -12,6 +12,7 @@
 #include "worker/fuse/channel.h"
 #include "worker/fuse/request_context.h"
 #include "worker/fuse/request_journal.h"
+#include "worker/fuse/slow_job_log.h"
 #include "worker/fuse/user_backlog.h"
 
 namespace zenith {
@@ -28,6 +29,8 @@ class RequestHandler {
   virtual bool IsPinnedRequest(const Request& request) = 0;
   // If true, the loads of `request` are interrupted once it has waited for 2 s. May read /proc.
   virtual bool IsUrgentRequest(const Request& /*request*/) { return false; }
+  // Returns the path that the unanswered `request` concerns, or nullopt unless a job sent it.
+  virtual std::optional<std::string> GetJobPath(const Request& /*request*/) { return std::nullopt; }
   // Sends the reply for `error`.
   virtual void FailRequest(const Request& request, const Status& error) = 0;
 };
@@ -39,8 +42,8 @@ class RequestHandler {
 // The kernel keeps a killed process until its request is answered, so a monitor thread cancels the
 // requests of threads that have a fatal signal. FUSE_INTERRUPT cannot tell which those are: it is
 // sent for any signal, once per request, and an error for a signal with a handler would fail the
-// job. The monitor also fails a request before the kernel's timeout would end the mount.
-// Thread-safe.
+// job. The monitor also fails a request before the kernel's timeout would end the mount, and
+// logs slow jobs. Thread-safe.
 class PendingRequests {
  public:
   PendingRequests(const Channel& channel, RequestJournal& journal, Client& client,
@@ -97,6 +100,8 @@ class PendingRequests {
   void CancelRequest(const PendingPtr& pending, std::initializer_list<State> states,
                      CancelCause cause);
   void InspectRequest(const PendingPtr& pending, bool is_killed);
+  // Returns the oldest waiting request of each thread, without its job.
+  std::vector<SlowJobLog::Wait> ListWaits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunMonitor();
 
   const Channel& channel_;

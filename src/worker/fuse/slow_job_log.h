@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "worker/prefetch/job_identity.h"
+
+namespace zenith {
+
+// Describes each job that has waited long for the mount in one line. It works from periodic samples
+// of the waiting requests, so a request costs it nothing. Not thread-safe.
+class SlowJobLog {
+ public:
+  // A job gets its line once it has waited for kMinWaitTime and then not at all for kIdleTime, or
+  // once it has waited for kMaxWaitTime.
+  static constexpr std::chrono::seconds kMinWaitTime{2};
+  static constexpr std::chrono::seconds kIdleTime{3};
+  static constexpr std::chrono::seconds kMaxWaitTime{60};
+  static constexpr size_t kMaxJobCount = 1024;
+
+  enum class Cause { kContent, kCatalog, kRevision, kOutage, kUserLimit };
+  struct Wait {
+    JobId job = 0;
+    uint32_t thread_id = 0;
+    uint32_t user_id = 0;
+    Cause cause = Cause::kContent;
+    Duration age{0};
+    std::string path;
+  };
+
+  // Each of `waits` stands for the `interval` before `now`, and a job counts only its oldest one.
+  // Returns the lines that are due.
+  std::vector<std::string> AddSample(std::span<const Wait> waits, Duration interval,
+                                     MonotonicTime now);
+  // If false, AddSample must still be called.
+  bool IsEmpty() const { return jobs_.empty(); }
+
+ private:
+  // Totals of the whole mount.
+  struct Transfers {
+    double fetched_bytes = 0;
+    double prefetched_bytes = 0;
+    double proxy_miss_count = 0;
+    double failure_count = 0;
+  };
+  struct Job {
+    Transfers first_transfers;
+    Wait longest_wait;
+    std::array<Duration, 5> times_by_cause = {};
+    Duration wait_time{0};
+    MonotonicTime last_wait_time;
+    bool is_logged = false;
+  };
+
+  static Transfers GetTransfers();
+  static std::string DescribeJob(const Job& job);
+
+  absl::flat_hash_map<JobId, Job> jobs_;
+};
+
+}  // namespace zenith
