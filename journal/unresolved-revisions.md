@@ -39,3 +39,5 @@ A bind mount that was made provisionally, of a directory that the revision lacks
 A bind mount of a single file, and a working directory that the live tree lacks, still wait for the outage.
 
 Mounting on the live root takes that inode's lock too. With 30,000 names in the root, one waiting `stat` delayed a job's start by 20 s.
+The mount now loads the shards of a root of up to 250,000 names after each switch. Detaching the live mount in the job's namespace would need no traffic, but a
+user namespace cannot do it, and under a direct autofs entry it would stop all of the job's mounts from propagating.

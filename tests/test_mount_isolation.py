@@ -6,6 +6,7 @@ import select
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -131,3 +132,33 @@ barrier.wait()
         cluster.origin.send_signal(signal.SIGCONT)
     assert (mount.path / ".zenith/revisions/0").is_dir()
     assert not (mount.path / ".zenith/revisions/900").exists()
+
+
+def test_lookups_in_a_large_root_in_an_outage_delay_no_job_start(cluster):
+    cluster.start_origin()
+    mount = cluster.start_mount("--timeout", f"{10 * TIMEOUT_SECONDS}s", "--no-prefetch")
+    revision = cluster.publish({f"name{index}": "" for index in range(30_000)}, "/")["revision"]
+    mount.wait_for_revision(revision)
+    # The shards of the root follow the switch.
+    byte_counts = []
+
+    def has_stopped_fetching():
+        time.sleep(1)
+        byte_counts.append(get_metric(mount, "zenith_fetch_bytes_total"))
+        return byte_counts[-4:] == byte_counts[-1:] * 4
+
+    wait_until(has_stopped_fetching)
+    cluster.origin.send_signal(signal.SIGSTOP)
+    statement = """
+import time
+start_threads(lambda index: libc.access(f"name{index * 1000}".encode(), 0), 30)
+start_threads(lambda index: libc.mkdir(f"name{index * 1000}x".encode(), 0), 30)
+time.sleep(0.5)
+"""
+    try:
+        with start_user(mount, statement):
+            job = run_zenith("run", mount.path, "--", "cat", mount.path / ".zenith/revision",
+                             timeout=TIMEOUT_SECONDS)
+            assert job.stdout == f"{revision}\n"
+    finally:
+        cluster.origin.send_signal(signal.SIGCONT)

@@ -1,6 +1,7 @@
 """Mounts and pinned jobs of root, of an ordinary user and in a user namespace."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import ZENITH_BINARY, write_tree
+from test_mount_memory import create_memory_cgroup
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change users")
 
@@ -89,6 +91,25 @@ def test_ordinary_user_mounts_through_fusermount(run_script):
         while grep -q "$PWD/mount " /proc/self/mountinfo; do sleep 0.05; done
     """)
     assert output == ["private", "already at revision 2", "tree"]
+
+
+@pytest.mark.skipif(not shutil.which("fusermount3"), reason="needs fusermount3")
+def test_mount_through_fusermount_drops_inodes_under_a_memory_limit(run_script, cluster):
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 18):
+        pytest.skip("needs Linux 6.18")
+    cluster.publish({f"{index // 100}/{index}": "" for index in range(20_000)}, "/nightly/0")
+    for index in range(1, 24):
+        cluster.run_publisher_command("cp", "nightly/0", f"nightly/{index}")
+    with create_memory_cgroup() as cgroup:
+        entry_count, inode_count, directory = run_script(f"""
+            sh -c "echo \\$\\$ >{cgroup}/cgroup.procs; exec $AS_USER $MOUNT"
+            $AS_USER sh -ec '
+                top=$PWD; cd mount/nightly/0/0; du -a $top/mount/nightly | wc -l
+                $top/zenith status $top/mount --metrics | sed -n "s/^zenith_mount_inodes //p"
+                /bin/pwd -P'
+        """)
+    assert int(entry_count) == 24 * 20_201 + 1 and float(inode_count) < 330_000
+    assert directory.endswith("/mount/nightly/0/0")
 
 
 def test_ordinary_user_mounts_in_a_user_namespace(run_script):

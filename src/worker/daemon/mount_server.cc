@@ -38,6 +38,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       walk_monitor_(&context_.walks, MakePendingRequestLister()),
       switcher_(&context_, &walk_monitor_),
       policy_(&context_, &switcher_, options_.switch_automatically),
+      root_shards_(client),
       reaper_(client->GetAdoptedRevision().number),
       pinned_trees_(&context_, &reaper_, device_number_),
       control_(&context_, &switcher_, &policy_, &pinned_trees_, options_.hooks),
@@ -98,6 +99,7 @@ void MountServer::RunMaintenance() {
   const Revision live = context_.table.GetLiveRevision();
   revision.Set(static_cast<double>(live.number));
   inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
+  root_shards_.StartLoads(live);
   if (policy_.NeedsUpdate() || context_.negatives.HasExcessEntries()) ScheduleBackgroundWork();
   CheckInodeCount();
 }
@@ -133,8 +135,10 @@ void MountServer::DropExcessInodes() {
   const size_t max_held_count = std::min(kMaxHeldFileCount, options_.max_inode_count / 4);
   const std::vector<std::string> paths = ListFilesToHold(context_.table, max_held_count);
   const auto drop_inodes = [this] {
-    return options_.drop_unused_inodes ? options_.drop_unused_inodes()
-                                       : DropUnusedInodes(options_.mount_point, device_number_);
+    const Status status = options_.drop_unused_inodes
+                              ? options_.drop_unused_inodes()
+                              : DropUnusedInodes(options_.mount_point, device_number_);
+    return status.ok() ? status : context_.channel.PruneInodes(context_.table.ListInodes());
   };
   const StatusOr<FileDescriptor> root = OpenMount();
   const Status status = root.ok() ? RunWithFilesHeld(*root, paths, drop_inodes) : drop_inodes();
@@ -147,6 +151,7 @@ void MountServer::ScheduleBackgroundWork() {
   background_thread_.TrySubmit([this] {
     // RunMaintenance retries after a failure.
     policy_.Update();
+    root_shards_.StartLoads(context_.table.GetLiveRevision());
     if (context_.negatives.HasExcessEntries())
       switcher_.RunExclusively([this] { context_.negatives.EvictEntries().IgnoreError(); });
   });

@@ -9,6 +9,7 @@
 #include "worker/daemon/request_dispatcher.h"
 #include "worker/daemon/request_loop.h"
 #include "worker/daemon/shared_state.h"
+#include "worker/revision/root_shard_loader.h"
 #include "worker/vfs/inode_limit.h"
 
 namespace zenith {
@@ -69,6 +70,7 @@ class MountServer {
   WalkMonitor walk_monitor_;
   RevisionSwitcher switcher_;
   SwitchPolicy policy_;
+  RootShardLoader root_shards_;
   RevisionReaper reaper_;
   PinnedTrees pinned_trees_;
   ControlServer control_;

@@ -4,6 +4,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -108,6 +109,26 @@ void Channel::InvalidateAttributes(uint64_t node_id) const {
 Status Channel::FlushIfFull(InvalidationBatch& batch) const {
   if (batch.messages().size() < kMaxBatchMessageCount) return OkStatus();
   return ApplyInvalidations(std::exchange(batch, {}));
+}
+
+Status Channel::PruneInodes(std::span<const uint32_t> node_ids) const {
+  constexpr int kNotifyPrune = 9;  // FUSE_NOTIFY_PRUNE, which older headers lack.
+  struct Message {
+    fuse_out_header header = {.error = kNotifyPrune};
+    uint32_t count = 0;
+    std::array<uint32_t, 3> padding = {};
+    std::array<uint64_t, 512> node_ids = {};
+  } message;
+  const Status status = RunInChildProcess(descriptor_, [&] {
+    for (; !node_ids.empty(); node_ids = node_ids.subspan(message.count)) {
+      message.count = std::min(node_ids.size(), message.node_ids.size());
+      std::ranges::copy(node_ids.first(message.count), message.node_ids.begin());
+      message.header.len = offsetof(Message, node_ids) + message.count * sizeof(uint64_t);
+      if (write(descriptor_, &message, message.header.len) < 0) return errno;
+    }
+    return 0;
+  });
+  return AddContext(status, "dropping inodes needs CAP_SYS_ADMIN or Linux 6.18");
 }
 
 Status Channel::ApplyInvalidations(const InvalidationBatch& batch) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -64,6 +65,9 @@ class Channel {
   Status ApplyInvalidations(const InvalidationBatch& batch) const;
   // Applies and clears `batch` if it has reached a few megabytes.
   Status FlushIfFull(InvalidationBatch& batch) const;
+  // Makes the kernel drop those of `node_ids` that no process uses. Unlike an invalidation, it
+  // detaches no mount. Needs Linux 6.18, but no privilege. Waits like ApplyInvalidations.
+  Status PruneInodes(std::span<const uint32_t> node_ids) const;
 
  private:
   void WriteReply(const Request& request, int error_number, std::string_view payload) const;

@@ -268,22 +268,36 @@ void InodeTable::RecordSentContent(NodeId id, uint64_t byte_count) {
       std::min<uint64_t>(page_count + (byte_count + kPageBytes - 1) / kPageBytes, UINT32_MAX);
 }
 
-std::vector<CachedFile> InodeTable::ListCachedFiles() const {
-  std::vector<CachedFile> files;
+void InodeTable::VisitRecords(absl::FunctionRef<void(NodeId, const NodeRecord&)> visit) const {
   NodeId id = kRootNodeId;
   for (MutexLock lock(mutex_); id < storage_.end_id;) {
     for (size_t count = 0; count < kNodesPerLock && id < storage_.end_id; ++count) {
       const NodeRecord& record = graph_.GetRecord(id);
-      if (record.kind == NodeKind::kFile && record.sent_page_count > 0)
-        files.push_back(
-            {record.key, record.is_cached ? 0 : record.revision_id, record.sent_page_count});
+      visit(id, record);
       id += record.word_count;
     }
     lock.unlock();
     std::this_thread::sleep_for(kLockPause);
     lock.lock();
   }
+}
+
+std::vector<CachedFile> InodeTable::ListCachedFiles() const {
+  std::vector<CachedFile> files;
+  VisitRecords([&](NodeId, const NodeRecord& record) {
+    if (record.kind == NodeKind::kFile && record.sent_page_count > 0)
+      files.push_back(
+          {record.key, record.is_cached ? 0 : record.revision_id, record.sent_page_count});
+  });
   return files;
+}
+
+std::vector<NodeId> InodeTable::ListInodes() const {
+  std::vector<NodeId> ids;
+  VisitRecords([&](NodeId id, const NodeRecord& record) {
+    if (record.kind == NodeKind::kFile || record.kind == NodeKind::kDirectory) ids.push_back(id);
+  });
+  return ids;
 }
 
 void InodeTable::SetVariable(uint32_t variable_id, uint64_t value) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <span>
@@ -121,6 +122,8 @@ class InodeTable {
   // Call when `byte_count` bytes of file `id` are sent to the kernel.
   void RecordSentContent(NodeId id, uint64_t byte_count);
   std::vector<CachedFile> ListCachedFiles() const;
+  // Returns the files and directories. Any of them may have been freed on return.
+  std::vector<NodeId> ListInodes() const;
 
   // Numbers that survive the process. A variable whose value is 0 is not listed and uses no memory.
   void SetVariable(uint32_t variable_id, uint64_t value);
@@ -147,6 +150,8 @@ class InodeTable {
   void EndSwitch();
 
  private:
+  // Releases mutex_ regularly, so that requests go on.
+  void VisitRecords(absl::FunctionRef<void(NodeId, const NodeRecord&)> visit) const;
   Node MakeNode(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const Revision& GetHistoryEntry(uint32_t sequence) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the root that was looked up by `revision.number` alone, after resolving it, or 0.
