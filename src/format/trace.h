@@ -58,8 +58,8 @@ struct TraceSet {
   std::vector<Member> traces;
 };
 
-// Leaves out the last traces and steps that would exceed a limit. A path that has several file
-// sizes gets the largest.
+// Leaves out the last traces and steps that would exceed a limit, but keeps reads in preference to
+// names. A path that has several file sizes gets the largest.
 TraceSet BuildTraceSet(std::span<const Trace> traces);
 
 // The inverse of BuildTraceSet. Each result is within the limits of a profile.

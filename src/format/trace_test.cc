@@ -57,5 +57,14 @@ TEST(TraceTest, EncodingStaysWithinTheLimits) {
             kMaxProfileSteps);
 }
 
+TEST(TraceTest, NamesYieldToReadsAtTheLimit) {
+  Trace trace{Profile(kMaxProfileSteps - 1, {.path = "absent", .kind = StepKind::kAbsent})};
+  const Profile reads = {{"a", 1, 0, 1}, {"b", 1, 0, 1}, {"c", 1, 0, 1}};
+  trace.steps.insert(trace.steps.end(), reads.begin(), reads.end());
+  const Profile steps = ExpandTrace(BuildTraceSet({{trace}}), 0).steps;
+  ASSERT_EQ(steps.size(), kMaxProfileSteps);
+  EXPECT_EQ(Profile(steps.end() - 3, steps.end()), reads);
+}
+
 }  // namespace
 }  // namespace zenith
