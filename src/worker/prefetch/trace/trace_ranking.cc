@@ -81,6 +81,11 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
     score.total_bits += bits;
     score.recent_bits = kDecay * score.recent_bits + bits;
   }
+  const TraceMask earlier_traces = covering_traces_ | 1U << leader_;
+  const bool is_uncovered =
+      observed_count_ > 1 && (model_.GetReaders(path_index) & earlier_traces) == 0;
+  if (const int reader = FindBestReader(path_index); is_uncovered && reader >= 0)
+    covering_traces_ = earlier_traces | 1U << reader;
   SelectTraces();
   const uint32_t jump_count = scores_[leader_].jump_count;
   is_unordered_ |=
@@ -120,9 +125,7 @@ void TraceRanking::SelectTraces() {
   // A trace with the job's order and a few holes predicts more than a complete one without it.
   if (leader_ < 0 || scores_[leader_].total_bits > scores_[best].total_bits + kMaxContenderBits) {
     leader_ = is_unordered_ ? best : FindCheapestTrace(eligible_traces_, &Score::recent_bits);
-    const TraceMask similar_traces = select(
-        [&](const Score& score, size_t) { return 3 * score.lacked_count <= 2 * observed_count_; });
-    selection_ = {(eligible_traces_ & similar_traces) | 1U << leader_};
+    selection_ = {(eligible_traces_ & covering_traces_) | 1U << best | 1U << leader_};
     return;
   }
   const TraceMask contenders =

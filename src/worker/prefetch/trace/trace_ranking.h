@@ -37,7 +37,8 @@ class TraceRanking {
   bool IsUnordered() const { return is_unordered_; }
 
   // If some traces hold all of the job's files, the files on which the best of them agree are
-  // predicted. Otherwise the job is a new program, and the union of the similar traces is.
+  // predicted. Otherwise the job is a new program, and the union of the few traces that together
+  // hold its files is.
   struct Selection {
     bool Holds(const TraceModel& model, uint32_t unit) const {
       const TraceUnit& item = model.units()[unit];
@@ -72,6 +73,8 @@ class TraceRanking {
   std::array<Score, kMaxTracesPerSet> scores_{};
   uint32_t observed_count_ = 0;
   TraceMask eligible_traces_ = 0;
+  // Each of these has led, or was the best reader of a file that the earlier ones lacked.
+  TraceMask covering_traces_ = 0;
   int leader_ = 0;
   bool is_unordered_ = false;
   Selection selection_;

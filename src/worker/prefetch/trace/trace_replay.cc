@@ -79,7 +79,8 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   const size_t index = state.chunk_number - 1;
   if (std::exchange(chunks[index].is_read, true)) return;
   if (state.chunk_kind == static_cast<uint32_t>(Kind::kOrdered) &&
-      index >= slow_start_.first_chunk_index) {
+      index >= slow_start_.first_chunk_index &&
+      (model_.units()[read_unit].traces & slow_start_.earlier_traces) == 0) {
     slow_start_.max_new_bytes += std::max(slow_start_.new_bytes, kSlowStartBytes);
   }
   // A chunk of a union also holds the files of other programs, and one trace alone leaves holes.
