@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kMaxDecoderThreads = 4;
 constexpr uint64_t kEntryOverheadBytes = 256;
+constexpr uint64_t kPartCapacityDivisor = 8;
 constexpr size_t kBlocksPerTask = 6;
 constexpr size_t kMaxQueuedBlocks = 512;
 
@@ -17,6 +18,7 @@ constexpr size_t kMaxQueuedBlocks = 512;
 BlockCache::BlockCache(std::function<uint64_t()> get_capacity_bytes)
     : get_capacity_bytes_(std::move(get_capacity_bytes)),
       decoded_(get_capacity_bytes_()),
+      parts_(get_capacity_bytes_() / kPartCapacityDivisor),
       decoder_pool_("decoder", std::min(GetCoreCount(), kMaxDecoderThreads)) {}
 
 StatusOr<DecodedBlockPtr> BlockCache::Decode(const StoredBlock& stored) {
@@ -69,6 +71,26 @@ void BlockCache::DecodeQueued(std::span<const StoredBlock> blocks) {
     if (const MutexLock lock(mutex_); queued_.erase(MakeKey(stored.block)) == 0) continue;
     Decode(stored).IgnoreError();  // A reader meets the same error.
   }
+}
+
+void BlockCache::StartDecodingPart(const BlockPart& part, const SharedBytes& stored_bytes) {
+  if (part.length == part.block.content_size) return StartDecoding({{{part.block, stored_bytes}}});
+  decoder_pool_.TrySubmit([this, part, stored_bytes] {
+    const size_t size = part.block.content_size;
+    const auto content = std::make_unique_for_overwrite<char[]>(size);
+    if (!DecompressBlock(part.block, stored_bytes.view, {content.get(), size}).ok()) return;
+    parts_.Insert(MakeKey(part),
+                  SharedBytes::FromString({content.get() + part.offset, part.length}),
+                  part.length + kEntryOverheadBytes);
+  });
+}
+
+bool BlockCache::TakePart(const BlockPart& part, std::span<char> output) {
+  const std::optional<SharedBytes> bytes = parts_.Find(MakeKey(part));
+  if (!bytes) return false;
+  parts_.Erase(MakeKey(part));
+  bytes->view.copy(output.data(), output.size());
+  return true;
 }
 
 void BlockCache::Consume(const BlockRef& block, DecodedBlock& decoded, uint64_t byte_count) {

@@ -22,6 +22,13 @@ struct StoredBlock {
   SharedBytes bytes;  // Verified.
 };
 
+// A range of the content of `block`.
+struct BlockPart {
+  BlockRef block;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
 struct DecodedBlock {
   std::unique_ptr<char[]> content;  // BlockRef::content_size bytes.
   std::atomic<uint64_t> consumed_bytes = 0;
@@ -46,6 +53,12 @@ class BlockCache {
   // Decompresses those of `blocks` that have bytes on other cores, in order. Best effort.
   void StartDecoding(std::span<const StoredBlock> blocks);
 
+  // Like StartDecoding. Of a `part` that is not the whole block, only its bytes are kept, so that
+  // thousands of pages can wait for their reads.
+  void StartDecodingPart(const BlockPart& part, const SharedBytes& stored_bytes);
+  // Returns false unless exactly `part` is in memory. Otherwise moves it to `output`.
+  bool TakePart(const BlockPart& part, std::span<char> output);
+
   // Records that `byte_count` bytes were copied out, and drops the block once all of it has been.
   void Consume(const BlockRef& block, DecodedBlock& decoded, uint64_t byte_count);
 
@@ -54,10 +67,16 @@ class BlockCache {
   using Key = std::pair<Hash, uint32_t>;
   static Key MakeKey(const BlockRef& block) { return {block.hash, block.content_size}; }
 
+  using PartKey = std::tuple<Key, uint64_t, uint64_t>;
+  static PartKey MakeKey(const BlockPart& part) {
+    return {MakeKey(part.block), part.offset, part.length};
+  }
+
   void DecodeQueued(std::span<const StoredBlock> blocks);
 
   const std::function<uint64_t()> get_capacity_bytes_;
   LruCache<Key, DecodedBlockPtr> decoded_;
+  LruCache<PartKey, SharedBytes> parts_;
 
   Mutex mutex_;
   std::condition_variable decoding_ended_;

@@ -39,6 +39,12 @@ Status FileReader::CopyRange(const Entry& file, uint64_t offset, std::span<char>
                              LoadContext& loads, bool is_for_kernel) {
   ZENITH_ASSIGN_OR_RETURN(std::vector<FileExtent> extents,
                           catalogs_.MakeReader(loads).GetExtents(file, offset, output.size()));
+  if (extents.size() == 1 && extents.front().extent.block) {
+    const auto& [file_offset, extent] = extents.front();
+    const BlockPart part{*extent.block, extent.block_offset + (offset - file_offset),
+                         output.size()};
+    if (cache_.TakePart(part, output)) return OkStatus();
+  }
   ZENITH_RETURN_IF_ERROR(relocator_.RelocateExtents(extents, loads));
   // These references keep every block available, whatever the caches evict meanwhile.
   std::vector<StoredBlock> stored_blocks;

@@ -25,10 +25,7 @@ enum class PrefetchTarget {
 
 // One predictor's predictions for one job. The executor drops the batches of a destroyed stream.
 struct PrefetchStream {
-  uint64_t GetAvailableBytes() const {
-    return std::min(budget->GetAvailableBytes(limits),
-                    fetch_budget != nullptr ? fetch_budget->GetAvailableBytes(limits) : UINT64_MAX);
-  }
+  uint64_t GetAvailableBytes() const { return budget->GetAvailableBytes(limits); }
 
   PrefetchTarget target = PrefetchTarget::kWorker;
   // The executor spends it, and confirms what the job reads. Streams may share it.
@@ -36,10 +33,6 @@ struct PrefetchStream {
   WasteBudget::Limits limits;  // Without limits, a stream is not charged and has no checkpoints.
   // The job is about to read these bytes, so they overtake those of other streams.
   bool is_urgent = false;
-  // Optional. Like `budget`, but counts only the cost of fetched blocks. Content that compresses
-  // well earns `budget` far more than its fetch has cost, so that alone does not bound the waste on
-  // the LAN.
-  std::shared_ptr<WasteBudget> fetch_budget;
   // For kWorker: the blocks of a guess are also decompressed, and read from the disk cache for
   // that.
   bool should_decode = false;
@@ -67,6 +60,7 @@ struct PrefetchStep {
   // pages, and then to the other pages of its blocks, which are decompressed anyway.
   uint64_t offset = 0;
   uint64_t length = 0;
+  bool is_file_read_whole = false;  // The job is expected to read every page of the file.
 };
 
 // Steps start roughly in order. A block that several ranges of one batch share is decompressed

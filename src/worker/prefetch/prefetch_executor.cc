@@ -17,6 +17,10 @@ size_t CountSteps(const PrefetchBatch& batch) {
   return std::max<size_t>(batch.steps.size() + batch.blocks.size(), 1);
 }
 
+double GetReplayedBytes(WasteBudget::Cost cost) {
+  return static_cast<double>(std::max(cost.fetch_bytes, cost.content_bytes));
+}
+
 }  // namespace
 
 uint64_t GetFetchCostBytes(const BlockRef& block) {
@@ -71,7 +75,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
           stream->budget->GetLookaheadBytes() > GetMaxLookaheadBytes(1)) {
         break;
       }
-      AddCharge({.stream = stream, .cost_bytes = GetFetchCostBytes(block), .is_guess = true},
+      AddCharge({.stream = stream, .cost = {GetFetchCostBytes(block)}, .is_guess = true},
                 block.hash);
     }
     batch.blocks.push_back(block);
@@ -98,7 +102,7 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
     }
     if (!site_.RecordRequest(pack.hash)) continue;
     if (guess_stream != nullptr)
-      AddCharge({.stream = guess_stream, .cost_bytes = GetFetchCostBytes(pack), .is_guess = true},
+      AddCharge({.stream = guess_stream, .cost = {GetFetchCostBytes(pack)}, .is_guess = true},
                 pack.hash);
     if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) {
       hints.push_back(block.pack);
@@ -114,11 +118,9 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
 void PrefetchExecutor::AddCharge(Charge charge, const std::optional<Hash>& checkpoint) {
   static Counter& requested_bytes = GetCounter(
       "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
-  const PrefetchStreamPtr stream = charge.stream.lock();
-  if (stream->fetch_budget != nullptr) stream->fetch_budget->Spend(charge.fetch_cost_bytes);
-  charge.position = stream->budget->Spend(charge.cost_bytes);
+  charge.position = charge.stream.lock()->budget->Spend(charge.cost);
   if (!checkpoint) return;
-  if (!charge.is_guess) requested_bytes.Increment(static_cast<double>(charge.cost_bytes));
+  if (!charge.is_guess) requested_bytes.Increment(GetReplayedBytes(charge.cost));
   const MutexLock lock(mutex_);
   charges_.Insert(*checkpoint);
   std::vector<Charge>& charges = *charges_.Find(*checkpoint);
@@ -150,12 +152,9 @@ uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint6
       const MutexLock lock(mutex_);
       const std::vector<Charge>* charges = charges_.Find(checkpoint);
       if (charges == nullptr) continue;
-      for (const auto& [key, cost_bytes, fetch_cost_bytes, is_guess, position] : *charges) {
-        if (const PrefetchStreamPtr stream = key.lock()) {
-          stream->budget->Confirm(cost_bytes, position);
-          if (stream->fetch_budget != nullptr) stream->fetch_budget->Confirm(fetch_cost_bytes, 0);
-        }
-        if (!is_guess) confirmed_bytes.Increment(static_cast<double>(cost_bytes));
+      for (const auto& [key, cost, is_guess, position] : *charges) {
+        if (const PrefetchStreamPtr stream = key.lock()) stream->budget->Confirm(cost, position);
+        if (!is_guess) confirmed_bytes.Increment(GetReplayedBytes(cost));
         should_resume |= !is_guess;
       }
       charges_.Erase(checkpoint);
@@ -209,14 +208,17 @@ uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool i
   if (stream.target == PrefetchTarget::kSite) return kHintSliceBytes;
   const uint64_t max_window_bytes = GetShareBytes(kPrefetchWindowMemory);
   if (window_bytes_ >= max_window_bytes + (stream.is_urgent ? max_window_bytes / 2 : 0)) return 0;
-  if (is_guess) return kGuessSliceBytes;
+  if (is_guess) return kMaxUrgentSliceBytes;
   const uint64_t max_lookahead_bytes = GetMaxLookaheadBytes(queues_.size());
   const uint64_t available_bytes = stream.GetAvailableBytes();
   // A job that has left its lookahead reaches none of it, and still needs the urgent predictions.
   const uint64_t lookahead_bytes = stream.budget->GetLookaheadBytes() / (stream.is_urgent ? 2 : 1);
   if (available_bytes == 0 || lookahead_bytes > max_lookahead_bytes) return 0;
-  return std::clamp(std::min({max_lookahead_bytes / 4, max_window_bytes / 3, available_bytes}),
-                    kMinSliceBytes, kMaxSliceBytes);
+  // Slices that only fit what each confirmation frees would be small, and each has a checkpoint.
+  const uint64_t affordable_bytes =
+      std::max(available_bytes, stream.limits.initial_bytes / kInitialBytesPerOverdraft);
+  return std::clamp(std::min({max_lookahead_bytes / 4, max_window_bytes / 3, affordable_bytes}),
+                    kMinSliceBytes, stream.is_urgent ? kMaxUrgentSliceBytes : kMaxSliceBytes);
 }
 
 bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
@@ -264,17 +266,15 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
     if (location == BlockStore::Location::kAbsent) {
       fetched_bytes += GetFetchCostBytes(block);
       // The job's read of every such block is visible.
-      if (!is_stored && is_limited)
-        AddCharge({stream, GetFetchCostBytes(block), GetFetchCostBytes(block)}, block.hash);
+      if (!is_stored && is_limited) AddCharge({stream, {GetFetchCostBytes(block)}}, block.hash);
     }
     return !is_stored && location == BlockStore::Location::kLocal;
   });
   if (!is_stored || !is_limited) return;
-  const uint64_t cost_bytes =
-      std::max(fetched_bytes, slice.CountClaimedBytes()) + kStepCostBytes * slice.steps.size();
+  const uint64_t content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
   slice.TakeCheckpoint(random_());
-  AddCharge({stream, cost_bytes, fetched_bytes},
-            slice.checkpoint ? std::optional(slice.checkpoint->hash) : std::nullopt);
+  AddCharge({stream, {fetched_bytes, content_bytes}},
+            slice.checkpoint ? std::optional(slice.checkpoint->block.hash) : std::nullopt);
 }
 
 void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target,
@@ -304,8 +304,9 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
       LoadContext::Outcome outcome = *loads->FindOutcome(block);
       batch->status.Update(outcome.status());
       if (!outcome.ok()) continue;
-      if (batch->should_decode || block == slice->checkpoint)
-        blocks_to_decode.push_back({block, *outcome});
+      if (batch->should_decode) blocks_to_decode.push_back({block, *outcome});
+      if (slice->checkpoint && slice->checkpoint->block == block)
+        cache_.StartDecodingPart(*slice->checkpoint, *outcome);
       loaded_blocks.emplace(block.hash, *std::move(outcome));
     }
     cache_.StartDecoding(blocks_to_decode);

@@ -84,8 +84,7 @@ class PrefetchExecutor {
   // What a read of a checkpoint confirms.
   struct Charge {
     StreamKey stream;
-    uint64_t cost_bytes = 0;
-    uint64_t fetch_cost_bytes = 0;
+    WasteBudget::Cost cost;
     bool is_guess = false;
     uint64_t position = 0;
   };

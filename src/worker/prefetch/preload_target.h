@@ -18,6 +18,7 @@ struct PreloadFile {
   std::string path;
   EntryPtr entry;
   std::array<uint64_t, 2> node_key{};
+  bool is_read_whole = false;  // See PrefetchStep.
 };
 
 // Whole pages of a file. Only the file's last page may be partial.

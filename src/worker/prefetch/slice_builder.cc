@@ -64,7 +64,9 @@ class SliceBuilder {
                          ? extent_end
                          : std::max(end_offset, RoundDown(extent_end, page_bytes));
       }
-      const PrefetchStep extended{step.kind, step.path, step.entry, offset, end_offset - offset};
+      PrefetchStep extended = step;
+      extended.offset = offset;
+      extended.length = end_offset - offset;
       for (const PageRange& claimed : target_->ClaimPages(extended)) {
         const PageRange& range = slice.ranges.emplace_back(
             MakeRange(claimed.file, extents, claimed.begin_offset, claimed.end_offset));
@@ -98,24 +100,39 @@ void Slice::TakeCheckpoint(uint64_t random_number) {
   uint64_t offset = random_number % stored_bytes;
   auto block = blocks.begin();
   for (; offset >= block->stored_size; ++block) offset -= block->stored_size;
-  checkpoint = *block;
-  // Each of `blocks` was added for an extent of `ranges`.
-  std::vector<std::pair<std::vector<PageRange>::iterator, const FileExtent*>> candidates;
+  // Each of `blocks` was added for an extent of `ranges`. A range may hold only the last bytes of
+  // an extent, so the candidates are weighted by their length.
+  struct Candidate {
+    std::vector<PageRange>::iterator range;
+    const FileExtent* item = nullptr;
+    uint64_t end_weight = 0;
+  };
+  std::vector<Candidate> candidates;
+  uint64_t total_weight = 0;
   for (auto range = ranges.begin(); range != ranges.end(); ++range) {
     for (const FileExtent& item : range->extents) {
-      if (item.extent.block && item.extent.block->hash == block->hash)
-        candidates.emplace_back(range, &item);
+      if (!item.extent.block || item.extent.block->hash != block->hash) continue;
+      total_weight += std::min(GetEndOffset(item), range->end_offset) -
+                      std::max(item.file_offset, range->begin_offset);
+      candidates.push_back({range, &item, total_weight});
     }
   }
-  auto [position, item] = candidates.at(offset % candidates.size());
+  auto [position, item, end_weight] = *std::ranges::upper_bound(
+      candidates, offset * total_weight / block->stored_size, {}, &Candidate::end_weight);
   // The READ of a page that two extents share would also load and decompress the other's block.
-  uint64_t begin_offset = RoundUp(item->file_offset, getpagesize());
+  const uint64_t page_bytes = getpagesize();
+  uint64_t begin_offset = std::max(RoundUp(item->file_offset, page_bytes), position->begin_offset);
   uint64_t end_offset = GetEndOffset(*item);
-  if (end_offset < position->end_offset) end_offset = RoundDown(end_offset, getpagesize());
-  if (std::max(begin_offset, position->begin_offset) >=
-      std::min(end_offset, position->end_offset)) {
-    begin_offset = RoundDown(item->file_offset, getpagesize());
-    end_offset = RoundUp(GetEndOffset(*item), getpagesize());
+  end_offset =
+      end_offset < position->end_offset ? RoundDown(end_offset, page_bytes) : position->end_offset;
+  checkpoint = {*block, 0, block->content_size};
+  if (begin_offset >= end_offset) {
+    begin_offset = RoundDown(item->file_offset, page_bytes);
+    end_offset = RoundUp(GetEndOffset(*item), page_bytes);
+  } else if (position->file->is_read_whole) {
+    end_offset = std::min(end_offset, begin_offset + page_bytes);
+    checkpoint = {*block, item->extent.block_offset + (begin_offset - item->file_offset),
+                  end_offset - begin_offset};
   }
   const PageRange range = std::move(*position);
   position = ranges.erase(position);

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "worker/content/block_cache.h"
 #include "worker/prefetch/preload_target.h"
 
 namespace zenith {
@@ -21,17 +22,17 @@ struct BatchPosition {
 struct Slice {
   bool is_empty() const { return steps.empty() && blocks.empty(); }
   uint64_t CountClaimedBytes() const;
-  // Removes the pages of one extent from `ranges`, and sets `checkpoint` to its block. The pages
-  // stay claimed until the job reads them. Each stored byte is drawn with equal probability, which
-  // makes the confirmed LAN bytes an unbiased estimate of those used. A tiny file counts as its
-  // whole block.
+  // Removes the pages of one extent from `ranges`, or only one of them if the job is expected to
+  // read its whole file, and sets `checkpoint`. The pages stay claimed until the job reads them.
+  // Each stored byte is drawn with equal probability, which makes the confirmed LAN bytes an
+  // unbiased estimate of those used. A tiny file counts as its whole block.
   void TakeCheckpoint(uint64_t random_number);
 
   std::span<const PrefetchStep> steps;  // Those that it covers wholly or in part.
   std::vector<PageRange> ranges;        // Claimed.
   std::vector<BlockRef> blocks;         // In order of first use.
   uint64_t stored_bytes = 0;            // Of `blocks`, as TakeSlice returns them.
-  std::optional<BlockRef> checkpoint;
+  std::optional<BlockPart> checkpoint;
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
 };

@@ -13,8 +13,11 @@ namespace zenith {
 // A slice is fetched and stored as a whole, and has one checkpoint.
 inline constexpr uint64_t kMinSliceBytes = 512 * kKiB;
 inline constexpr uint64_t kMaxSliceBytes = 8 * kMiB;
-// The blocks of a guess are needed soon, and are decompressed when their whole slice has arrived.
-inline constexpr uint64_t kGuessSliceBytes = 2 * kMiB;
+// A slice may overdraw its budget by this fraction of WasteBudget::Limits::initial_bytes.
+inline constexpr uint64_t kInitialBytesPerOverdraft = 16;
+// For guesses and urgent streams, whose blocks are needed soon. It also bounds the overdraft of
+// kNearbyLimits.
+inline constexpr uint64_t kMaxUrgentSliceBytes = 3 * kMiB;
 // The cost of a step whose content is cached. It bounds the names that false traces look up.
 inline constexpr uint64_t kStepCostBytes = 256;
 // Software compresses about three to one, so this makes a cost equal the size of typical content.
@@ -28,8 +31,8 @@ inline constexpr uint64_t kSlowLinkLookaheadBytes = 8 * kMiB;
 inline constexpr WasteBudget::Limits kNearbyLimits{.initial_bytes = 168 * kMiB,
                                                    .waste_ratio = 0.95};
 // For the order of a trace. It leaves the rest of the budget to the surroundings of misses.
-inline constexpr WasteBudget::Limits kOrderedLimits{.initial_bytes = 128 * kMiB,
-                                                    .waste_ratio = 0.7};
+inline constexpr WasteBudget::Limits kOrderedLimits{.initial_bytes = 144 * kMiB,
+                                                    .waste_ratio = 0.85};
 // A job's report cannot tell the files of a chunk apart, so chunks start small. Those in the order
 // of a trace grow to this fraction of the earlier ones.
 inline constexpr uint64_t kMinChunkBytes = 512 * kKiB;

@@ -3,36 +3,52 @@
 #include <algorithm>
 
 namespace zenith {
+namespace {
+
+// Storing content wastes only this worker's CPU time, so it costs this fraction of a fetch.
+constexpr uint64_t kContentDiscount = 3;
+
+int64_t GetChargedBytes(WasteBudget::Cost cost) {
+  return static_cast<int64_t>(std::max(cost.fetch_bytes, cost.content_bytes / kContentDiscount));
+}
+
+uint64_t GetDistanceBytes(WasteBudget::Cost cost) {
+  return std::max(cost.fetch_bytes, cost.content_bytes);
+}
+
+}  // namespace
 
 uint64_t WasteBudget::GetAvailableBytes(const Limits& limits) const {
   const MutexLock lock(mutex_);
-  const double used_bytes = static_cast<double>(confirmed_bytes_) +
-                            limits.miss_weight * static_cast<double>(missed_bytes_);
-  const auto earned_bytes = static_cast<uint64_t>(limits.waste_ratio * used_bytes);
-  const uint64_t allowed_bytes = limits.initial_bytes + earned_bytes + confirmed_bytes_;
-  return allowed_bytes - std::min(allowed_bytes, spent_bytes_);
+  const double used_bytes = static_cast<double>(confirmed_fetch_bytes_) +
+                            limits.miss_weight * static_cast<double>(missed_fetch_bytes_);
+  const int64_t allowed_bytes = static_cast<int64_t>(limits.initial_bytes) +
+                                static_cast<int64_t>(limits.waste_ratio * used_bytes);
+  return std::max<int64_t>(allowed_bytes - unconfirmed_bytes_, 0);
 }
 
 uint64_t WasteBudget::GetLookaheadBytes() const {
   const MutexLock lock(mutex_);
-  return spent_bytes_ - reached_position_;
+  return end_position_ - reached_position_;
 }
 
-uint64_t WasteBudget::Spend(uint64_t byte_count) {
+uint64_t WasteBudget::Spend(Cost cost) {
   const MutexLock lock(mutex_);
-  return spent_bytes_ += byte_count;
+  unconfirmed_bytes_ += GetChargedBytes(cost);
+  return end_position_ += GetDistanceBytes(cost);
 }
 
-void WasteBudget::Confirm(uint64_t byte_count, uint64_t position) {
+void WasteBudget::Confirm(Cost cost, uint64_t position) {
   const MutexLock lock(mutex_);
-  confirmed_bytes_ += byte_count;
+  unconfirmed_bytes_ -= GetChargedBytes(cost);
+  confirmed_fetch_bytes_ += cost.fetch_bytes;
   reached_position_ = std::max(reached_position_, position);
 }
 
-void WasteBudget::RecordMiss(uint64_t byte_count) {
+void WasteBudget::RecordMiss(Cost cost) {
   const MutexLock lock(mutex_);
-  missed_bytes_ += byte_count;
-  reached_position_ = std::min(reached_position_ + byte_count, spent_bytes_);
+  missed_fetch_bytes_ += cost.fetch_bytes;
+  reached_position_ = std::min(reached_position_ + GetDistanceBytes(cost), end_position_);
 }
 
 }  // namespace zenith

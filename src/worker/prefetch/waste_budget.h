@@ -8,9 +8,10 @@
 
 namespace zenith {
 
-// The bytes that predictions have cost, and those that the job has used. Unconfirmed bytes stay
-// under `initial_bytes` plus `waste_ratio` times the used ones. So the lookahead of accurate
-// predictions grows with the job's progress, and inaccurate ones stop. Thread-safe.
+// The cost of predictions, and the part of it that the job has used. The unconfirmed cost stays
+// under `initial_bytes` plus `waste_ratio` times the fetch cost of what the job has used. So the
+// lookahead of accurate predictions grows with the job's progress, and inaccurate ones stop.
+// Thread-safe.
 class WasteBudget {
  public:
   struct Limits {
@@ -21,24 +22,32 @@ class WasteBudget {
     // What a used byte counts if it was not predicted. Under 1, it is mainly hits that earn.
     double miss_weight = 1;
   };
+  struct Cost {
+    uint64_t fetch_bytes = 0;  // The sum of GetFetchCostBytes over the blocks that were absent.
+    // What enters the page cache. It is charged at a discount and earns nothing, because content
+    // that compresses well would otherwise earn more LAN bytes than the job has needed.
+    uint64_t content_bytes = 0;
+  };
 
   uint64_t GetAvailableBytes(const Limits& limits) const;
-  // Returns the bytes that were spent after the latest ones that the job has reached.
+  // Returns the bytes that were predicted after the latest ones that the job has reached.
   uint64_t GetLookaheadBytes() const;
 
-  // May exceed the available bytes. Returns the total that has been spent, for Confirm.
-  uint64_t Spend(uint64_t byte_count);
-  // The job has used `byte_count` bytes, for which Spend returned `position`.
-  void Confirm(uint64_t byte_count, uint64_t position);
-  // The job has used `byte_count` bytes that were not predicted.
-  void RecordMiss(uint64_t byte_count);
+  // May exceed the available bytes. Returns the position of `cost`, for Confirm.
+  uint64_t Spend(Cost cost);
+  // The job has used the prediction for whose `cost` Spend returned `position`.
+  void Confirm(Cost cost, uint64_t position);
+  // The job reads `cost`, which no prediction has delivered.
+  void RecordMiss(Cost cost);
 
  private:
   mutable Mutex mutex_;
-  uint64_t spent_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t confirmed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t missed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t reached_position_ ABSL_GUARDED_BY(mutex_) = 0;  // At most spent_bytes_.
+  // Negative if Confirm is called for a cost that was not spent.
+  int64_t unconfirmed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t confirmed_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t missed_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t end_position_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t reached_position_ ABSL_GUARDED_BY(mutex_) = 0;  // At most end_position_.
 };
 
 }  // namespace zenith

@@ -19,8 +19,8 @@ PageTracker::Range GetTrackedRange(const PageRange& range) {
 }  // namespace
 
 std::vector<PageRange> PageStorer::ClaimPages(const PrefetchStep& step) {
-  const auto file = std::make_shared<const PreloadFile>(
-      PreloadFile{step.path, step.entry, ComputeFileKey(step.path, *step.entry)});
+  const auto file = std::make_shared<const PreloadFile>(PreloadFile{
+      step.path, step.entry, ComputeFileKey(step.path, *step.entry), step.is_file_read_whole});
   const PageTracker::Range range{file->node_key[0], step.offset, step.offset + step.length};
   const bool has_inode = table_.FindNode(file->node_key) != 0;
   std::vector<PageRange> ranges;

@@ -217,7 +217,7 @@ TEST_F(PreloaderTest, LeavesOneExtentOfASliceForTheJobToConfirm) {
   size_t missing_page = 0;
   while (std::ranges::count(pages, missing_page) > 0) ++missing_page;
   executor_->ConfirmRead(*step.entry, pages.front() * kPageBytes, kPageBytes);
-  EXPECT_LT(stream_->GetAvailableBytes(), kGiB - 100 * kPageBytes);
+  EXPECT_LT(stream_->GetAvailableBytes(), kGiB - 100 * kPageBytes / 3);  // Content costs a third.
   executor_->ConfirmRead(*step.entry, missing_page * kPageBytes, kPageBytes);
   EXPECT_GT(stream_->GetAvailableBytes(), kGiB - kPageBytes);
 }

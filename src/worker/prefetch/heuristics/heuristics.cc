@@ -49,7 +49,7 @@ void Heuristics::ObserveListing(const Access& access) {
   if (const EntryPtr directory = FindEntry(context_.catalogs().memory_reader(), root, path);
       IsDirectory(directory.get())) {
     const uint64_t name_count = std::min(directory->listing->name_count(), kMaxSubtreeEntries);
-    catalogs_.budget().Confirm(name_count * kListedEntryCostBytes, catalogs_.budget().Spend(0));
+    catalogs_.budget().Confirm({name_count * kListedEntryCostBytes}, catalogs_.budget().Spend({}));
   }
   catalogs_.PredictSubtree(root, path, recent_directories_.GetCommonDepth(path));
 }
@@ -88,17 +88,17 @@ std::optional<ReadEvent> Heuristics::MakeEvent(const Access& access) {
 void Heuristics::RecordUntracedRead(ReadEvent& event, const TraceState& traces) {
   for (const BlockRef& block : event.new_blocks) {
     const uint64_t cost_bytes = GetFetchCostBytes(block);
-    file_stream_->budget->RecordMiss(cost_bytes);
-    catalogs_.budget().RecordMiss(cost_bytes);
+    file_stream_->budget->RecordMiss({cost_bytes});
+    catalogs_.budget().RecordMiss({cost_bytes});
     if (event.offset < kFileStartBytes)
-      directory_stream_->budget->RecordMiss(cost_bytes *
-                                            (traces.is_followed ? kUntracedFileWeight : 1));
+      directory_stream_->budget->RecordMiss(
+          {cost_bytes * (traces.is_followed ? kUntracedFileWeight : 1)});
     const SiteModel::PackUse use = context_.site().RecordRead(block.pack.hash);
     if (use == SiteModel::PackUse::kRepeated) continue;
     event.new_packs.push_back(block.pack);
     event.is_unpredicted |= use == SiteModel::PackUse::kFirstUnpredicted;
     for (WasteBudget* budget : {unlikely_pack_stream_->budget.get(), &libraries_.budget()})
-      budget->RecordMiss(GetFetchCostBytes(MakeWholeObjectBlock(block.pack)));
+      budget->RecordMiss({GetFetchCostBytes(MakeWholeObjectBlock(block.pack))});
   }
   if (event.is_unpredicted && IsLogLevelEnabled(LogLevel::kDebug)) {
     LogDebug("unforeseen read of {} at {}", Quote(FormatTreePath(event.path)), event.offset);

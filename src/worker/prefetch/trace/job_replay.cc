@@ -17,15 +17,29 @@ PrefetchStep MakePrefetchStep(ResolvedStep resolved, bool has_content) {
   return {kind, std::move(step.path), std::move(resolved.entry), step.offset, step.length};
 }
 
+// True if one trace reads the whole file of `unit`, judging by the file's first units.
+bool IsFileReadWhole(const TraceModel& model, uint32_t unit) {
+  constexpr uint32_t kMaxComparedUnits = 64;
+  const uint32_t path_index = model.units()[unit].path_index;
+  const auto [index, end_index] = model.FindPathUnits(path_index);
+  if (model.GetCostBytes(index, end_index) < model.paths()[path_index].file_size) return false;
+  TraceMask traces = model.GetReaders(path_index);
+  for (const TraceUnit& item :
+       std::span(model.units()).subspan(index, std::min(end_index - index, kMaxComparedUnits))) {
+    if (item.kind == StepKind::kRead) traces &= item.traces;
+  }
+  return traces != 0;
+}
+
 }  // namespace
 
 JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target)
     : context_(context),
       tree_(tree),
       queues_{{{TraceReplay::Kind::kNearby,
-                MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true, fetch_budget_})},
+                MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true})},
                {TraceReplay::Kind::kOrdered, MakeStream({target, budget_, kOrderedLimits,
-                                                         /*is_urgent=*/false, fetch_budget_})}}} {}
+                                                         /*is_urgent=*/false})}}} {}
 
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   if (traces->model.trace_count() == 0) return;
@@ -64,7 +78,7 @@ bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
 bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   Release* release = FindRelease(step.path);
   const bool is_traced = release != nullptr && ObserveTracedStep(*release, step, inferred_steps);
-  if (!is_traced) budget_->RecordMiss(step.length);
+  if (!is_traced) budget_->RecordMiss({.content_bytes = step.length});
   if (active_releases_.empty()) return is_traced;
   context_.executor.Resume();
   Refill();
@@ -89,7 +103,7 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
   bool is_miss = false;
   for (uint32_t unit = begin; unit < end; ++unit)
     is_miss |= release.replay.ObserveUnit(unit, inferred_units);
-  if (is_miss) budget_->RecordMiss(step.length);
+  if (is_miss) budget_->RecordMiss({.content_bytes = step.length});
   for (const uint32_t unit : inferred_units) {
     if (auto path = JoinStepPath(traces.release, traces.model.GetPath(unit))) {
       inferred_steps.emplace_back(traces.model.GetStep(unit)).path = *std::move(path);
@@ -161,8 +175,9 @@ void JobReplay::SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStream
         std::erase_if(remainder->units, [&](uint32_t unit) {
           auto resolved = resolver.Resolve(reader, traces->model.GetStep(unit));
           if (!resolved.ok()) return !IsPending(resolved.status());
-          if (*resolved)
-            batch.steps.push_back(MakePrefetchStep(**std::move(resolved), has_content));
+          if (!*resolved) return true;
+          batch.steps.push_back(MakePrefetchStep(**std::move(resolved), has_content));
+          batch.steps.back().is_file_read_whole = IsFileReadWhole(traces->model, unit);
           return true;
         });
         const bool is_last = remainder->units.empty();

@@ -28,7 +28,7 @@ class JobReplay {
   // prefetching and that the job has probably taken.
   bool ObserveStep(const ProfileStep& step, Profile& inferred_steps);
   // The job fetches blocks of this cost on demand.
-  void RecordFetch(uint64_t cost_bytes) { fetch_budget_->RecordMiss(cost_bytes); }
+  void RecordFetch(uint64_t cost_bytes) { budget_->RecordMiss({cost_bytes}); }
   // Submits predictions until the streams' queues are full.
   void Refill();
 
@@ -62,7 +62,6 @@ class JobReplay {
   const PrefetchContext& context_;
   const MountedTree tree_;
   const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
-  const std::shared_ptr<WasteBudget> fetch_budget_ = std::make_shared<WasteBudget>();
   const std::array<Queue, 2> queues_;
   const PrefetchStreamPtr distant_stream_ = MakeStream({PrefetchTarget::kSite});
   std::function<void()> on_room_;

@@ -77,7 +77,7 @@ class SimulatedJob {
       if (was_prefetched && checkpoint == checkpoint_costs_.end()) continue;
       ++outcome.request_count;
       outcome.miss_count += was_prefetched ? 0 : 1;
-      was_prefetched ? budget_.Confirm(checkpoint->second, 0) : budget_.RecordMiss(step.length);
+      was_prefetched ? budget_.Confirm({checkpoint->second}, 0) : budget_.RecordMiss({step.length});
       replay_.ObserveFile(*path);
       replay_.ObserveUnit(unit, reported_units);
       reported_units.push_back(unit);
@@ -98,7 +98,7 @@ class SimulatedJob {
     while (budget_.GetAvailableBytes(limits) > 0) {
       const std::vector<uint32_t> units = replay_.TakeChunk(kind);
       if (units.empty()) return;
-      budget_.Spend(units.size() * kFileBytes);
+      budget_.Spend({units.size() * kFileBytes});
       unread_units_.insert(units.begin(), units.end());
       checkpoint_costs_[units[random_() % units.size()]] = units.size() * kFileBytes;
     }
@@ -176,6 +176,24 @@ TEST(TraceReplayTest, OneFileOfAnotherProgramCostsLittle) {
     job.steps.insert(job.steps.end(), part.steps.begin(), part.steps.end());
   }
   EXPECT_LT(SimulatedJob(kPrograms).Run(job).wasted_count, 200);
+}
+
+TEST(TraceReplayTest, AFileThatItsTraceLacksSelectsOnlyOneMoreTrace) {
+  // All programs share the directory "bin", and the job's trace lacks the file "extra/0".
+  const auto make_program = [](const std::string& name, int program_file_count) {
+    Trace trace = MakeTrace({"base"}, 2000);
+    for (int index = 0; index < program_file_count; ++index)
+      trace.steps.push_back({fmt::format("bin/{}{}", name, index), kFileBytes, 0, kFileBytes});
+    return trace;
+  };
+  std::vector<Trace> traces = {make_program("own", 20), make_program("similar", 1),
+                               make_program("unrelated", 400)};
+  const ProfileStep extra_step = MakeTrace({"extra"}, 1).steps.front();
+  traces[1].steps.push_back(extra_step);
+  Trace job = traces[0];
+  job.steps.push_back(extra_step);
+  job.steps.push_back({"bin/similar0", kFileBytes, 0, kFileBytes});
+  EXPECT_EQ(SimulatedJob(traces).Run(job).wasted_count, 0);
 }
 
 TEST(TraceReplayTest, NamesNeedNoCheckpoint) {
