@@ -30,6 +30,15 @@ void DefineProxy(Command& command) {
   AddUrlListOption(command, "--allow", options->allowed_upstreams,
                    "Base URL of a replica or origin that workers may name")
       .SetRequired();
+  command
+      .AddCustomOption("--trust", "FILE",
+                       "Public root key of a repository whose published replicas are allowed too",
+                       [options](const std::string& path) -> Status {
+                         ZENITH_ASSIGN_OR_RETURN(options->trusted_roots.emplace_back(),
+                                                 PublicKey::Load(path));
+                         return OkStatus();
+                       })
+      .is_repeatable = true;
   command.AddByteSizeOption("--cache-size", options->cache_bytes,
                             "Limit of the cache, which also yields to a filling disk");
   AddUrlListOption(command, "--sibling", options->siblings,

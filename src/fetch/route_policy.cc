@@ -401,8 +401,14 @@ void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
     std::erase_if(primaries,
                   [&](int proxy) { return proxy == kDirect || selector_.IsBackupProxy(proxy); });
     while (StartNextAttempt(primaries, replica)) context_.counters.hedged_requests.Add();
-  } else if (now - *stall_time_ >= kBackupProxyDelay &&
-             StartNextAttempt(planner_.AllowBackupProxies(), replica)) {
+  }
+  // A primary that sends reports works, and may need several round trips to another replica.
+  const auto is_awaited = [&, stall_time = *stall_time_](const AttemptPointer& attempt) {
+    return !attempt->is_stalled && attempt->start_time <= stall_time + kCheckInterval &&
+           now - attempt->report_time < kStallTime;
+  };
+  if (now - *stall_time_ >= kBackupProxyDelay && std::ranges::none_of(attempts_, is_awaited) &&
+      StartNextAttempt(planner_.AllowBackupProxies(), replica)) {
     context_.counters.hedged_requests.Add();
   }
 }

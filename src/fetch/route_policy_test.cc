@@ -392,6 +392,17 @@ TEST_F(RouteBackupTest, IsNotAskedWhileAnyPrimaryRouteAdvances) {
   EXPECT_FALSE(IsBackupAsked());
 }
 
+TEST_F(RouteBackupTest, WaitsUntilAReportingPrimaryHasStalledAtASecondReplica) {
+  const auto report_no_progress = [&] {
+    for (size_t index = 0; index < attempts_.size(); ++index) ReportProgress(index, 0);
+  };
+  StartTransfer();
+  AdvanceTime(2 * kStallTime - 100ms, report_no_progress);
+  EXPECT_FALSE(IsBackupAsked());
+  AdvanceTime(100ms, report_no_progress);
+  EXPECT_TRUE(IsBackupAsked());
+}
+
 TEST_F(RouteBackupTest, IsNotComparedWithASlowPrimaryOrAskedForAnAbsentObject) {
   link_.bytes_per_second = 1000;
   StartTransfer();

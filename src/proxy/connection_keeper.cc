@@ -15,6 +15,7 @@ constexpr std::chrono::milliseconds kMinPaddingTimeout{500};
 }  // namespace
 
 void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target) {
+  if (target.stop_token.stop_requested()) return;
   // Any status will do, including a static server's 404.
   const HttpClientRequest probe{.method = "HEAD",
                                 .url = target.upstream_url + std::string(kPaddingUrlPath),

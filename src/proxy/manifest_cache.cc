@@ -43,6 +43,7 @@ constexpr seconds kNotFoundRetryInterval{60};
 struct ManifestCopy {
   Duration GetAge() const { return GetMonotonicTime() - receive_time + initial_age; }
 
+  std::string text;
   HttpBody body;
   Manifest manifest;
   ManifestEvidence evidence;
@@ -64,6 +65,7 @@ ManifestCopy MakeCopy(HttpClientResponse response) {
   copy.initial_age =
       seconds(std::min(response.headers.GetNumber("Age").value_or(0), kMaxLifetimeSeconds));
   copy.evidence = ParseManifestEvidence(response.headers);
+  copy.text = response.body;
   copy.body = HttpBody::FromString(std::move(response.body));
   return copy;
 }
@@ -81,7 +83,7 @@ struct ManifestCache::Upstream {
     return last_result.ok() && !needs_fetch && copy && copy->GetAge() < copy->lifetime;
   }
   // False for an allowed URL that is only the parent of repositories.
-  bool IsInUse() const { return copy || has_request; }
+  bool IsInUse() const { return (copy || has_request) && !stop_token.stop_requested(); }
 
   void RecordLatency(const StatusOr<HttpClientResponse>& result) {
     if (!result.ok()) return;
@@ -110,6 +112,7 @@ struct ManifestCache::Upstream {
   Status last_result = UnavailableError("the manifest has not been fetched yet");
   std::optional<Duration> latency;
   bool is_configured = false;
+  std::stop_token stop_token;
   bool has_request = false;
   MonotonicTime last_request_time = GetMonotonicTime();  // Initially the creation time.
   // The highest revision that other upstreams got while this one was unresponsive.
@@ -172,11 +175,13 @@ void ManifestCache::HandleRequest(const std::string& upstream_url, const HttpReq
   upstream->IsFresh() ? StartPoll(upstream) : StartFetch(upstream);
 }
 
-void ManifestCache::FollowUpstream(const std::string& upstream_url, bool is_configured) {
+void ManifestCache::FollowUpstream(const std::string& upstream_url, bool is_configured,
+                                   std::stop_token stop_token) {
   const MutexLock lock(mutex_);
   const UpstreamPointer upstream = FindOrAddUpstream(upstream_url);
   if (!upstream) return;
   upstream->is_configured |= is_configured;
+  if (is_configured) upstream->stop_token = std::move(stop_token);
   if (!upstream->is_configured) followed_urls_.insert(upstream_url);
   StartPoll(upstream);
 }
@@ -191,9 +196,10 @@ std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() 
   std::vector<UpstreamStatus> statuses;
   for (const auto& [url, upstream] : upstreams_) {
     if (!upstream->IsInUse()) continue;
-    statuses.push_back({url, upstream->copy ? upstream->copy->manifest.repository_name : "",
-                        upstream->copy ? upstream->copy->revision : std::nullopt,
-                        upstream->last_result});
+    const ManifestCopy copy = upstream->copy.value_or(ManifestCopy());
+    statuses.push_back({url, copy.manifest.repository_name, copy.revision, upstream->last_result,
+                        copy.text, copy.manifest.key_list,
+                        upstream->latency.value_or(Duration::max())});
   }
   return statuses;
 }
@@ -250,6 +256,7 @@ bool ManifestCache::NeedsPolling(Upstream& upstream) {
   if (idle_time > kFollowingPeriod || absl::IsNotFound(upstream.last_result)) {
     followed_urls_.erase(upstream.url);
   }
+  if (upstream.stop_token.stop_requested()) return false;
   return upstream.is_configured || followed_urls_.contains(upstream.url) ||
          (upstream.last_result.ok() &&
           idle_time <= std::max(kMinPollingPeriod, 2 * upstream.copy->lifetime));
@@ -356,7 +363,8 @@ void ManifestCache::ProbeLaggingUpstreams(const std::string& repository_name, ui
   for (const auto& item : upstreams_) {
     const UpstreamPointer& upstream = item.second;
     const std::optional<ManifestCopy>& copy = upstream->copy;
-    if (!copy || copy->manifest.repository_name != repository_name || copy->revision >= revision)
+    if (!copy || !upstream->IsInUse() || copy->manifest.repository_name != repository_name ||
+        copy->revision >= revision)
       continue;
     StartFetch(upstream);
     const Duration timeout = 2 * upstream->latency.value_or(Duration(0)) + kProbeMargin;

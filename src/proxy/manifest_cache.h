@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -36,8 +37,10 @@ class ManifestCache {
   ManifestCache(HttpClient* client, RevisionObserver on_revision)
       : client_(*client), on_revision_(std::move(on_revision)) {}
 
-  // Starts to poll `upstream_url` without a worker's request. If `is_configured`, that never ends.
-  void FollowUpstream(const std::string& upstream_url, bool is_configured);
+  // Starts to poll `upstream_url` without a worker's request. If `is_configured`, only `stop_token`
+  // ends that.
+  void FollowUpstream(const std::string& upstream_url, bool is_configured,
+                      std::stop_token stop_token = {});
   // Returns the other upstreams that are polled while no worker asks for them.
   std::vector<std::string> ListFollowedUrls() const;
 
@@ -50,6 +53,9 @@ class ManifestCache {
     std::string repository_name;  // Empty if unknown.
     std::optional<uint64_t> revision;
     Status last_result;
+    std::string manifest_text;  // These two are set with `revision`.
+    ObjectRef key_list;
+    Duration latency = Duration::max();
   };
   std::vector<UpstreamStatus> GetUpstreamStatuses() const;
 

@@ -7,7 +7,6 @@
 #include "base/version.h"
 #include "http/peer_protocol.h"
 #include "http/protocol.h"
-#include "proxy/allow_list.h"
 #include "proxy/connection_keeper.h"
 #include "proxy/hot_object_detector.h"
 #include "proxy/manifest_cache.h"
@@ -15,6 +14,7 @@
 #include "proxy/miss_collapser.h"
 #include "proxy/peer_tracker.h"
 #include "proxy/purge_follower.h"
+#include "proxy/replica_directory.h"
 #include "proxy/repository_list.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
@@ -57,10 +57,10 @@ bool ReportProgress(const HttpResponder& responder, uint64_t bytes_per_second) {
 
 class SiteProxy final : public Proxy {
  public:
-  SiteProxy(const ProxyOptions& options, std::unique_ptr<DiskCache> disk_cache,
-            std::unique_ptr<HttpClient> client, std::unique_ptr<HttpClient> object_client,
-            std::unique_ptr<HttpClient> trace_client)
-      : allow_list_(options.allowed_upstreams),
+  SiteProxy(const ProxyOptions& options, std::shared_ptr<ReplicaDirectory> directory,
+            std::unique_ptr<DiskCache> disk_cache, std::unique_ptr<HttpClient> client,
+            std::unique_ptr<HttpClient> object_client, std::unique_ptr<HttpClient> trace_client)
+      : directory_(std::move(directory)),
         hot_objects_(options.hot_bytes_per_second),
         peer_tracker_(static_cast<double>(options.peer_threshold)),
         cache_(std::move(disk_cache)),
@@ -69,21 +69,16 @@ class SiteProxy final : public Proxy {
         repositories_(options.cache_directory + "/repositories"),
         traces_(options, cache_, misses_, std::move(trace_client)) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
-    for (const Url& upstream : options.allowed_upstreams) {
-      manifests_.FollowUpstream(upstream.ToString(), /*is_configured=*/true);
-      KeepConnectionsOpen(*client_, {upstream.ToString()});
-      const bool warms_up = options.warms_up_connections;
-      KeepConnectionsOpen(*object_client_,
-                          {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kPack),
-                           warms_up ? kPaddingBytes : 0, static_cast<int>(ObjectClass::kPack)});
-      KeepConnectionsOpen(
-          *object_client_,
-          {upstream.ToString(), GetWarmConnectionCount(ObjectClass::kMetadata),
-           warms_up ? kMetadataPaddingBytes : 0, static_cast<int>(ObjectClass::kMetadata)});
-    }
+    const bool warms_up = options.warms_up_connections;
+    for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});
+    directory_->Start(manifests_, *client_,
+                      [this, warms_up](const std::string& url, const std::stop_token& stop_token) {
+                        FollowUpstream(url, warms_up, stop_token);
+                        traces_.FollowRepository(url, stop_token);
+                      });
     for (const std::string& text : repositories_.initial_urls()) {
-      const StatusOr<Url> url = ParseUrl(text);
-      if (!url.ok() || !allow_list_.IsAllowed(*url)) continue;
+      const std::string_view origin = GetUrlOrigin(text);
+      if (directory_->ResolveUrl(origin, text.substr(origin.size())) != text) continue;
       manifests_.FollowUpstream(text, /*is_configured=*/false);
       traces_.FollowRepository(text);
     }
@@ -92,6 +87,7 @@ class SiteProxy final : public Proxy {
 
   ~SiteProxy() override {
     server_.reset();
+    directory_->Stop();
     traces_.Stop();
     manifests_.Stop();
     client_->Stop();
@@ -115,6 +111,18 @@ class SiteProxy final : public Proxy {
   std::string url() const override { return server_->url(); }
 
  private:
+  void FollowUpstream(const std::string& url, bool warms_up, const std::stop_token& stop_token) {
+    manifests_.FollowUpstream(url, /*is_configured=*/true, stop_token);
+    KeepConnectionsOpen(*client_, {.upstream_url = url, .stop_token = stop_token});
+    for (const auto& [object_class, padding_bytes] :
+         {std::pair(ObjectClass::kPack, kPaddingBytes),
+          std::pair(ObjectClass::kMetadata, kMetadataPaddingBytes)}) {
+      KeepConnectionsOpen(*object_client_,
+                          {url, GetWarmConnectionCount(object_class), warms_up ? padding_bytes : 0,
+                           static_cast<int>(object_class), stop_token});
+    }
+  }
+
   // Every proxy of a site fetches what a new mount needs, so each can replace one that has failed.
   void HandleRevision(const std::string& upstream_url, const Manifest& manifest) {
     misses_.Prefetch(upstream_url, {{manifest.key_list, manifest.root}},
@@ -132,7 +140,7 @@ class SiteProxy final : public Proxy {
     const std::string_view path = request.path;
     const std::string_view prefix = object ? object->prefix : path.substr(0, path.rfind('/'));
     const std::string_view resource = path.substr(prefix.size());
-    std::optional<std::string> upstream_url = allow_list_.ResolveUrl(request.origin, prefix);
+    std::optional<std::string> upstream_url = directory_->ResolveUrl(request.origin, prefix);
     if (!upstream_url) {
       metrics_.refused_requests.Increment();
       return responder.Send(MakeTextResponse(
@@ -289,7 +297,7 @@ class SiteProxy final : public Proxy {
   }
 
   ProxyMetrics& metrics_ = ProxyMetrics::Get();
-  const AllowList allow_list_;
+  const std::shared_ptr<ReplicaDirectory> directory_;
   std::vector<std::string> sibling_urls_;
   HotObjectDetector hot_objects_;
   PeerTracker peer_tracker_;
@@ -312,8 +320,9 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
                                                        .max_bytes = options.cache_bytes,
                                                        .max_entries = 14'000'000}));
-  const auto check_redirect = [list = AllowList(options.allowed_upstreams)](const Url& target) {
-    if (list.IsAllowed(target)) return OkStatus();
+  const auto directory = std::make_shared<ReplicaDirectory>(options);
+  const auto check_redirect = [directory](const Url& target) {
+    if (directory->MayRedirectTo(target)) return OkStatus();
     return PermissionDeniedError("it is not below an --allow URL of this proxy");
   };
   const HttpClientOptions client_options{
@@ -321,7 +330,7 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(auto client, HttpClient::Create(client_options));
   ZENITH_ASSIGN_OR_RETURN(auto object_client, HttpClient::Create(client_options));
   ZENITH_ASSIGN_OR_RETURN(auto trace_client, HttpClient::Create(client_options));
-  auto proxy = std::make_unique<SiteProxy>(options, std::move(cache), std::move(client),
+  auto proxy = std::make_unique<SiteProxy>(options, directory, std::move(cache), std::move(client),
                                            std::move(object_client), std::move(trace_client));
   ZENITH_RETURN_IF_ERROR(proxy->Listen(options));
   return proxy;

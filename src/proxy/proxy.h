@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/signing.h"
 #include "base/status.h"
 #include "base/text.h"
 #include "http/url.h"
@@ -17,6 +18,7 @@ struct ProxyOptions {
   uint64_t cache_bytes = 100 * kGiB;
   HostPort listen_address{"127.0.0.1", 0};
   std::vector<Url> allowed_upstreams;
+  std::vector<PublicKey> trusted_roots;  // Their published replicas are allowed too.
   // The site's other proxies; this one may be listed too. Without any, hot objects are not spread.
   std::vector<Url> siblings;
   uint64_t hot_bytes_per_second = 16 * kMiB;

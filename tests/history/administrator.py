@@ -41,6 +41,13 @@ class Administrator:
                 return
             operation(generator)
 
+    def replace_replicas(self, old_urls: list[str], new_urls: list[str]) -> None:
+        arguments: list[object] = [
+            "replicas", "change", self._origin_url, "--add", ",".join(old_urls + new_urls),
+            "--remove", ",".join(old_urls), "--key", self._root_key]
+        wait_until(lambda: record_update(self._log, "replica change", arguments).confirmed,
+                   "the confirmation of the new replicas")
+
     def _roll_back(self, generator: random.Random) -> None:
         target = self._choose_revision(generator)
         area = generator.choice([None, *range(self._area_count)])

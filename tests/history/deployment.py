@@ -77,10 +77,10 @@ class Deployment(contextlib.ExitStack):
         run_zenith("init", origin.data_directory, "--name", "history", "--keys", self.keys,
                    "--lifetime", f"{LIFETIME_S}s")
         run_zenith("key", "generate", self.keys / SIGNING_KEY_FILES[1])
-        self.origin_url = self._add_links(["publisher"], [origin], 0.0)[0].url
+        self.origin_url = self.add_links(["publisher"], [origin], 0.0)[0].url
         self._set_server_arguments(
             origin, *repeat_option("--key", [self.keys / name for name in SIGNING_KEY_FILES]),
-            *repeat_option("--replica", self._add_links([origin.name], replicas, WAN_ROUND_TRIP_S)))
+            *repeat_option("--replica", self.add_links([origin.name], replicas, WAN_ROUND_TRIP_S)))
         shutil.copytree(origin.data_directory, self.stale_origin.data_directory)
         for replica in replicas:
             upstreams = [origin, *(sibling for sibling in replicas if sibling is not replica)]
@@ -88,7 +88,7 @@ class Deployment(contextlib.ExitStack):
                 replica, "--trust", self.trust_key, "--sync-interval", f"{SYNC_INTERVAL_S}s",
                 "--gc-interval", f"{GC_GRACE_S // 2}s", "--gc-grace", f"{GC_GRACE_S}s",
                 *repeat_option(
-                    "--upstream", self._add_links([replica.name], upstreams, WAN_ROUND_TRIP_S)))
+                    "--upstream", self.add_links([replica.name], upstreams, WAN_ROUND_TRIP_S)))
         for site in SITES:
             self._add_site(site, replicas)
 
@@ -133,8 +133,8 @@ class Deployment(contextlib.ExitStack):
         self.host_faults.extend_environment(name, node.environment)
         return node
 
-    def _add_links(self, callers: list[str], callees: list[Node],
-                   round_trip_s: float) -> list[Relay]:
+    def add_links(self, callers: list[str], callees: list[Node],
+                  round_trip_s: float) -> list[Relay]:
         links = [Relay(callers, callee.name, callee.get_port, round_trip_s) for callee in callees]
         for link in links:
             self.callback(link.close)
@@ -153,7 +153,7 @@ class Deployment(contextlib.ExitStack):
                    for index in range(site.proxy_count)]
         mounts = [self._add_node(f"mount-{site.name}{index}", "mount")
                   for index in range(len(site.switch_modes))]
-        wan_links = self._add_links(
+        wan_links = self.add_links(
             [node.name for node in proxies or mounts], replicas, WAN_ROUND_TRIP_S)
         for proxy in proxies:
             self._set_server_arguments(
@@ -162,7 +162,7 @@ class Deployment(contextlib.ExitStack):
             mount.arguments = list(map(str, [
                 "mount", ",".join(link.url for link in wan_links), mount.mountpoint, "--foreground",
                 "--trust", self.trust_key, "--cache", mount.data_directory, "--switch", switch_mode,
-                *repeat_option("--proxy", self._add_links([mount.name], proxies, 0.0)),
+                *repeat_option("--proxy", self.add_links([mount.name], proxies, 0.0)),
                 *site.mount_options]))
             self.routes.append(Route(
                 mount.name, [proxy.name for proxy in proxies], LIFETIME_S + SYNC_INTERVAL_S))

@@ -24,6 +24,7 @@ from .nodes import Node
 from .publisher import AreaPublisher
 from .reader import ReaderOptions, record_job
 from .schedule import PlannedFault, generate_rounds
+from .source_faults import move_replicas, pause_primary_proxies
 from .upgrade import Programs, upgrade_all_programs
 
 PUBLISH_INTERVAL_S = 0.1
@@ -63,11 +64,12 @@ class Driver:
             try:
                 self._start_cluster()
                 with self._run_readers():
-                    with self._run_publishers():
+                    with self._run_publishers() as administrator:
                         if self._programs:
                             upgrade_all_programs(self._programs, deployment, self._injector,
                                                  random.Random(self._options.seed))
                         self._inject_faults()
+                    self._run_source_phases(administrator)
                     self._run_availability_phases()
             except Exception:
                 self._log.append(ProcessFailure("driver", get_time(), traceback.format_exc()))
@@ -137,7 +139,7 @@ class Driver:
         return generator.choice(self._publishers[-1].confirmed_revisions[-10:])
 
     @contextlib.contextmanager
-    def _run_publishers(self) -> Iterator[None]:
+    def _run_publishers(self) -> Iterator[Administrator]:
         deployment = self._deployment
         administrator = Administrator(deployment.origin_url, deployment.keys, AREA_COUNT, self._log,
                                       self._choose_recent_revision)
@@ -148,7 +150,7 @@ class Driver:
             futures.append(
                 executor.submit(administrator.run, stop, random.Random(self._options.seed)))
             try:
-                yield
+                yield administrator
             finally:
                 stop.set()
             for future in futures:
@@ -198,14 +200,32 @@ class Driver:
             self._injector.start_node(node, disk)
             self._log.append(Fault(node.name, "final_restart", start, get_time()))
 
+    def _publish_to_every_mount(self) -> int:
+        revision = self._publish_every_area()
+        for mount in self._deployment.list_nodes("mount"):
+            wait_until(lambda: int((mount.mountpoint / ".zenith/revision").read_text()) >= revision,
+                       f"revision {revision} on {mount.name}")
+        return revision
+
+    def _run_source_phases(self, administrator: Administrator) -> None:
+        """Moves every replica, and then also pauses all proxies of a site that has a backup."""
+        deployment = self._deployment
+        for proxy in deployment.list_nodes("proxy"):
+            proxy.arguments += ["--trust", str(deployment.trust_key)]
+        self._restart_nodes(deployment.list_nodes("proxy"), "kept")
+        revision = self._publish_to_every_mount()
+        start = get_time()
+        with move_replicas(deployment, administrator):
+            self._run_phase("replicas moved", self._publish_to_every_mount())
+            with pause_primary_proxies(deployment):
+                self._run_phase("primary proxies paused", self._publish_to_every_mount())
+        self._log.append(Phase("sources changing", start, get_time(), revision))
+
     def _run_availability_phases(self) -> None:
         """Stops the origin, then every server, and then also mounts again from the cache."""
         deployment = self._deployment
-        revision = self._publish_every_area()
+        revision = self._publish_to_every_mount()
         mounts = deployment.list_nodes("mount")
-        for mount in mounts:
-            wait_until(lambda: int((mount.mountpoint / ".zenith/revision").read_text()) >= revision,
-                       f"revision {revision} on {mount.name}")
         self._injector.stop_node(deployment.nodes["origin"])
         self._run_phase("origin down", revision)
         self._restart_nodes(deployment.list_nodes("replica"), "kept")

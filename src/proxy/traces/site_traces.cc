@@ -55,8 +55,8 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindUpstream(const std::string
   return found == upstreams_.end() || found->second->has_ended ? nullptr : found->second;
 }
 
-std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(const std::string& url,
-                                                                    bool is_configured) {
+std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(
+    const std::string& url, bool is_configured, const std::stop_token& stop_token) {
   if (auto upstream = FindUpstream(url)) return upstream;
   const WriterLock lock(upstreams_mutex_);
   // An ended upstream is safe to remove after kUnusedTimeout without a request, since all its long
@@ -70,6 +70,7 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(const std::s
   const auto upstream = std::make_shared<Upstream>();
   upstream->url = url;
   upstream->is_configured = is_configured;
+  upstream->stop_token = stop_token;
   upstream->thread = std::jthread([this, &followed = *upstream] { FollowUpstream(followed); });
   return upstreams_[url] = upstream;
 }
@@ -128,6 +129,7 @@ void SiteTraces::RecordObjectRequest(const std::string& upstream_url, const Hash
 void SiteTraces::FollowUpstream(Upstream& upstream) {
   TraceIndexFollower follower(*http_, upstream.url, stop_source_.get_token());
   const auto is_needed = [&] {
+    if (upstream.stop_token.stop_requested()) return false;
     return upstream.is_configured ||
            GetMonotonicTime() - upstream.last_request_time.load() <
                (follower.index().releases.empty() ? kUnusedTimeout : kIdleTimeout);

@@ -25,7 +25,10 @@ class SiteTraces {
   void Stop();
 
   // Starts to follow the index of a repository below an allowed URL, before any request for it.
-  void FollowRepository(const std::string& url) { FindOrAddUpstream(url, false); }
+  // With a `stop_token`, it is a published replica, which is followed until that stops.
+  void FollowRepository(const std::string& url, const std::stop_token& stop_token = {}) {
+    FindOrAddUpstream(url, stop_token.stop_possible(), stop_token);
+  }
 
   // Answers a GET or POST of the traces of `upstream_url`. Never blocks.
   void HandleRequest(const std::string& upstream_url, HttpRequest request,
@@ -43,6 +46,7 @@ class SiteTraces {
     std::string url;
     bool is_configured = false;
     std::atomic<bool> is_healthy = true;
+    std::stop_token stop_token;
     std::atomic<bool> has_ended = false;
     std::atomic<MonotonicTime> last_request_time = GetMonotonicTime();
     TraceIndexServer index_server;
@@ -52,7 +56,8 @@ class SiteTraces {
   };
 
   // Returns null if there are too many.
-  std::shared_ptr<Upstream> FindOrAddUpstream(const std::string& url, bool is_configured);
+  std::shared_ptr<Upstream> FindOrAddUpstream(const std::string& url, bool is_configured,
+                                              const std::stop_token& stop_token = {});
   std::shared_ptr<Upstream> FindUpstream(const std::string& url);
   void FollowUpstream(Upstream& upstream);
   void ConsumeReport(const HttpRequest& request, const TraceReport& report);

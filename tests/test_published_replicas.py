@@ -1,0 +1,279 @@
+"""`zenith replicas`: workers, proxies and mirrors follow the signed list of replicas."""
+
+import concurrent.futures
+import contextlib
+import http.client
+import itertools
+import json
+import random
+import shutil
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness import Cluster, find_free_port, run_zenith, wait_until
+from harness.cluster import repeat_option
+from harness.counting_server import CountingServer
+from harness.processes import PROJECT_ROOT
+from harness.third_party import run_squid
+
+
+def change_replicas(cluster, add=(), remove=(), key="root.key", **options):
+    return run_zenith("replicas", "change", cluster.origin.url, *repeat_option("--add", add),
+                      *repeat_option("--remove", remove), "--key", cluster.keys / key, **options)
+
+
+def list_replicas(cluster):
+    result = run_zenith("replicas", "list", cluster.origin.url, "--trust", cluster.trust_key)
+    return result.stdout.splitlines()
+
+
+def list_mount_replicas(mount):
+    return [replica["url"] for replica in mount.get_status()["replicas"]
+            if not replica.get("removed")]
+
+
+def list_upstreams(server):
+    return [upstream["url"] for upstream in json.loads(server.fetch("status"))["upstreams"]]
+
+
+def get_proxy_status_code(proxy, url):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.port)) as connection:
+        connection.request("GET", url)
+        return connection.getresponse().status
+
+
+def assert_new_release_arrives(cluster, mounts, mirrors=()):
+    name = f"{random.getrandbits(64):x}"
+    revision = cluster.publish({"file": name.encode()}, f"/{name}", wait=False)["revision"]
+    for node in (*mounts, *mirrors):
+        node.wait_for_revision(revision)
+    for mount in mounts:
+        assert (mount.path / name / "file").read_text() == name
+
+
+def start_replica(cluster, upstream=None, *options):
+    replica = cluster.start_replica(*options, upstreams=[upstream or cluster.origin])
+    replica.wait_for_revision(cluster.origin.get_revision())
+    return replica
+
+
+@pytest.fixture
+def replicas(cluster):
+    """Two copies of the origin, of which the first is published."""
+    cluster.start_origin("--lifetime", "4s")
+    old, new = start_replica(cluster), start_replica(cluster)
+    change_replicas(cluster, add=[old])
+    return old, new
+
+
+@contextlib.contextmanager
+def run_jobs(cluster, mounts):
+    """Publishes and runs jobs on new data. Yields a function that waits for some of those."""
+    stop = threading.Event()
+    job_counts = [0] * len(mounts)
+
+    def publish_releases():
+        for index in itertools.takewhile(lambda _: not stop.wait(0.05), itertools.count()):
+            data = random.Random(index).randbytes(200_000)
+            cluster.publish({"a": data, "b": data[::-1], "index": b"%d" % index}, "/load",
+                            "--force", wait=False)
+
+    def run_job_loop(index):
+        path = mounts[index].path
+        wait_until((path / "load").exists)
+        while not stop.is_set():
+            output = run_zenith("run", path, "--", "cat", path / "load/a", path / "load/b",
+                                path / "load/index", text=False).stdout
+            data = random.Random(int(output[400_000:])).randbytes(200_000)
+            assert output[:400_000] == data + data[::-1]
+            job_counts[index] += 1
+
+    def wait_for_jobs():
+        revision = cluster.origin.get_revision() + 3
+        for index, mount in enumerate(mounts):
+            mount.wait_for_revision(revision)
+            count = job_counts[index] + 3
+            wait_until(lambda: job_counts[index] >= count or any(job.done() for job in futures))
+
+    with concurrent.futures.ThreadPoolExecutor(len(mounts) + 1) as executor:
+        futures = [executor.submit(publish_releases),
+                   *(executor.submit(run_job_loop, index) for index in range(len(mounts)))]
+        try:
+            yield wait_for_jobs
+        finally:
+            stop.set()
+        for future in futures:
+            future.result()
+    print(f"jobs: {job_counts}")
+
+
+def test_only_configured_replica_is_replaced_under_load(cluster, replicas, tmp_path):
+    old, new = replicas
+    proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old])
+    mirror = start_replica(cluster, old)
+    squid_port = find_free_port()
+    with run_squid([old.port, new.port], tmp_path / "squid", squid_port):
+        mounts = [cluster.start_mount(sources=[old], proxies=proxies)
+                  for proxies in ([], [proxy], [f"http://127.0.0.1:{squid_port}"])]
+        pinned = cluster.start_mount("--pin-replicas", sources=[old], proxies=[proxy])
+        with run_jobs(cluster, [*mounts, pinned]) as wait_for_jobs:
+            wait_for_jobs()
+            change_replicas(cluster, add=[new])
+            wait_for_jobs()
+            assert [list_mount_replicas(mount) for mount in mounts] == [[old.url, new.url]] * 3
+            change_replicas(cluster, remove=[old])
+            wait_for_jobs()
+            old.kill()
+            wait_for_jobs()
+        assert list_replicas(cluster) == [new.url, f"{old.url} removed"]
+        assert [list_mount_replicas(mount) for mount in mounts] == [[new.url]] * 3
+        assert [mount.get_status()["io_errors"] for mount in (*mounts, pinned)] == [0] * 4
+        assert list_mount_replicas(pinned) == [old.url]
+
+        for node in (proxy, mirror, *mounts):
+            node.kill()
+            node.start()
+        without_cache = cluster.start_mount(sources=[old], proxies=[proxy])
+        assert_new_release_arrives(cluster, [*mounts, without_cache], [mirror])
+        assert list_upstreams(mirror) == [new.url]
+        assert run_zenith("status", mounts[0].path).stdout.startswith("OK")
+
+
+def test_removed_replica_is_left_and_an_unpublished_one_stays(cluster, replicas):
+    old, new = replicas
+    site_mirror = start_replica(cluster)
+    mount = cluster.start_mount(sources=[old])
+    mirror = start_replica(cluster, old)
+    site_mount = cluster.start_mount(sources=[site_mirror])
+    change_replicas(cluster, add=[new], remove=[old])
+    wait_until(lambda: mount.get_status()["preferred_replica"] == new.url)
+    wait_until(lambda: list_upstreams(mirror) == list_upstreams(site_mirror)[1:] == [new.url])
+    wait_until(lambda: list_mount_replicas(site_mount) == [site_mirror.url, new.url])
+    # A published mirror does not follow itself.
+    wait_until(lambda: list_upstreams(new) == [cluster.origin.url])
+    assert_new_release_arrives(cluster, [mount], [mirror])
+
+
+def test_sites_can_pin_their_replicas(cluster, replicas):
+    old, new = replicas
+    proxy = cluster.start_proxy(allowed=[old])
+    mirror = start_replica(cluster, old, "--pin-replicas")
+    pinned = cluster.start_mount("--pin-replicas", sources=[old], proxies=[])
+    behind_proxy = cluster.start_mount(sources=[old], proxies=[proxy])
+    change_replicas(cluster, add=[new], remove=[old])
+    for _ in range(3):
+        assert_new_release_arrives(cluster, [pinned, behind_proxy], [mirror])
+    assert list_mount_replicas(pinned) == list_upstreams(mirror) == [old.url]
+    assert get_proxy_status_code(proxy, f"{new.url}/manifest") == 403
+
+
+def test_proxy_relays_only_to_exact_urls_under_a_trusted_root_key(cluster, replicas, tmp_path):
+    old, new = replicas
+    with contextlib.closing(Cluster(tmp_path / "other")) as other, \
+            CountingServer(cluster.origin.directory) as outsider:
+        other.start_origin()
+        change_replicas(other, add=[outsider])
+        proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old, other.origin])
+        for key in ("publisher.key", "signing.key"):
+            change_replicas(cluster, add=[outsider], key=key, expected_exit_code=1)
+        assert get_proxy_status_code(proxy, f"{other.origin.url}/manifest") == 200
+        change_replicas(cluster, add=[new])
+        wait_until(lambda: get_proxy_status_code(proxy, f"{new.url}/manifest") == 200)
+        for url in (f"{outsider.url}/manifest", f"{new.url}/sub/manifest", f"{new.url}0/status"):
+            assert get_proxy_status_code(proxy, url) == 403
+        assert get_proxy_status_code(proxy, f"{new.url}/metrics") == 404
+        assert not outsider.request_counts
+
+        change_replicas(cluster, add=[outsider])
+        wait_until(lambda: outsider.url in list_upstreams(proxy))
+        change_replicas(cluster, remove=[outsider])
+        wait_until(lambda: outsider.url not in list_upstreams(proxy))
+        assert get_proxy_status_code(proxy, f"{outsider.url}/status") == 200
+        assert outsider.request_counts["/status"] == 0
+
+
+def test_list_survives_key_rotations_and_a_restored_origin(cluster, replicas, tmp_path):
+    old, new = replicas
+    origin = cluster.origin
+    proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old])
+    mirror = start_replica(cluster, old)
+    mount = cluster.start_mount(sources=[old], proxies=[proxy])
+    for name in ("root2.key", "alice.key"):
+        run_zenith("key", "generate", cluster.keys / name)
+    run_zenith("key", "rotate", origin.url, cluster.trust_key, cluster.keys / "root2.key",
+               "--key", cluster.keys / "root.key")
+    assert list_replicas(cluster) == [old.url]
+    change_replicas(cluster, add=[new], key="root.key", expected_exit_code=1)
+    origin.stop()
+    shutil.copytree(origin.directory, tmp_path / "backup")
+    origin.start()
+    change_replicas(cluster, add=[new], remove=[old], key="root2.key")
+    lost_change_time = time.time()
+    wait_until(lambda: list_upstreams(mirror) == [new.url] and new.url in list_upstreams(proxy))
+    assert_new_release_arrives(cluster, [mount])
+    old.kill()
+
+    origin.stop()
+    shutil.rmtree(origin.directory)
+    shutil.copytree(tmp_path / "backup", origin.directory)
+    run_zenith(*origin.arguments, "--next-revision", 100_000)
+    origin.start()
+    # This key list has the number of the lost one, and the older replicas.
+    run_zenith("key", "add", origin.url, cluster.keys / "alice.pub", "--publisher", "alice",
+               "--prefix", "/alice", "--key", cluster.keys / "root2.key")
+    assert list_replicas(cluster) == [old.url]
+    for _ in range(2):
+        assert_new_release_arrives(cluster, [mount], [mirror])
+        assert list_mount_replicas(mount) == list_upstreams(mirror) == [new.url]
+        for node in (proxy, mirror, mount):
+            node.restart()
+
+    # This list omits `new`, through which alone the mount can learn of it.
+    wait_until(lambda: time.time() > lost_change_time + 2)
+    change_replicas(cluster, add=[origin], remove=[old], key="root2.key")
+    wait_until(lambda: list_mount_replicas(mount) == [origin.url])
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_earlier_releases_work_with_a_list(cluster, replicas, version):
+    old, new = replicas
+    binary = PROJECT_ROOT / "build/old-versions" / version / "zenith"
+    if not binary.exists():
+        pytest.skip("needs scripts/build-old-versions")
+    mirror = start_replica(cluster, old)
+    old_proxy = cluster.start_proxy(allowed=[mirror, old])
+    new_proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old])
+    old_mounts = [cluster.start_mount(sources=[mirror], proxies=[old_proxy]),
+                  cluster.start_mount(sources=[old], proxies=[new_proxy])]
+    new_mount = cluster.start_mount(sources=[old], proxies=[old_proxy])
+    for node in (mirror, old_proxy, *old_mounts):
+        node.binary = str(binary)
+        node.restart()
+    change_replicas(cluster, add=[new], remove=[old])
+    for _ in range(3):
+        assert_new_release_arrives(cluster, [*old_mounts, new_mount], [mirror])
+    old.kill()
+    assert_new_release_arrives(cluster, old_mounts[1:])
+
+    run_zenith("key", "generate", cluster.keys / "alice.key")
+    result = subprocess.run(
+        [binary, "key", "add", cluster.origin.url, cluster.keys / "alice.pub", "--publisher",
+         "alice", "--prefix", "/alice", "--key", cluster.keys / "root.key"],
+        capture_output=True, text=True)
+    assert result.returncode == 1 and "would drop the published replicas" in result.stderr
+
+
+def test_mistaken_changes_are_refused(cluster, replicas):
+    old, new = replicas
+    for change, message in (({"remove": [old]}, "would have 0 replicas"),
+                            ({"remove": [new]}, "is not in `zenith replicas list`"),
+                            ({"add": ["ftp://host"]}, "the scheme must be"),
+                            ({"add": [f"host{index}" for index in range(32)]}, "1 to 32"),
+                            ({}, "give --add")):
+        result = change_replicas(cluster, **change, expected_exit_code=None)
+        assert result.returncode != 0 and message in result.stderr
+    change_replicas(cluster, add=[f" {old.url.upper()}/"])
+    assert list_replicas(cluster) == [old.url]
