@@ -20,8 +20,6 @@ from test_mount_recovery import apply_load, mount  # noqa: F401 (a fixture)
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
-CAP_SYS_NICE = 23
-
 
 def parse_status(text):
     return {line.split(":")[0]: line.split()[1:] for line in text.splitlines()}
@@ -33,7 +31,7 @@ def assert_unprivileged(daemon_pid):
         status = parse_status(Path(f"/proc/{pid}/status").read_text())
         assert not {"0", "65534"} & {*status["Uid"], *status["Gid"]}
         assert (status["Groups"], status["NoNewPrivs"]) == ([], ["1"])
-        assert int(status["CapPrm"][0], 16) & ~(1 << CAP_SYS_NICE) == 0
+        assert int(status["CapPrm"][0], 16) == 0
         assert Path(f"/proc/{pid}/mem").stat().st_uid == 0  # Only root may trace it.
 
 
@@ -57,9 +55,7 @@ def test_readers_notice_no_kill_of_any_process_and_each_daemon_is_unprivileged(
                 os.kill(status[field], signal.SIGKILL)
                 wait_until(lambda: mount.get_status()["restart_count"] > status["restart_count"])
         run_zenith("reload", mount.path, "--set", "no-core-sharing")
-        daemon_pid = mount.get_status()["worker_pid"]
-        assert_unprivileged(daemon_pid)
-        assert parse_status(Path(f"/proc/{daemon_pid}/status").read_text())["CapPrm"] == ["0" * 16]
+        assert_unprivileged(mount.get_status()["worker_pid"])
     finally:
         os.killpg(mount.process.pid, signal.SIGKILL)
         mount.kill()

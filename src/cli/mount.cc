@@ -23,7 +23,6 @@ std::string DescribeSettings(const ArgumentMap& arguments, const ClientOptions& 
 const CommandRegistration kRegistration("mount", "Mount a repository", [](Command& command) {
   auto options = std::make_shared<MountOptions>();
   auto switch_mode = std::make_shared<std::string>("auto");
-  auto is_core_sharing_off = std::make_shared<bool>(false);
   auto flag_states = std::make_shared<std::array<bool, kMountFlags.size()>>();
   auto arguments = std::make_shared<ArgumentMap>();
   command.CaptureArguments(*arguments);
@@ -64,21 +63,21 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
       .SetValueName("HOST:PORT");
   command.AddByteSizeOption("--kernel-read-ahead", launch.kernel_read_ahead_bytes,
                             "The kernel's read-ahead window; only root can change it");
-  command.AddOption("--poll-time", options->server.scheduling.max_poll_time,
+  command.AddOption("--poll-time", options->server.max_poll_time,
                     "How long an idle core may poll for the kernel's next request; 0 never polls");
-  command.AddFlag("--no-core-sharing", *is_core_sharing_off,
-                  "Never move the request thread to the core of a lone job");
+  static bool ignored_flag = false;
+  command.AddFlag("--no-core-sharing", ignored_flag,
+                  "No effect; accepted for older configurations");
   command.EnableConfigFile();
   command.AddExample(
       "zenith mount http://replica1:8000,http://replica2:8000 /sw --trust root.pub --cache "
       "/var/cache/zenith --proxy http://proxy:3128");
-  command.SetAction([options, switch_mode, is_core_sharing_off, flag_states, arguments] {
+  command.SetAction([options, switch_mode, flag_states, arguments] {
     options->arguments = *arguments;
     options->launch.settings = DescribeSettings(*arguments, options->client);
     for (size_t index = 0; index < kMountFlags.size(); ++index) {
       if ((*flag_states)[index]) options->launch.kernel.flags |= kMountFlags[index].value;
     }
-    options->server.scheduling.follow_job_core = !*is_core_sharing_off;
     options->server.switch_automatically = *switch_mode == "auto";
     return RunMountDaemon(*options);
   });

@@ -83,9 +83,8 @@ Status DelegatePrivileges(const Identity& identity, MountOptions& options) {
   options.server.drop_unused_inodes = [] {
     return CallBroker({BrokerOperation::kDropUnusedInodes}).status();
   };
-  return DropPrivileges({.identity = identity,
-                         .may_leave_idle_policy = options.server.scheduling.follow_job_core,
-                         .may_bind_privileged_ports = UsesPrivilegedPort(options)});
+  return DropPrivileges(
+      {.identity = identity, .may_bind_privileged_ports = UsesPrivilegedPort(options)});
 }
 
 Status RunDaemon(MountOptions options, const Identity& identity, const DaemonProcess& process) {
@@ -112,7 +111,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   GetCounter("zenith_mount_restarts_total", "Mount daemons that replaced another.")
       .Increment(static_cast<double>(process.state().restart_count));
   // A LAN round trip takes several times as long as a job takes between two requests.
-  options.client.fetch.max_poll_time = 4 * options.server.scheduling.max_poll_time;
+  options.client.fetch.max_poll_time = 4 * options.server.max_poll_time;
   options.client.start_from_record = is_restart;
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                           Client::Open(std::move(options.client)));

@@ -15,32 +15,21 @@ namespace zenith {
 namespace {
 
 constexpr int kMaxActiveReaderCount = 8;
-constexpr uint32_t kLargeReadBytes = 128 * 1024;
 // A reader that finds another thread's request queued this many times in a row cannot keep up
 // alone.
 constexpr int kBacklogRequestCount = 4;
 
-// Returns true if `request` is a large READ at `end_offset`, which every READ moves to its own end.
-bool ContinuesLargeRead(const Request& request, uint64_t& end_offset) {
-  if (request.header().opcode != FUSE_READ) return false;
-  const auto read = request.GetArgument<fuse_read_in>();
-  return std::exchange(end_offset, read.offset + read.size) == read.offset &&
-         read.size >= kLargeReadBytes;
-}
-
 }  // namespace
 
 RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
-                         JournalStorage* journal, const SchedulingOptions& options, Client& client,
+                         JournalStorage* journal, Duration max_poll_time, Client& client,
                          RequestHandler& handler, std::function<void()> on_disconnect)
     : channel_(channel),
       preloader_(preloader),
       journal_(journal),
       on_disconnect_(std::move(on_disconnect)),
       max_active_reader_count_(std::min(GetCoreCount(), kMaxActiveReaderCount)),
-      poll_policy_(options.max_poll_time, [] { return HasIdleCore(0); }),
-      // The monitor and the follower are runnable, but need no core of their own.
-      follower_(channel.descriptor(), options.follow_job_core, [] { return HasIdleCore(2); }),
+      poll_policy_(max_poll_time, [] { return HasIdleCore(0); }),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       pending_requests_(channel, journal_, client, handler) {}
 
@@ -88,23 +77,17 @@ void RequestLoop::RunReader(size_t reader_index) {
   const std::span<char> buffer = journal_.PrepareReceiveBuffer(reader_index);
   int backlog_count = 0;
   uint32_t last_thread_id = 0;
-  uint64_t read_end_offset = 0;
   bool has_replied = false;  // The job is running, so its next request may come soon.
   while (!is_stopping_) {
     size_t size = TryReadRequest(buffer);
     if (size == 0) backlog_count = 0;
-    if (size == 0 && has_replied && !follower_.IsFollowing()) size = PollForRequest(buffer);
+    if (size == 0 && has_replied) size = PollForRequest(buffer);
     if (size == 0) size = SleepUntilRequest(buffer);
-    follower_.StopFollowing();
     has_replied = size > 0;
     if (size == 0) continue;
-    // The job keeps running during the kernel's read-ahead, so that is better done on another core.
-    const bool is_read_ahead = ContinuesLargeRead(Request(buffer.first(size)), read_end_offset);
-    const bool is_preload = preloader_.IsOwnRequest(Request(buffer.first(size)));
-    if (is_preload) follower_.Pause();
-    const Request request(buffer.first(size), is_read_ahead || is_preload ? nullptr : &follower_);
+    const Request request(buffer.first(size));
     if (std::exchange(last_thread_id, request.header().pid) != request.header().pid ||
-        (is_preload && request.header().opcode == FUSE_READ))
+        (request.header().opcode == FUSE_READ && preloader_.IsOwnRequest(request)))
       ++backlog_count;
     if (backlog_count >= kBacklogRequestCount) {
       backlog_count = 0;
@@ -113,7 +96,6 @@ void RequestLoop::RunReader(size_t reader_index) {
     pending_requests_.HandleRequest(request);
     RequestJournal::ClearBuffer(buffer);
   }
-  follower_.StopFollowing();
 }
 
 size_t RequestLoop::TryReadRequest(std::span<char> buffer) {
@@ -138,15 +120,14 @@ size_t RequestLoop::PollForRequest(std::span<char> buffer) {
 
 size_t RequestLoop::SleepUntilRequest(std::span<char> buffer) {
   // The kernel wakes every sleeper for each request, so there should be one only when none polls.
-  const bool is_following = follower_.IsFollowing();
-  if (!is_following && (has_poller_ || sleeper_count_ > 0) && TryParkReader()) return 0;
+  if ((has_poller_ || sleeper_count_ > 0) && TryParkReader()) return 0;
   std::array<pollfd, 2> events = {
       {{channel_.descriptor(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
   ++sleeper_count_;
-  poll(events.data(), events.size(), is_following ? CoreFollower::kMaxSleepMs : -1);
+  poll(events.data(), events.size(), /*timeout=*/-1);
   --sleeper_count_;
   const size_t size = TryReadRequest(buffer);
-  if (size == 0 && !is_following) TryParkReader();
+  if (size == 0) TryParkReader();
   return size;
 }
 

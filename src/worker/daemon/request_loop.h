@@ -11,19 +11,12 @@
 #include "base/file_descriptor.h"
 #include "base/poll_policy.h"
 #include "worker/fuse/channel.h"
-#include "worker/fuse/core_follower.h"
 #include "worker/fuse/pending_requests.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/inode/inode_table.h"
 #include "worker/preload/preloader.h"
 
 namespace zenith {
-
-// Ways to avoid the wakeups of idle cores, which dominate the cost of a request.
-struct SchedulingOptions {
-  bool follow_job_core = true;                              // See CoreFollower.
-  Duration max_poll_time = std::chrono::microseconds(100);  // See PollPolicy.
-};
 
 // Reads the requests of a mount and runs the handler on them.
 //
@@ -34,7 +27,7 @@ class RequestLoop {
  public:
   // `on_disconnect` is called, on a reader thread, when the file system has been unmounted.
   RequestLoop(const Channel& channel, const Preloader& preloader, JournalStorage* journal,
-              const SchedulingOptions& options, Client& client, RequestHandler& handler,
+              Duration max_poll_time, Client& client, RequestHandler& handler,
               std::function<void()> on_disconnect);
   // Waits for the pending requests, so stop the client first.
   ~RequestLoop();
@@ -65,7 +58,6 @@ class RequestLoop {
   const std::function<void()> on_disconnect_;
   const size_t max_active_reader_count_;
   PollPolicy poll_policy_;  // Used by the one reader that has set has_poller_.
-  CoreFollower follower_;
   FileDescriptor stop_event_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_poller_ = false;

@@ -11,7 +11,6 @@
 
 #include "base/logging.h"
 #include "base/process.h"
-#include "worker/fuse/core_follower.h"
 
 namespace zenith {
 namespace {
@@ -90,7 +89,6 @@ void Channel::WriteReply(const Request& request, int error_number, std::string_v
                             .unique = request.header().unique};
   const std::array<iovec, 2> vectors = {
       {{&header, sizeof(header)}, {const_cast<char*>(payload.data()), payload.size()}}};
-  if (request.follower() != nullptr) request.follower()->PrepareReply(request.header().pid);
   if (writev(descriptor_, vectors.data(), payload.empty() ? 1 : 2) < 0 && errno != ENOENT &&
       errno != ENODEV) {
     LogError("{}",

@@ -12,20 +12,16 @@
 
 namespace zenith {
 
-class CoreFollower;
-
 // One message read from /dev/fuse. Refers to the bytes and does not own them.
 class Request {
  public:
-  // `bytes` holds at least a fuse_in_header. `follower` is set if a reader thread sends the reply.
-  explicit Request(std::span<const char> bytes, CoreFollower* follower = nullptr)
-      : bytes_(bytes), follower_(follower) {
+  // `bytes` holds at least a fuse_in_header.
+  explicit Request(std::span<const char> bytes) : bytes_(bytes) {
     std::memcpy(&header_, bytes.data(), sizeof(header_));
   }
 
   const fuse_in_header& header() const { return header_; }
   std::span<const char> bytes() const { return bytes_; }
-  CoreFollower* follower() const { return follower_; }
 
   // Returns the structure at `offset` after the header. Fields that an older
   // kernel does not send are zero.
@@ -46,7 +42,6 @@ class Request {
 
  private:
   std::span<const char> bytes_;
-  CoreFollower* follower_;
   fuse_in_header header_;
 };
 

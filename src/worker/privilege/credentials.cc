@@ -41,20 +41,6 @@ Status SetCapabilities(uint32_t mask) {
   return ErrnoError(errno, "drop the capabilities of the mount daemon");
 }
 
-// A thread may leave SCHED_IDLE if RLIMIT_NICE allows its nice value.
-bool RaiseNiceLimit() {
-  const rlim_t required_limit = 20 - getpriority(PRIO_PROCESS, 0);
-  const rlimit limit = {required_limit, required_limit};
-  return setrlimit(RLIMIT_NICE, &limit) == 0;
-}
-
-// CAP_SYS_NICE has no such effect in a user namespace.
-bool CanRaisePriority() {
-  const int nice_value = getpriority(PRIO_PROCESS, 0);
-  return setpriority(PRIO_PROCESS, 0, nice_value - 1) == 0 &&
-         setpriority(PRIO_PROCESS, 0, nice_value) == 0;
-}
-
 // NOLINTBEGIN(concurrency-mt-unsafe): the process has one thread.
 // The HTTP client loads the file at its first TLS connection, and reports an unreadable one then.
 void CopyCertificatesToMemory() {
@@ -111,11 +97,8 @@ Identity FindDaemonIdentity() { return geteuid() == 0 ? FindSystemIdentity() : G
 
 Status DropPrivileges(const PrivilegeOptions& options) {
   const bool is_root = GetMountOwner().user_id == 0;
-  uint32_t kept_capabilities = 0;
-  if (options.may_leave_idle_policy && !RaiseNiceLimit() && CanRaisePriority())
-    kept_capabilities |= 1U << CAP_SYS_NICE;
-  if (options.may_bind_privileged_ports) kept_capabilities |= 1U << CAP_NET_BIND_SERVICE;
-  kept_capabilities &= GetCapabilities();
+  const uint32_t kept_capabilities =
+      options.may_bind_privileged_ports ? GetCapabilities() & 1U << CAP_NET_BIND_SERVICE : 0;
   CopyCertificatesToMemory();
   LeaveControllingTerminal();
   ZENITH_RETURN_IF_ERROR(ChangeIdentity(options.identity));

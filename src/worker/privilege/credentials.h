@@ -22,8 +22,6 @@ Identity FindDaemonIdentity();
 
 struct PrivilegeOptions {
   Identity identity;
-  // For CoreFollower. Raises RLIMIT_NICE, or where root may not do that, keeps CAP_SYS_NICE.
-  bool may_leave_idle_policy = false;
   bool may_bind_privileged_ports = false;  // Keeps CAP_NET_BIND_SERVICE.
 };
 
