@@ -15,8 +15,9 @@ Status ExtentRelocator::RelocateExtents(std::span<FileExtent> extents, LoadConte
     has_failed_load_ = true;
     // The servers may have deleted the pack before this worker has adopted the purge.
     const auto refresh = [this]() -> StatusOr<bool> { return source_.refresh().ok(); };
+    const auto try_submit = std::bind_front(&ThreadPool::TrySubmit, &refresh_pool_);
     if (!loads.HasTransientFailure() && loads.priority() == FetchPriority::kDemand &&
-        IsPending(loads.AwaitTask<bool>("a refresh", refresh_pool_, refresh).status())) {
+        IsPending(loads.AwaitTask<bool>("a refresh", try_submit, refresh).status())) {
       return MakePendingError();
     }
   }

@@ -53,7 +53,8 @@ std::optional<LoadContext::Outcome> LoadContext::FindOutcome(const BlockRef& blo
   return found->second;
 }
 
-LoadContext::TaskOutcome LoadContext::AwaitUntypedTask(const std::string& name, ThreadPool& pool,
+LoadContext::TaskOutcome LoadContext::AwaitUntypedTask(const std::string& name,
+                                                       const TaskSubmitter& try_submit,
                                                        std::function<TaskOutcome()> function) {
   const MutexLock lock(mutex_);
   const auto [found, is_new] = task_outcomes_.try_emplace(name, TaskOutcome{MakePendingError()});
@@ -67,7 +68,7 @@ LoadContext::TaskOutcome LoadContext::AwaitUntypedTask(const std::string& name, 
     }
     self->EndWait();
   };
-  if (pool.TrySubmit(task)) {
+  if (try_submit(task)) {
     ++wait_count_;
   } else {
     found->second.status = ResourceExhaustedError("too many tasks are queued before {}", name);

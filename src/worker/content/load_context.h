@@ -46,16 +46,17 @@ class LoadContext : public std::enable_shared_from_this<LoadContext> {
   // A verified reference proves that its block exists, so the error is never kNotFound.
   std::optional<Outcome> FindOutcome(const BlockRef& block) const;
 
-  // Runs `function`, which may block, on `pool`, once per `name`. Returns a pending error at first,
-  // and the function's result in later attempts.
+  // Passes `function`, which may block, to `try_submit`, once per `name`. Returns a pending error
+  // at first, and the function's result in later attempts.
+  using TaskSubmitter = std::function<bool(std::function<void()> task)>;
   template <typename Result>
-  StatusOr<Result> AwaitTask(const std::string& name, ThreadPool& pool,
+  StatusOr<Result> AwaitTask(const std::string& name, const TaskSubmitter& try_submit,
                              std::function<StatusOr<Result>()> function) {
     const auto run = [function = std::move(function)] {
       const StatusOr<Result> result = function();
       return TaskOutcome{result.status(), result.ok() ? std::any(*result) : std::any()};
     };
-    const TaskOutcome outcome = AwaitUntypedTask(name, pool, run);
+    const TaskOutcome outcome = AwaitUntypedTask(name, try_submit, run);
     ZENITH_RETURN_IF_ERROR(outcome.status);
     return std::any_cast<Result>(outcome.result);
   }
@@ -78,7 +79,7 @@ class LoadContext : public std::enable_shared_from_this<LoadContext> {
     std::any result;
   };
 
-  TaskOutcome AwaitUntypedTask(const std::string& name, ThreadPool& pool,
+  TaskOutcome AwaitUntypedTask(const std::string& name, const TaskSubmitter& try_submit,
                                std::function<TaskOutcome()> function);
   void EndWait();
 

@@ -94,15 +94,6 @@ void RequestDispatcher::FailRequest(const Request& request, const Status& error)
   context_.channel.SendError(request, EIO);
 }
 
-Status RequestDispatcher::DelayWalk(RequestContext& call) {
-  delay_thread_.Submit(
-      [end_time = GetMonotonicTime() + kWalkRetryDelay, end_wait = call.loads().BeginWait()] {
-        std::this_thread::sleep_until(end_time);
-        end_wait();
-      });
-  return MakePendingError();
-}
-
 Node RequestDispatcher::GetNode(const Request& request) const {
   return context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
 }
@@ -215,7 +206,7 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   context_.ObserveAccess(request, call, lookup);
   ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
                           TrySendLookupReply(context_, request, parent, directory, entry));
-  return is_sent ? OkStatus() : DelayWalk(call);
+  return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
 }
 
 Status RequestDispatcher::RunControlCommand(const Request& request, const Node& node,
@@ -224,14 +215,13 @@ Status RequestDispatcher::RunControlCommand(const Request& request, const Node& 
     context_.channel.SendError(request, ENOTTY);
     return OkStatus();
   }
-  UserThreadPools& pools =
-      ControlServer::MayWaitForNetwork(request) ? network_control_pools_ : local_control_pools_;
+  const TaskKind kind = ControlServer::MayWaitForNetwork(request) ? TaskKind::kNetworkControl
+                                                                  : TaskKind::kLocalControl;
   const auto run_command = [this, node,
                             bytes = std::string(request.bytes().begin(), request.bytes().end())] {
     control_.HandleRequest(Request(bytes), node);
-    return std::monostate();
   };
-  return call.AwaitUserTask<std::monostate>("a control command", pools, run_command).status();
+  return call.AwaitAction("a control command", kind, run_command);
 }
 
 Status RequestDispatcher::GetAttributes(const Request& request, const Node& node,
@@ -246,7 +236,7 @@ Status RequestDispatcher::GetAttributes(const Request& request, const Node& node
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           context_.GetTreeView(node, call).FindDirectoryOrObstacle(node.path));
   const bool is_sent = TrySendDirectoryAttributes(context_, request, node, entry);
-  return is_sent ? OkStatus() : DelayWalk(call);
+  return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
 }
 
 Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const Node& node,

@@ -40,17 +40,11 @@ class RequestDispatcher final : public RequestHandler {
   Status GetAttributes(const Request& request, const Node& node, RequestContext& call);
   Status GetFileSystemStatistics(const Request& request, const Node& node, RequestContext& call);
 
-  // Returns a pending error, which ends after kWalkRetryDelay.
-  Status DelayWalk(RequestContext& call);
-
   MountContext& context_;
   PinnedTrees& pinned_trees_;
   ControlServer& control_;
   const std::function<void()> check_inode_count_;
   DirectoryLister lister_;
-  ThreadPool delay_thread_{"fuse-delay", 1};
-  UserThreadPools local_control_pools_{"fuse-control", 2};
-  UserThreadPools network_control_pools_{"fuse-control", 6};
 };
 
 }  // namespace zenith

@@ -12,7 +12,6 @@
 namespace zenith {
 namespace {
 
-constexpr int kMaxContinuationThreads = 6;
 constexpr std::chrono::milliseconds kMonitorInterval{200};
 constexpr std::chrono::seconds kRetryInterval{1};
 constexpr std::chrono::seconds kUrgentWaitTime{2};
@@ -35,7 +34,6 @@ PendingRequests::PendingRequests(const Channel& channel, RequestJournal& journal
       journal_(journal),
       client_(client),
       handler_(handler),
-      continuation_pools_("fuse-resume", std::min(GetCoreCount(), kMaxContinuationThreads)),
       monitor_(&PendingRequests::RunMonitor, this) {}
 
 PendingRequests::~PendingRequests() {
@@ -48,7 +46,7 @@ PendingRequests::~PendingRequests() {
 }
 
 void PendingRequests::HandleRequest(const Request& request) {
-  RequestContext call(client_, request.header().uid);
+  RequestContext call(client_, pool_, request.header().uid);
   Admission admission = DecideAdmission(request.header(), /*is_attempted=*/false);
   if (admission == Admission::kAttempt) {
     const Status result = handler_.HandleRequest(request, call);
@@ -72,7 +70,7 @@ void PendingRequests::HandleRequest(const Request& request) {
 
 void PendingRequests::ReplayRequest(size_t slot_index, std::function<void()> on_done) {
   const fuse_in_header header = journal_.GetRequest(slot_index).header();
-  RequestContext call(client_, header.uid);
+  RequestContext call(client_, pool_, header.uid);
   call.EndAttempt();
   MutexLock lock(mutex_);
   // A daemon that was killed right after StoreRequest has also left the request in its buffer.
@@ -187,11 +185,10 @@ void PendingRequests::ResumeRequest(const PendingPtr& pending) {
 }
 
 void PendingRequests::SubmitAttempt(const PendingPtr& pending) {
-  static_assert(
-      ThreadPool::kDefaultMaxQueuedTasks > std::tuple_size_v<decltype(JournalStorage::slots)>,
-      "Submit must not block");
-  const auto lease = continuation_pools_.AcquirePool(pending->request.header().uid);
-  lease.pool.Submit([this, pending, lease] { RunAttempt(pending); });
+  static_assert(TaskPool::kMaxQueuedTasks > std::tuple_size_v<decltype(JournalStorage::slots)>,
+                "TrySubmit must not fail");
+  pool_.TrySubmit(TaskKind::kAttempt, pending->request.header().uid,
+                  [this, pending] { RunAttempt(pending); });
 }
 
 void PendingRequests::RunAttempt(const PendingPtr& pending) {

@@ -116,7 +116,7 @@ class PendingRequests {
   absl::flat_hash_map<uint32_t, UserBacklog> backlogs_ ABSL_GUARDED_BY(mutex_);  // By user ID.
   bool is_monitor_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  UserThreadPools continuation_pools_;
+  TaskPool pool_;
   std::thread monitor_;
 };
 

@@ -7,39 +7,48 @@
 #include <variant>
 
 #include "worker/client.h"
-#include "worker/fuse/user_thread_pools.h"
+#include "worker/fuse/task_pool.h"
 
 namespace zenith {
 
 // What a request keeps from one attempt to the next. Not thread-safe.
 class RequestContext {
  public:
-  RequestContext(Client& client, uint32_t user_id) : client_(&client), user_id_(user_id) {}
+  RequestContext(Client& client, TaskPool& pool, uint32_t user_id)
+      : client_(&client), pool_(&pool), user_id_(user_id) {}
 
   LoadContext& loads() const { return *loads_; }
   // Returns pending errors.
   const TreeReader& reader() const { return reader_; }
 
-  // LoadContext::AwaitTask for a function without a result.
-  Status AwaitAction(const std::string& name, ThreadPool& pool, std::function<void()> action) {
+  // LoadContext::AwaitTask in the queue of `kind` and the request's user. After CancelTasks, a
+  // `function` that has not started does not run.
+  template <typename Result>
+  StatusOr<Result> AwaitTask(const std::string& name, TaskKind kind,
+                             std::function<StatusOr<Result>()> function) {
+    if (is_cancelled_ == nullptr) is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+    return loads_->AwaitTask<Result>(
+        name, std::bind_front(&TaskPool::TrySubmit, pool_, kind, user_id_),
+        [is_cancelled = is_cancelled_, function = std::move(function)] {
+          return *is_cancelled ? CancelledError("the request was cancelled") : function();
+        });
+  }
+  // AwaitTask for a function without a result.
+  Status AwaitAction(const std::string& name, TaskKind kind, std::function<void()> action) {
     const auto task = [action = std::move(action)] {
       action();
       return std::monostate();
     };
-    return loads_->AwaitTask<std::monostate>(name, pool, task).status();
+    return AwaitTask<std::monostate>(name, kind, task).status();
   }
-
-  // LoadContext::AwaitTask on the pool of the request's user. After CancelTasks, a `function` that
-  // has not started does not run.
-  template <typename Result>
-  StatusOr<Result> AwaitUserTask(const std::string& name, UserThreadPools& pools,
-                                 std::function<StatusOr<Result>()> function) {
-    if (is_cancelled_ == nullptr) is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
-    const UserThreadPools::Lease lease = pools.AcquirePool(user_id_);
-    return loads_->AwaitTask<Result>(
-        name, lease.pool, [lease, is_cancelled = is_cancelled_, function = std::move(function)] {
-          return *is_cancelled ? CancelledError("the request was cancelled") : function();
-        });
+  // Returns a pending error, after which the next attempt starts in `delay`.
+  Status DelayNextAttempt(Duration delay) {
+    const auto sleep = [end_time = GetMonotonicTime() + delay, end_wait = loads_->BeginWait()] {
+      std::this_thread::sleep_until(end_time);
+      end_wait();
+    };
+    if (!pool_->TrySubmit(TaskKind::kDelay, user_id_, sleep)) sleep();
+    return MakePendingError();
   }
   void CancelTasks() {
     if (is_cancelled_ != nullptr) *is_cancelled_ = true;
@@ -64,6 +73,7 @@ class RequestContext {
 
  private:
   Client* client_;
+  TaskPool* pool_;
   uint32_t user_id_;
   std::shared_ptr<std::atomic<bool>> is_cancelled_;  // Null until there is a task.
   std::shared_ptr<LoadContext> loads_ = LoadContext::Create();

@@ -107,7 +107,8 @@ StatusOr<std::string> FakeClient::LoadCatalog(const ObjectRef& catalog) {
 
 TreeReader FakeClient::MakeReader(LoadContext& loads) {
   const auto load = [this, &loads](const ObjectRef& catalog) {
-    return loads.AwaitTask<std::string>(catalog.hash.ToHex(), fetch_pool_,
+    return loads.AwaitTask<std::string>(catalog.hash.ToHex(),
+                                        std::bind_front(&ThreadPool::TrySubmit, &fetch_pool_),
                                         [this, catalog] { return LoadCatalog(catalog); });
   };
   return TreeReader(load, blocking_reader_.cache());
@@ -120,7 +121,9 @@ Status FakeClient::Read(const Access& read, std::span<char> output, LoadContext&
     return std::monostate();
   };
   ZENITH_RETURN_IF_ERROR(
-      loads.AwaitTask<std::monostate>("content of " + root.hash.ToHex(), fetch_pool_, fetch)
+      loads
+          .AwaitTask<std::monostate>("content of " + root.hash.ToHex(),
+                                     std::bind_front(&ThreadPool::TrySubmit, &fetch_pool_), fetch)
           .status());
   const MutexLock lock(mutex_);
   contents_.at(read.entry->content_hash).copy(output.data(), output.size(), read.offset);

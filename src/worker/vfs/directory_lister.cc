@@ -172,7 +172,8 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   if (reply.bytes().empty() &&
       MustDiscardListing(node, *directory, cookie, context_.client.GetLocalReader())) {
     const auto invalidate = [this, id = node.id] { context_.channel.InvalidateInode(id); };
-    ZENITH_RETURN_IF_ERROR(call.AwaitAction("an invalidation", invalidation_pool_, invalidate));
+    ZENITH_RETURN_IF_ERROR(
+        call.AwaitAction("an invalidation", TaskKind::kInvalidation, invalidate));
   }
   if (reply.bytes().empty()) {
     context_.listing_preloader.ObserveListing(request, node, *directory->listing, call.reader());

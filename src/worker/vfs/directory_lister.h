@@ -18,7 +18,6 @@ class DirectoryLister {
  private:
   MountContext& context_;
   std::atomic<uint32_t> next_nonce_ = 0;
-  ThreadPool invalidation_pool_{"fuse-invalidate", 2};
 };
 
 }  // namespace zenith

@@ -32,9 +32,9 @@ struct MountContext {
   StatusOr<Revision> FindRevision(uint64_t number, RequestContext& call) {
     if (const Revision adopted = client.GetAdoptedRevision(); adopted.number == number)
       return adopted;
-    return call.AwaitUserTask<Revision>(fmt::format("the search for revision {}", number),
-                                        revision_pools,
-                                        [this, number] { return client.FindRevision(number); });
+    return call.AwaitTask<Revision>(fmt::format("the search for revision {}", number),
+                                    TaskKind::kRevisionSearch,
+                                    [this, number] { return client.FindRevision(number); });
   }
 
   Client& client;
@@ -49,7 +49,6 @@ struct MountContext {
   ListingPreloader listing_preloader{&preloader};
   WalkTracker walks{&table};
   NegativeCache negatives{&table, &channel, GetKernelRelease()};
-  UserThreadPools revision_pools{"fuse-revision", 4};
   std::atomic<bool> has_outdated_symlinks = false;  // Until InvalidateSymlinks has run.
 };
 

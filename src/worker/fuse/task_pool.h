@@ -1,0 +1,61 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+
+namespace zenith {
+
+enum class TaskKind {
+  kAttempt,         // Handles a request again after its waits have ended. Never blocks.
+  kDelay,           // Sleeps before such an attempt.
+  kInvalidation,    // Waits for the kernel.
+  kRevisionSearch,  // Waits for the network.
+  kLocalControl,    // A control command that must stay fast during an outage.
+  kNetworkControl,  // A control command that waits for the network.
+};
+
+// The threads that work for pending requests. Each pair of a TaskKind and a user has its own FIFO
+// queue, with a limit on its running tasks. A task within that limit starts at once, on an idle or
+// a new thread, so no queue waits for another. Beyond kMaxQueuesPerKind users with tasks of one
+// kind, a further user shares the shortest queue of that kind. Thread-safe.
+class TaskPool {
+ public:
+  static constexpr size_t kMaxQueuesPerKind = 32;
+  static constexpr size_t kMaxQueuedTasks = 65536;
+
+  // Returns the limit on the running tasks of one queue.
+  static size_t GetMaxRunningTasks(TaskKind kind);
+
+  // Runs the tasks that are still queued, then joins the threads.
+  ~TaskPool();
+
+  // Returns false, and drops `task`, if its queue is full. Never blocks.
+  bool TrySubmit(TaskKind kind, uint32_t user_id, std::function<void()> task);
+
+ private:
+  struct Queue {
+    std::deque<std::function<void()>> tasks;
+    size_t thread_count = 0;  // The threads that drain it, plus its entries in `ready_queues_`.
+  };
+  using QueuesByUser = std::map<uint32_t, Queue>;
+
+  void RunThread();
+
+  Mutex mutex_;
+  std::condition_variable queue_ready_;
+  std::map<TaskKind, QueuesByUser> queues_ ABSL_GUARDED_BY(mutex_);
+  // Each entry is for one idle thread to take.
+  std::deque<std::pair<TaskKind, QueuesByUser::iterator>> ready_queues_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::thread> threads_ ABSL_GUARDED_BY(mutex_);
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace zenith
