@@ -16,7 +16,7 @@
 #include "worker/preload/mount_clone.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/broker_file_service.h"
-#include "worker/vfs/system_call.h"
+#include "worker/vfs/walk/system_call.h"
 
 namespace zenith {
 namespace {

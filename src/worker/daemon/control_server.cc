@@ -81,11 +81,11 @@ ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher,
 Status ControlServer::CheckHealth() const {
   static Gauge& is_healthy = GetGauge("zenith_mount_healthy", "1 if /health reports no problem.");
   Status status;
-  if (const Revision live = context_.table.GetLiveRevision();
-      context_.client.IsRevisionVoided(live)) {
+  if (const Revision live = context_.table().GetLiveRevision();
+      context_.client().IsRevisionVoided(live)) {
     status = FailedPreconditionError("a key revocation has voided revision {}", live.number);
   }
-  status.Update(context_.client.CheckHealth());
+  status.Update(context_.client().CheckHealth());
   status.Update(switcher_.GetLastOutcome());
   status.Update(policy_.CheckTag());
   is_healthy.Set(status.ok() ? 1 : 0);
@@ -116,12 +116,12 @@ void ControlServer::HandleRequest(const Request& request, const Node& node) {
     reply = long_replies_.Find({message.reply_id, user_id}).value_or(nullptr);
   }
   if (reply == nullptr || message.offset > reply->size()) {
-    context_.channel.SendError(request, ESTALE);
+    context_.channel().SendError(request, ESTALE);
     return;
   }
   message.total_size = reply->size();
   reply->copy(message.data.data(), message.data.size(), message.offset);
-  context_.channel.SendReply(
+  context_.channel().SendReply(
       request, std::string(GetStructureBytes(fuse_ioctl_out{})).append(GetStructureBytes(message)));
 }
 
@@ -134,7 +134,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   if (const auto number = command.find("number");
       name == "expect" && number != command.end() && number->is_number_unsigned()) {
     pinned_trees_.ExpectRevision(number->get<uint64_t>());
-    return nlohmann::json{{"adopted_revision", context_.client.GetAdoptedRevision().number}};
+    return nlohmann::json{{"adopted_revision", context_.client().GetAdoptedRevision().number}};
   }
   if (name != "switch" && (name != "reload" || !hooks_.request_reload)) {
     return InvalidArgumentError("unknown control command {}", Quote(name));
@@ -151,17 +151,17 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
 }
 
 nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& caller) const {
-  context_.has_outdated_symlinks.wait(true);  // `zenith reload` ends with the first status.
-  nlohmann::json status = context_.client.GetStatus();
-  if (context_.variants.is_enabled) status["variants"] = context_.variants.variables;
+  ready_.wait();
+  nlohmann::json status = context_.client().GetStatus();
+  if (context_.variants().is_enabled) status["variants"] = context_.variants().variables;
   status["revision"] = node.revision.number;
   status["job_revision"] = policy_.GetJobRevision().number;
   status["publish_time"] = FormatUnixTime(node.revision.publish_unix_seconds);
   status["pinned"] = !node.is_live();
-  status["voided"] = context_.client.IsRevisionVoided(node.revision);
+  status["voided"] = context_.client().IsRevisionVoided(node.revision);
   status["switch_count"] = node.sequence;
   status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
-  status["inode_count"] = context_.table.GetNodeCount();
+  status["inode_count"] = context_.table().GetNodeCount();
   status["problem"] = GetMessage(CheckHealth());
   if (!IsPrivileged(caller)) RemoveErrorsOfOtherUsers(caller.uid, status);
   if (hooks_.add_status) hooks_.add_status(status);
@@ -176,18 +176,18 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
   if (const auto number = command.find("revision");
       number != command.end() && number->is_number_unsigned()) {
     if (*number != revision.number) {
-      ZENITH_ASSIGN_OR_RETURN(revision,
-                              context_.client.FindRevisionForJob(number->get<uint64_t>(), user_id));
+      ZENITH_ASSIGN_OR_RETURN(
+          revision, context_.client().FindRevisionForJob(number->get<uint64_t>(), user_id));
     }
   } else if (!tag.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client.FindTag(tag, user_id));
+    ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client().FindTag(tag, user_id));
     revision = resolved.revision;
     warning = resolved.warning;
   } else {
     revision = policy_.GetJobRevision();
     warning = GetMessage(policy_.CheckTag());
   }
-  if (context_.client.IsRevisionVoided(revision)) {
+  if (context_.client().IsRevisionVoided(revision)) {
     return FailedPreconditionError(
         "a key revocation has voided revision {}; unmount and mount again", revision.number);
   }
@@ -197,11 +197,11 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
 StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {
   if (!node.is_live())
     return FailedPreconditionError("this mount is pinned to revision {}", node.revision.number);
-  const Status refresh_status = context_.client.Refresh().status();
+  const Status refresh_status = context_.client().Refresh().status();
   ZENITH_RETURN_IF_ERROR(policy_.SwitchToTarget());
   ZENITH_RETURN_IF_ERROR(policy_.CheckTag());
   return nlohmann::json{{"previous_revision", node.revision.number},
-                        {"revision", context_.table.GetLiveRevision().number},
+                        {"revision", context_.table().GetLiveRevision().number},
                         {"refresh_error", GetMessage(refresh_status)}};
 }
 

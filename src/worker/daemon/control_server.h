@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <latch>
 #include <memory>
 #include <string>
 
@@ -30,6 +31,10 @@ class ControlServer {
   // revision cannot be adopted or switched to. Also updates the metric. Never blocks.
   Status CheckHealth() const;
 
+  // Unblocks "status". `zenith reload` ends with the first status, so the new options must apply by
+  // now.
+  void ReportReady() { ready_.count_down(); }
+
   // Answers an IOCTL request for kControlIoctl. Blocks.
   void HandleRequest(const Request& request, const Node& node);
   // False for the commands that must stay fast during an outage, such as a job's usual "pin".
@@ -48,6 +53,7 @@ class ControlServer {
   SwitchPolicy& policy_;
   PinnedTrees& pinned_trees_;
   const ControlHooks hooks_;
+  std::latch ready_{1};
   std::atomic<uint64_t> next_reply_id_;
   // Replies that need more than one message, by reply ID and user ID.
   LruCache<std::pair<uint64_t, uint32_t>, std::shared_ptr<const std::string>> long_replies_;

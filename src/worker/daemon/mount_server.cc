@@ -27,45 +27,35 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       device_number_(state->device_number),
       variant_digest_(state->variant_digest),
       inode_limit_(options_.max_inode_count),
-      context_{*client,
-               options_.variants,
-               Channel(device_descriptor),
-               InodeTable(&state->nodes, first_revision, options_.max_inode_count),
-               LinkGate(options_.mount_point, options_.drain_time, MakePendingRequestLister()),
-               ReplyBarrier(MakePendingRequestLister()),
-               {},
-               {}},
-      walk_monitor_(&context_.walks, MakePendingRequestLister()),
-      switcher_(&context_, &walk_monitor_),
+      context_(client, options_.variants, device_descriptor, &state->nodes, first_revision,
+               options_.max_inode_count),
+      walks_(&context_, options_.mount_point, options_.drain_time,
+             [this] { return loop_.ListPendingRequests(); }),
+      switcher_(&context_, &walks_),
       policy_(&context_, &switcher_, options_.switch_automatically),
       root_shards_(client),
       reaper_(client->GetAdoptedRevision().number),
       pinned_trees_(&context_, &reaper_, device_number_),
       control_(&context_, &switcher_, &policy_, &pinned_trees_, options_.hooks),
-      dispatcher_(&context_, &pinned_trees_, &control_, [this] { CheckInodeCount(); }),
-      loop_(context_.channel, context_.preloader, &state->journal, options_.max_poll_time, *client,
-            dispatcher_, options_.on_unmount),
+      dispatcher_(&context_, &walks_, &pinned_trees_, &control_, [this] { CheckInodeCount(); }),
+      loop_(context_.channel(), context_.preloader(), &state->journal, options_.max_poll_time,
+            *client, dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_(std::bind_front(&MountServer::RunInodeThread, this)) {
-  if (variant_digest_ != options_.variants.ComputeDigest()) {
-    variant_digest_ = kMixedVariantsDigest;
-    context_.has_outdated_symlinks = true;
-  }
+  const bool have_variants_changed = variant_digest_ != options_.variants.ComputeDigest();
+  if (have_variants_changed) variant_digest_ = kMixedVariantsDigest;
   if (options_.preload.process != nullptr) StartPreloading();
-  loop_.Start(context_.table, options_.fail_pending_requests);
-  walk_thread_ = std::jthread(std::bind_front(&WalkMonitor::Run, &walk_monitor_));
-  ApplyVariants();
+  loop_.Start(context_.table(), options_.fail_pending_requests);
+  walk_thread_ = walks_.StartMonitor();
+  if (have_variants_changed) ApplyVariants();
+  control_.ReportReady();
   client->SetAdoptionCallback([this](const Revision&) { ScheduleBackgroundWork(); });
   RunMaintenance();
 }
 
 MountServer::~MountServer() {
-  context_.client.SetAdoptionCallback([](const Revision&) {});
-  context_.client.Stop();
-}
-
-PendingRequestLister MountServer::MakePendingRequestLister() {
-  return [this] { return loop_.ListPendingRequests(); };
+  context_.client().SetAdoptionCallback([](const Revision&) {});
+  context_.client().Stop();
 }
 
 StatusOr<FileDescriptor> MountServer::OpenMount() const {
@@ -76,19 +66,17 @@ StatusOr<FileDescriptor> MountServer::OpenMount() const {
 void MountServer::StartPreloading() {
   PreloadOptions preload = options_.preload;
   preload.open_mount = [this] { return OpenMount(); };
-  context_.preloader.Start(std::move(preload), context_.table, context_.client.GetMemoryReader());
-  context_.client.SetPreloadTarget(&context_.preloader);
+  context_.preloader().Start(std::move(preload), context_.table(),
+                             context_.client().GetMemoryReader());
+  context_.client().SetPreloadTarget(&context_.preloader());
 }
 
 void MountServer::ApplyVariants() {
-  if (!context_.has_outdated_symlinks) return;
   switcher_.RunExclusively([this] {
     const Status status = InvalidateSymlinks(context_);
     if (!status.ok()) return LogError("variant symlinks may keep their old targets: {}", status);
     variant_digest_ = options_.variants.ComputeDigest();
   });
-  context_.has_outdated_symlinks = false;
-  context_.has_outdated_symlinks.notify_all();
 }
 
 void MountServer::RunMaintenance() {
@@ -96,18 +84,18 @@ void MountServer::RunMaintenance() {
       GetGauge("zenith_mount_revision", "The revision that the live tree shows.");
   static Gauge& inode_count =
       GetGauge("zenith_mount_inodes", "Inodes and absent names that the kernel knows.");
-  const Revision live = context_.table.GetLiveRevision();
+  const Revision live = context_.table().GetLiveRevision();
   revision.Set(static_cast<double>(live.number));
-  inode_count.Set(static_cast<double>(context_.table.GetNodeCount()));
+  inode_count.Set(static_cast<double>(context_.table().GetNodeCount()));
   root_shards_.StartLoads(live);
-  if (policy_.NeedsUpdate() || context_.negatives.HasExcessEntries()) ScheduleBackgroundWork();
+  if (policy_.NeedsUpdate() || context_.negatives().HasExcessEntries()) ScheduleBackgroundWork();
   CheckInodeCount();
 }
 
 bool MountServer::HasExcessInodes() {
-  return inode_limit_.IsDropDue(context_.table.GetWeightedNodeCount(),
-                                reaper_.HasExcessTrees(context_.client.GetAdoptedRevision().number),
-                                GetMonotonicTime());
+  return inode_limit_.IsDropDue(
+      context_.table().GetWeightedNodeCount(),
+      reaper_.HasExcessTrees(context_.client().GetAdoptedRevision().number), GetMonotonicTime());
 }
 
 void MountServer::CheckInodeCount() {
@@ -129,21 +117,21 @@ void MountServer::RunInodeThread(const std::stop_token& stop) {
 
 void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The request was decided during the previous drop.
-  const size_t inode_count = context_.table.GetNodeCount();
-  reaper_.RecordDrop(context_.client.GetAdoptedRevision().number);
+  const size_t inode_count = context_.table().GetNodeCount();
+  reaper_.RecordDrop(context_.client().GetAdoptedRevision().number);
   // The held files and their directories must leave the inode count well below its limit.
   const size_t max_held_count = std::min(kMaxHeldFileCount, options_.max_inode_count / 4);
-  const std::vector<std::string> paths = ListFilesToHold(context_.table, max_held_count);
+  const std::vector<std::string> paths = ListFilesToHold(context_.table(), max_held_count);
   const auto drop_inodes = [this] {
     const Status status = options_.drop_unused_inodes
                               ? options_.drop_unused_inodes()
                               : DropUnusedInodes(options_.mount_point, device_number_);
-    return status.ok() ? status : context_.channel.PruneInodes(context_.table.ListInodes());
+    return status.ok() ? status : context_.channel().PruneInodes(context_.table().ListInodes());
   };
   const StatusOr<FileDescriptor> root = OpenMount();
   const Status status = root.ok() ? RunWithFilesHeld(*root, paths, drop_inodes) : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
-  inode_limit_.RecordDrop(context_.table.GetWeightedNodeCount(), GetMonotonicTime());
+  inode_limit_.RecordDrop(context_.table().GetWeightedNodeCount(), GetMonotonicTime());
 }
 
 void MountServer::ScheduleBackgroundWork() {
@@ -151,9 +139,9 @@ void MountServer::ScheduleBackgroundWork() {
   background_thread_.TrySubmit([this] {
     // RunMaintenance retries after a failure.
     policy_.Update();
-    root_shards_.StartLoads(context_.table.GetLiveRevision());
-    if (context_.negatives.HasExcessEntries())
-      switcher_.RunExclusively([this] { context_.negatives.EvictEntries().IgnoreError(); });
+    root_shards_.StartLoads(context_.table().GetLiveRevision());
+    if (context_.negatives().HasExcessEntries())
+      switcher_.RunExclusively([this] { context_.negatives().EvictEntries().IgnoreError(); });
   });
 }
 

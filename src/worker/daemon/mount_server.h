@@ -47,11 +47,10 @@ class MountServer {
 
   RevisionSwitcher& switcher() { return switcher_; }
   Status CheckHealth() const { return control_.CheckHealth(); }
-  const InodeTable& table() const { return context_.table; }
-  const WalkTracker& walks() const { return context_.walks; }
+  const InodeTable& table() const { return context_.table(); }
+  const WalkGuard& walks() const { return walks_; }
 
  private:
-  PendingRequestLister MakePendingRequestLister();
   StatusOr<FileDescriptor> OpenMount() const;
   void StartPreloading();
   void ApplyVariants();
@@ -67,7 +66,7 @@ class MountServer {
   InodeLimit inode_limit_;
   std::atomic<bool> is_drop_requested_ = false;  // Wakes inode_thread_.
   MountContext context_;
-  WalkMonitor walk_monitor_;
+  WalkGuard walks_;
   RevisionSwitcher switcher_;
   SwitchPolicy policy_;
   RootShardLoader root_shards_;

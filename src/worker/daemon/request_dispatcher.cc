@@ -10,7 +10,6 @@
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/sparse_file.h"
-#include "worker/vfs/walk_guard.h"
 
 namespace zenith {
 namespace {
@@ -62,11 +61,11 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
   if (HandleWithoutNode(request)) return OkStatus();
   thread_local uint32_t request_count = 0;
   if (++request_count % kRequestsPerInodeCheck == 0) check_inode_count_();
-  ObserveWalk(context_, request);
+  walks_.ObserveRequest(request);
   Node node = GetNode(request);
   // statfs is part of listing all mounts, as by df, and the live tree's counts serve it as well.
   if (!IsResolved(node.revision) && request.header().opcode == FUSE_STATFS)
-    node = context_.table.GetNode(kRootNodeId);
+    node = context_.table().GetNode(kRootNodeId);
   Status status = IsResolved(node.revision) ? OkStatus() : pinned_trees_.ResolveNode(node, call);
   if (status.ok()) status = HandleWithNode(request, node, call);
   if (status.ok() || node.is_live()) return status;
@@ -74,7 +73,7 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
 }
 
 bool RequestDispatcher::IsPinnedRequest(const Request& request) {
-  if (context_.preloader.IsOwnRequest(request)) return false;
+  if (context_.preloader().IsOwnRequest(request)) return false;
   const Node node = GetNode(request);
   if (!node.is_live() || node.kind != NodeKind::kFile) return !node.is_live();
   // The trees share the inode of an unchanged file, so the requester's mounts decide.
@@ -82,7 +81,7 @@ bool RequestDispatcher::IsPinnedRequest(const Request& request) {
 }
 
 std::optional<std::string> RequestDispatcher::GetJobPath(const Request& request) {
-  if (context_.preloader.IsOwnRequest(request)) return std::nullopt;
+  if (context_.preloader().IsOwnRequest(request)) return std::nullopt;
   const std::string path = GetNode(request).path;
   return "/" + (request.header().opcode == FUSE_LOOKUP ? JoinPath(path, request.GetName()) : path);
 }
@@ -90,19 +89,19 @@ std::optional<std::string> RequestDispatcher::GetJobPath(const Request& request)
 void RequestDispatcher::FailRequest(const Request& request, const Status& error) {
   const bool is_absent_revision = !IsResolved(GetNode(request).revision) && absl::IsNotFound(error);
   if (const std::optional<std::string> path = GetJobPath(request); path && !is_absent_revision)
-    context_.client.ReportIoError(*path, error, request.header().uid);
-  context_.channel.SendError(request, EIO);
+    context_.client().ReportIoError(*path, error, request.header().uid);
+  context_.channel().SendError(request, EIO);
 }
 
 Node RequestDispatcher::GetNode(const Request& request) const {
-  return context_.table.GetNode(static_cast<NodeId>(request.header().nodeid));
+  return context_.table().GetNode(static_cast<NodeId>(request.header().nodeid));
 }
 
 bool RequestDispatcher::HandleWithoutNode(const Request& request) {
   switch (request.header().opcode) {
     case FUSE_LOOKUP:
       if (request.GetName().size() <= kMaxNameBytes) return false;
-      context_.channel.SendError(request, ENAMETOOLONG);
+      context_.channel().SendError(request, ENAMETOOLONG);
       return true;
     case FUSE_GETATTR:
     case FUSE_READLINK:
@@ -115,33 +114,33 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
     case FUSE_LISTXATTR: {
       const fuse_getxattr_out list_size = {};
       const bool is_size_query = request.GetArgument<fuse_getxattr_in>().size == 0;
-      context_.channel.SendReply(request, is_size_query ? GetStructureBytes(list_size) : "");
+      context_.channel().SendReply(request, is_size_query ? GetStructureBytes(list_size) : "");
       return true;
     }
     case FUSE_IOCTL:
       if (request.GetArgument<fuse_ioctl_in>().cmd == kControlIoctl) return false;
-      context_.channel.SendError(request, ENOTTY);
+      context_.channel().SendError(request, ENOTTY);
       return true;
     case FUSE_FORGET:
-      context_.table.ForgetLookups(static_cast<NodeId>(request.header().nodeid),
-                                   request.GetArgument<fuse_forget_in>().nlookup);
+      context_.table().ForgetLookups(static_cast<NodeId>(request.header().nodeid),
+                                     request.GetArgument<fuse_forget_in>().nlookup);
       return true;
     case FUSE_BATCH_FORGET:
       ForgetBatch(request);
       return true;
     case FUSE_INIT:
-      context_.channel.SendReply(
+      context_.channel().SendReply(
           request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>(),
-                                                   context_.client.GetAccessObserver())));
+                                                   context_.client().GetAccessObserver())));
       return true;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
     case FUSE_DESTROY:
-      context_.channel.SendReply(request, {});
+      context_.channel().SendReply(request, {});
       return true;
     default:
       // For OPEN, OPENDIR, FLUSH, INTERRUPT and most others, the kernel then stops asking.
-      context_.channel.SendError(request, ENOSYS);
+      context_.channel().SendError(request, ENOSYS);
       return true;
   }
 }
@@ -151,7 +150,7 @@ void RequestDispatcher::ForgetBatch(const Request& request) {
   for (size_t index = 0; index < count; ++index) {
     const auto item = request.GetArgument<fuse_forget_one>(sizeof(fuse_batch_forget_in) +
                                                            index * sizeof(fuse_forget_one));
-    context_.table.ForgetLookups(static_cast<NodeId>(item.nodeid), item.nlookup);
+    context_.table().ForgetLookups(static_cast<NodeId>(item.nodeid), item.nlookup);
   }
 }
 
@@ -160,7 +159,7 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
   const uint32_t opcode = request.header().opcode;
   if ((opcode == FUSE_READLINK || opcode == FUSE_GETATTR) &&
       IsOutdatedSymlink(context_, node, call)) {
-    context_.channel.SendError(request, ESTALE);  // The kernel then looks the name up again.
+    context_.channel().SendError(request, ESTALE);  // The kernel then looks the name up again.
     return OkStatus();
   }
   switch (opcode) {
@@ -174,14 +173,14 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
       return UseFileEntry(context_, node, call, [&](const EntryPtr& link, const Revision&) {
         context_.ObserveAccess(request, call,
                                MakeAccess(Access::Kind::kReadLink, request, node, link));
-        context_.channel.SendReply(request, link->symlink_target);
+        context_.channel().SendReply(request, link->symlink_target);
         return OkStatus();
       });
     case FUSE_READ:
       return ReadFileContent(context_, request, node, call);
     case FUSE_LSEEK:
       return UseFileEntry(context_, node, call, [&](const EntryPtr& file, const Revision&) {
-        return SendSeekReply(context_.channel, request, call.reader(), *file);
+        return SendSeekReply(context_.channel(), request, call.reader(), *file);
       });
     case FUSE_STATFS:
       return GetFileSystemStatistics(request, node, call);
@@ -198,21 +197,21 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           tree.FindChild(parent.path, directory, request.GetName()));
   if (entry != nullptr) {
-    context_.listing_preloader.ObserveLookup(request, parent, *directory->listing, call.reader());
+    context_.listing_preloader().ObserveLookup(request, parent, *directory->listing, call.reader());
   }
   const std::string path = JoinPath(parent.path, request.GetName());
   Access lookup = MakeAccess(Access::Kind::kLookup, request, parent, entry);
   lookup.path = path;
   context_.ObserveAccess(request, call, lookup);
   ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
-                          TrySendLookupReply(context_, request, parent, directory, entry));
+                          walks_.TrySendLookupReply(request, parent, directory, entry));
   return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
 }
 
 Status RequestDispatcher::RunControlCommand(const Request& request, const Node& node,
                                             RequestContext& call) {
   if (node.kind == NodeKind::kFile) {
-    context_.channel.SendError(request, ENOTTY);
+    context_.channel().SendError(request, ENOTTY);
     return OkStatus();
   }
   const TaskKind kind = ControlServer::MayWaitForNetwork(request) ? TaskKind::kNetworkControl
@@ -228,14 +227,13 @@ Status RequestDispatcher::GetAttributes(const Request& request, const Node& node
                                         RequestContext& call) {
   if (node.kind == NodeKind::kFile) {
     return UseFileEntry(context_, node, call, [&](const EntryPtr& entry, const Revision&) {
-      context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
-                                              *entry, node.inode_number, /*may_cache=*/true)));
+      context_.SendAttributes(request, node, *entry, /*may_cache=*/true);
       return OkStatus();
     });
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           context_.GetTreeView(node, call).FindDirectoryOrObstacle(node.path));
-  const bool is_sent = TrySendDirectoryAttributes(context_, request, node, entry);
+  const bool is_sent = walks_.TrySendDirectoryAttributes(request, node, entry);
   return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
 }
 
@@ -249,7 +247,7 @@ Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const 
   reply.st.files = counts.entry_count;
   reply.st.bsize = reply.st.frsize = kBlockBytes;
   reply.st.namelen = kMaxNameBytes;
-  context_.channel.SendReply(request, GetStructureBytes(reply));
+  context_.channel().SendReply(request, GetStructureBytes(reply));
   return OkStatus();
 }
 

@@ -13,13 +13,14 @@ namespace zenith {
 class RequestDispatcher final : public RequestHandler {
  public:
   // `check_inode_count` is called after every few requests, and must not block.
-  RequestDispatcher(MountContext* context, PinnedTrees* pinned_trees, ControlServer* control,
-                    std::function<void()> check_inode_count)
+  RequestDispatcher(MountContext* context, WalkGuard* walks, PinnedTrees* pinned_trees,
+                    ControlServer* control, std::function<void()> check_inode_count)
       : context_(*context),
+        walks_(*walks),
         pinned_trees_(*pinned_trees),
         control_(*control),
         check_inode_count_(std::move(check_inode_count)),
-        lister_(context) {}
+        lister_(context, walks) {}
 
   Status HandleRequest(const Request& request, RequestContext& call) override;
   bool IsPinnedRequest(const Request& request) override;
@@ -41,6 +42,7 @@ class RequestDispatcher final : public RequestHandler {
   Status GetFileSystemStatistics(const Request& request, const Node& node, RequestContext& call);
 
   MountContext& context_;
+  WalkGuard& walks_;
   PinnedTrees& pinned_trees_;
   ControlServer& control_;
   const std::function<void()> check_inode_count_;

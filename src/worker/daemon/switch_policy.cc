@@ -12,25 +12,25 @@ Revision GetTargetRevision(Client& client) {
 }
 
 Revision SwitchPolicy::GetJobRevision() const {
-  const Revision live = context_.table.GetLiveRevision();
+  const Revision live = context_.table().GetLiveRevision();
   if (!is_automatic_) return live;
-  return std::ranges::max(live, GetTargetRevision(context_.client), {}, &Revision::number);
+  return std::ranges::max(live, GetTargetRevision(context_.client()), {}, &Revision::number);
 }
 
 Status SwitchPolicy::CheckTag() const {
-  const TagFollower* follower = context_.client.GetTagFollower();
+  const TagFollower* follower = context_.client().GetTagFollower();
   if (follower == nullptr) return OkStatus();
-  return follower->CheckTag(context_.table.GetLiveRevision().number);
+  return follower->CheckTag(context_.table().GetLiveRevision().number);
 }
 
 bool SwitchPolicy::NeedsUpdate() const {
-  const TagFollower* follower = context_.client.GetTagFollower();
+  const TagFollower* follower = context_.client().GetTagFollower();
   return (follower != nullptr && follower->NeedsUpdate()) ||
-         GetJobRevision() != context_.table.GetLiveRevision();
+         GetJobRevision() != context_.table().GetLiveRevision();
 }
 
 void SwitchPolicy::Update() {
-  TagFollower* follower = context_.client.GetTagFollower();
+  TagFollower* follower = context_.client().GetTagFollower();
   if (is_automatic_) {
     SwitchToTarget().IgnoreError();  // The switcher logs a failure.
   } else if (follower != nullptr) {
@@ -39,9 +39,9 @@ void SwitchPolicy::Update() {
 }
 
 Status SwitchPolicy::SwitchToTarget() {
-  if (TagFollower* follower = context_.client.GetTagFollower())
+  if (TagFollower* follower = context_.client().GetTagFollower())
     follower->Update(/*may_advance=*/true);
-  return switcher_.SwitchTo(GetTargetRevision(context_.client));
+  return switcher_.SwitchTo(GetTargetRevision(context_.client()));
 }
 
 }  // namespace zenith

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "worker/vfs/listing_cookie.h"
-#include "worker/vfs/walk_guard.h"
 
 namespace zenith {
 namespace {
@@ -73,7 +72,7 @@ StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& 
                                        ListingCookie cookie, RequestContext& call) {
   std::optional<Revision> revision = node.revision;
   if (node.is_live() && !cookie.HasVersion(node.listing_version)) {
-    revision = context.table.FindListingRevision(node.id, cookie.version, cookie.version_mask);
+    revision = context.table().FindListingRevision(node.id, cookie.version, cookie.version_mask);
     if (!revision) return nullptr;
   }
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry,
@@ -81,8 +80,9 @@ StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& 
   return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr;
 }
 
-Status AddEntries(MountContext& context, const Node& node, const Entry& directory,
-                  bool adds_lookups, RequestContext& call, ListingReply& reply) {
+// Counts a lookup of each entry in `walks`, unless that is null.
+Status AddEntries(const MountContext& context, const Node& node, const Entry& directory,
+                  WalkGuard* walks, RequestContext& call, ListingReply& reply) {
   if (directory.listing->name_count() > ListingCookie::kMaxIndex - kDotEntryCount) {
     return ResourceExhaustedError("the directory has more than {} entries",
                                   ListingCookie::kMaxIndex - kDotEntryCount);
@@ -91,7 +91,7 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
   if (reply.cookie().index == 1) reply.AddEntry("..", node.parent_inode_number, S_IFDIR);
   const uint64_t first_index = reply.cookie().index - kDotEntryCount;
   return call.reader().ListDirectory(directory, first_index, [&](const Entry& published) {
-    const EntryPtr expanded = context.variants.ExpandEntry(published);
+    const EntryPtr expanded = context.variants().ExpandEntry(published);
     const Entry& entry = expanded != nullptr ? *expanded : published;
     if (!reply.HasCapacity(entry.name)) return false;
     if (IsHidden(node, entry)) {
@@ -100,9 +100,9 @@ Status AddEntries(MountContext& context, const Node& node, const Entry& director
     }
     const NodeKey key = ComputeChildKey(node, entry);
     const fuse_entry_out lookup =
-        adds_lookups ? AddEntryLookup(context, node, entry, key) : fuse_entry_out{};
+        walks != nullptr ? walks->AddEntryLookup(node, entry, key) : fuse_entry_out{};
     const uint64_t inode_number =
-        lookup.nodeid != 0 ? lookup.attr.ino : context.table.FindInodeNumber(key);
+        lookup.nodeid != 0 ? lookup.attr.ino : context.table().FindInodeNumber(key);
     reply.AddEntry(entry.name, inode_number, GetFileType(entry), lookup);
     return true;
   });
@@ -148,7 +148,7 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
     ZENITH_ASSIGN_OR_RETURN(directory, FindListedDirectory(context_, node, cookie, call));
   }
   if (directory == nullptr) {
-    context_.channel.SendError(request, ESTALE);
+    context_.channel().SendError(request, ESTALE);
     return OkStatus();
   }
   if (is_start) {
@@ -162,23 +162,24 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
   const bool adds_lookups =
-      has_attributes && is_current && context_.table.GetNodeCount() < kMaxNodeCountForListings;
+      has_attributes && is_current && context_.table().GetNodeCount() < kMaxNodeCountForListings;
   ListingReply reply(argument.size, has_attributes, cookie);
-  const Status status = AddEntries(context_, node, *directory, adds_lookups, call, reply);
+  const Status status =
+      AddEntries(context_, node, *directory, adds_lookups ? &walks_ : nullptr, call, reply);
   // Entries whose lookups are counted must reach the kernel, which then asks for the rest.
   if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))
     return status;
   if (!status.ok() && reply.bytes().empty()) return status;
   if (reply.bytes().empty() &&
-      MustDiscardListing(node, *directory, cookie, context_.client.GetLocalReader())) {
-    const auto invalidate = [this, id = node.id] { context_.channel.InvalidateInode(id); };
+      MustDiscardListing(node, *directory, cookie, context_.client().GetLocalReader())) {
+    const auto invalidate = [this, id = node.id] { context_.channel().InvalidateInode(id); };
     ZENITH_RETURN_IF_ERROR(
         call.AwaitAction("an invalidation", TaskKind::kInvalidation, invalidate));
   }
   if (reply.bytes().empty()) {
-    context_.listing_preloader.ObserveListing(request, node, *directory->listing, call.reader());
+    context_.listing_preloader().ObserveListing(request, node, *directory->listing, call.reader());
   }
-  context_.channel.SendReply(request, reply.bytes());
+  context_.channel().SendReply(request, reply.bytes());
   return OkStatus();
 }
 

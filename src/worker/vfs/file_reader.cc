@@ -18,7 +18,7 @@ StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
                                  const Revision& revision, const TreeReader& reader) {
   ZENITH_ASSIGN_OR_RETURN(
       EntryPtr entry,
-      TreeView(reader, revision, /*is_live=*/false, &context.variants).FindEntry(node.path));
+      context.GetTreeView(reader, revision, /*is_live=*/false).FindEntry(node.path));
   if (entry == nullptr || entry->is_directory() || ComputeFileKey(node.path, *entry) != node.key) {
     return NotFoundError("revision {} does not hold the open version of the file", revision.number);
   }
@@ -34,7 +34,7 @@ StatusOr<EntryPtr> FindCachedFileEntry(const MountContext& context, const Node& 
   ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
                           cache_reader.GetExtents(*entry, range.offset, range.length));
   for (const BlockRef& block : ListBlocks(extents)) {
-    if (!context.client.IsCached(block))
+    if (!context.client().IsCached(block))
       return UnavailableError("block {} is not cached", block.hash);
   }
   return entry;
@@ -93,41 +93,42 @@ StatusOr<bool> IsRevisionExpired(MountContext& context, const Revision& revision
 
 void ReadReservedFile(MountContext& context, const Request& request, const Access& read) {
   if (read.path == kRevisionFilePath) {
-    context.channel.SendReply(
+    context.channel().SendReply(
         request, FormatRevisionFile(read.tree.revision).substr(read.offset, read.length));
-  } else if (context.read_ahead_filter.AcceptTestRead(request)) {
-    context.channel.SendReply(request, std::string(read.length, '\0'));
+  } else if (context.read_ahead_filter().AcceptTestRead(request)) {
+    context.channel().SendReply(request, std::string(read.length, '\0'));
   } else {
-    context.channel.SendError(request, EPERM);
+    context.channel().SendError(request, EPERM);
   }
 }
 
 bool ShouldRefuseRead(MountContext& context, const Request& request, const Access& read) {
-  AccessObserver* observer = context.client.GetAccessObserver();
+  AccessObserver* observer = context.client().GetAccessObserver();
   return observer != nullptr && IsReadAhead(request.GetArgument<fuse_read_in>()) &&
-         observer->NeedsExactPages(read) && context.read_ahead_filter.CanRefuseReadAhead(read.tree);
+         observer->NeedsExactPages(read) &&
+         context.read_ahead_filter().CanRefuseReadAhead(read.tree);
 }
 
 Status ReadPublishedFile(MountContext& context, const Request& request, const Node& node,
                          RequestContext& call, const Access& read) {
-  const bool is_preload = context.preloader.IsOwnRequest(request);
+  const bool is_preload = context.preloader().IsOwnRequest(request);
   if (!read.entry->extent_pages.empty()) {
     ZENITH_RETURN_IF_ERROR(
         call.reader().GetExtents(*read.entry, read.offset, read.length).status());
   }
   if (!call.is_observed()) {
     if (!is_preload && ShouldRefuseRead(context, request, read)) {
-      context.channel.SendError(request, EPERM);
+      context.channel().SendError(request, EPERM);
       return OkStatus();
     }
-    context.preloader.ObserveRead(node, request.GetArgument<fuse_read_in>());
-    if (!is_preload) context.listing_preloader.ObserveRead();
+    context.preloader().ObserveRead(node, request.GetArgument<fuse_read_in>());
+    if (!is_preload) context.listing_preloader().ObserveRead();
     context.ObserveAccess(request, call, read);
   }
   const auto buffer = std::make_unique_for_overwrite<char[]>(read.length);  // NOLINT(*-c-arrays)
-  ZENITH_RETURN_IF_ERROR(context.client.Read(read, {buffer.get(), read.length}, call.loads()));
-  context.table.RecordSentContent(node.id, read.length);
-  context.channel.SendReply(request, {buffer.get(), read.length});
+  ZENITH_RETURN_IF_ERROR(context.client().Read(read, {buffer.get(), read.length}, call.loads()));
+  context.table().RecordSentContent(node.id, read.length);
+  context.channel().SendReply(request, {buffer.get(), read.length});
   CountContentBytes(read.length, is_preload);
   return OkStatus();
 }
@@ -137,13 +138,13 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
 Status UseFileEntry(MountContext& context, const Node& node, RequestContext& call,
                     absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use,
                     FileRange range) {
-  const TreeReader cache_reader = context.client.MakeCacheReader(call.loads());
+  const TreeReader cache_reader = context.client().MakeCacheReader(call.loads());
   StatusOr<EntryPtr> entry = FindFileEntry(context, node, node.revision, cache_reader);
   if (IsPending(entry.status())) return entry.status();
   // If all lookups have found the same blocks, another revision has nothing else to offer.
   const bool may_differ = !entry.ok() || ComputeLayoutDigest(**entry) != node.layout_digest;
   // An earlier mount may have cached the file under a revision that has it in other blocks.
-  const bool is_outage = !context.client.IsOnline() || call.loads().HasTransientFailure();
+  const bool is_outage = !context.client().IsOnline() || call.loads().HasTransientFailure();
   if (may_differ || is_outage) {
     Status use_status = UnavailableError("no revision has cached the range");
     const auto use_if_cached = [&](const Revision& revision) -> Status {
@@ -156,8 +157,8 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
     if (IsPending(status)) return status;
     if (!status.ok()) {
       const std::vector<Revision> revisions = ListOtherRevisions(
-          context.table, node,
-          is_outage ? context.client.ListLoggedRevisions() : std::vector<Revision>());
+          context.table(), node,
+          is_outage ? context.client().ListLoggedRevisions() : std::vector<Revision>());
       ZENITH_RETURN_IF_ERROR(TryRevisions(revisions, use_if_cached).status());
     }
     if (use_status.ok() || IsPending(use_status)) return use_status;
@@ -178,14 +179,14 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr other,
                             FindFileEntry(context, node, revision, call.reader()));
     // The reply may end the kernel's last reference to `node`.
-    const bool is_retained = context.table.RetainNode(node.id);
+    const bool is_retained = context.table().RetainNode(node.id);
     Status use_status = use(other, revision);
-    if (is_retained && use_status.ok()) context.table.SetFileRevision(node.id, revision);
-    if (is_retained) context.table.ForgetLookups(node.id, 1);
+    if (is_retained && use_status.ok()) context.table().SetFileRevision(node.id, revision);
+    if (is_retained) context.table().ForgetLookups(node.id, 1);
     return use_status;
   };
   ZENITH_ASSIGN_OR_RETURN(const bool is_used,
-                          TryRevisions(ListOtherRevisions(context.table, node), use_and_move));
+                          TryRevisions(ListOtherRevisions(context.table(), node), use_and_move));
   if (is_used) return OkStatus();
   if (!is_expired) return status;
   return AddContext(status,

@@ -15,7 +15,7 @@ Status InvalidateTrees(MountContext& context, const std::vector<NodeId>& root_id
     std::map<std::string, std::vector<NodeId>> subdirectory_ids;
     std::set<std::string> link_names;
     for (const NodeId directory_id : directory_ids) {
-      for (const KnownChild& child : context.table.ListChildren(directory_id)) {
+      for (const KnownChild& child : context.table().ListChildren(directory_id)) {
         if (child.kind == NodeKind::kDirectory) subdirectory_ids[child.name].push_back(child.id);
         if (child.kind == NodeKind::kFile && !child.is_regular_file) link_names.insert(child.name);
       }
@@ -25,21 +25,21 @@ Status InvalidateTrees(MountContext& context, const std::vector<NodeId>& root_id
     for (const NodeId directory_id : directory_ids) {
       for (const std::string& name : link_names) batch.AddEntry(directory_id, name);
       batch.AddInode(directory_id);  // Its cached listing has the old inode numbers.
-      ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+      ZENITH_RETURN_IF_ERROR(context.channel().FlushIfFull(batch));
     }
   }
-  return context.channel.ApplyInvalidations(batch);
+  return context.channel().ApplyInvalidations(batch);
 }
 
 }  // namespace
 
 Status InvalidateSymlinks(MountContext& context) {
   std::vector<NodeId> root_ids = {kRootNodeId};
-  for (const Revision& revision : context.table.ListRevisions()) {
-    if (const NodeId id = context.table.AddRevisionLookup(revision)) root_ids.push_back(id);
+  for (const Revision& revision : context.table().ListRevisions()) {
+    if (const NodeId id = context.table().AddRevisionLookup(revision)) root_ids.push_back(id);
   }
   Status status = InvalidateTrees(context, root_ids);
-  for (const NodeId id : std::span(root_ids).subspan(1)) context.table.ForgetLookups(id, 1);
+  for (const NodeId id : std::span(root_ids).subspan(1)) context.table().ForgetLookups(id, 1);
   return status;
 }
 

@@ -8,48 +8,77 @@
 #include "worker/preload/listing_preloader.h"
 #include "worker/preload/read_ahead_filter.h"
 #include "worker/vfs/attributes.h"
-#include "worker/vfs/link_gate.h"
 #include "worker/vfs/negative_cache.h"
-#include "worker/vfs/reply_barrier.h"
-#include "worker/vfs/walk_tracker.h"
 
 namespace zenith {
 
-// The thread-safe objects that all parts of a served mount share.
-struct MountContext {
-  TreeView GetTreeView(const Node& node, const RequestContext& call) const {
-    return {call.reader(), node.revision, node.is_live(), &variants};
-  }
+// Owns the kernel-facing state of a served mount, and combines it with the Client for the steps
+// that several FUSE operations share. Thread-safe.
+class MountContext {
+ public:
+  // `nodes`, `first_revision` and `max_inode_count` are for the InodeTable.
+  MountContext(Client* client, VariantLinks variants, int device_descriptor, NodeStorage* nodes,
+               const Revision& first_revision, size_t max_inode_count)
+      : client_(*client),
+        variants_(std::move(variants)),
+        channel_(device_descriptor),
+        table_(nodes, first_revision, max_inode_count) {}
 
-  // Tells the planning of prefetches of `access`, unless an earlier attempt has.
-  void ObserveAccess(const Request& request, RequestContext& call, const Access& access) {
-    AccessObserver* observer = client.GetAccessObserver();
-    if (!call.MarkObserved() || observer == nullptr || preloader.IsOwnRequest(request)) return;
-    if (!IsReservedPath(access.path)) observer->ObserveAccess(access);
+  // The views expand variant symlinks.
+  TreeView GetTreeView(const TreeReader& reader, const Revision& revision, bool is_live) const {
+    return {reader, revision, is_live, &variants_};
+  }
+  TreeView GetTreeView(const Node& node, const RequestContext& call) const {
+    return GetTreeView(call.reader(), node.revision, node.is_live());
   }
 
   // Like Client::FindRevision, but returns a pending error instead of blocking.
   StatusOr<Revision> FindRevision(uint64_t number, RequestContext& call) {
-    if (const Revision adopted = client.GetAdoptedRevision(); adopted.number == number)
+    if (const Revision adopted = client_.GetAdoptedRevision(); adopted.number == number)
       return adopted;
     return call.AwaitTask<Revision>(fmt::format("the search for revision {}", number),
                                     TaskKind::kRevisionSearch,
-                                    [this, number] { return client.FindRevision(number); });
+                                    [this, number] { return client_.FindRevision(number); });
   }
 
-  Client& client;
-  const VariantLinks variants;
-  Channel channel;
-  InodeTable table;
-  LinkGate gate;
-  ReplyBarrier barrier;
-  AttributeEncoder attributes;
-  Preloader preloader;
-  ReadAheadFilter read_ahead_filter{&preloader};
-  ListingPreloader listing_preloader{&preloader};
-  WalkTracker walks{&table};
-  NegativeCache negatives{&table, &channel, GetKernelRelease()};
-  std::atomic<bool> has_outdated_symlinks = false;  // Until InvalidateSymlinks has run.
+  // Passes `access` to the AccessObserver, once per request of a job.
+  void ObserveAccess(const Request& request, RequestContext& call, const Access& access) {
+    AccessObserver* observer = client_.GetAccessObserver();
+    if (!call.MarkObserved() || observer == nullptr || preloader_.IsOwnRequest(request)) return;
+    if (!IsReservedPath(access.path)) observer->ObserveAccess(access);
+  }
+
+  // Answers a GETATTR of `node`.
+  void SendAttributes(const Request& request, const Node& node, const Entry& entry,
+                      bool may_cache) const {
+    channel_.SendReply(request, GetStructureBytes(attributes_.EncodeAttributes(
+                                    entry, node.inode_number, may_cache)));
+  }
+  fuse_entry_out EncodeEntry(const Entry& entry, const NodeKey& key,
+                             const LookupResult& result) const {
+    return attributes_.EncodeEntry(entry, key, result);
+  }
+
+  Client& client() const { return client_; }
+  const VariantLinks& variants() const { return variants_; }
+  const Channel& channel() const { return channel_; }
+  InodeTable& table() { return table_; }
+  const InodeTable& table() const { return table_; }
+  NegativeCache& negatives() { return negatives_; }
+  Preloader& preloader() { return preloader_; }
+  ReadAheadFilter& read_ahead_filter() { return read_ahead_filter_; }
+  ListingPreloader& listing_preloader() { return listing_preloader_; }
+
+ private:
+  Client& client_;
+  const VariantLinks variants_;
+  const Channel channel_;
+  InodeTable table_;
+  const AttributeEncoder attributes_;
+  Preloader preloader_;
+  ReadAheadFilter read_ahead_filter_{&preloader_};
+  ListingPreloader listing_preloader_{&preloader_};
+  NegativeCache negatives_{&table_, &channel_, GetKernelRelease()};
 };
 
 // The result refers to the path of `node`.

@@ -28,37 +28,37 @@ Status PinnedTrees::LookUpRoot(const Request& request, const Node& parent) {
   const std::optional<uint64_t> number = ParseUint64(request.GetName());
   // A directory cannot have two names, so "07" is not revision 7.
   if (!number || std::to_string(*number) != request.GetName()) {
-    context_.channel.SendError(request, ENOENT);
+    context_.channel().SendError(request, ENOENT);
     return OkStatus();
   }
   Revision revision = {.number = *number};
-  for (const Revision& known : {context_.client.GetAdoptedRevision(), parent.revision}) {
+  for (const Revision& known : {context_.client().GetAdoptedRevision(), parent.revision}) {
     if (known.number == *number) revision = known;
   }
-  const NodeId id = context_.table.AddRevisionLookup(revision);
+  const NodeId id = context_.table().AddRevisionLookup(revision);
   if (id == 0) return ResourceExhaustedError("the inode table is full");
-  const Node node = context_.table.GetNode(id);
+  const Node node = context_.table().GetNode(id);
   EntryPtr root;
   if (IsResolved(node.revision)) {
     reaper_.RecordUse(*number);
-    root = context_.client.GetMemoryReader().LoadRoot(node.revision.root).value_or(nullptr);
+    root = context_.client().GetMemoryReader().LoadRoot(node.revision.root).value_or(nullptr);
   }
   // An older mount daemon cannot resolve a root, so after a downgrade it must get a new LOOKUP.
-  const fuse_entry_out reply = context_.attributes.EncodeEntry(
-      root != nullptr ? *root : MakeDirectoryEntry(""), node.key,
-      {id, IsResolved(node.revision), root != nullptr, node.inode_number});
-  context_.channel.SendReply(request, GetStructureBytes(reply));
+  const fuse_entry_out reply =
+      context_.EncodeEntry(root != nullptr ? *root : MakeDirectoryEntry(""), node.key,
+                           {id, IsResolved(node.revision), root != nullptr, node.inode_number});
+  context_.channel().SendReply(request, GetStructureBytes(reply));
   return OkStatus();
 }
 
 Status PinnedTrees::ResolveNode(Node& node, RequestContext& call) {
-  Revision revision = context_.table.GetLiveRevision();
+  Revision revision = context_.table().GetLiveRevision();
   if (revision.number != node.revision.number) {
     ZENITH_ASSIGN_OR_RETURN(revision, context_.FindRevision(node.revision.number, call));
   }
   reaper_.RecordUse(revision.number);
-  context_.table.ResolveRevision(revision);
-  node = context_.table.GetNode(node.id);
+  context_.table().ResolveRevision(revision);
+  node = context_.table().GetNode(node.id);
   return OkStatus();
 }
 
@@ -77,12 +77,12 @@ Status PinnedTrees::HandleFailedAttempt(const Request& request, const Node& node
     if (is_job) call.AllowRetry();
     return status;
   }
-  if (is_job && number > context_.client.GetAdoptedRevision().number) {
+  if (is_job && number > context_.client().GetAdoptedRevision().number) {
     call.AllowRetry();
     return status;
   }
   // ENOENT would tell a job that its revision lacks the file.
-  context_.channel.SendError(request, is_job ? EIO : ENOENT);
+  context_.channel().SendError(request, is_job ? EIO : ENOENT);
   return OkStatus();
 }
 
@@ -103,7 +103,7 @@ bool PinnedTrees::MayReplyProvisionally(const Request& request, const Node& node
     return false;
   }
   const bool may_be_mistyped = absl::IsNotFound(status) ||
-                               node.revision.number > context_.client.GetAdoptedRevision().number;
+                               node.revision.number > context_.client().GetAdoptedRevision().number;
   return (!may_be_mistyped || expected_numbers_.Contains(node.revision.number)) &&
          IsPinningRequest(request);
 }
@@ -113,24 +113,24 @@ StatusOr<bool> PinnedTrees::TryReplyProvisionally(const Request& request, const 
   if (node.kind == NodeKind::kFile) return false;
   const bool is_lookup = request.header().opcode == FUSE_LOOKUP;
   const std::string path = is_lookup ? JoinPath(node.path, request.GetName()) : node.path;
-  const TreeView live_tree(call.reader(), context_.table.GetLiveRevision(), /*is_live=*/true);
+  const TreeView live_tree(call.reader(), context_.table().GetLiveRevision(), /*is_live=*/true);
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, live_tree.FindEntry(path));
   if (directory == nullptr || !directory->is_directory()) return false;
   provisional_thread_ids_.Insert(request.header().pid, {}, /*cost=*/1);
   if (!is_lookup) {
-    context_.channel.SendReply(request, GetStructureBytes(context_.attributes.EncodeAttributes(
-                                            *directory, node.inode_number, /*may_cache=*/false)));
+    context_.SendAttributes(request, node, *directory, /*may_cache=*/false);
     return true;
   }
   const NodeKey key = ComputeChildKey(node, *directory);
-  LookupResult result = context_.table.AddLookup(node, directory->name, NodeKind::kDirectory, key);
+  LookupResult result =
+      context_.table().AddLookup(node, directory->name, NodeKind::kDirectory, key);
   if (result.id == 0) return ResourceExhaustedError("the inode table is full");
   // Every revision has the reserved directories, and a failed revalidation would detach the job's
   // mount on them.
   result.may_cache_entry = IsReservedPath(path);
   result.may_cache_attributes = false;
-  context_.channel.SendReply(
-      request, GetStructureBytes(context_.attributes.EncodeEntry(*directory, key, result)));
+  context_.channel().SendReply(request,
+                               GetStructureBytes(context_.EncodeEntry(*directory, key, result)));
   return true;
 }
 

@@ -8,10 +8,6 @@ namespace zenith {
 namespace {
 
 constexpr int kMaxCatalogFetchThreads = 16;
-// The kernel restarts a walk only once, so a switch waits for the walks that the previous one
-// restarted. After this time it proceeds, and such a walk may fail with ESTALE.
-constexpr Duration kRestartedWalkTimeout = std::chrono::seconds(60);
-constexpr Duration kRestartedWalkPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -19,15 +15,15 @@ Status RevisionSwitcher::SwitchTo(const Revision& next,
                                   const std::function<void()>& on_invalidated) {
   Status status;
   RunExclusively([&] {
-    const Revision live = context_.table.GetLiveRevision();
-    if (context_.client.IsRevisionVoided(live)) {
+    const Revision live = context_.table().GetLiveRevision();
+    if (context_.client().IsRevisionVoided(live)) {
       status = FailedPreconditionError(
           "a key revocation has voided revision {}; unmount and mount again", live.number);
     } else if (next.number > live.number) {
       status =
           AddContext(RunSwitch(live, next, on_invalidated),
                      fmt::format("cannot switch from revision {} to {}", live.number, next.number));
-      context_.gate.EndSwitch();
+      walks_.EndSwitch();
     }
     if (!status.ok())
       GetCounter("zenith_mount_switch_failures_total", "Switches that failed.").Increment();
@@ -40,9 +36,9 @@ Status RevisionSwitcher::SwitchTo(const Revision& next,
 
 void RevisionSwitcher::RunExclusively(const std::function<void()>& function) {
   const MutexLock lock(switch_mutex_);
-  context_.table.BeginSwitch();
+  context_.table().BeginSwitch();
   function();
-  context_.table.EndSwitch();
+  context_.table().EndSwitch();
 }
 
 Status RevisionSwitcher::GetLastOutcome() const {
@@ -55,16 +51,16 @@ Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next,
   const MonotonicTime start_time = GetMonotonicTime();
   // This plan only fetches the catalogs, so that caching is not suspended for a network round trip.
   ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, kMaxCatalogFetchThreads).status());
-  // Most of the wait for restarted walks also passes before caching is suspended.
-  const MonotonicTime deadline = GetMonotonicTime() + kRestartedWalkTimeout;
-  PollUntil([this] { return monitor_.SampleRestartedThreads(); }, kRestartedWalkTimeout / 2,
-            kRestartedWalkPollInterval);
-  context_.gate.BeginSwitch(next);
-  context_.table.SuspendCaching();
+  walks_.BeginSwitch(next);
+  context_.table().SuspendCaching();
   ZENITH_ASSIGN_OR_RETURN(const SwitchPlan plan, PlanSwitch(context_, next, /*max_threads=*/1));
+  walks_.WaitForReplies(plan.changed_directory_ids);
   ZENITH_RETURN_IF_ERROR(ApplySwitchPlan(context_, plan));
   if (on_invalidated) on_invalidated();
-  CommitSwitch(next, plan, deadline);
+  walks_.CommitSwitch(plan.changed_links, [&] {
+    return context_.table().CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids) ||
+           plan.affects_walks;
+  });
 
   const double seconds = ToSeconds(GetMonotonicTime() - start_time);
   GetLatencyHistogram("zenith_mount_switch_seconds", "Duration of the switches of the live tree.")
@@ -73,28 +69,6 @@ Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next,
           live.number, next.number, seconds, plan.invalidated_ids.size(),
           plan.changed_directory_ids.size());
   return OkStatus();
-}
-
-void RevisionSwitcher::CommitSwitch(const Revision& next, const SwitchPlan& plan,
-                                    MonotonicTime deadline) {
-  if (context_.gate.HasAnonymousCallers()) {
-    // No walk may be restarted while the gate is closed: it could wait for a held LOOKUP.
-    PollUntil(
-        [this] {
-          return context_.walks.GetOldestSequence() == context_.table.GetSequence() &&
-                 monitor_.SampleRestartedThreads();
-        },
-        deadline - GetMonotonicTime(), kRestartedWalkPollInterval);
-    context_.gate.DrainWalks(plan.changed_links);
-  }
-  const auto commit = [&] {
-    return context_.table.CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids) ||
-           plan.affects_walks;
-  };
-  while (!context_.walks.TryCommitSwitch(/*force=*/GetMonotonicTime() >= deadline, commit)) {
-    std::this_thread::sleep_for(kRestartedWalkPollInterval);
-    monitor_.SampleRestartedThreads();
-  }
 }
 
 }  // namespace zenith

@@ -2,8 +2,7 @@
 
 #include "base/mutex.h"
 #include "worker/vfs/mount_context.h"
-#include "worker/vfs/switch_plan.h"
-#include "worker/vfs/walk_monitor.h"
+#include "worker/vfs/walk/walk_guard.h"
 
 namespace zenith {
 
@@ -14,8 +13,7 @@ namespace zenith {
 // before that store leaves the old revision in place. Thread-safe; switches run one at a time.
 class RevisionSwitcher {
  public:
-  RevisionSwitcher(MountContext* context, WalkMonitor* monitor)
-      : context_(*context), monitor_(*monitor) {}
+  RevisionSwitcher(MountContext* context, WalkGuard* walks) : context_(*context), walks_(*walks) {}
 
   // Does nothing unless `next` is newer than the live revision. Waits for lookups and listings in
   // progress, so it must not be called while answering one. `on_invalidated` runs between the
@@ -31,10 +29,9 @@ class RevisionSwitcher {
  private:
   Status RunSwitch(const Revision& live, const Revision& next,
                    const std::function<void()>& on_invalidated);
-  void CommitSwitch(const Revision& next, const SwitchPlan& plan, MonotonicTime deadline);
 
   MountContext& context_;
-  WalkMonitor& monitor_;
+  WalkGuard& walks_;
   Mutex switch_mutex_;
   mutable Mutex outcome_mutex_;
   Status last_outcome_ ABSL_GUARDED_BY(outcome_mutex_);

@@ -87,10 +87,11 @@ void AddDirectory(NodeId id, SwitchPlan part, SwitchPlan& plan) {
 
 StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next,
                                 int max_threads) {
-  const TreeView old_tree(context.client.GetLocalReader(), context.table.GetLiveRevision(),
-                          /*is_live=*/true, &context.variants);
-  const TreeView new_tree(context.client.GetBlockingReader(), next, /*is_live=*/true,
-                          &context.variants);
+  const TreeView old_tree =
+      context.GetTreeView(context.client().GetLocalReader(), context.table().GetLiveRevision(),
+                          /*is_live=*/true);
+  const TreeView new_tree =
+      context.GetTreeView(context.client().GetBlockingReader(), next, /*is_live=*/true);
   ZENITH_ASSIGN_OR_RETURN(EntryPtr new_root, new_tree.FindEntry(""));
   SwitchPlan plan;
   std::vector<ChangedDirectory> level = {
@@ -99,7 +100,7 @@ StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& nex
     std::vector<DirectoryChanges> changes(level.size());
     ZENITH_RETURN_IF_ERROR(RunInParallel(level.size(), max_threads, [&](size_t index) -> Status {
       ZENITH_ASSIGN_OR_RETURN(changes[index],
-                              CompareChildren(context.table, old_tree, new_tree, level[index]));
+                              CompareChildren(context.table(), old_tree, new_tree, level[index]));
       return OkStatus();
     }));
     std::vector<ChangedDirectory> next_level;
@@ -113,27 +114,26 @@ StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& nex
 }
 
 Status ApplySwitchPlan(MountContext& context, const SwitchPlan& plan) {
-  context.barrier.WaitForReplies(plan.changed_directory_ids);
   InvalidationBatch batch;
   // Parents come first. The barrier in the parent has let any lookup of a directory finish, so the
   // kernel has the inode that is invalidated.
   for (const NodeId id : plan.changed_directory_ids) {
     batch.AddBarrier(id);
-    ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+    ZENITH_RETURN_IF_ERROR(context.channel().FlushIfFull(batch));
   }
   // Children come first, because the kernel locks a directory until it has dropped all that is
   // below the invalidated name.
   for (auto id = plan.invalidated_ids.rbegin(); id != plan.invalidated_ids.rend(); ++id) {
-    const KnownChild child = context.table.GetKnownChild(*id);
+    const KnownChild child = context.table().GetKnownChild(*id);
     batch.AddEntry(child.parent_id, child.name);
-    ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+    ZENITH_RETURN_IF_ERROR(context.channel().FlushIfFull(batch));
   }
   for (const NodeId id : plan.changed_directory_ids) {
     batch.AddInode(id);
-    ZENITH_RETURN_IF_ERROR(context.channel.FlushIfFull(batch));
+    ZENITH_RETURN_IF_ERROR(context.channel().FlushIfFull(batch));
   }
-  ZENITH_RETURN_IF_ERROR(context.channel.ApplyInvalidations(batch));
-  if (plan.invalidates_negatives) context.negatives.WaitUntilExpired();
+  ZENITH_RETURN_IF_ERROR(context.channel().ApplyInvalidations(batch));
+  if (plan.invalidates_negatives) context.negatives().WaitUntilExpired();
   return OkStatus();
 }
 

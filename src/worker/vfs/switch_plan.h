@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "worker/vfs/link_order.h"
 #include "worker/vfs/mount_context.h"
+#include "worker/vfs/walk/link_order.h"
 
 namespace zenith {
 

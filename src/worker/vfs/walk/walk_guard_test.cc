@@ -71,9 +71,7 @@ class WalkGuardTest : public MountFixture {
     return RunStalledWalk([&] { return call(GetPath(kStalledPath + "added").c_str()); }, action);
   }
 
-  bool MayHaveOldWalks() const {
-    return mount_->server().walks().GetOldestSequence() < mount_->server().table().GetSequence();
-  }
+  bool MayHaveOldWalks() const { return mount_->server().walks().HasOldWalks(); }
 };
 
 TEST_F(WalkGuardTest, StalledWalkSeesNoChangeThatAnotherThreadHasLookedUp) {

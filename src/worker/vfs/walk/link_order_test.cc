@@ -1,4 +1,4 @@
-#include "worker/vfs/link_order.h"
+#include "worker/vfs/walk/link_order.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "worker/vfs/thread_inspection.h"
+#include "worker/vfs/walk/thread_inspection.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "worker/vfs/walk_tracker.h"
+#include "worker/vfs/walk/walk_tracker.h"
 
 #include <unistd.h>
 

@@ -4,7 +4,7 @@
 #include <stop_token>
 
 #include "worker/fuse/request_journal.h"
-#include "worker/vfs/walk_tracker.h"
+#include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
 

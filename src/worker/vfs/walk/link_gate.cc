@@ -1,8 +1,8 @@
-#include "worker/vfs/link_gate.h"
+#include "worker/vfs/walk/link_gate.h"
 
 #include <thread>
 
-#include "worker/vfs/walk_tracker.h"
+#include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
 namespace {

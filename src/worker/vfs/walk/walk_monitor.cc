@@ -1,4 +1,4 @@
-#include "worker/vfs/walk_monitor.h"
+#include "worker/vfs/walk/walk_monitor.h"
 
 #include <pthread.h>
 #include <unistd.h>

@@ -10,9 +10,9 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "worker/client.h"
 #include "worker/fuse/request_journal.h"
-#include "worker/vfs/link_order.h"
+#include "worker/revision/revision.h"
+#include "worker/vfs/walk/link_order.h"
 
 namespace zenith {
 

@@ -12,7 +12,7 @@
 #include "base/mutex.h"
 #include "worker/fuse/request.h"
 #include "worker/inode/inode_table.h"
-#include "worker/vfs/thread_inspection.h"
+#include "worker/vfs/walk/thread_inspection.h"
 
 namespace zenith {
 

@@ -1,4 +1,4 @@
-#include "worker/vfs/reply_barrier.h"
+#include "worker/vfs/walk/reply_barrier.h"
 
 #include <unistd.h>
 
@@ -7,7 +7,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "base/testing/wait_until.h"
-#include "worker/vfs/walk_tracker.h"
+#include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
 namespace {

@@ -8,7 +8,7 @@
 #include "worker/fuse/channel.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/inode/node_storage.h"
-#include "worker/vfs/thread_inspection.h"
+#include "worker/vfs/walk/thread_inspection.h"
 
 namespace zenith {
 

@@ -1,4 +1,4 @@
-#include "worker/vfs/system_call.h"
+#include "worker/vfs/walk/system_call.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>

@@ -1,6 +1,6 @@
-#include "worker/vfs/reply_barrier.h"
+#include "worker/vfs/walk/reply_barrier.h"
 
-#include "worker/vfs/walk_tracker.h"
+#include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
 namespace {

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <thread>
+
+#include "worker/vfs/mount_context.h"
+#include "worker/vfs/walk/link_gate.h"
+#include "worker/vfs/walk/reply_barrier.h"
+#include "worker/vfs/walk/walk_monitor.h"
+
+namespace zenith {
+
+inline constexpr Duration kWalkRetryDelay = std::chrono::milliseconds(1);
+
+// Keeps each path walk on the live tree within one revision (journal/walk-restart.md). It owns the
+// other classes of this directory.
+//
+// A walk that may have begun before a switch gets ESTALE when it reaches anything that the switch
+// changed, and the kernel then resolves the whole path again. While such a walk may exist, the
+// changed entries stay out of the kernel's caches, so that it cannot pass them without a request.
+// Thread-safe.
+class WalkGuard {
+ public:
+  // `mount_point` and `drain_time` are for the LinkGate.
+  WalkGuard(MountContext* context, std::string mount_point, Duration drain_time,
+            const PendingRequestLister& list_pending_requests)
+      : context_(*context),
+        tracker_(&context->table()),
+        monitor_(&tracker_, list_pending_requests),
+        gate_(std::move(mount_point), drain_time, list_pending_requests),
+        barrier_(list_pending_requests) {}
+
+  // Destroy the returned thread before `list_pending_requests` becomes invalid.
+  [[nodiscard]] std::jthread StartMonitor() {
+    return std::jthread(std::bind_front(&WalkMonitor::Run, &monitor_));
+  }
+  // Returns true while a running walk may have begun before the last switch.
+  bool HasOldWalks() const { return tracker_.GetOldestSequence() < context_.table().GetSequence(); }
+
+  // Call for every request before answering it. Idempotent.
+  void ObserveRequest(const Request& request) {
+    tracker_.ObserveRequest(request);
+    gate_.ObserveRequest(request);
+    barrier_.ObserveRequest(request);
+  }
+
+  // These answer a LOOKUP, and a GETATTR of a directory, without a fetch. If they return false,
+  // they have sent nothing, and the request must be handled from the start after kWalkRetryDelay.
+  //
+  // `directory` is the result of TreeView::FindDirectoryOrObstacle for the node of `request`, and
+  // `entry` is the child that the LOOKUP names, or null.
+  StatusOr<bool> TrySendLookupReply(const Request& request, const Node& parent,
+                                    const EntryPtr& directory, const EntryPtr& entry);
+  bool TrySendDirectoryAttributes(const Request& request, const Node& node,
+                                  const EntryPtr& directory);
+
+  // Counts a lookup of `entry`, a child of `parent`, and returns its part of a READDIRPLUS reply.
+  // The node ID is 0 if the inode table is full.
+  fuse_entry_out AddEntryLookup(const Node& parent, const Entry& entry, const NodeKey& key) {
+    return AddLookup(parent, entry, key, FindChildChanges(parent, entry.name, &entry));
+  }
+
+  // The steps of a switch to `next`, in this order. All but EndSwitch block. Call EndSwitch also
+  // after a failure.
+  void BeginSwitch(const Revision& next);
+  // Returns once the kernel has stored the replies to earlier lookups and listings in
+  // `directory_ids`, if InvalidationBatch::AddBarrier does not ensure that.
+  void WaitForReplies(std::span<const NodeId> directory_ids) {
+    barrier_.WaitForReplies(directory_ids);
+  }
+  // `commit` is as for WalkTracker::TryCommitSwitch.
+  void CommitSwitch(std::span<const ChangedLink> changed_links, absl::FunctionRef<bool()> commit);
+  void EndSwitch() { gate_.EndSwitch(); }
+
+ private:
+  // The sequence numbers of the last switches that changed an entry, or 0 if no running walk
+  // precedes such a switch.
+  struct EntryChanges {
+    uint32_t inode_sequence = 0;      // The name may have led to another inode, or to none.
+    uint32_t attribute_sequence = 0;  // That, or the attributes of the directory differed.
+    uint32_t existence_sequence = 0;  // The directory is known to have been added or removed.
+  };
+
+  TreeView GetMemoryTree(const Revision& revision) const;
+  EntryChanges FindChanges(const Node& node, std::string_view path, const Entry* entry) const;
+  EntryChanges FindChildChanges(const Node& parent, std::string_view name,
+                                const Entry* entry) const;
+  fuse_entry_out AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
+                           const EntryChanges& changes);
+  void RestartWalk(const Request& request);
+  void SendRemovedDirectoryError(const Request& request, const EntryPtr& obstacle);
+  void SendDirectoryAttributes(const Request& request, const Node& node, const Entry& directory,
+                               bool may_cache);
+  bool PassLinkGate(const Request& request, const Node& parent, const Entry& link);
+  bool IsUntrackedOldWalk(const Request& request, const Node& parent);
+
+  MountContext& context_;
+  WalkTracker tracker_;
+  WalkMonitor monitor_;
+  LinkGate gate_;
+  ReplyBarrier barrier_;
+  MonotonicTime switch_deadline_;  // Used by the switching thread only.
+};
+
+}  // namespace zenith
