@@ -36,7 +36,8 @@ zenith_add_library(publish LAYERS trace fetch PUBLIC LibArchive::LibArchive PkgC
 zenith_add_library(replica LAYERS trace fetch)
 zenith_add_library(proxy LAYERS trace fetch)
 zenith_add_library(worker LAYERS trace fetch pin PUBLIC PkgConfig::fuse3
-  SUBDIRECTORIES privilege content revision prefetch fuse inode preload vfs daemon job)
+  PARTS privilege client_options content revision prefetch read_health client_status client
+        revision/root_shard_loader fuse inode preload vfs daemon job)
 zenith_add_library(cluster LAYERS http)
 zenith_add_library(origin LAYERS publish replica)
 zenith_add_library(transaction LAYERS publish worker)

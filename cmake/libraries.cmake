@@ -1,10 +1,10 @@
-# zenith_add_library(NAME [LAYERS name...] [SUBDIRECTORIES name...]
+# zenith_add_library(NAME [LAYERS name...] [PARTS name...]
 #                    [PUBLIC target...] [PRIVATE target...])
 #
 # Builds src/NAME as zenith_NAME, src/NAME/testing as zenith_NAME_testing (code that tests share),
 # and src/NAME/*_test.cc as NAME_test. The build fails if a source file of the library includes a
-# header from outside LAYERS and their own dependencies, or if a file in one of SUBDIRECTORIES
-# includes a header from a later one.
+# header from outside LAYERS and their own dependencies, or if a file in one of PARTS includes a
+# header from a later one. A part is a subdirectory, or a file path without its extension.
 
 function(zenith_add_static_library target)
   if(ARGN)
@@ -17,7 +17,7 @@ function(zenith_add_static_library target)
 endfunction()
 
 function(zenith_add_library name)
-  cmake_parse_arguments(ARG "" "" "LAYERS;SUBDIRECTORIES;PUBLIC;PRIVATE" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "LAYERS;PARTS;PUBLIC;PRIVATE" ${ARGN})
   set(directory ${PROJECT_SOURCE_DIR}/src/${name})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc ${directory}/*.h)
   list(FILTER sources EXCLUDE REGEX "_test\\.cc$|/testing/[^/]+$")
@@ -29,11 +29,11 @@ function(zenith_add_library name)
   list(REMOVE_DUPLICATES allowed)
   set(zenith_${name}_allowed ${allowed} PARENT_SCOPE)
   list(JOIN allowed "," allowed)
-  list(JOIN ARG_SUBDIRECTORIES "," subdirectories)
+  list(JOIN ARG_PARTS "," parts)
   add_custom_command(
     OUTPUT ${name}.layering
     COMMAND ${CMAKE_COMMAND} -DDIRECTORY=${directory} -DALLOWED=${allowed}
-            -DSUBDIRECTORIES=${subdirectories}
+            -DPARTS=${parts}
             -P ${PROJECT_SOURCE_DIR}/cmake/check_layering.cmake
     COMMAND ${CMAKE_COMMAND} -E touch ${name}.layering
     DEPENDS ${sources}

@@ -20,11 +20,6 @@ namespace zenith {
 
 class TagFollower;
 
-struct ResolvedTag {
-  Revision revision;
-  std::string warning;  // For the user, if the tag may have moved. Otherwise empty.
-};
-
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
 // is cached. A call that takes a LoadContext never blocks, and may return a pending error.
 class Client {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "format/object_ref.h"
 
@@ -16,6 +17,11 @@ struct Revision {
 
 // False if only the number of `revision` is known. See PinnedTrees.
 inline bool IsResolved(const Revision& revision) { return revision.root.size != 0; }
+
+struct ResolvedTag {
+  Revision revision;
+  std::string warning;  // For the user, if the tag may have moved. Otherwise empty.
+};
 
 // One of the trees that a mount shows.
 struct MountedTree {

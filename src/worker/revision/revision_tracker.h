@@ -7,9 +7,10 @@
 
 #include "base/mutex.h"
 #include "fetch/published_replica_store.h"
-#include "worker/client.h"
+#include "worker/client_options.h"
 #include "worker/content/catalog_store.h"
 #include "worker/revision/freshness.h"
+#include "worker/revision/revision.h"
 #include "worker/revision/revision_log.h"
 #include "worker/revision/trust_store.h"
 
