@@ -2,11 +2,9 @@
 
 #include <linux/capability.h>
 
-#include <charconv>
-
 #include "base/metrics.h"
-#include "base/process.h"
 #include "worker/daemon/control_message.h"
+#include "worker/fuse/thread_inspection.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
 
@@ -25,11 +23,7 @@ std::string GetStringField(const nlohmann::json& object, const char* key) {
 bool IsPrivileged(const fuse_in_header& caller) {
   if (caller.uid != 0) return caller.uid == GetMountOwner().user_id;
   if (caller.pid == 0) return true;
-  const std::string status =
-      ReadFile(GetProcFileSystem(), fmt::format("/proc/{}/status", caller.pid), kMiB).value_or("");
-  const std::string_view digits = GetProcessStatusField(status, "CapEff");
-  uint64_t capabilities = 0;
-  std::from_chars(digits.data(), digits.data() + digits.size(), capabilities, 16);
+  const uint64_t capabilities = ParseStatusMask(ReadProcessFile(caller.pid, "status"), "CapEff");
   return (capabilities & (uint64_t{1} << CAP_SYS_ADMIN)) != 0;
 }
 

@@ -15,7 +15,6 @@
 #include "http/server.h"
 #include "worker/content/memory_budget.h"
 #include "worker/daemon/broker.h"
-#include "worker/daemon/health_endpoint.h"
 #include "worker/daemon/reattachment.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
@@ -32,6 +31,24 @@ void TrimLargeHeap() {
   std::ifstream("/proc/self/statm") >> total_pages >> resident_pages >> shared_pages;
   if ((resident_pages - shared_pages) * getpagesize() > max_untrimmed_bytes) malloc_trim(0);
 }
+
+// Answers /health, whose HTTP server starts before the MountServer and outlives it. Thread-safe.
+class HealthEndpoint {
+ public:
+  // `check` may be empty. Waits for a running call of the previous check.
+  void SetCheck(std::function<Status()> check) {
+    const MutexLock lock(mutex_);
+    check_ = std::move(check);
+  }
+  Status CheckHealth() const {
+    const MutexLock lock(mutex_);
+    return check_ ? check_() : UnavailableError("the mount is starting or stopping");
+  }
+
+ private:
+  mutable Mutex mutex_;
+  std::function<Status()> check_ ABSL_GUARDED_BY(mutex_);
+};
 
 StatusOr<std::unique_ptr<HttpServer>> StartMetricsServer(const std::string& address,
                                                          HealthEndpoint& health) {

@@ -20,7 +20,7 @@
 #include "worker/fuse/abandoned_mount.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/fuse/request_timeout.h"
-#include "worker/vfs/walk/thread_inspection.h"
+#include "worker/fuse/thread_inspection.h"
 
 namespace zenith {
 namespace {

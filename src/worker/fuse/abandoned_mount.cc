@@ -13,8 +13,8 @@
 #include "base/file_system.h"
 #include "base/process.h"
 #include "base/text.h"
-#include "worker/fuse/fatal_signal.h"
 #include "worker/fuse/mount_point.h"
+#include "worker/fuse/thread_inspection.h"
 #include "worker/privilege/credentials.h"
 
 namespace zenith {

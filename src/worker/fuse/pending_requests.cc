@@ -7,7 +7,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "worker/fuse/fatal_signal.h"
+#include "worker/fuse/thread_inspection.h"
 
 namespace zenith {
 namespace {

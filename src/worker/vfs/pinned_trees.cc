@@ -2,26 +2,15 @@
 
 #include <cerrno>
 
-#include "base/file_system.h"
 #include "pin/mount_info.h"
-#include "worker/privilege/broker_client.h"
+#include "worker/fuse/thread_inspection.h"
 
 namespace zenith {
-namespace {
-
-constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;
-
-std::string ReadSenderFile(const Request& request, std::string_view name) {
-  const std::string path = fmt::format("/proc/{}/{}", request.header().pid, name);
-  return ReadFile(GetProcFileSystem(), path, kMaxMountTableBytes).value_or("");
-}
-
-}  // namespace
 
 bool IsPinningRequest(const Request& request) {
   const uint32_t opcode = request.header().opcode;
   return (opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR) &&
-         ReadSenderFile(request, "comm") == fmt::format("{}\n", kPinningThreadName);
+         ReadProcessFile(request.header().pid, "comm") == fmt::format("{}\n", kPinningThreadName);
 }
 
 Status PinnedTrees::LookUpRoot(const Request& request, const Node& parent) {
@@ -89,11 +78,12 @@ Status PinnedTrees::HandleFailedAttempt(const Request& request, const Node& node
 bool PinnedTrees::HasMountedTree(const Request& request, std::optional<uint64_t> number) const {
   const std::string prefix =
       number ? fmt::format("{}/{}/", kRevisionsRoot, *number) : fmt::format("{}/", kRevisionsRoot);
-  return std::ranges::any_of(
-      ParseMountTable(ReadSenderFile(request, "mountinfo")), [&](const MountInfo& mount) {
-        return mount.device_number == device_number_ && mount.root != kRevisionsRoot &&
-               (mount.root + "/").starts_with(prefix);
-      });
+  return std::ranges::any_of(ParseMountTable(ReadProcessFile(request.header().pid, "mountinfo")),
+                             [&](const MountInfo& mount) {
+                               return mount.device_number == device_number_ &&
+                                      mount.root != kRevisionsRoot &&
+                                      (mount.root + "/").starts_with(prefix);
+                             });
 }
 
 bool PinnedTrees::MayReplyProvisionally(const Request& request, const Node& node,

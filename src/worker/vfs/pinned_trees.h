@@ -7,8 +7,8 @@
 #pragma once
 
 #include "base/lru_cache.h"
+#include "worker/vfs/inode_limit.h"
 #include "worker/vfs/mount_context.h"
-#include "worker/vfs/revision_reaper.h"
 
 namespace zenith {
 

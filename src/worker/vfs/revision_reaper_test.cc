@@ -1,6 +1,6 @@
-#include "worker/vfs/revision_reaper.h"
-
 #include <gtest/gtest.h>
+
+#include "worker/vfs/inode_limit.h"
 
 namespace zenith {
 namespace {

@@ -7,8 +7,8 @@
 #include "base/mutex.h"
 #include "worker/fuse/channel.h"
 #include "worker/fuse/request_journal.h"
+#include "worker/fuse/thread_inspection.h"
 #include "worker/inode/node_storage.h"
-#include "worker/vfs/walk/thread_inspection.h"
 
 namespace zenith {
 

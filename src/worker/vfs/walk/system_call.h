@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "worker/vfs/walk/thread_inspection.h"
+#include "worker/fuse/thread_inspection.h"
 
 namespace zenith {
 

@@ -11,8 +11,8 @@
 
 #include "base/mutex.h"
 #include "worker/fuse/request.h"
+#include "worker/fuse/thread_inspection.h"
 #include "worker/inode/inode_table.h"
-#include "worker/vfs/walk/thread_inspection.h"
 
 namespace zenith {
 

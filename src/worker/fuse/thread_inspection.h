@@ -22,7 +22,20 @@ bool IsAnonymousRequest(const fuse_in_header& header);
 // Logs a warning if this process is not in the initial PID namespace.
 void WarnAboutAnonymousCallers();
 
-// Returns an empty string if the thread has exited.
+// Returns /proc/`thread_id`/`name`, or an empty string after any error.
+std::string ReadProcessFile(ThreadId thread_id, std::string_view name);
+
+// Returns the hexadecimal field `name` of `status`, the content of /proc/PID/status, or 0.
+uint64_t ParseStatusMask(std::string_view status, std::string_view name);
+
+// True if the thread has a pending signal that will end its process. False if /proc does not show
+// the thread. Needs no privileges, and does not wait for the thread.
+bool HasFatalSignal(ThreadId thread_id);
+
+// False if `thread_id` is 0, which stands for a caller outside the PID namespace.
+bool HasExited(ThreadId thread_id);
+
+// Returns /proc/`thread_id`/task/`thread_id`/`name`, or an empty string if the thread has exited.
 StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name);
 
 // Returns at least the visible threads that exist throughout the call. An ID may be repeated.

@@ -1,8 +1,12 @@
-#include "worker/vfs/walk/thread_inspection.h"
+#include "worker/fuse/thread_inspection.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+#include <csignal>
 
 #include "base/file_system.h"
 #include "base/logging.h"
@@ -60,6 +64,36 @@ void WarnAboutAnonymousCallers() {
       "may resolve its path in two revisions, unless its job uses `zenith run`",
       IsProcOfOwnNamespace() ? "outside the mount's PID namespace"
                              : "any process (/proc belongs to another PID namespace)");
+}
+
+std::string ReadProcessFile(ThreadId thread_id, std::string_view name) {
+  constexpr uint64_t kMaxMountTableBytes = 16 * kMiB;  // No other file is as large.
+  const std::string path = fmt::format("/proc/{}/{}", thread_id, name);
+  return ReadFile(GetProcFileSystem(), path, kMaxMountTableBytes).value_or("");
+}
+
+uint64_t ParseStatusMask(std::string_view status, std::string_view name) {
+  const std::string_view digits = GetProcessStatusField(status, name);
+  uint64_t mask = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), mask, 16);
+  return mask;
+}
+
+bool HasFatalSignal(ThreadId thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  uint64_t signals = ParseStatusMask(status, "SigPnd") | ParseStatusMask(status, "ShdPnd");
+  for (const std::string_view name : {"SigBlk", "SigIgn", "SigCgt"}) {
+    signals &= ~ParseStatusMask(status, name);
+  }
+  for (const int harmless_signal :
+       {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {
+    signals &= ~(uint64_t{1} << (harmless_signal - 1));
+  }
+  return signals != 0;
+}
+
+bool HasExited(ThreadId thread_id) {
+  return thread_id != 0 && kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH;
 }
 
 StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name) {
