@@ -12,6 +12,7 @@
 #include "base/process.h"
 #include "base/text.h"
 #include "worker/daemon/process_handle.h"
+#include "worker/daemon/tuning.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/preload/mount_clone.h"
 #include "worker/privilege/broker_client.h"
@@ -21,13 +22,7 @@
 namespace zenith {
 namespace {
 
-// More than the daemon has threads, so requests that wait for a stalled disk delay no others.
-constexpr int kMaxThreadCount = 64;
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
-// The broker waits this long before it replaces a dead supervisor. If the daemon dies too in that
-// time, the mount was killed on purpose and is not restarted.
-constexpr Duration kTakeoverDelay = std::chrono::milliseconds(200);
-constexpr Duration kTakeoverTimeout = std::chrono::seconds(10);
 
 Status CheckUserNamespace(uint64_t thread_id) {
   std::error_code error;
@@ -60,7 +55,8 @@ class Broker {
       while (!daemon_.WaitForExit(kMaintenanceInterval)) options_.run_maintenance();
     }).detach();
     ProcessHandle::WaitForEitherExit(daemon_, supervisor_);
-    for (Duration delay = kTakeoverDelay; !daemon_.WaitForExit(delay); delay = kTakeoverTimeout) {
+    for (Duration delay = daemon_tuning::kTakeoverDelay; !daemon_.WaitForExit(delay);
+         delay = daemon_tuning::kTakeoverTimeout) {
       LogWarning("supervisor {} is gone; taking over", process_.supervisor_pid());
       LogError("{}", ExecuteWithHandover("/proc/self/exe", process_.handover()));
     }
@@ -80,7 +76,8 @@ class Broker {
       FileDescriptor reply_socket;
       const std::optional<BrokerRequest> request = ReceiveBrokerRequest(socket, reply_socket);
       if (!request) continue;
-      if (--idle_thread_count_ == 0 && thread_count_ < kMaxThreadCount) StartThread(socket);
+      if (--idle_thread_count_ == 0 && thread_count_ < daemon_tuning::kMaxBrokerThreads)
+        StartThread(socket);
       const StatusOr<BrokerReply> reply = HandleRequest(*request);
       ++idle_thread_count_;
       SendBrokerReply(reply_socket.get(), reply);
@@ -140,7 +137,7 @@ class Broker {
 void HandleBrokerExit(pid_t supervisor_pid) {
   if (getppid() == supervisor_pid) raise(SIGKILL);
   // The broker has become the supervisor, which is about to replace this process.
-  std::this_thread::sleep_for(kTakeoverTimeout);
+  std::this_thread::sleep_for(daemon_tuning::kTakeoverTimeout);
   LogError("the mount has lost its supervisor and cannot adopt revisions; unmount and mount again");
 }
 

@@ -10,12 +10,11 @@
 #include "worker/preload/mount_clone.h"
 #include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/page_cache_hold.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
 
-// Each held file costs a descriptor and its path for the duration of a drop.
-constexpr size_t kMaxHeldFileCount = 500'000;
 // No settings have this digest, so a daemon that is killed in ApplyVariants leaves it to the next.
 constexpr uint32_t kMixedVariantsDigest = 2;
 
@@ -120,7 +119,8 @@ void MountServer::DropExcessInodes() {
   const size_t inode_count = context_.table().GetNodeCount();
   reaper_.RecordDrop(context_.client().GetAdoptedRevision().number);
   // The held files and their directories must leave the inode count well below its limit.
-  const size_t max_held_count = std::min(kMaxHeldFileCount, options_.max_inode_count / 4);
+  const size_t max_held_count =
+      std::min(vfs_tuning::kMaxHeldFileCount, options_.max_inode_count / 4);
   const std::vector<std::string> paths = ListFilesToHold(context_.table(), max_held_count);
   const auto drop_inodes = [this] {
     const Status status = options_.drop_unused_inodes

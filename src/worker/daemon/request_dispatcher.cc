@@ -10,6 +10,7 @@
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/sparse_file.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
@@ -19,8 +20,6 @@ namespace {
 constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
 constexpr uint32_t kBlockBytes = 4096;
-// A walk adds up to 50 MB of inodes per second, so RunMaintenance alone would notice it too late.
-constexpr uint32_t kRequestsPerInodeCheck = 64;
 
 fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer) {
   fuse_init_out reply = {};
@@ -60,7 +59,7 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
   if (call.is_first_attempt()) CountRequest(request.header().opcode);
   if (HandleWithoutNode(request)) return OkStatus();
   thread_local uint32_t request_count = 0;
-  if (++request_count % kRequestsPerInodeCheck == 0) check_inode_count_();
+  if (++request_count % vfs_tuning::kRequestsPerInodeCheck == 0) check_inode_count_();
   walks_.ObserveRequest(request);
   Node node = GetNode(request);
   // statfs is part of listing all mounts, as by df, and the live tree's counts serve it as well.

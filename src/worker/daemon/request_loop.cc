@@ -10,16 +10,9 @@
 
 #include "base/logging.h"
 #include "worker/daemon/control_message.h"
+#include "worker/fuse/tuning.h"
 
 namespace zenith {
-namespace {
-
-constexpr int kMaxActiveReaderCount = 8;
-// A reader that finds another thread's request queued this many times in a row cannot keep up
-// alone.
-constexpr int kBacklogRequestCount = 4;
-
-}  // namespace
 
 RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
                          JournalStorage* journal, Duration max_poll_time, Client& client,
@@ -28,7 +21,7 @@ RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
       preloader_(preloader),
       journal_(journal),
       on_disconnect_(std::move(on_disconnect)),
-      max_active_reader_count_(std::min(GetCoreCount(), kMaxActiveReaderCount)),
+      max_active_reader_count_(std::min(GetCoreCount(), fuse_tuning::kMaxActiveReaderCount)),
       poll_policy_(max_poll_time, [] { return HasIdleCore(0); }),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       pending_requests_(channel, journal_, client, handler) {}
@@ -89,7 +82,7 @@ void RequestLoop::RunReader(size_t reader_index) {
     if (std::exchange(last_thread_id, request.header().pid) != request.header().pid ||
         (request.header().opcode == FUSE_READ && preloader_.IsOwnRequest(request)))
       ++backlog_count;
-    if (backlog_count >= kBacklogRequestCount) {
+    if (backlog_count >= fuse_tuning::kBacklogRequestCount) {
       backlog_count = 0;
       if (!has_poller_ && sleeper_count_ == 0) ActivateReader();
     }

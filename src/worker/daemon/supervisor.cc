@@ -15,16 +15,13 @@
 #include "base/process.h"
 #include "base/text.h"
 #include "worker/daemon/process_handle.h"
+#include "worker/daemon/tuning.h"
 #include "worker/fuse/mount_point.h"
 
 namespace zenith {
 namespace {
 
-constexpr int kMaxFailedStartCount = 60;
-constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
-constexpr Duration kEarlyCrashTime = std::chrono::seconds(2);
 constexpr Duration kKillWarningInterval = std::chrono::seconds(60);
-constexpr int kCrashLoopCount = 4;
 constexpr timespec kDaemonExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
 
 }  // namespace
@@ -85,7 +82,7 @@ Status Supervisor::StartDaemon() {
   argument_reader_.Reset();
   const Status status =
       daemon_main_(DaemonProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
-                                 early_crash_count_ >= kCrashLoopCount));
+                                 early_crash_count_ >= daemon_tuning::kCrashLoopCount));
   state_.start_error.fill(0);
   GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
   std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
@@ -120,7 +117,8 @@ Status Supervisor::ReplaceDaemon(int wait_status) {
                               strnlen(state_.start_error.data(), state_.start_error.size()));
     const Status error =
         UnavailableError("{}", message.empty() ? "the mount daemon failed" : message);
-    if (!state_.has_started || ++failed_start_count_ >= kMaxFailedStartCount) return error;
+    if (!state_.has_started || ++failed_start_count_ >= daemon_tuning::kMaxFailedStartCount)
+      return error;
     LogError("the mount daemon exited with status {}: {}", WEXITSTATUS(wait_status), error);
     if (const std::string arguments = std::exchange(handover_.previous_arguments, "");
         !arguments.empty()) {
@@ -128,7 +126,7 @@ Status Supervisor::ReplaceDaemon(int wait_status) {
       ++std::atomic_ref(state_.failed_reload_count);
       LogError("{}", ExecuteWithHandover("/proc/self/exe", handover_, arguments));
     }
-    std::this_thread::sleep_for(kRestartDelay);
+    std::this_thread::sleep_for(daemon_tuning::kRestartDelay);
     return StartDaemon();
   }
   const int signal_number = WTERMSIG(wait_status);
@@ -136,10 +134,11 @@ Status Supervisor::ReplaceDaemon(int wait_status) {
     return AbortedError("the mount daemon received signal {} while it started", signal_number);
   LogWarning("the mount daemon received signal {}; starting another", signal_number);
   const bool has_crashed = signal_number != SIGKILL && signal_number != SIGTERM;
-  const bool is_early = GetMonotonicTime() - daemon_start_time_ < kEarlyCrashTime;
+  const bool is_early = GetMonotonicTime() - daemon_start_time_ < daemon_tuning::kEarlyCrashTime;
   failed_start_count_ = 0;
   early_crash_count_ = has_crashed && is_early ? early_crash_count_ + 1 : 0;
-  if (early_crash_count_ >= kCrashLoopCount) std::this_thread::sleep_for(kRestartDelay);
+  if (early_crash_count_ >= daemon_tuning::kCrashLoopCount)
+    std::this_thread::sleep_for(daemon_tuning::kRestartDelay);
   return StartDaemon();
 }
 

@@ -8,18 +8,10 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "worker/fuse/thread_inspection.h"
+#include "worker/fuse/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr std::chrono::milliseconds kMonitorInterval{200};
-constexpr std::chrono::seconds kRetryInterval{1};
-constexpr std::chrono::seconds kUrgentWaitTime{2};
-constexpr std::chrono::seconds kLongWaitTime{20};
-// Bounds the reads of /proc for one sample of the slow jobs.
-constexpr size_t kMaxSampledThreadCount = 256;
-// For the time that a request spends in the kernel's queue, and for a late monitor.
-constexpr uint64_t kTimeoutMarginSeconds = 5;
 
 void SetPendingCountMetric(size_t request_count) {
   static Gauge& gauge = GetGauge("zenith_mount_pending_requests", "Requests that are waiting.");
@@ -237,21 +229,24 @@ void PendingRequests::InspectRequest(const PendingPtr& pending, bool is_killed) 
   const uint64_t timeout_seconds = journal_.request_timeout_seconds();
   if (is_killed)
     return CancelRequest(pending, {kQueued, kWaiting, kFailed}, CancelCause::kNoCaller);
-  if (timeout_seconds != 0 && ToSeconds(now - pending->start_time) >=
-                                  static_cast<double>(timeout_seconds - kTimeoutMarginSeconds))
+  if (timeout_seconds != 0 &&
+      ToSeconds(now - pending->start_time) >=
+          static_cast<double>(timeout_seconds - fuse_tuning::kTimeoutMarginSeconds))
     return CancelRequest(pending, {kQueued, kWaiting, kFailed}, CancelCause::kTimeout);
   // Read-ahead outlives its thread. Its running loads may serve others, but it starts no more.
   if (HasExited(header.pid))
     return CancelRequest(pending, {kQueued, kFailed}, CancelCause::kNoCaller);
-  if (header.opcode != FUSE_IOCTL && now - pending->start_time >= kLongWaitTime) {
+  if (header.opcode != FUSE_IOCTL && now - pending->start_time >= fuse_tuning::kLongWaitTime) {
     MutexLock lock(mutex_);
     const bool is_absent = pending->is_absent;
     lock.unlock();
     if (!is_absent) client_.ReportStall(/*has_failed=*/false);
   }
-  if (now - pending->start_time >= kUrgentWaitTime && handler_.IsUrgentRequest(pending->request))
+  if (now - pending->start_time >= fuse_tuning::kUrgentWaitTime &&
+      handler_.IsUrgentRequest(pending->request))
     pending->call.loads().Interrupt();
-  if (now - pending->retry_time < kRetryInterval || !ChangeState(*pending, kFailed, kWaiting))
+  if (now - pending->retry_time < fuse_tuning::kRetryInterval ||
+      !ChangeState(*pending, kFailed, kWaiting))
     return;
   pending->retry_time = now;
   pending->call.ResetLoads();
@@ -269,7 +264,7 @@ std::vector<SlowJobLog::Wait> PendingRequests::ListWaits() {
   }
   std::vector<SlowJobLog::Wait> waits;
   for (const auto& [thread_id, pending] : oldest_by_thread) {
-    if (waits.size() == kMaxSampledThreadCount) break;
+    if (waits.size() == fuse_tuning::kMaxSampledThreadCount) break;
     std::optional<std::string> path = handler_.GetJobPath(pending->request);
     if (!path) continue;
     const fuse_in_header& header = pending->request.header();
@@ -293,16 +288,17 @@ void PendingRequests::RunMonitor() {
       monitor_needed_.wait(lock);
       if (is_stopping_) continue;
     }
-    monitor_needed_.wait_for(lock, kMonitorInterval);
+    monitor_needed_.wait_for(lock, fuse_tuning::kMonitorInterval);
     const auto requests = requests_;
     std::vector<SlowJobLog::Wait> waits = ListWaits();
     lock.unlock();
     for (SlowJobLog::Wait& wait : waits) wait.job = IdentifyJob(wait.thread_id);
-    for (const std::string& line : slow_jobs.AddSample(waits, kMonitorInterval, GetMonotonicTime()))
+    for (const std::string& line :
+         slow_jobs.AddSample(waits, fuse_tuning::kMonitorInterval, GetMonotonicTime()))
       LogInfo("{}", line);
     absl::flat_hash_map<uint32_t, bool> is_killed_by_thread;
     for (const auto& [unique, pending] : requests) {
-      if (GetMonotonicTime() - pending->start_time < kMonitorInterval) continue;
+      if (GetMonotonicTime() - pending->start_time < fuse_tuning::kMonitorInterval) continue;
       const auto [found, is_new] = is_killed_by_thread.try_emplace(pending->request.header().pid);
       if (is_new) found->second = HasFatalSignal(found->first);
       InspectRequest(pending, /*is_killed=*/found->second);

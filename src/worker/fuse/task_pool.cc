@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/thread_pool.h"
+#include "worker/fuse/tuning.h"
 
 namespace zenith {
 
@@ -13,14 +14,15 @@ size_t TaskPool::GetMaxRunningTasks(TaskKind kind) {
   static const int kCoreCount = GetCoreCount();
   switch (kind) {
     case TaskKind::kAttempt:
-      return std::min(kCoreCount, 6);
+      return std::min(kCoreCount, fuse_tuning::kMaxAttemptTasks);
     case TaskKind::kNetworkControl:
-      return 6;
+      return fuse_tuning::kMaxNetworkControlTasks;
     case TaskKind::kRevisionSearch:
-      return 4;
-    case TaskKind::kInvalidation:
+      return fuse_tuning::kMaxRevisionSearchTasks;
     case TaskKind::kLocalControl:
-      return 2;
+      return fuse_tuning::kMaxLocalControlTasks;
+    case TaskKind::kInvalidation:
+      return fuse_tuning::kMaxInvalidationTasks;
     case TaskKind::kDelay:
       break;
   }

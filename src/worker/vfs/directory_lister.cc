@@ -4,14 +4,12 @@
 #include <unistd.h>
 
 #include "worker/vfs/listing_cookie.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kDotEntryCount = 2;
-
-// A listing creates no inodes beyond this many. A lookup still does.
-constexpr size_t kMaxNodeCountForListings = 500'000;
 
 size_t GetDirentSize(std::string_view name) {
   return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
@@ -161,8 +159,8 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   if (is_start && !is_current) cookie.nonce = 1 + next_nonce_++ % ListingCookie::kMaxNonce;
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
-  const bool adds_lookups =
-      has_attributes && is_current && context_.table().GetNodeCount() < kMaxNodeCountForListings;
+  const bool adds_lookups = has_attributes && is_current &&
+                            context_.table().GetNodeCount() < vfs_tuning::kMaxNodeCountForListings;
   ListingReply reply(argument.size, has_attributes, cookie);
   const Status status =
       AddEntries(context_, node, *directory, adds_lookups ? &walks_ : nullptr, call, reply);

@@ -4,14 +4,10 @@
 
 #include "worker/content/file_reader.h"
 #include "worker/preload/content_counters.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
-
-// A file that is open on the live tree may be in only the revisions that were live this recently.
-constexpr uint32_t kMaxPastLiveRevisionCount = 64;
-// The revisions for which one request loads catalogs or blocks at the same time.
-constexpr size_t kMaxPendingRevisionCount = 64;
 
 // The key covers the content hash, so an inode never yields the bytes of another version.
 StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
@@ -58,7 +54,8 @@ std::vector<Revision> ListOtherRevisions(const InodeTable& table, const Node& no
           });
     });
   }
-  for (uint32_t age = 0; age <= std::min(node.sequence, kMaxPastLiveRevisionCount); ++age) {
+  for (uint32_t age = 0; age <= std::min(node.sequence, vfs_tuning::kMaxPastLiveRevisionCount);
+       ++age) {
     if (const auto revision = table.FindLiveRevision(node.sequence - age))
       revisions.push_back(*revision);
   }
@@ -77,7 +74,7 @@ StatusOr<bool> TryRevisions(const std::vector<Revision>& revisions,
   for (const Revision& revision : revisions) {
     const Status status = attempt(revision);
     if (status.ok()) return true;
-    if (IsPending(status) && ++pending_count == kMaxPendingRevisionCount) break;
+    if (IsPending(status) && ++pending_count == vfs_tuning::kMaxPendingRevisionCount) break;
   }
   if (pending_count > 0) return MakePendingError();
   return false;

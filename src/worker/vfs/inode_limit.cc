@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
+#include "worker/vfs/tuning.h"
+
 namespace zenith {
-namespace {
-
-constexpr Duration kPeriodicDropInterval = std::chrono::seconds(30);
-
-}  // namespace
 
 bool InodeLimit::IsDropDue(size_t inode_count, bool has_excess_trees, MonotonicTime now) {
   const MutexLock lock(mutex_);
@@ -20,7 +17,7 @@ bool InodeLimit::IsDropDue(size_t inode_count, bool has_excess_trees, MonotonicT
 void InodeLimit::RecordDrop(size_t inode_count, MonotonicTime now) {
   const MutexLock lock(mutex_);
   min_inode_count_ = inode_count;
-  next_periodic_drop_time_ = now + kPeriodicDropInterval;
+  next_periodic_drop_time_ = now + vfs_tuning::kPeriodicDropInterval;
 }
 
 void RevisionReaper::RecordUse(uint64_t revision_number) {

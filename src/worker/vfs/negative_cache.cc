@@ -3,11 +3,11 @@
 #include <thread>
 
 #include "worker/vfs/attributes.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr std::chrono::seconds kNegativeTimeout{1};
 // The kernel counts the timeout in ticks of up to 10 ms.
 constexpr std::chrono::milliseconds kTimeoutTolerance{50};
 
@@ -17,12 +17,13 @@ fuse_entry_out NegativeCache::AddLookup(const Node& parent, std::string_view nam
                                         const NodeKey& key) {
   const bool may_cache = table_.AddNegativeLookup(parent, name, key);
   fuse_entry_out reply = AttributeEncoder::EncodeAbsence(may_cache);
-  if (may_cache && parent.is_live() && needs_timeout_) reply.entry_valid = kNegativeTimeout.count();
+  if (may_cache && parent.is_live() && needs_timeout_)
+    reply.entry_valid = vfs_tuning::kNegativeTimeout.count();
   return reply;
 }
 
 void NegativeCache::WaitUntilExpired() const {
-  if (needs_timeout_) std::this_thread::sleep_for(kNegativeTimeout + kTimeoutTolerance);
+  if (needs_timeout_) std::this_thread::sleep_for(vfs_tuning::kNegativeTimeout + kTimeoutTolerance);
 }
 
 bool NegativeCache::HasExcessEntries() const {

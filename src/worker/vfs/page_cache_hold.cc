@@ -5,23 +5,17 @@
 
 #include "base/process.h"
 #include "worker/inode/tree_view.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
-namespace {
-
-// A held file keeps its pinned tree in the kernel, so a tree with fewer cached pages is dropped.
-constexpr uint64_t kMinTreePageCount = 16;
-// The paths are normally cached. One that is not may wait for the network.
-constexpr Duration kOpenTimeout = std::chrono::seconds(60);
-
-}  // namespace
 
 std::vector<std::string> ListFilesToHold(const InodeTable& table, size_t max_count) {
   std::vector<CachedFile> files = table.ListCachedFiles();
   absl::flat_hash_map<NodeId, uint64_t> page_counts_by_tree;
   for (const CachedFile& file : files) page_counts_by_tree[file.revision_id] += file.page_count;
   std::erase_if(files, [&](const CachedFile& file) {
-    return file.revision_id != 0 && page_counts_by_tree[file.revision_id] < kMinTreePageCount;
+    return file.revision_id != 0 &&
+           page_counts_by_tree[file.revision_id] < vfs_tuning::kMinTreePageCount;
   });
   std::ranges::sort(files, std::greater(), &CachedFile::page_count);
   files.resize(std::min(files.size(), max_count));
@@ -50,7 +44,7 @@ Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std:
     return waitid(P_PID, pid, &event, WSTOPPED | WEXITED | WNOHANG | WNOWAIT) != 0 ||
            event.si_pid != 0;
   };
-  PollUntil(has_stopped, kOpenTimeout);
+  PollUntil(has_stopped, vfs_tuning::kHoldOpenTimeout);
   Status status = function();
   kill(pid, SIGKILL);
   WaitForProcess(pid).IgnoreError();

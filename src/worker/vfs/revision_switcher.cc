@@ -3,13 +3,9 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "worker/vfs/switch_plan.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
-namespace {
-
-constexpr int kMaxCatalogFetchThreads = 16;
-
-}  // namespace
 
 Status RevisionSwitcher::SwitchTo(const Revision& next,
                                   const std::function<void()>& on_invalidated) {
@@ -50,7 +46,7 @@ Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next,
                                    const std::function<void()>& on_invalidated) {
   const MonotonicTime start_time = GetMonotonicTime();
   // This plan only fetches the catalogs, so that caching is not suspended for a network round trip.
-  ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, kMaxCatalogFetchThreads).status());
+  ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, vfs_tuning::kMaxCatalogFetchThreads).status());
   walks_.BeginSwitch(next);
   context_.table().SuspendCaching();
   ZENITH_ASSIGN_OR_RETURN(const SwitchPlan plan, PlanSwitch(context_, next, /*max_threads=*/1));

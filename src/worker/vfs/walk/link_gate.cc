@@ -2,15 +2,11 @@
 
 #include <thread>
 
+#include "worker/vfs/tuning.h"
 #include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
 namespace {
-
-// Unrelated jobs may never stop sending requests, so these bound the wait of one stage. In each
-// round, every walk that waits for a reply gets it.
-constexpr int kMaxRoundCount = 32;
-constexpr Duration kMaxStageTime = std::chrono::seconds(10);
 
 bool IsAnonymousWalkRequest(const fuse_in_header& header) {
   return IsWalkRequest(header) && IsAnonymousRequest(header);
@@ -76,9 +72,10 @@ int LinkGate::AssignStages(std::span<const ChangedLink> cached_links) {
 }
 
 void LinkGate::WaitUntilQuiescent() const {
-  const MonotonicTime deadline = GetMonotonicTime() + kMaxStageTime;
-  const Duration round_time = drain_time_ / kMaxRoundCount;
-  for (int round = 0; round < kMaxRoundCount && GetMonotonicTime() < deadline; ++round) {
+  const MonotonicTime deadline = GetMonotonicTime() + vfs_tuning::kMaxGateStageTime;
+  const Duration round_time = drain_time_ / vfs_tuning::kMaxGateRoundCount;
+  for (int round = 0; round < vfs_tuning::kMaxGateRoundCount && GetMonotonicTime() < deadline;
+       ++round) {
     const uint64_t unique = last_unique_;
     PollUntil([&] { return !HasPendingRequest(unique); }, deadline - GetMonotonicTime());
     std::this_thread::sleep_for(round_time);

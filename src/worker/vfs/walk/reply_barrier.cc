@@ -1,15 +1,12 @@
 #include "worker/vfs/walk/reply_barrier.h"
 
+#include "worker/vfs/tuning.h"
 #include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
 namespace {
 
 constexpr size_t kMaxThreadCount = 65536;
-constexpr Duration kPollInterval = std::chrono::milliseconds(1);
-// The time that threads get to store their replies, if they can be observed and if not.
-constexpr Duration kStoreTimeout = std::chrono::seconds(10);
-constexpr Duration kAnonymousStoreTime = std::chrono::milliseconds(200);
 
 bool LocksDirectory(const fuse_in_header& header) {
   return header.opcode == FUSE_LOOKUP || header.opcode == FUSE_READDIR ||
@@ -65,8 +62,8 @@ void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
            });
   };
   // Each request has a timeout of its own.
-  PollUntil(are_answered, Duration::max(), kPollInterval);
-  const MonotonicTime deadline = GetMonotonicTime() + kStoreTimeout;
+  PollUntil(are_answered, Duration::max(), vfs_tuning::kSwitchPollInterval);
+  const MonotonicTime deadline = GetMonotonicTime() + vfs_tuning::kStoreTimeout;
   for (const fuse_in_header& header : headers) WaitUntilStored(header, deadline);
 }
 
@@ -81,7 +78,7 @@ void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime d
     return is_last ? found : last_requests_.end();
   };
   if (thread_id == 0) {
-    std::this_thread::sleep_for(kAnonymousStoreTime);
+    std::this_thread::sleep_for(vfs_tuning::kAnonymousStoreTime);
   } else {
     const Duration cpu_deadline = ReadCpuTime(thread_id) + WalkTracker::kMaxWalkCpuTime;
     const auto is_stored = [&] {
@@ -91,7 +88,7 @@ void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime d
       const MutexLock lock(mutex_);
       return find_request() == last_requests_.end();
     };
-    PollUntil(is_stored, deadline - GetMonotonicTime(), kPollInterval);
+    PollUntil(is_stored, deadline - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
   }
   const MutexLock lock(mutex_);
   if (const auto found = find_request(); found != last_requests_.end()) last_requests_.erase(found);

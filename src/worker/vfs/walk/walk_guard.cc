@@ -3,19 +3,10 @@
 #include <cerrno>
 
 #include "base/metrics.h"
+#include "worker/vfs/tuning.h"
 #include "worker/vfs/walk/system_call.h"
 
 namespace zenith {
-namespace {
-
-// Everything counts as different in older revisions than these.
-constexpr uint32_t kMaxComparedRevisionCount = 16;
-// The kernel restarts a walk only once, so a switch waits for the walks that the previous one
-// restarted. After this time it proceeds, and such a walk may fail with ESTALE.
-constexpr Duration kRestartedWalkTimeout = std::chrono::seconds(60);
-constexpr Duration kRestartedWalkPollInterval = std::chrono::milliseconds(1);
-
-}  // namespace
 
 TreeView WalkGuard::GetMemoryTree(const Revision& revision) const {
   return context_.GetTreeView(context_.client().GetMemoryReader(), revision, /*is_live=*/true);
@@ -33,7 +24,7 @@ WalkGuard::EntryChanges WalkGuard::FindChanges(const Node& node, std::string_vie
        --sequence) {
     const auto mark_change = [sequence](uint32_t& field) { field = std::max(field, sequence); };
     std::optional<Revision> revision;
-    if (node.sequence - sequence < kMaxComparedRevisionCount)
+    if (node.sequence - sequence < vfs_tuning::kMaxComparedRevisionCount)
       revision = context_.table().FindLiveRevision(sequence - 1);
     StatusOr<EntryPtr> old_entry = absl::UnknownError("");
     if (revision) {
@@ -191,10 +182,10 @@ bool WalkGuard::TrySendDirectoryAttributes(const Request& request, const Node& n
 }
 
 void WalkGuard::BeginSwitch(const Revision& next) {
-  switch_deadline_ = GetMonotonicTime() + kRestartedWalkTimeout;
+  switch_deadline_ = GetMonotonicTime() + vfs_tuning::kRestartedWalkTimeout;
   // Waiting here, rather than in CommitSwitch, shortens the time for which caching is suspended.
-  PollUntil([this] { return monitor_.SampleRestartedThreads(); }, kRestartedWalkTimeout / 2,
-            kRestartedWalkPollInterval);
+  PollUntil([this] { return monitor_.SampleRestartedThreads(); },
+            vfs_tuning::kRestartedWalkTimeout / 2, vfs_tuning::kSwitchPollInterval);
   gate_.BeginSwitch(next);
 }
 
@@ -203,11 +194,11 @@ void WalkGuard::CommitSwitch(std::span<const ChangedLink> changed_links,
   if (gate_.HasAnonymousCallers()) {
     // No walk may be restarted while the gate is closed: it could wait for a held LOOKUP.
     PollUntil([this] { return !HasOldWalks() && monitor_.SampleRestartedThreads(); },
-              switch_deadline_ - GetMonotonicTime(), kRestartedWalkPollInterval);
+              switch_deadline_ - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
     gate_.DrainWalks(changed_links);
   }
   while (!tracker_.TryCommitSwitch(/*force=*/GetMonotonicTime() >= switch_deadline_, commit)) {
-    std::this_thread::sleep_for(kRestartedWalkPollInterval);
+    std::this_thread::sleep_for(vfs_tuning::kSwitchPollInterval);
     monitor_.SampleRestartedThreads();
   }
 }

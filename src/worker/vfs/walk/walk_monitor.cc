@@ -3,23 +3,19 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include "worker/vfs/tuning.h"
+
 namespace zenith {
-namespace {
-
-constexpr Duration kMinSampleInterval = std::chrono::milliseconds(5);
-constexpr Duration kMaxSampleInterval = std::chrono::milliseconds(50);
-
-}  // namespace
 
 void WalkMonitor::Run(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-walks");
-  Duration interval = kMinSampleInterval;
+  Duration interval = vfs_tuning::kMinSampleInterval;
   while (tracker_.WaitUntilActive(stop_token)) {
-    interval = std::min(2 * interval, kMaxSampleInterval);
+    interval = std::min(2 * interval, vfs_tuning::kMaxSampleInterval);
     if (const std::optional<uint32_t> sequence = tracker_.BeginThreadListing()) {
       if (const StatusOr<std::vector<ThreadId>> thread_ids = ListThreads(); thread_ids.ok()) {
         tracker_.AddThreads(*sequence, *thread_ids);
-        interval = kMinSampleInterval;
+        interval = vfs_tuning::kMinSampleInterval;
       }
     }
     SampleThreads(tracker_.BeginSamples(/*only_restarted=*/false));

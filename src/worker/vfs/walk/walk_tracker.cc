@@ -1,5 +1,7 @@
 #include "worker/vfs/walk/walk_tracker.h"
 
+#include "worker/vfs/tuning.h"
+
 namespace zenith {
 namespace {
 
@@ -8,10 +10,6 @@ namespace {
 // proven, and kRestartProven from then until the walk ends.
 constexpr uint32_t kOldestSequenceVariable = 0;
 constexpr uint64_t kRestartProven = 1;
-
-// Requests cost CPU time, so each of a walk's first replies starts the measurement again. Without a
-// limit, a thread that sends requests in a loop would never be seen to leave its walk.
-constexpr uint32_t kMaxUnmeasuredReplyCount = 256;
 
 // Equal for a LOOKUP and its repetition by the kernel, and for any request and its replay from the
 // journal. The node ID is the upper half.
@@ -100,7 +98,7 @@ void WalkTracker::RecordReply(const Request& request, Reply reply) {
     table_.SetVariable(header.pid, 0);
   }
   walk->last_reply = reply;
-  if (walk->reply_count == kMaxUnmeasuredReplyCount) return;
+  if (walk->reply_count == vfs_tuning::kMaxUnmeasuredReplyCount) return;
   ++walk->reply_count;
   walk->generation = next_generation_++;
   walk->first_sample.reset();
