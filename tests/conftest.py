@@ -68,3 +68,12 @@ def apptainer():
     prefix = PROJECT_ROOT / "build/apptainer"
     subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
     return prefix
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def old_binary(request):
+    """The program of each earlier release."""
+    path = PROJECT_ROOT / "build/old-versions" / request.param / "zenith"
+    if not path.exists():
+        pytest.skip("needs scripts/build-old-versions")
+    return path

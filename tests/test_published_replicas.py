@@ -16,7 +16,6 @@ import pytest
 from harness import Cluster, find_free_port, run_zenith, wait_until
 from harness.cluster import repeat_option
 from harness.counting_server import CountingServer
-from harness.processes import PROJECT_ROOT
 from harness.third_party import run_squid
 
 
@@ -237,12 +236,8 @@ def test_list_survives_key_rotations_and_a_restored_origin(cluster, replicas, tm
     wait_until(lambda: list_mount_replicas(mount) == [origin.url])
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
-def test_earlier_releases_work_with_a_list(cluster, replicas, version):
+def test_earlier_releases_work_with_a_list(cluster, replicas, old_binary):
     old, new = replicas
-    binary = PROJECT_ROOT / "build/old-versions" / version / "zenith"
-    if not binary.exists():
-        pytest.skip("needs scripts/build-old-versions")
     mirror = start_replica(cluster, old)
     old_proxy = cluster.start_proxy(allowed=[mirror, old])
     new_proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old])
@@ -250,7 +245,7 @@ def test_earlier_releases_work_with_a_list(cluster, replicas, version):
                   cluster.start_mount(sources=[old], proxies=[new_proxy])]
     new_mount = cluster.start_mount(sources=[old], proxies=[old_proxy])
     for node in (mirror, old_proxy, *old_mounts):
-        node.binary = str(binary)
+        node.binary = str(old_binary)
         node.restart()
     change_replicas(cluster, add=[new], remove=[old])
     for _ in range(3):
@@ -260,7 +255,7 @@ def test_earlier_releases_work_with_a_list(cluster, replicas, version):
 
     run_zenith("key", "generate", cluster.keys / "alice.key")
     result = subprocess.run(
-        [binary, "key", "add", cluster.origin.url, cluster.keys / "alice.pub", "--publisher",
+        [old_binary, "key", "add", cluster.origin.url, cluster.keys / "alice.pub", "--publisher",
          "alice", "--prefix", "/alice", "--key", cluster.keys / "root.key"],
         capture_output=True, text=True)
     assert result.returncode == 1 and "would drop the published replicas" in result.stderr

@@ -1,12 +1,8 @@
-"""`zenith purge` deletes the given content everywhere, and nothing else.
-
-ZENITH_RELEASED_BINARIES, a list of programs separated by ":", enables the tests of mixed versions.
-"""
+"""`zenith purge` deletes the given content everywhere, and nothing else."""
 
 import contextlib
 import errno
 import json
-import os
 import random
 import shutil
 import subprocess
@@ -28,7 +24,6 @@ SECRET = b"LICENCE-" + random.Random(1).randbytes(24).hex().encode()
 KEPT_FILES = {"etc/a.conf": b"first " * 50, "etc/z.conf": b"last " * 50,
               "bin/tool": random.Random(2).randbytes(100_000)}
 RELEASE = {**KEPT_FILES, "etc/licence": SECRET}
-RELEASED_BINARIES = list(filter(None, os.environ.get("ZENITH_RELEASED_BINARIES", "").split(":")))
 
 
 def purge(cluster, *arguments, **options):
@@ -278,8 +273,7 @@ def test_wrong_arguments_change_nothing(cluster, tmp_path):
     assert purge(cluster)["purge_revision"] == 0
 
 
-@pytest.mark.parametrize("binary", RELEASED_BINARIES)
-def test_released_nodes_keep_working_and_are_reported(cluster, binary):
+def test_released_nodes_keep_working_and_are_reported(cluster, old_binary):
     replicas = start_group(cluster)
     old_replica = replicas[0]
     cluster.publish(RELEASE, "app")
@@ -287,7 +281,7 @@ def test_released_nodes_keep_working_and_are_reported(cluster, binary):
     old_mount = cluster.start_mount(sources=[old_replica])
     for node in (old_replica, old_proxy, old_mount):
         node.stop()
-        node.binary = binary
+        node.binary = old_binary
     old_replica.start()
     old_proxy.start()
     report = purge(cluster, "app/etc/licence", expected_exit_code=EXIT_UNCONFIRMED)

@@ -4,8 +4,6 @@ import os
 
 import pytest
 
-from harness.processes import PROJECT_ROOT
-
 from .checker import check_history
 from .driver import Driver, RunOptions
 from .events import Upgrade, load_history
@@ -14,11 +12,7 @@ SEED = 2
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the disks of the nodes are tmpfs mounts")
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
-def test_promises_hold_during_a_rolling_upgrade(tmp_path, version):
-    old_binary = PROJECT_ROOT / "build/old-versions" / version / "zenith"
-    if not old_binary.exists():
-        pytest.skip("scripts/build-old-versions has not run")
+def test_promises_hold_during_a_rolling_upgrade(tmp_path, old_binary):
     directory = tmp_path / "run"
     Driver(RunOptions(SEED, directory, fault_count=1, old_binary=old_binary)).run()
     history = load_history(directory.glob("*.jsonl"))
