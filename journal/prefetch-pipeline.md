@@ -1,6 +1,6 @@
 # One prefetch pipeline
 
-This supersedes the replay rule of [trace-replay.md](trace-replay.md). [speculation.md](speculation.md) has the heuristics' half, and
+[checkpoints.md](checkpoints.md) replaces the second account and the union of the similar traces. This entry supersedes the replay rule of [trace-replay.md](trace-replay.md). [speculation.md](speculation.md) has the heuristics' half, and
 [cold-start-cpu.md](cold-start-cpu.md) the work per byte.
 
 ## Problem
