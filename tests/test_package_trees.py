@@ -112,6 +112,42 @@ def test_a_job_that_spans_many_packages_is_replayed_as_a_whole(cluster, tree, ve
     assert get_metric(port, "zenith_client_read_misses_total") < len(contents) / 10
 
 
+def publish_successor(cluster, name, version):
+    """Publishes `version` of the package of the file `name`. Returns the new name of that file."""
+    new_name = re.sub(r"-1\.\d+/", f"-1.{version}/", name)
+    commit_count = cluster.origin.get_metric("zenith_trace_inheritance_seconds_count")
+    cluster.publish({new_name: random.randbytes(1000)}, f"/{TREE}", "--overlay")
+    wait_until(
+        lambda: cluster.origin.get_metric("zenith_trace_inheritance_seconds_count") > commit_count)
+    return new_name
+
+
+def test_the_jobs_of_a_tree_follow_packages_that_are_rebuilt_one_at_a_time(cluster):
+    cluster.start_origin()
+    contents = make_packages(20)
+    learn_packages(cluster, contents)
+    names = list(contents)
+    for version, index in enumerate([0, 1, 0, 0, *range(2, 10)], 2):
+        names[index] = publish_successor(cluster, names[index], version)
+    assert list_trace_paths(cluster, f"/{TREE}") == names
+    assert len(wait_for_release(cluster, f"/{TREE}")["traces"]) == 1
+
+
+def test_a_report_that_a_publish_has_overtaken_does_not_undo_the_upgrade(cluster):
+    cluster.start_origin()
+    contents = make_packages(20)
+    learn_packages(cluster, contents)
+    mount = cluster.start_mount()
+    names = list(contents)
+    old_tree = f".zenith/revisions/{mount.get_revision()}/{TREE}"
+    new_name = publish_successor(cluster, names[5], 2)
+    run_job(mount, names, old_tree)
+    release = wait_for_release(
+        cluster, f"/{TREE}", lambda item: sum(trace["reports"] for trace in item["traces"]) > 1)
+    assert len(release["traces"]) == 1
+    assert new_name in list_trace_paths(cluster, f"/{TREE}")
+
+
 def test_an_unrelated_new_package_does_not_change_the_jobs_of_its_tree(cluster):
     cluster.start_origin()
     contents = make_packages(20)

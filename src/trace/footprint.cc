@@ -30,6 +30,12 @@ void Footprint::AddRegions(const Footprint& other) {
   regions_ = std::move(merged);
 }
 
+void Footprint::RemoveRegions(const Footprint& other) {
+  std::vector<uint64_t> remaining;
+  std::ranges::set_difference(regions_, other.regions_, std::back_inserter(remaining));
+  regions_ = std::move(remaining);
+}
+
 size_t Footprint::CountCommonRegions(const Footprint& other) const {
   size_t common_count = 0;
   auto position = other.regions_.begin();

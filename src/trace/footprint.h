@@ -22,6 +22,7 @@ class Footprint {
   size_t size() const { return regions_.size(); }
 
   void AddRegions(const Footprint& other);
+  void RemoveRegions(const Footprint& other);
 
   // Returns the number of these regions that `other` has too.
   size_t CountCommonRegions(const Footprint& other) const;
@@ -38,6 +39,8 @@ class Footprint {
   // Estimates GetSimilarity of the footprints from which this and `other` were built with
   // BuildSketch(`max_size`).
   double EstimateSimilarity(const Footprint& other, size_t max_size) const;
+
+  friend bool operator==(const Footprint&, const Footprint&) = default;
 
  private:
   std::vector<uint64_t> regions_;  // Hashes that are valid in this process, in ascending order.

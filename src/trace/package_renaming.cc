@@ -8,31 +8,48 @@
 
 namespace zenith {
 
-TraceSet RenamePackages(const TraceSet& set, const std::string& tree,
-                        std::span<const Succession> successions) {
-  absl::flat_hash_map<std::string_view, std::string_view> successors;
+PackageUpgrades FindPackageUpgrades(
+    const std::string& tree, std::span<const Succession> successions, const ReleaseMap& releases,
+    absl::FunctionRef<uint64_t(std::string_view path)> get_creation_revision) {
+  const auto keep_newest = [&](std::string& newest, const std::string& path) {
+    const auto order = get_creation_revision(path) <=> get_creation_revision(newest);
+    if (newest.empty() || (std::is_eq(order) ? IsLaterVersion(path, newest) : std::is_gt(order)))
+      newest = path;
+  };
+  struct Versions {
+    std::string old_path;
+    std::string new_path;
+  };
+  absl::flat_hash_map<std::string, Versions> versions_by_mask;
+  absl::flat_hash_set<std::string_view> new_paths;
   for (const auto& [release, predecessor] : successions) {
-    // An unrelated package with similar files also inherits, but no job uses it instead.
-    if (release != predecessor && MaskVersions(release) == MaskVersions(predecessor) &&
-        IsAtOrBelow(release, tree) && IsAtOrBelow(predecessor, tree))
-      successors[GetRelativePath(predecessor, tree)] = GetRelativePath(release, tree);
+    if (release == predecessor || !IsAtOrBelow(release, tree)) continue;
+    new_paths.insert(release);
+    keep_newest(versions_by_mask[MaskVersions(release)].new_path, release);
   }
-  std::vector<Trace> traces;
-  for (size_t index = 0; index < set.traces.size(); ++index) {
-    Trace trace = ExpandTrace(set, index);
+  PackageUpgrades upgrades;
+  if (new_paths.empty()) return upgrades;
+  for (auto [position, end] = FindReleasesBelow(releases, tree); position != end; ++position) {
+    const auto found = versions_by_mask.find(MaskVersions(position->first));
+    if (found != versions_by_mask.end() && !new_paths.contains(position->first))
+      keep_newest(found->second.old_path, position->first);
+  }
+  for (const auto& [mask, versions] : versions_by_mask) {
+    if (versions.old_path.empty()) continue;
+    upgrades.emplace(GetRelativePath(versions.old_path, tree),
+                     GetRelativePath(versions.new_path, tree));
+  }
+  return upgrades;
+}
+
+void RenamePackages(const PackageUpgrades& upgrades, Trace& trace) {
+  for (ProfileStep& step : trace.steps) {
+    std::string_view package = step.path;
+    while (!package.empty() && !upgrades.contains(package)) package = GetDirectoryPath(package);
+    if (package.empty()) continue;
+    step.path.replace(0, package.size(), upgrades.find(package)->second);
     trace.attributes.is_exact = false;
-    absl::flat_hash_set<std::string_view> renamed_packages;
-    for (ProfileStep& step : trace.steps) {
-      std::string_view package = step.path;
-      while (!package.empty() && !successors.contains(package)) package = GetDirectoryPath(package);
-      if (package.empty()) continue;
-      const std::string_view successor = successors.at(package);
-      renamed_packages.insert(successor);
-      step.path.replace(0, package.size(), successor);
-    }
-    if (renamed_packages.size() >= kMinTreePackageCount) traces.push_back(std::move(trace));
   }
-  return BuildTraceSet(traces);
 }
 
 }  // namespace zenith

@@ -1,6 +1,9 @@
 // Carries the traces of a package tree over to new packages that lie beside their predecessors.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <map>
 #include <span>
 #include <string>
 
@@ -8,9 +11,16 @@
 
 namespace zenith {
 
-// Returns the traces of `set` in which at least kMinTreePackageCount packages have a successor,
-// with the successors' paths. The paths of `set` start at `tree`.
-TraceSet RenamePackages(const TraceSet& set, const std::string& tree,
-                        std::span<const Succession> successions);
+// Maps the path of a package to that of its next version. Both start at their package tree.
+using PackageUpgrades = std::map<std::string, std::string, std::less<>>;
+
+// A job that used the newest version of a package will probably use the next one, and a job that
+// stayed with an older version will stay. So each new package of `successions` below `tree`
+// upgrades only the newest of the other `releases` that differ from it just in versions.
+PackageUpgrades FindPackageUpgrades(
+    const std::string& tree, std::span<const Succession> successions, const ReleaseMap& releases,
+    absl::FunctionRef<uint64_t(std::string_view path)> get_creation_revision);
+
+void RenamePackages(const PackageUpgrades& upgrades, Trace& trace);
 
 }  // namespace zenith

@@ -7,21 +7,20 @@
 namespace zenith {
 namespace {
 
-TEST(PackageRenamingTest, FollowsOnlyNewVersionsOfAtLeastEightPackages) {
-  std::vector<std::string> old_paths = {"kept-1.0/lib/a.so"};
-  std::vector<std::string> new_paths = old_paths;
-  std::vector<Succession> successions;
-  for (char name = 'p'; name < 'x'; ++name) {
-    old_paths.push_back(fmt::format("{}-1.0/lib/a.so", name));
-    new_paths.push_back(fmt::format("{}-1.1/lib/a.so", name));
-    successions.push_back({fmt::format("sw/{}-1.1", name), fmt::format("sw/{}-1.0", name)});
-  }
-  successions.push_back({"sw/unrelated-2.0", "sw/p-1.0"});
-  const TraceSet set = BuildTraceSet(std::array{Trace{MakeReads(old_paths)}});
-  const TraceSet renamed = RenamePackages(set, "sw", successions);
-  ASSERT_EQ(renamed.traces.size(), 1);
-  EXPECT_EQ(ExpandTrace(renamed, 0).steps, MakeReads(new_paths));
-  EXPECT_TRUE(RenamePackages(set, "sw", std::span(successions).subspan(1)).traces.empty());
+TEST(PackageRenamingTest, UpgradesOnlyTheNewestVersionOfAPackage) {
+  const ReleaseMap releases =
+      BuildReleaseMap({{"sw/a-1.9"}, {"sw/a-1.10"}, {"sw/b-1.0"}, {"sw/b-2.0"}, {"sw/kept-1.0"}});
+  const std::vector<Succession> successions = {{"sw", "sw"},
+                                               {"sw/a-1.11", "sw/a-1.9"},
+                                               {"sw/b-1.1", "sw/b-1.0"},
+                                               {"sw/unrelated-2.0", "sw/kept-1.0"}};
+  const PackageUpgrades upgrades =
+      FindPackageUpgrades("sw", successions, releases,
+                          [](std::string_view path) { return path == "sw/b-1.0" ? 7 : 0; });
+  Trace trace{MakeReads({"a-1.9/a.so", "a-1.10/a.so", "b-1.0/b.so", "kept-1.0/a.so"})};
+  RenamePackages(upgrades, trace);
+  EXPECT_EQ(trace.steps, MakeReads({"a-1.9/a.so", "a-1.11/a.so", "b-1.1/b.so", "kept-1.0/a.so"}));
+  EXPECT_FALSE(trace.attributes.is_exact);
 }
 
 }  // namespace

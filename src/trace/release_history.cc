@@ -69,7 +69,7 @@ bool IsPredictedBy(const StoredTrace& job, const StoredTrace& trace) {
 
 // True if `job` starts as `trace` does, but its worker's page cache has hidden the first read.
 bool IsWarmRunOf(const StoredTrace& job, const StoredTrace& trace) {
-  return std::ranges::count(job.early_lookup_hashes, trace.first_read_hash) > 0 &&
+  return job.skipped_files.CountCommonRegions(trace.first_file) > 0 &&
          job.files.GetFractionIn(trace.files) >= kMinPredictedFraction;
 }
 
@@ -181,22 +181,46 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
 
   // A job with a warm page cache does not read the start of its trace. A smaller program does. A
   // false trace contains many jobs too, so a partial report does not confirm one.
-  const bool is_partial = container != nullptr && !container->is_scan && IsConfirmed(*container) &&
-                          container->first_read_hash != report.first_read_hash;
-  if (is_partial &&
-      (report.files.size() < kMinRecurringFileCount || IsWarmRunOf(report, *container))) {
-    return vote(*container);
+  const auto may_explain = [&](const StoredTrace& trace) {
+    return !trace.is_scan && IsConfirmed(trace) && trace.first_file != report.first_file;
+  };
+  const bool is_contained = container != nullptr && may_explain(*container);
+  if (is_contained && report.files.size() < kMinRecurringFileCount) return vote(*container);
+  const bool is_partial = is_contained || IsRedundantWarmRun(report);
+  StoredTrace* cold_run = nullptr;
+  for (StoredTrace& trace : traces_) {
+    if (is_partial && may_explain(trace) && IsWarmRunOf(report, trace) &&
+        (cold_run == nullptr ||
+         report.files.GetSimilarity(trace.files) > report.files.GetSimilarity(cold_run->files))) {
+      cold_run = &trace;
+    }
   }
+  if (cold_run != nullptr) return vote(*cold_run);
   // A job that does not even look up that start may be another program. Its report then recurs.
   report.record.attributes.report_count += candidates_.TakeReportCount(report);
   if (may_change_steps && (!is_partial || IsConfirmed(report))) {
     return traces_.emplace_back(std::move(report)).record.id;
   }
-  if (is_partial && container->regions.size() <= kMaxSizeRatio * report.regions.size()) {
+  if (is_contained && container->regions.size() <= kMaxSizeRatio * report.regions.size()) {
     report.record.id = vote(*container);
   }
   candidates_.AddCandidate(report);
   return report.record.id;
+}
+
+bool ReleaseHistory::IsRedundantWarmRun(const StoredTrace& report) const {
+  const auto reads_skipped_file = [&](const StoredTrace& trace) {
+    return report.skipped_files.CountCommonRegions(trace.files) > 0;
+  };
+  return std::ranges::any_of(traces_, reads_skipped_file) && IsKnown(report, SIZE_MAX);
+}
+
+bool ReleaseHistory::IsKnown(const StoredTrace& report, size_t max_region_count) const {
+  Footprint unknown_regions = report.regions;
+  for (const StoredTrace& trace : traces_) {
+    if (trace.regions.size() <= max_region_count) unknown_regions.RemoveRegions(trace.regions);
+  }
+  return unknown_regions.size() < kMaxUnknownFraction * report.regions.size();
 }
 
 StoredTrace* ReleaseHistory::FindTraceToReplace(const StoredTrace& report) {
@@ -221,15 +245,8 @@ StoredTrace* ReleaseHistory::FindContainingTrace(const StoredTrace& report) {
       smallest = &trace;
     }
   }
-  if (smallest == nullptr) return nullptr;
-  Footprint known_regions = smallest->regions;
-  for (const StoredTrace& trace : traces_) {
-    if (report.regions.GetFractionIn(known_regions) > 1 - kMaxUnknownFraction) break;
-    if (trace.regions.size() <= kMaxSizeRatio * smallest->regions.size()) {
-      known_regions.AddRegions(trace.regions);
-    }
-  }
-  return report.regions.GetFractionIn(known_regions) > 1 - kMaxUnknownFraction ? smallest : nullptr;
+  return smallest != nullptr && IsKnown(report, kMaxSizeRatio * smallest->regions.size()) ? smallest
+                                                                                          : nullptr;
 }
 
 void ReleaseHistory::MergeDuplicates(uint64_t trace_id) {
@@ -323,13 +340,18 @@ void ReleaseHistory::DemoteLeastPopularTraces(uint64_t new_trace_id, int64_t uni
       return (report_count - 1) / kAdmissionRatio + kFirstReportWeight;
     }
     if (std::ranges::any_of(traces_, std::bind_front(IsSupersededBy, std::cref(trace)))) return 0.0;
+    // One inexact report is weak evidence, so the oldest such trace yields to any new report.
+    if (!IsConfirmed(trace) && !trace.record.attributes.is_exact) return 0.0;
     const double idle_seconds = std::abs(
         static_cast<double>(unix_seconds - trace.record.attributes.last_report_unix_seconds));
     return report_count /
            (1 + idle_seconds * kRecencyPeriodsPerLifetime / static_cast<double>(lifetime_seconds_));
   };
   while (IsOverCapacity()) {
-    const uint64_t lightest_id = std::ranges::min_element(traces_, {}, get_weight)->record.id;
+    const uint64_t lightest_id =
+        std::ranges::min_element(traces_, {}, [&](const StoredTrace& trace) {
+          return std::pair(get_weight(trace), trace.record.id);
+        })->record.id;
     DemoteTraces([&](const StoredTrace& trace) { return trace.record.id == lightest_id; });
   }
 }
@@ -386,6 +408,21 @@ void ReleaseHistory::ReplaceSteps(std::vector<Trace> traces) {
     traces_[index] = std::move(mapped);
   }
   std::erase_if(traces_, [](const StoredTrace& trace) { return trace.step_count == 0; });
+}
+
+void ReleaseHistory::UpgradeTraces(std::vector<Trace> traces, int64_t unix_seconds) {
+  std::vector<StoredTrace> old_traces = traces_;
+  ReplaceSteps(std::move(traces));
+  for (StoredTrace& old_trace : old_traces) {
+    const StoredTrace* const upgraded = FindTrace(old_trace.record.id);
+    if (old_trace.record.is_inherited ||
+        (upgraded != nullptr &&
+         old_trace.files.GetFractionIn(upgraded->files) >= kMinPredictedFraction)) {
+      continue;
+    }
+    traces_.emplace_back(std::move(old_trace)).record.id = AllocateId();
+  }
+  DemoteLeastPopularTraces(AllocateId(), unix_seconds);
 }
 
 void ReleaseHistory::RemoveExpiredTraces(int64_t unix_seconds) {

@@ -40,6 +40,9 @@ class ReleaseHistory {
 
   // `traces` are those of ListTraces, mapped to the release's new content.
   void ReplaceSteps(std::vector<Trace> traces);
+  // Like ReplaceSteps, but the old content still exists. So a reported trace stays beside a new
+  // version that would not predict its job.
+  void UpgradeTraces(std::vector<Trace> traces, int64_t unix_seconds);
 
   void RemoveExpiredTraces(int64_t unix_seconds);
 
@@ -67,6 +70,10 @@ class ReleaseHistory {
   StoredTrace* FindTraceToReplace(const StoredTrace& report);
   // Returns the smallest trace that `report` hardly misses, or null.
   StoredTrace* FindContainingTrace(const StoredTrace& report);
+  // True if the traces of up to `max_region_count` regions together hold nearly all of `report`.
+  bool IsKnown(const StoredTrace& report, size_t max_region_count) const;
+  // True if the page cache has hidden the start of the job, and the rest of it is known.
+  bool IsRedundantWarmRun(const StoredTrace& report) const;
 
   // These apply the rules that decide which traces stay.
   void MergeDuplicates(uint64_t trace_id);

@@ -255,6 +255,33 @@ TEST_F(ReleaseHistoryTest, LetsNewVersionsOfAJobEvictItsOldOnes) {
   EXPECT_TRUE(HasTrace(MakeProgram(1000)));
 }
 
+TEST_F(ReleaseHistoryTest, LetsNewReportsEvictTheOldestSingleInexactOne) {
+  AddReports(MakeProgram(1000), 2);
+  const auto make_report = [](int program) {
+    return MakeTrace(10 * program, 10 * program + 10, 0, /*is_exact=*/false);
+  };
+  for (int program = 0; program < kSlotCount; ++program) history_.AddReport(make_report(program));
+  EXPECT_FALSE(HasTrace(make_report(0)));
+  EXPECT_TRUE(HasTrace(make_report(kSlotCount - 1)));
+  EXPECT_TRUE(HasTrace(MakeProgram(1000)));
+}
+
+TEST_F(ReleaseHistoryTest, StoresAWarmRunOnlyIfItHasUnknownFiles) {
+  history_.AddReport(MakeTrace(0, 100));
+  history_.AddReport(MakeTrace(100, 200));
+  EXPECT_TRUE(history_.AddReport(MakeWarmRun(50, 150)).is_candidate);
+  EXPECT_FALSE(history_.AddReport(MakeWarmRun(150, 250)).is_candidate);
+}
+
+TEST_F(ReleaseHistoryTest, KeepsAReportedTraceOnlyBesideAnUpgradeThatDiffersMuch) {
+  AddReports(MakeTrace(0, 100), 2);
+  AddReports(MakeTrace(1000, 1100), 2);
+  history_.UpgradeTraces({MakeTrace(10, 110), MakeTrace(2000, 2100)}, 0);
+  history_.UpgradeTraces({MakeTrace(200, 300), MakeTrace(2000, 2100), MakeTrace(1000, 1100)}, 0);
+  EXPECT_EQ(history_.ListRecords().size(), 3);
+  for (const int begin : {200, 1000, 2000}) EXPECT_TRUE(HasTrace(MakeTrace(begin, begin + 100)));
+}
+
 TEST_F(ReleaseHistoryTest, TakesFewBytesPerStep) {
   history_.AddReport(Shuffle(MakeTrace(0, 10'000)));
   EXPECT_LT(history_.EstimateMemoryBytes(), 30 * 10'000);

@@ -55,12 +55,15 @@ StoredTrace::StoredTrace(const Trace& trace)
   bundle.set.traces.front().attributes = {};
   encoded_steps = EncodeTraceBundle(bundle);
   encoded_steps.shrink_to_fit();
+  Profile early_lookups;
   for (const ProfileStep& step : trace.steps) {
-    if (step.kind == StepKind::kLookup) early_lookup_hashes.push_back(absl::HashOf(step.path));
+    if (step.kind == StepKind::kLookup) early_lookups.push_back({step.path, 1, 0, 1});
     if (step.kind != StepKind::kRead) continue;
-    first_read_hash = absl::HashOf(step.path);
+    first_file = Footprint({step}, Footprint::kWholeFileRegionBytes);
     break;
   }
+  skipped_files = Footprint(early_lookups, Footprint::kWholeFileRegionBytes);
+  skipped_files.RemoveRegions(files);
 }
 
 Trace StoredTrace::DecodeTrace() const {
@@ -70,7 +73,7 @@ Trace StoredTrace::DecodeTrace() const {
 
 uint64_t StoredTrace::EstimateMemoryBytes() const {
   return sizeof(*this) + encoded_steps.size() +
-         (regions.size() + files.size() + page_sketch.size() + early_lookup_hashes.size()) *
+         (regions.size() + files.size() + page_sketch.size() + skipped_files.size()) *
              sizeof(uint64_t);
 }
 

@@ -30,9 +30,9 @@ struct StoredTrace {
   TraceRecord record;
   std::string encoded_steps;
   size_t step_count = 0;
-  size_t first_read_hash = 0;  // Of its path.
-  // Of the paths that the job looks up before its first read. Their pages may have been cached.
-  std::vector<size_t> early_lookup_hashes;
+  Footprint first_file;  // That it reads.
+  // The job looks these up before `first_file`, and never reads them. They may have been cached.
+  Footprint skipped_files;
   Footprint regions;
   Footprint files;
   Footprint page_sketch;

@@ -3,7 +3,6 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "trace/name_matcher.h"
-#include "trace/package_renaming.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
@@ -12,6 +11,9 @@ namespace {
 constexpr size_t kMaxNewDirectories = 1024;
 // Sites fetch what a successor inherits, so only the newest ones get traces after their publish.
 constexpr int kMaxLateSuccessors = 2;
+// A job that reports a revision this long after its replacement has chosen that revision.
+constexpr std::chrono::minutes kMaxReportDelay{5};
+constexpr size_t kMaxRecentCommits = 16;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ TraceInheritance::TraceInheritance(TraceStore& store, const TracedTree& tree, Le
       aligner_(tree.reader, std::move(load_block)),
       predicted_files_(store.directory() + "/predicted-files") {}
 
-Status TraceInheritance::ApplyCommit(const EntryPtr& old_root) {
+Status TraceInheritance::ApplyCommit(const ObjectRef& old_catalog, const EntryPtr& old_root) {
+  recent_commits_.push_back({old_catalog, GetMonotonicTime()});
+  if (recent_commits_.size() > kMaxRecentCommits) recent_commits_.pop_front();
   TreeChanges changes;
   if (old_root != nullptr) {
     ZENITH_ASSIGN_OR_RETURN(changes,
@@ -41,30 +45,48 @@ Status TraceInheritance::ApplyCommit(const EntryPtr& old_root) {
   predicted_files_.RemoveOtherReleases(table_.releases());
   ApplySuccessions(successions, old_root);
   for (const std::string& release : changes.changed_releases) {
-    if (const Status status = AddSuccessorJobs(release, successions); !status.ok()) {
+    if (const Status status = UpgradePackages(release, successions); !status.ok()) {
       LogWarning("the new packages in {} inherit no job: {}", Quote("/" + release), status);
     }
   }
   return OkStatus();
 }
 
-Status TraceInheritance::AddSuccessorJobs(const std::string& release,
-                                          std::span<const Succession> successions) {
-  const auto is_new_package = [&](const Succession& succession) {
-    return succession.release != succession.predecessor && IsAtOrBelow(succession.release, release);
-  };
-  const auto entry = table_.releases().find(release);
-  if (entry == table_.releases().end() || !IsPackageTree(table_.releases(), release) ||
-      std::cmp_less(std::ranges::count_if(successions, is_new_package), kMinTreePackageCount)) {
-    return OkStatus();
-  }
-  ZENITH_ASSIGN_OR_RETURN(const TraceBundle bundle, store_.LoadBundle(entry->second.bundle));
-  const TraceSet renamed = RenamePackages(bundle.set, release, successions);
+Status TraceInheritance::UpgradePackages(const std::string& release,
+                                         std::span<const Succession> successions) {
+  if (!IsPackageTree(table_.releases(), release)) return OkStatus();
+  const PackageUpgrades upgrades =
+      FindPackageUpgrades(release, successions, table_.releases(),
+                          std::bind_front(&TraceInheritance::GetCreationRevision, this));
+  if (upgrades.empty()) return OkStatus();
+  const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
+  ZENITH_ASSIGN_OR_RETURN(auto traces, MapToUpgrades(release, history->ListTraces(), upgrades));
+  history->UpgradeTraces(std::move(traces), GetUnixSeconds());
+  table_.RecordNewSteps(release, history);
+  recent_commits_.back().upgrades_by_tree[release] = upgrades;
+  return OkStatus();
+}
+
+StatusOr<std::vector<Trace>> TraceInheritance::MapToUpgrades(
+    const std::string& release, std::vector<Trace> traces, const PackageUpgrades& upgrades) const {
+  for (Trace& trace : traces) RenamePackages(upgrades, trace);
+  const TraceSet renamed = BuildTraceSet(traces);
   ZENITH_ASSIGN_OR_RETURN(const MappedTraceSet mapped,
                           MapTraces({tree_.reader, {tree_.root, release}}, {&renamed, 1}));
-  const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
-  history->AddInheritedTraces(ExpandMappedTraces(mapped, release));
-  table_.RecordNewSteps(release, history);
+  return ExpandMappedTraces(mapped, release);
+}
+
+Status TraceInheritance::UpgradeReport(const ObjectRef& root, const std::string& release,
+                                       Trace& trace) const {
+  auto commit = std::ranges::find_if(recent_commits_, [&](const Commit& item) {
+    return item.old_root == root && GetMonotonicTime() < item.time + kMaxReportDelay;
+  });
+  for (; commit != recent_commits_.end(); ++commit) {
+    const auto found = commit->upgrades_by_tree.find(release);
+    if (found == commit->upgrades_by_tree.end()) continue;
+    ZENITH_ASSIGN_OR_RETURN(auto traces, MapToUpgrades(release, {trace}, found->second));
+    if (!traces.empty() && !traces.front().steps.empty()) trace = std::move(traces.front());
+  }
   return OkStatus();
 }
 

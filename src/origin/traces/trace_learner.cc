@@ -139,7 +139,7 @@ Status TraceLearner::FollowHead() {
     old_root = tree_.reader.LoadRoot(old_catalog).value_or(nullptr);
   }
   is_state_changed_ = true;
-  ZENITH_RETURN_IF_ERROR(inheritance_.ApplyCommit(old_root));
+  ZENITH_RETURN_IF_ERROR(inheritance_.ApplyCommit(old_catalog, old_root));
   table_.Flush();
   inheritance_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));
   return OkStatus();
@@ -153,7 +153,9 @@ Status TraceLearner::LearnReport(TraceReport report) {
                           SplitIntoReleases(tree_.reader, tree_.root, std::move(trace.steps)));
   trace.attributes.last_report_unix_seconds = GetUnixSeconds();
   for (auto& [release, steps] : pieces) {
-    LearnTrace(report.report_id, release, {std::move(steps), trace.attributes});
+    Trace piece{std::move(steps), trace.attributes};
+    ZENITH_RETURN_IF_ERROR(inheritance_.UpgradeReport(report.root, release, piece));
+    LearnTrace(report.report_id, release, piece);
   }
   is_state_changed_ = true;
   return OkStatus();
