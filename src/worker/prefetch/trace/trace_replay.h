@@ -31,6 +31,10 @@ class TraceReplay {
   // predicted units is invisible, so a read of one stands for its chunk, whose units are appended
   // to `inferred_units`.
   bool ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
+  // Returns the units of a file that TakeChunk has returned and that its best reader holds.
+  std::vector<uint32_t> ListTakenUnits(uint32_t path_index) const;
+
+  const TraceRanking& ranking() const { return ranking_; }
 
   // Returns the next chunk, or nothing. No unit is returned twice.
   std::vector<uint32_t> TakeChunk(Kind kind);
