@@ -1,5 +1,6 @@
 #include "cli/publish_runner.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -10,6 +11,16 @@
 
 namespace zenith {
 namespace {
+
+constexpr int kReservedDescriptorCount = 16'384;
+
+// Once a process has a second thread, each doubling of its descriptor table blocks every open for
+// an RCU grace period, about 25 ms.
+void ReserveFileDescriptors(int count) {
+  const FileDescriptor root(open("/", O_PATH | O_CLOEXEC));
+  const FileDescriptor last(
+      fcntl(root.get(), F_DUPFD_CLOEXEC, std::min(count, getdtablesize()) - 1));
+}
 
 constexpr int kMaxDefaultThreadCount = 32;
 
@@ -202,7 +213,9 @@ Status ValidateModeOptions(const PublishRunOptions& options) {
 
 StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathChange>& main_change) {
   const MonotonicTime start = GetMonotonicTime();
-  RaiseFileDescriptorLimit();  // One descriptor is open per directory level.
+  // Each directory with a traced file stays open.
+  RaiseFileDescriptorLimit();
+  ReserveFileDescriptors(kReservedDescriptorCount);
   options.publish.dry_run = options.commit.client.dry_run;
   options.publish.changes = ListChanges(options, main_change);
   StatusOr<int> result = AttemptPublish(options, main_change, start);
