@@ -148,6 +148,31 @@ def test_a_report_that_a_publish_has_overtaken_does_not_undo_the_upgrade(cluster
     assert new_name in list_trace_paths(cluster, f"/{TREE}")
 
 
+def test_a_publish_lets_a_tree_learn_again_after_many_changes(cluster):
+    cluster.start_origin()
+    contents = make_packages(100)
+    learn_packages(cluster, contents)
+    generator = random.Random(1)
+
+    def report_new_job():
+        """Returns the job's files."""
+        names = generator.sample(list(contents), generator.randrange(10, 60))
+        steps = list_reads(TREE, contents, names)
+        post_report(cluster.origin, encode_report(steps, is_exact=False))
+        return names
+
+    wait_until(lambda: report_new_job() and cluster.origin.get_metric(
+        'zenith_trace_learned_reports_total{result="stored"}') >= 101 + 63)
+    for _ in range(5):
+        report_new_job()
+    publish_successor(cluster, "unrelated-1.0/lib/main.so", 1)
+    names = report_new_job()
+    wait_until(lambda: any(
+        list_trace_paths(cluster, f"/{TREE}", number) == names for number, trace in
+        enumerate(wait_for_release(cluster, f"/{TREE}")["traces"], 1)
+        if trace["files"] == len(names)), "the job's trace")
+
+
 def test_an_unrelated_new_package_does_not_change_the_jobs_of_its_tree(cluster):
     cluster.start_origin()
     contents = make_packages(20)

@@ -61,8 +61,9 @@ bool IsContainedIn(const StoredTrace& trace, const StoredTrace& other, double to
          trace.regions.GetFractionIn(other.regions) >= 1 - tolerance;
 }
 
+// A scan reads everything, so it confirms no other kind of trace.
 bool IsPredictedBy(const StoredTrace& job, const StoredTrace& trace) {
-  return IsContainedIn(job, trace, kMaxMissedFraction) &&
+  return (trace.is_scan || !job.is_scan) && IsContainedIn(job, trace, kMaxMissedFraction) &&
          (IsContainedIn(trace, job, kMaxWastedFraction) ||
           trace.regions.size() <= job.regions.size() + kMaxFreeRegionCount);
 }
@@ -182,7 +183,8 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
   // A job with a warm page cache does not read the start of its trace. A smaller program does. A
   // false trace contains many jobs too, so a partial report does not confirm one.
   const auto may_explain = [&](const StoredTrace& trace) {
-    return !trace.is_scan && IsConfirmed(trace) && trace.first_file != report.first_file;
+    return !report.is_scan && !trace.is_scan && IsConfirmed(trace) &&
+           trace.first_file != report.first_file;
   };
   const bool is_contained = container != nullptr && may_explain(*container);
   if (is_contained && report.files.size() < kMinRecurringFileCount) return vote(*container);

@@ -117,6 +117,12 @@ TEST_F(ReleaseHistoryTest, DoesNotStoreASingleScan) {
   EXPECT_THAT(ListCounts(), ElementsAre());
 }
 
+TEST_F(ReleaseHistoryTest, DoesNotConfirmALargeTraceByAScan) {
+  history_.AddReport(Shuffle(MakeTrace(0, 2950)));
+  history_.AddReport(MakeScan(3000));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(2950, 1)));
+}
+
 TEST_F(ReleaseHistoryTest, DropsAScanWithTheReportsOfJobsThatReplayedIt) {
   AddReports(MakeScan(3000), 2);
   EXPECT_TRUE(HasTrace(MakeScan(3000)));

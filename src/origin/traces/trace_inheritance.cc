@@ -27,7 +27,8 @@ TraceInheritance::TraceInheritance(TraceStore& store, const TracedTree& tree, Le
       aligner_(tree.reader, std::move(load_block)),
       predicted_files_(store.directory() + "/predicted-files") {}
 
-Status TraceInheritance::ApplyCommit(const ObjectRef& old_catalog, const EntryPtr& old_root) {
+StatusOr<std::vector<std::string>> TraceInheritance::ApplyCommit(const ObjectRef& old_catalog,
+                                                                 const EntryPtr& old_root) {
   recent_commits_.push_back({old_catalog, GetMonotonicTime()});
   if (recent_commits_.size() > kMaxRecentCommits) recent_commits_.pop_front();
   TreeChanges changes;
@@ -49,7 +50,7 @@ Status TraceInheritance::ApplyCommit(const ObjectRef& old_catalog, const EntryPt
       LogWarning("the new packages in {} inherit no job: {}", Quote("/" + release), status);
     }
   }
-  return OkStatus();
+  return std::move(changes.changed_releases);
 }
 
 Status TraceInheritance::UpgradePackages(const std::string& release,

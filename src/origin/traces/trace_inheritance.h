@@ -20,8 +20,9 @@ class TraceInheritance {
                    ReleaseTable& table, BlockLoader load_block);
 
   // Call after the tree has changed. `old_root` is the root in `old_catalog`, or null if that is
-  // unknown.
-  Status ApplyCommit(const ObjectRef& old_catalog, const EntryPtr& old_root);
+  // unknown. Returns the releases that have changed in place.
+  StatusOr<std::vector<std::string>> ApplyCommit(const ObjectRef& old_catalog,
+                                                 const EntryPtr& old_root);
 
   // Applies to `trace` the package upgrades that have overtaken its report, whose job ran on the
   // root catalog `root`. Otherwise that report would undo them.

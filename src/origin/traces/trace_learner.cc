@@ -139,7 +139,9 @@ Status TraceLearner::FollowHead() {
     old_root = tree_.reader.LoadRoot(old_catalog).value_or(nullptr);
   }
   is_state_changed_ = true;
-  ZENITH_RETURN_IF_ERROR(inheritance_.ApplyCommit(old_catalog, old_root));
+  ZENITH_ASSIGN_OR_RETURN(const auto releases, inheritance_.ApplyCommit(old_catalog, old_root));
+  // Reports must correct their mapped traces, like those of a new release.
+  for (const std::string& release : releases) change_tokens_.Erase(release);
   table_.Flush();
   inheritance_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));
   return OkStatus();
