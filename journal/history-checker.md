@@ -99,7 +99,7 @@ A late audit was wrong in both directions. All runs are of 993cbf0, once each, a
 | Seed 15108, 45 faults, every 30th audit delayed by 20 s | 3 reports of one absent object | 0 |
 | A replica that was changed to fetch its packs 0.3 s after it serves the manifest; each audit after the fifth delayed by 2 s | **0 reports** | 6 reports |
 
-The first such mutation changed only the origin by mistake, and neither checker reported it. `test_store_journal.py` keeps both directions as tests.
+Both seeds were also clean at d08c863, with 238 faults. The first such mutation changed only the origin by mistake, and neither checker reported it. `test_store_journal.py` keeps both directions as tests.
 
 ## Review of those changes
 
