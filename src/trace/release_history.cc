@@ -416,13 +416,15 @@ void ReleaseHistory::UpgradeTraces(std::vector<Trace> traces, int64_t unix_secon
   std::vector<StoredTrace> old_traces = traces_;
   ReplaceSteps(std::move(traces));
   for (StoredTrace& old_trace : old_traces) {
-    const StoredTrace* const upgraded = FindTrace(old_trace.record.id);
-    if (old_trace.record.is_inherited ||
-        (upgraded != nullptr &&
-         old_trace.files.GetFractionIn(upgraded->files) >= kMinPredictedFraction)) {
-      continue;
+    if (old_trace.record.is_inherited) continue;
+    StoredTrace* const upgraded = FindTrace(old_trace.record.id);
+    if (upgraded != nullptr &&
+        old_trace.files.GetFractionIn(upgraded->files) >= kMinPredictedFraction) {
+      // Otherwise the next report would replace it, with the holes of a warm page cache.
+      upgraded->record.is_inherited = false;
+    } else {
+      traces_.emplace_back(std::move(old_trace)).record.id = AllocateId();
     }
-    traces_.emplace_back(std::move(old_trace)).record.id = AllocateId();
   }
   DemoteLeastPopularTraces(AllocateId(), unix_seconds);
 }

@@ -283,9 +283,16 @@ TEST_F(ReleaseHistoryTest, KeepsAReportedTraceOnlyBesideAnUpgradeThatDiffersMuch
   AddReports(MakeTrace(0, 100), 2);
   AddReports(MakeTrace(1000, 1100), 2);
   history_.UpgradeTraces({MakeTrace(10, 110), MakeTrace(2000, 2100)}, 0);
-  history_.UpgradeTraces({MakeTrace(200, 300), MakeTrace(2000, 2100), MakeTrace(1000, 1100)}, 0);
+  history_.UpgradeTraces({MakeTrace(20, 120), MakeTrace(3000, 3100), MakeTrace(1000, 1100)}, 0);
   EXPECT_EQ(history_.ListRecords().size(), 3);
-  for (const int begin : {200, 1000, 2000}) EXPECT_TRUE(HasTrace(MakeTrace(begin, begin + 100)));
+  for (const int begin : {20, 1000, 3000}) EXPECT_TRUE(HasTrace(MakeTrace(begin, begin + 100)));
+}
+
+TEST_F(ReleaseHistoryTest, DoesNotReplaceASlightlyUpgradedTraceByAReportWithHoles) {
+  history_.AddReport(MakeTrace(0, 100));
+  history_.UpgradeTraces({MakeTrace(10, 110, 0, /*is_exact=*/false)}, 0);
+  history_.AddReport(MakeTrace(10, 100, 0, /*is_exact=*/false));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(100, 2)));
 }
 
 TEST_F(ReleaseHistoryTest, TakesFewBytesPerStep) {
