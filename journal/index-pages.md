@@ -44,8 +44,8 @@ A tree differs from a release in that its other content is unrelated. So it gets
 and no start packs. **A wrong guess** was that a package has one successor: untraced packages with similar files inherited from 19 of the
 200 too, and displaced the real ones in the job's trace. Only a name that differs in its version now counts.
 
-**Limits.** A tree keeps as many traces as a release, and a site that runs any of its packages pushes all of them. Successors that are
-published fewer than eight at a time do not enter the tree's traces until a job reports them.
+**Limits.** A tree keeps as many traces as a release, and a site that runs any of its packages pushes all of them.
+[trace-selection.md](trace-selection.md) has how its traces follow smaller rebuilds.
 
 ## Memory
 

@@ -41,18 +41,53 @@ and the new ones changed again before they had the votes to enter. Now a trace o
 | Before | 13.8 | 22.9 | 31.0 | 35.4 | 14.1 |
 | After | 11.4 | 14.2 | 18.9 | 20.3 | 11.2 |
 
-The rest of the rise is not explained. Its simulated days last a minute, so no trace loses weight by being idle. With the 110 programs, the four figures
-above became 10.0, 10.8, 10.9 and 11.0 misses.
+With the 110 programs, the four figures above became 10.0, 10.8, 10.9 and 11.0 misses.
+
+We first blamed the rest of the rise on the simulated days, which last a minute, so that no trace loses weight by being idle. Comparing each stored
+trace with the programs' true files showed four other causes. Each row adds to the one above, and is one run at a load of 30 to 140.
+
+| Rule | Cause | Cold Spack jobs on day 7, and on a clean history: misses; LAN MB |
+|---|---|---|
+| | | 20.9, 11.9; 5.7, 6.0 |
+| Each publish upgrades the traces in place | They followed only publishes of eight or more of their packages. | 9.8, 6.4; 5.9, 4.1 |
+| Jobs check which files they use (below) | | 8.6, 5.6; 5.1, 2.9 |
+| Reports that a publish overtakes are upgraded too; warm runs without unknown files are not stored; a single inexact report yields to any newer one | Half of the slots held the partial reports of warm workers, and a new program needed three reports to displace one. | 7.3, 6.3; 4.2, 2.9 |
+| A publish refills the release's limit of changes | Replacing the upgraded traces used up its 64 changes by day 3, and the tree froze. | 10.5, 7.7; 3.8, 3.0 |
+
+- Only a trace that names a package's newest version is upgraded. Spack environments pin their versions, and would otherwise lose packages at each publish.
+- A reported trace stays beside an upgrade that changes over 30% of its files. A smaller upgrade does not count as inherited: each warm report had
+  replaced it, and one program's trace eroded to 222 of its 257 files.
+- Reporting a warm job's lookups as reads was not built. Where preloaded names hide some of them, the report would look like that of a smaller cold job.
+
+In one week, a scan voted for a false report of 3,967 of the 4,000 files, which then stayed for good. A scan now confirms only scans.
 
 ## Traces do not grow, but start too large
 
 A program that first runs beside the traces of similar ones reports whole chunks of those. Its trace then has typically 15% and up to 70% more files than it
 reads, and keeps them, because each later job repeats them. The excess does not compound: the most popular program's was 171, 171 and 174 files of 800 on
 releases 15, 23 and 31, and a program that was recorded exactly stayed within 5. The origin cannot remove it, since a report does not say which
-steps were observed. That distinction, or an occasional exact report, is the next step.
+steps were observed.
+
+| Evidence of use | Verdict |
+|---|---|
+| Access times | FUSE inodes have none. |
+| The pages' referenced bits | Rejected on paper: they need root and a mapping of each file. |
+| More checkpoints | Rejected on paper: each is a read that waits for a block, and tests one file. |
+| **The preloaded name is already expired, so its first use is one LOOKUP** | The week's median trace has 800 files, as its programs do, instead of 880 to 950. |
+| The same for all names, and the ranking sees those lookups | ROOT made 7,000 more requests. GCC took 46 MB instead of 30, probably because a `stat` counted as a file that its trace lacks. |
+| **Only for files that a trace reads, and only the report sees them** | 0 to 1,700 more requests for SciPy, GCC and ROOT. |
+
+A job checks its files once it matches no trace, and otherwise with a probability of one over its trace's reports. What was preloaded before that stays
+unchecked. So do files whose inodes the kernel already has.
 
 Inferring a chunk from the trace that fits the whole job, instead of its recent files, left fewer holes with 10 programs. With 40 it took 3.6 MB per
 cold job instead of 3.7, and missed 20.7 times instead of 19.6, so it was not kept.
+
+## Repeated false reports
+
+Six false reports, each sent four times, become confirmed traces. The job then took 24 MB instead of 21, but sites would push 209 MiB. They cannot be told
+from a job that really reads those files. Counting one vote per address was rejected on paper: the origin sees only proxies and replicas, which anyone may
+address directly.
 
 ## Memory
 
