@@ -208,10 +208,21 @@ def test_steps_see_the_mounts_of_their_job_and_the_later_ones_of_the_node(nodes)
     assert "namespaces" not in first.run("cat /proc/self/mountinfo")
 
 
-@pytest.mark.parametrize(
+with_job_container = pytest.mark.parametrize(
     "nodes", ["JobContainerType=job_container/tmpfs\nPrologFlags=Contain\n"], indirect=True,
     ids=["job_container"],
 )
+
+
+@with_job_container
+def test_job_starts_although_its_container_hides_a_mount(nodes, tmp_path):
+    login, first, _ = nodes
+    first.mount_repository(tmp_path / "hidden")  # The container has its own /tmp.
+    login.run(f"$AS_USER sbatch --quiet --wait -w first --output job.out --wrap '{READ}' || true")
+    assert login.run("cat job.out") == "one"
+
+
+@with_job_container
 def test_step_runs_after_a_mount_that_its_job_container_lacks(nodes):
     login, first, _ = nodes
     login.write_script("job", f"wait_for_publish; srun {READ}")

@@ -151,8 +151,8 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
     if (!target.is_valid() || !MountMarker(target, live_path)) return false;
   } else if (!tree.is_valid()) {
     // A mount on `target` waits for the lookups in it, which an unresponsive daemon never answers.
+    // If it cannot be detached, it is covered all the same.
     FileDescriptor mount_point = DetachMounts(table, mount);
-    if (!mount_point.is_valid() && errno != EINVAL) return false;
     if (mount_point.is_valid() && !MountEmptyDirectory(target = std::move(mount_point), "tmpfs"))
       return false;
   }

@@ -30,9 +30,20 @@ FileDescriptor OpenFile(const std::string& path, int flags = 0) {
 
 FileDescriptor OpenOwnNamespace() { return OpenFile("/proc/self/ns/mnt"); }
 
-// Changes the pins of mounts that `table` lacks to kNotMounted. `zenith pins` has run outside the
-// namespace of job_container/tmpfs, which may not have received them.
+// Returns true if no path leads to any mount of the Zenith file system at `mount_point`.
+bool IsHidden(const MountTable& table, const std::string& mount_point) {
+  const MountInfo* top = FindTopMount(table, mount_point);
+  return top != nullptr && top->is_zenith() &&
+         std::ranges::none_of(table, [&](const MountInfo& mount) {
+           return mount.device_number == top->device_number && OpenMount(table, mount).is_valid();
+         });
+}
+
+// Changes the pins of mounts that `table` lacks to kNotMounted, and removes those of hidden ones.
+// `zenith pins` has run outside the namespace of job_container/tmpfs, which covers /tmp, and
+// may not have received later mounts.
 void ReplaceAbsentMounts(const MountTable& table, Pins& pins) {
+  std::erase_if(pins, [&](const auto& pin) { return IsHidden(table, pin.first); });
   for (auto& [mount_point, revision] : pins) {
     const MountInfo* mount = FindTopMount(table, mount_point);
     if (mount != nullptr && mount->is_zenith()) continue;
