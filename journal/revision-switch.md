@@ -155,7 +155,7 @@ has the same fault.
 | Fetch the new blocks of every file that the kernel has cached | Not built. After a repack, each worker would download its working set again. |
 | Search the adopted manifest's revision index | Not built. That index is rarely cached, and caching it costs every worker a fetch per publish. |
 | Record only the root hashes of earlier revisions | Not built. Whoever could write to the cache could then forge content. |
-| Record the signed manifests of the last 256 revisions in use, and search them during an outage | Chosen: `RevisionLog`. It costs one unsynced write per revision, and at a mount's start one verification per record, in the background. |
+| Record the signed manifests of the last 256 revisions in use, and search them during an outage | Chosen: `RevisionLog`. It costs one unsynced write per revision, and at a mount's start one verification per record, in the background. A model's review showed that a `stat` of old revisions replaced the records of recent ones, so adopted revisions have their own slots. |
 
 The search runs before the fetch while no replica answers, and otherwise after a fetch has failed. A search
 only after the failure would cost each file a timeout.

@@ -92,6 +92,24 @@ def test_new_mount_reads_offline_what_the_page_cache_served_after_a_repack(clust
     check_traced_files(mount.path)
 
 
+def test_lookups_of_old_revisions_do_not_hide_cached_blocks_from_a_new_mount(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "/other")
+    for index in range(255):
+        cluster.run_publisher_command("cp", "other", f"copy{index}")
+    cluster.publish(CONTENTS, "app")
+    mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+    check_traced_files(mount.path)
+    publish_repacked_release(cluster)
+    mount.wait_for_revision(259)
+    # Modulo the size of the revision log, these equal the revisions that name the cached blocks.
+    for number in (1, 2):
+        assert (mount.path / f".zenith/revisions/{number}/other").is_dir()
+    mount.stop()
+    cluster.origin.stop()
+    check_traced_files(mount.start().path)
+
+
 def test_proxy_serves_the_blocks_of_the_pinned_revision_after_a_repack(cluster):
     cluster.start_origin()
     cluster.publish(CONTENTS, "app")

@@ -18,6 +18,11 @@ RevisionLog::RevisionLog(FileSystem& file_system, std::string directory, PublicK
       trusted_root_(std::move(trusted_root)),
       local_reader_(local_reader) {}
 
+uint64_t RevisionLog::ComputeSlot(const Record& record) {
+  const bool is_adopted = record.revision.number == record.manifest->manifest.revision;
+  return record.revision.number % kSlotCount + (is_adopted ? 0 : kSlotCount);
+}
+
 void RevisionLog::StartLoad() {
   disk_thread_.Submit([this] {
     const auto names = file_system_.ListDirectory(directory_).value_or(std::vector<std::string>());
@@ -27,10 +32,11 @@ void RevisionLog::StartLoad() {
 
 void RevisionLog::AddRevision(const Revision& revision,
                               std::shared_ptr<const VerifiedManifest> manifest) {
+  const Record record = {revision, std::move(manifest)};
   const MutexLock lock(mutex_);
-  Record& record = records_by_slot_[revision.number % kSlotCount];
-  if (record.revision == revision) return;
-  record = {revision, std::move(manifest)};
+  Record& stored = records_by_slot_[ComputeSlot(record)];
+  if (stored.revision == revision) return;
+  stored = record;
   disk_thread_.TrySubmit([this, record] { SaveRecord(record).IgnoreError(); });
 }
 
@@ -55,10 +61,9 @@ Status RevisionLog::LoadRecord(const std::string& name) {
   if (number != revision.number) {
     ZENITH_ASSIGN_OR_RETURN(revision, LookUpRevision(local_reader_, verified.manifest, number));
   }
+  const Record record = {revision, std::make_shared<const VerifiedManifest>(std::move(verified))};
   const MutexLock lock(mutex_);
-  records_by_slot_.try_emplace(
-      number % kSlotCount,
-      Record{revision, std::make_shared<const VerifiedManifest>(std::move(verified))});
+  records_by_slot_.try_emplace(ComputeSlot(record), record);
   return OkStatus();
 }
 
@@ -67,7 +72,7 @@ Status RevisionLog::SaveRecord(const Record& record) {
   writer.WriteVarint(record.revision.number);
   writer.WriteString(EncodeTrustRecord(*record.manifest));
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
-  const std::string path = fmt::format("{}/{}", directory_, record.revision.number % kSlotCount);
+  const std::string path = fmt::format("{}/{}", directory_, ComputeSlot(record));
   ZENITH_ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kReadWrite));
   return file->WriteAt(0, writer.bytes());
 }

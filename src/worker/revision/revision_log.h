@@ -22,7 +22,8 @@ namespace zenith {
 // Records are not synced, since a lost one costs only a fetch. No method blocks. Thread-safe.
 class RevisionLog {
  public:
-  // Revision N replaces the record of any other revision with the same N % kSlotCount.
+  // Revision N replaces the record of any other revision with the same N % kSlotCount. Adopted
+  // revisions have slots of their own, because any user can look up the others.
   static constexpr uint64_t kSlotCount = 256;
 
   // `local_reader` must not fetch.
@@ -42,6 +43,7 @@ class RevisionLog {
     std::shared_ptr<const VerifiedManifest> manifest;
   };
 
+  static uint64_t ComputeSlot(const Record& record);
   Status LoadRecord(const std::string& name);
   Status SaveRecord(const Record& record);
 
