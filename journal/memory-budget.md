@@ -84,4 +84,4 @@ under 256 MiB then left the daemon at 56 MiB, with no kill, and jobs started wit
 
 ## Listing ahead under a limit
 
-A walk of 1.3 million entries under 128 MiB was intermittently killed for lack of memory. The inodes of directories that are listed ahead count against the mount's cgroup, and grew faster than reclaim freed them. A mount whose shares are reduced now lists no directories ahead. Three reruns of that walk passed; the cost in walk time under a limit is not measured.
+A walk of 1.3 million entries under 128 MiB was intermittently killed for lack of memory. The inodes of directories that are listed ahead count against the mount's cgroup, and grew faster than reclaim freed them. A mount whose shares are reduced now lists no directories ahead. Three reruns of that walk passed; the cost in walk time under a limit is not measured. A model's review noted that a few lookups in a directory list it too, with up to 32 times their inodes, so that is off as well. No kill was reproduced on that path.

@@ -15,6 +15,12 @@ constexpr uint64_t kMinListingsOfTreeWalk = 16;
 constexpr uint64_t kBudgetPerListing = 4;
 constexpr uint64_t kMaxListingBudget = 1024;
 
+// The inodes of a listing count against the mount's cgroup instead of the job's, and can grow
+// faster than reclaim frees them.
+bool MayListAhead(const Preloader& preloader) {
+  return preloader.IsAvailable() && !IsMemoryScarce();
+}
+
 // Adds the subdirectories in the cached shards of `listing`, one per unit of `budget`. They are in
 // reverse order, so that the job and the process do not wait for the same request.
 void AddSubdirectories(std::string_view path, const Listing& listing, const TreeReader& reader,
@@ -39,7 +45,7 @@ void AddSubdirectories(std::string_view path, const Listing& listing, const Tree
 void ListingPreloader::ObserveLookup(const Request& request, const Node& directory,
                                      const Listing& listing, const TreeReader& reader) {
   const uint64_t min_lookup_count = kMinLookupCount + listing.name_count() / kEntriesPerLookup;
-  if (!preloader_.IsAvailable() || preloader_.IsOwnRequest(request) ||
+  if (!MayListAhead(preloader_) || preloader_.IsOwnRequest(request) ||
       listing.name_count() <= 2 * min_lookup_count || listing.name_count() > kMaxListedEntries) {
     return;
   }
@@ -58,9 +64,7 @@ void ListingPreloader::ObserveLookup(const Request& request, const Node& directo
 
 void ListingPreloader::ObserveListing(const Request& request, const Node& directory,
                                       const Listing& listing, const TreeReader& reader) {
-  // The inodes of a walk would count against the mount's cgroup instead of the job's, and can grow
-  // faster than reclaim frees them.
-  if (!preloader_.IsAvailable() || IsMemoryScarce()) return;
+  if (!MayListAhead(preloader_)) return;
   const MutexLock lock(mutex_);
   if (!preloader_.IsOwnRequest(request)) {
     ++listings_since_read_;
