@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from harness import run_zenith, wait_until
+from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
 
@@ -157,8 +157,12 @@ time.sleep(0.5)
 """
     try:
         with start_user(mount, statement):
-            job = run_zenith("run", mount.path, "--", "cat", mount.path / ".zenith/revision",
-                             timeout=TIMEOUT_SECONDS)
-            assert job.stdout == f"{revision}\n"
+            path = mount.path / ".zenith/revision"
+            command = [ZENITH_BINARY, "run", mount.path, "--", "cat", path]
+            job = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+            has_started = select.select([job.stdout], [], [], TIMEOUT_SECONDS)[0]
+            # A process that waits for the directory's lock cannot be killed.
+            cluster.origin.send_signal(signal.SIGCONT)
+            assert job.communicate()[0] == f"{revision}\n" and has_started
     finally:
         cluster.origin.send_signal(signal.SIGCONT)
