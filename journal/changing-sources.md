@@ -1,6 +1,6 @@
 # Backup proxies and published replicas
 
-A trial as a grid administrator found two gaps. Moving a replica meant editing every worker's fstab and every proxy's `--allow`. And a second
+A model's trial as a grid administrator found two gaps. Moving a replica meant editing every worker's fstab and every proxy's `--allow`. And a second
 `--proxy` is a shard, so naming a neighbouring site's proxy sent it 43% of the bytes. The rejected options below were reasoned about, not built.
 
 ## Backup proxies

@@ -96,7 +96,7 @@ At its peak the daemon's heap held 190 MB: traces 75, catalogs 42, decoded block
 trace paths lost their spare capacity: 335 MB instead of 362, with the smaller cache, in one run. Reaching 256 MB needs a compact form of those paths.
 
 Link-time optimization was not tried. Core sharing stays: it saved ROOT without traces a tenth [when last measured](miss-latency.md), and
-was not measured again.
+was not measured again. It was deleted later.
 
 ## Rejected
 

@@ -61,7 +61,7 @@ been simpler, but would take the only server away from the workers.
 The option first started the origin too, so one left in a configuration file gave a later restore the same number. It now stores
 the number and exits. Refusing it only in configuration files would miss unit files and scripts.
 
-The review also restored with `rsync -a --delete backup/ origin/`, and revision 2 was confirmed for two trees: rsync skips the
+A model that reviewed this also restored with `rsync -a --delete backup/ origin/`, and revision 2 was confirmed for two trees: rsync skips the
 unchanged lock file, whose ctime identifies the directory. A manifest whose birth time is after its mtime now marks a copy too.
 Its ctime would also change with `chmod`, and touching the lock file in each commit would make a crash look like a restore.
 

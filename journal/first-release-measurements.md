@@ -1,7 +1,8 @@
 # Measurements of the first release
 
+> Its figures are superseded by [docs/performance.md](../docs/performance.md).
+
 These are the figures, methods and missed targets of 0.1.0 (commit 19ae344), as they were published with it.
-[docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Job start
 

@@ -1,5 +1,8 @@
 # The cost of a FUSE request
 
+> Its core sharing was deleted after the measurements in [page-cache-stores.md](page-cache-stores.md), which also supersedes its last section.
+> Its threads are superseded by [asynchronous-read-path.md](asynchronous-read-path.md).
+
 ## Problem
 
 A cold start of the scipy job makes 9,200 requests: 3,313 lookups, 3,412 reads, 1,979 ioctls and 467

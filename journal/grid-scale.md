@@ -1,5 +1,7 @@
 # The whole system on 307 machines
 
+> Its storm figures are superseded by [release-storm.md](release-storm.md), whose jobs have the full size.
+
 [The measurements of the first release](first-release-measurements.md#grid-scale-run) describe the deployment, the workload and the faults. The tree's
 2.08 million files (4.7 GB, 1.8 GB stored) were published as four concurrent parts, and confirmed after 62 s.
 

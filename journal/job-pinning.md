@@ -1,5 +1,7 @@
 # Pinning every batch job
 
+> Its wait for a revision that a node lacks is superseded by [unresolved-revisions.md](unresolved-revisions.md).
+
 ## The problem
 
 A job that sourced `/sw/latest/setup.sh` and ran across a publish printed 0.09119 instead of 91.19, with exit code 0. Only

@@ -1,7 +1,7 @@
 # Power loss after the redesign
 
 A model that had written none of the code ran the last check of the promises. It also wrote the two fixes
-below, so they have had no independent review.
+below, and no second model has reviewed them.
 
 ## Method
 
@@ -49,7 +49,7 @@ message still quoted the origin's "nothing was committed", which the next change
 
 ## A retired root key on replicas
 
-A review found that replicas lacked the workers' rule for [retired root keys](second-promise-check.md). They now
+A model's review found that replicas lacked the workers' rule for [retired root keys](second-promise-check.md). They now
 call the same function, and keep a lost rotation in `state/lost-rotation`. Two gaps remain, and are in the manual:
 
 - A rotation from A to B and back to A does not retire B. A node's record ends at the newest list with its trusted

@@ -1,6 +1,8 @@
 # One prefetch pipeline
 
-[checkpoints.md](checkpoints.md) replaces the second account and the union of the similar traces. This entry supersedes the replay rule of [trace-replay.md](trace-replay.md). [speculation.md](speculation.md) has the heuristics' half, and
+> Its second waste account and its union of the similar traces are superseded by [checkpoints.md](checkpoints.md).
+
+This entry supersedes the replay rule of [trace-replay.md](trace-replay.md). [speculation.md](speculation.md) has the heuristics' half, and
 [cold-start-cpu.md](cold-start-cpu.md) the work per byte.
 
 ## Problem
@@ -78,7 +80,7 @@ An otherwise idle machine, four cores, medians of three in seconds. Each row cha
 
 Small chunks were slow because each checkpoint's first and last page needed the neighbouring blocks, which had left memory. A checkpoint now stays within its block.
 
-## A review broke the bound twice
+## A model's review broke the bound twice
 
 A model tried false traces through a real mount. `tests/test_replay_counts.py` has both cases.
 

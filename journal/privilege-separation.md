@@ -1,5 +1,7 @@
 # An unprivileged mount daemon
 
+> Its `CAP_SYS_NICE` is gone: core sharing was deleted after the measurements in [page-cache-stores.md](page-cache-stores.md).
+
 ## The problem
 
 Root's mount daemon parsed HTTP, zstd, catalogs, profiles and ELF headers as root, on every worker. It used its privileges for the

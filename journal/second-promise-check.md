@@ -1,8 +1,10 @@
 # Checking the promises after the redesign
 
+> Its skipping of 100,000 numbers after a restore is superseded by [commit-rules.md](commit-rules.md).
+
 A model that had written none of the code checked everything added since 0.1.0 (19ae344) against the
 project's requirements and [docs/guarantees.md](../docs/guarantees.md). It also wrote all fixes below but the
-one for `--rebase`, so this check is no independent review of them. All runs shared one loaded machine.
+one for `--rebase`, so in this check the model reviewed its own work. All runs shared one loaded machine.
 
 ## Method
 

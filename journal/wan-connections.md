@@ -1,6 +1,7 @@
 # WAN connections and the fetch window
 
 > Its steps 1, 2 and 4 are superseded by [cold-start.md](cold-start.md).
+> Its use of libcurl is superseded by [http-transport.md](http-transport.md).
 
 **Problem.** The layout model charged one round trip for a 2 MiB pack. With real packet delay (100 ms, 1 Gbit/s), the
 first pack on a connection took 810 ms, and a cold job waits for dozens of packs one after another.
