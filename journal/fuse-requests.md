@@ -1,7 +1,7 @@
 # The cost of a FUSE request
 
 > Its core sharing was deleted after the measurements in [page-cache-stores.md](page-cache-stores.md), which also supersedes its last section.
-> Its threads are superseded by [asynchronous-read-path.md](asynchronous-read-path.md).
+> Its readers that wait for a fetch are superseded by [asynchronous-read-path.md](asynchronous-read-path.md).
 
 ## Problem
 
