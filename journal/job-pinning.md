@@ -147,6 +147,8 @@ one, which keeps jobs of one and two nodes working, and the others get an empty 
 The test for that showed that this step had used one node under Slurm 22.05, because of `--ntasks-per-node`. A first version read the node list in
 `slurmstepd`, where it can be that of the step.
 
+**A mount below `/tmp`** failed every job under `job_container/tmpfs`, which hides it. A filesystem that no path reaches is now skipped.
+
 **A stopped mount** blocked every job start. It now gets 10 s to answer `listxattr`, which needs no catalog, from an orphaned process, since a request that
 the daemon has read cannot be killed. A mount on top of it would wait for its pending lookups, so it is detached first, which a user namespace cannot do.
 A job that would have read it after a longer pause now fails. An autofs trigger in the job's namespace could serve both kinds of job; it was not built.

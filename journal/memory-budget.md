@@ -58,6 +58,7 @@ Each figure is one run under 256 MiB at a load of 40 to 80, so only the READ cou
 - With four preload threads and a window of 7 MB, the jobs overtook the stores. Shares now have weights, and these three shrink last.
 - Moving the preload process to another cgroup was rejected on paper: it would escape the administrator's limit.
 
+Five runs at a load of 80 to 160 then took 2.5, 1.9, 1.5, 1.3 and 1.7 times as long as without a limit; a quiet machine was not available.
 Under 128 MiB the READs fell from 120,000 to 81,000. The heuristics' history of all jobs now has a share too, and a job beyond it loses its history.
 
 ## Mounts without privileges
