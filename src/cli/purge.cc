@@ -62,6 +62,9 @@ StatusOr<PurgeReport> PurgeContent(const PurgeOptions& options) {
 // Adds the servers to `result`, and returns whether all have completed the purge.
 StatusOr<bool> ReportServers(const PurgeOptions& options, nlohmann::json& result) {
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  if (options.HasContent()) {
+    ZENITH_RETURN_IF_ERROR(CheckPurgeIsRetained(*origin, result["origin_revision"]));
+  }
   ZENITH_ASSIGN_OR_RETURN(
       const PurgeProgress progress,
       WaitForPurge(options.commit.client, *origin, options.server_urls, options.timeout));
@@ -94,8 +97,9 @@ StatusOr<int> RunPurge(const PurgeOptions& options) {
   if (options.commit.json) fmt::print("{}\n", SerializeJson(result));
   if (is_complete.value_or(false)) return 0;
   std::fflush(stdout);
-  fmt::print(stderr, "zenith purge: {}; run the command without PATH and --content to ask again\n",
-             is_complete.ok() ? "not every server has purged" : GetMessage(is_complete.status()));
+  fmt::print(stderr, "zenith purge: {}\n",
+             is_complete.ok() ? "not every server has purged; to ask again, omit PATH and --content"
+                              : fmt::format("{}; repeat the command", is_complete.status()));
   return kExitUnconfirmed;
 }
 

@@ -248,11 +248,11 @@ StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_
   for (const Hash& hash : request.content_hashes) {
     std::ranges::copy(storage_.index.FindExtents(hash), back_inserter(copies.extents));
   }
-  ZENITH_ASSIGN_OR_RETURN(const PurgeReport report,
+  ZENITH_ASSIGN_OR_RETURN(PurgeReport report,
                           dependencies_.committer.Purge(signer, request, copies, stop_token));
-  if (!request.dry_run) {
-    RebuildIndex(storage_, dependencies_.repository.GetHead()->manifest.revision_index, stop_token);
-  }
+  const Manifest manifest = dependencies_.repository.GetHead()->manifest;
+  report.origin_revision = manifest.revision;
+  if (!request.dry_run) RebuildIndex(storage_, manifest.revision_index, stop_token);
   return EncodePurgeReport(report);
 }
 

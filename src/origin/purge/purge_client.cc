@@ -123,6 +123,13 @@ StatusOr<PurgeRequest> MakePurgeRequest(OriginClient& origin, const PurgeSelecti
   return request;
 }
 
+Status CheckPurgeIsRetained(OriginClient& origin, uint64_t revision) {
+  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          RevisionIndex::Open(reader, origin.base_manifest().revision_index));
+  return AddContext(index.GetRevision(revision).status(), "the origin may have lost the purge");
+}
+
 StatusOr<PurgeProgress> WaitForPurge(const OriginClientOptions& options, OriginClient& origin,
                                      const std::vector<std::string>& other_urls, Duration timeout) {
   const MonotonicTime deadline = GetMonotonicTime() + timeout;

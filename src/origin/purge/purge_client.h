@@ -20,6 +20,9 @@ struct PurgeSelection {
 // Refuses a path that is absent, no regular file, or empty.
 StatusOr<PurgeRequest> MakePurgeRequest(OriginClient& origin, const PurgeSelection& selection);
 
+// Fails unless the base revision of `origin` descends from `revision`, that of a PurgeReport.
+Status CheckPurgeIsRetained(OriginClient& origin, uint64_t revision);
+
 struct ServerPurgeState {
   std::string url;
   std::string problem;  // Empty if the server has completed the purge.

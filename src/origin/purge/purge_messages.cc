@@ -41,12 +41,14 @@ std::string EncodePurgeReport(const PurgeReport& report) {
                         {"tags", report.tags},
                         {"paths", report.paths},
                         {"sharing_files", report.sharing_file_names},
-                        {"packs", report.pack_count}});
+                        {"packs", report.pack_count},
+                        {"origin_revision", report.origin_revision}});
 }
 
 StatusOr<PurgeReport> DecodePurgeReport(std::string_view text) {
   return DecodeJson<PurgeReport>("purge report", text, [](const nlohmann::json& value) {
-    PurgeReport report{.pack_count = DecodeNumber(value.at("packs"))};
+    PurgeReport report{.pack_count = DecodeNumber(value.at("packs")),
+                       .origin_revision = DecodeNumber(value.at("origin_revision"))};
     value.at("revisions").get_to(report.revisions);
     value.at("tags").get_to(report.tags);
     value.at("paths").get_to(report.paths);
