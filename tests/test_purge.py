@@ -41,7 +41,7 @@ def list_servers(cluster):
 
 
 def assert_no_copies(servers, *markers):
-    assert [path for server in servers for path in list_copies(server.directory, *markers)] == []
+    assert [copy for server in servers for copy in list_copies(server.directory, *markers)] == []
 
 
 def read_files(directory):
@@ -167,6 +167,37 @@ def test_servers_that_were_down_purge_when_they_return(cluster):
     proxy.start()
     assert list_pending_urls(purge(cluster, "--timeout=2m")) == []
     assert_no_copies(list_servers(cluster), SECRET)
+
+
+@pytest.mark.parametrize("step", ["before_commit", "before_sync", "before_deletion"])
+def test_purge_completes_after_all_servers_crash(running_cluster, step):
+    """src/origin/purge/purge_test.cc cuts the origin's power at each of its writes."""
+    cluster = running_cluster
+    origin, replica, proxy = list_servers(cluster)
+    cluster.publish(RELEASE, "app")
+    assert read_files(cluster.start_mount().path / "app") == RELEASE
+    old_manifest = (origin.directory / "manifest").read_bytes()
+    old_packs = {path: path.read_bytes() for server in (origin, replica)
+                 for path, _ in list_copies(server.directory, SECRET)}
+    proxy.kill()
+    if step != "before_deletion":
+        replica.kill()
+    purge(cluster, "app/etc/licence", "--timeout=0", expected_exit_code=EXIT_UNCONFIRMED)
+    if step == "before_deletion":
+        wait_until(lambda: get_status(replica)["purge_revision"])
+    for server in (origin, replica):
+        server.kill()
+    for path, content in old_packs.items():
+        path.write_bytes(content)
+    if step == "before_commit":
+        (origin.directory / "manifest").write_bytes(old_manifest)
+    for server in list_servers(cluster):
+        server.start()
+    wait_until_ready(origin)
+    purge(cluster, *(["app/etc/licence"] if step == "before_commit" else []), "--timeout=2m")
+    assert_no_copies(list_servers(cluster), SECRET)
+    assert read_files(get_revision_path(cluster.start_mount(), 1) / "app") == KEPT_FILES
+    assert check_directory(cluster, origin)["damaged"] == 0
 
 
 @pytest.mark.parametrize("is_expired", [False, True])

@@ -8,22 +8,20 @@ import zstandard
 ZSTD_MAGIC = re.compile(re.escape(b"\x28\xb5\x2f\xfd"))
 
 
-def contains_marker(data, marker):
-    """Returns whether `data`, or any zstd frame in it, contains `marker`."""
+def decompress_frames(data):
+    """Yields `data`, and the content of each zstd frame at any offset in it."""
+    yield data
     for match in ZSTD_MAGIC.finditer(data):
         with contextlib.suppress(zstandard.ZstdError):
             frame = memoryview(data)[match.start():]
-            if marker in zstandard.ZstdDecompressor().decompressobj().decompress(frame):
-                return True
-    return marker in data
+            yield zstandard.ZstdDecompressor().decompressobj().decompress(frame)
 
 
 def list_copies(directory, *markers):
-    """Returns the files below `directory` that contain one of `markers`."""
-    paths = []
+    """Returns a pair (path, marker) for each of `markers` in each file below `directory`."""
+    copies = set()
     for path in directory.rglob("*"):
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            data = path.read_bytes()
-            if any(contains_marker(data, marker) for marker in markers):
-                paths.append(path)
-    return paths
+            for content in decompress_frames(path.read_bytes()):
+                copies.update((path, marker) for marker in markers if marker in content)
+    return sorted(copies)

@@ -38,6 +38,10 @@ def _decode_areas(repository: Repository, root: Reference,
     return _decoded_areas[root]
 
 
+def _get_purge_revision(manifest: SignedText) -> int:
+    return manifest.get_number("purge-revision") if manifest.list_values("purge-revision") else 0
+
+
 class Auditor:
     """Audits one origin or replica, whose directory must be on this machine.
 
@@ -115,6 +119,9 @@ class Auditor:
             served.revision = manifest.get_number("revision")
             served.missing_objects = self._repository.audit_objects(
                 manifest, self._visited, start, end)
+            if served.missing_objects:
+                served.missing_objects = sorted(
+                    set(served.missing_objects) - self._list_packs_purged_after(served.revision))
             verify_manifest(manifest, self._trusted_key, self._repository.load_object)
             self._record_revisions(manifest, first_revision)
         except MissingObjectError as error:
@@ -126,11 +133,20 @@ class Auditor:
         served.audit_end = get_time()
         return served
 
+    def _list_packs_purged_after(self, revision: int) -> set[str]:
+        """Returns the packs that the server may delete at once, because it has a later manifest."""
+        purges = {tuple(manifest.get_values("purge-list")): manifest
+                  for manifest in map(parse_manifest, self._repository.list_manifests())
+                  if _get_purge_revision(manifest) > revision}
+        return set().union(*map(self._repository.list_purged_packs, purges.values()))
+
     def _record_revisions(self, manifest: SignedText, first_revision: int) -> None:
+        purge_revision = _get_purge_revision(manifest)
         roots = list(self._repository.list_revisions(manifest, first_revision).items())
         roots.append((manifest.get_number("revision"), manifest.get_reference("root")))
         for revision, root in roots:
             if (revision, root) not in self._recorded:
                 areas = _decode_areas(self._repository, root, self._area_count)
-                self._log.append(StoredRevision(self._name, revision, root.hash, *areas))
+                self._log.append(StoredRevision(self._name, revision, root.hash, *areas,
+                                                purge_revision if purge_revision > revision else 0))
                 self._recorded.add((revision, root))

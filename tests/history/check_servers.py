@@ -5,7 +5,8 @@ import collections
 from typing import Iterator, Optional
 
 from . import model
-from .events import Fault, ServedManifest, StoredRevision, Update, Upgrade
+from .events import Fault, PurgedFile, ServedManifest, StoredRevision, Update, Upgrade
+from .schedule import DATA_LOSS_FAULTS
 from .timeline import Counts, Timeline, Violation
 
 # While one of these faults lasts, the audited directory may not be the one that was served.
@@ -17,9 +18,15 @@ def check_stored_revisions(timeline: Timeline, counts: Counts) -> Iterator[Viola
     submitted = {(update.area, update.version) for update in timeline.history.get_events(Update)
                  if not update.refused}
     first_seen: dict[int, StoredRevision] = {}
+    root_hashes: dict[tuple[int, int], str] = {}
     for stored in timeline.history.get_events(StoredRevision):
         first = first_seen.setdefault(stored.revision, stored)
-        if first.root_hash != stored.root_hash:
+        # Only a purge gives a revision another root, and it changes no area.
+        key = (stored.revision, stored.purge_revision)
+        has_other_areas = (first.tree_digests != stored.tree_digests
+                           or first.names_mtimes_ns != stored.names_mtimes_ns)
+        if (root_hashes.setdefault(key, stored.root_hash) != stored.root_hash
+                or (first.root_hash != stored.root_hash and has_other_areas)):
             yield Violation("unique revision", f"revision {stored.revision} has two roots: "
                             f"{first} and {stored}")
         for area, (version, digest) in enumerate(zip(stored.versions, stored.tree_digests)):
@@ -28,6 +35,17 @@ def check_stored_revisions(timeline: Timeline, counts: Counts) -> Iterator[Viola
                 yield Violation("atomic publish", f"area {area} is not one whole version that "
                                 f"was submitted and not refused in {stored}")
     counts["revisions"] = len(first_seen)
+
+
+def check_purges(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
+    """Checks that no server stores a purged file, unless the origin may have lost its pack."""
+    for purged in timeline.history.get_events(PurgedFile):
+        faults = timeline.list_faults("origin", purged.publish_start, purged.purge_end)
+        if any(fault.kind in DATA_LOSS_FAULTS for fault in faults):
+            continue
+        counts["purged_files"] += 1
+        if purged.holders:
+            yield Violation("purge", f"servers still store {purged}")
 
 
 def check_directory_mtimes(timeline: Timeline, counts: Counts) -> Iterator[Violation]:

@@ -13,6 +13,7 @@ CHECKS = (
     check_reads.check_jobs,
     check_reads.check_manual_switches,
     check_servers.check_stored_revisions,
+    check_servers.check_purges,
     check_servers.check_directory_mtimes,
     check_servers.check_confirmations,
     check_servers.check_served_manifests,

@@ -20,6 +20,7 @@ from .administrator import Administrator
 from .deployment import AREA_COUNT, Deployment
 from .events import EventLog, Fault, Phase, ProcessFailure, get_time
 from .injector import FaultInjector
+from .leaks import LeakTracker
 from .nodes import Node
 from .publisher import AreaPublisher
 from .reader import ReaderOptions, record_job
@@ -68,7 +69,10 @@ class Driver:
                         if self._programs:
                             upgrade_all_programs(self._programs, deployment, self._injector,
                                                  random.Random(self._options.seed))
-                        self._inject_faults()
+                        with self._run_purges() as leaks:
+                            self._inject_faults()
+                    leaks.record_remaining_copies(
+                        deployment.list_nodes("origin", "replica", "proxy"))
                     self._run_source_phases(administrator)
                     self._run_availability_phases()
             except Exception:
@@ -155,6 +159,20 @@ class Driver:
                 stop.set()
             for future in futures:
                 future.result()
+
+    @contextlib.contextmanager
+    def _run_purges(self) -> Iterator[LeakTracker]:
+        leaks = LeakTracker(self._deployment.origin_url, self._deployment.keys / "publisher.key",
+                            self._directory / "leaks", self._log)
+        for publisher in self._publishers:
+            publisher.leaks = leaks
+        stop = threading.Event()
+        thread = self._log.start_recorder("purge", leaks.run, stop)
+        try:
+            yield leaks
+        finally:
+            stop.set()
+            thread.join()
 
     def _count_logged_switches(self) -> int:
         """Returns the number of times that the readers have seen a live mount move forward."""

@@ -50,6 +50,17 @@ class StoredRevision:
     versions: list[int]  # Per area; 0 if the area does not exist.
     tree_digests: list[str]
     names_mtimes_ns: list[int] = field(default_factory=list)  # Of each area's directory `names`.
+    purge_revision: int = 0  # That of the manifest whose index was read, if it is above `revision`.
+
+
+@dataclass
+class PurgedFile:
+    """A published file, and the servers that store its content after all reported its purge."""
+
+    name: str
+    publish_start: float
+    purge_end: float
+    holders: list[str]
 
 
 @dataclass
@@ -218,7 +229,7 @@ EVENT_TYPES: dict[str, type] = {
     for event_type in (
         Update, StoredRevision, ServedManifest, Session, RevisionRead, Observation, Job,
         ReadFailure, SwitchCommand, ProbeCount, Fault, Restart, Phase, Route, ProcessFailure,
-        StatusReport, Upgrade,
+        StatusReport, Upgrade, PurgedFile,
     )
 }
 

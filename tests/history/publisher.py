@@ -4,13 +4,17 @@ import json
 import os
 import threading
 from pathlib import Path
-from typing import Any, Optional
+from typing import TYPE_CHECKING, Any, Optional
 
 from harness.processes import SANITIZER_REPORT, ZENITH_BINARY, wait_until
 
 from . import commands, model
 from .events import EventLog, ProcessFailure, Update, get_time
 
+if TYPE_CHECKING:
+    from .leaks import LeakTracker
+
+LEAK_VERSION_INTERVAL = 5
 RETRY_DELAY_S = 0.2
 DOCUMENTED_EXIT_CODES = (0, 1, 3, 4)
 UNKNOWN_OUTCOME_TEXT = "may or may not be committed"
@@ -79,6 +83,7 @@ class AreaPublisher:
         self._version = first_version - 1
         self._tree: model.Tree = {}
         self.binary = ZENITH_BINARY
+        self.leaks: Optional["LeakTracker"] = None  # If set, some publishes include a leaked file.
         self.confirmed_revisions: list[int] = []
         source_directory.mkdir(parents=True)
 
@@ -90,8 +95,14 @@ class AreaPublisher:
         arguments: list[object] = ["publish", self._origin_url, self._source_directory,
                                    "--path", model.get_area_path(self._area), "--key", self._key]
         arguments += SHORT_TIMEOUT_OPTIONS if self._version % 2 == 0 else []
+        leaks = self.leaks if self._version % LEAK_VERSION_INTERVAL == 0 else None
+        if leaks:
+            leaked_path = leaks.create_file()
+            arguments += ["--add", f"leaks/{leaked_path.name[:16]}={leaked_path}"]
         update = record_update(
             self._log, "publish", arguments, self.binary, area=self._area, version=self._version)
+        if leaks:
+            leaks.record_publish(leaked_path, update)
         if update.confirmed and update.revision is not None:
             self.confirmed_revisions.append(update.revision)
         return update

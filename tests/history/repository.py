@@ -146,6 +146,12 @@ class Repository:
             roots[int(entry.name)] = tree.listing.shards[0].catalog
         return roots
 
+    def list_purged_packs(self, manifest: SignedText) -> set[str]:
+        if not manifest.list_values("purge-list"):
+            return set()
+        root = self.load_root(manifest.get_reference("purge-list"))
+        return {entry.name.decode() for entry in self.list_entries(root.listing)}
+
     def _load_block(self, block: Block) -> bytes:
         stored = self.load_object(block.pack)[block.pack_offset:][:block.stored_size]
         require(hashlib.sha256(stored).hexdigest() == block.hash, f"wrong hash in {block}")

@@ -7,9 +7,9 @@ import pytest
 from . import model
 from .checker import check_history, measure_visibility
 from .events import (
-    EventLog, Fault, History, Job, Observation, Phase, ProcessFailure, ReadFailure, Restart,
-    RevisionRead, Route, ServedManifest, Session, StatusReport, StoredRevision, SwitchCommand,
-    Update, Upgrade, load_history,
+    EventLog, Fault, History, Job, Observation, Phase, ProcessFailure, PurgedFile, ReadFailure,
+    Restart, RevisionRead, Route, ServedManifest, Session, StatusReport, StoredRevision,
+    SwitchCommand, Update, Upgrade, load_history,
 )
 from .probes import Probe, list_probes
 
@@ -127,6 +127,10 @@ PLANTED_VIOLATIONS = {
         Update(0, 1, "publish", False, area=0, version=9, refused=True), make_stored(0, 9)]),
     "lost confirmed publish": ("durable publish", [make_stored(1004, 2)]),
     "confirmed revision stored nowhere": ("durable publish", [FOURTH_PUBLISH[0]]),
+    "purged file that a proxy still stores": ("purge", [PurgedFile("leak", 10, 20, ["proxy"])]),
+    "purge that changes an area": ("unique revision", [
+        dataclasses.replace(make_stored(2, 2), root_hash="new", names_mtimes_ns=[0],
+                            purge_revision=3)]),
     "two trees under one number": ("unique revision", [
         dataclasses.replace(make_stored(3, 3), root_hash="other")]),
     "premature manifest": ("complete replica", [make_served(25, 2, missing_objects=["ab"])]),

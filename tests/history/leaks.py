@@ -1,0 +1,73 @@
+"""Files that publishers leak beside their area, and their purges."""
+
+import os
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Optional
+
+from harness import wait_until
+from harness.stored_copies import list_copies
+
+from .events import EventLog, PurgedFile, Update
+from .nodes import Node
+from .publisher import record_update
+
+PURGE_INTERVAL_S = 3.0
+
+
+@dataclass
+class Leak:
+    path: Path
+    publish: Update
+    purge: Optional[Update] = None  # The first that every replica has confirmed.
+
+
+class LeakTracker:
+    """Thread-safe, but only one thread may purge."""
+
+    def __init__(self, origin_url: str, key: Path, directory: Path, log: EventLog) -> None:
+        self._arguments: list[object] = ["purge", origin_url, "--key", key, "--timeout", "2s"]
+        self._directory, self._log = directory, log
+        self._leaks: list[Leak] = []
+        self._lock = threading.Lock()
+        directory.mkdir()
+
+    def create_file(self) -> Path:
+        """Returns a file whose content is its random name."""
+        path = self._directory / os.urandom(32).hex()
+        path.write_text(path.name)
+        return path
+
+    def record_publish(self, path: Path, publish: Update) -> None:
+        with self._lock:
+            self._leaks.append(Leak(path, publish))
+
+    def run(self, stop: threading.Event) -> None:
+        while not stop.wait(PURGE_INTERVAL_S):
+            self._purge_files()
+
+    def _purge_files(self, *options: object) -> bool:
+        """Purges the files that no confirmed purge has named. Returns whether this is confirmed."""
+        with self._lock:
+            leaks = [leak for leak in self._leaks if leak.purge is None]
+        contents = [word for leak in leaks for word in ("--content", leak.path)]
+        update = record_update(self._log, "purge", [*self._arguments, *contents, *options])
+        for leak in leaks:
+            leak.purge = update if update.confirmed else None
+        return update.confirmed
+
+    def record_remaining_copies(self, servers: list[Node]) -> None:
+        """Waits until all `servers` report the purges as complete, and searches their disks."""
+        options = [word for server in servers if server.role == "proxy"
+                   for word in ("--server", f"http://127.0.0.1:{server.port}")]
+        wait_until(lambda: self._purge_files(*options), "the purges on every server")
+        markers = [leak.path.name.encode() for leak in self._leaks]
+        copies = {server.name: list_copies(server.data_directory, *markers) for server in servers}
+        for leak, marker in zip(self._leaks, markers):
+            # The upload of an unconfirmed publish may have arrived after the purge.
+            if leak.publish.confirmed and leak.purge:
+                holders = [name for name, pairs in copies.items()
+                           if any(found == marker for _, found in pairs)]
+                self._log.append(
+                    PurgedFile(leak.path.name, leak.publish.start, leak.purge.end, holders))
