@@ -28,7 +28,7 @@ The price is that one revision number has had two roots.
   with no other state. A crash at any step, a server that was down and a restored backup are therefore one case.
 - **The list is made of catalogs in the revision index,** so released replicas copy it for their mirrors and proxies.
 - **A server deletes a listed pack only after marking from its manifest.** That costs a walk of all catalogs for each purge, but no error in the
-  list can lose a file. A proxy only declines to cache a listed pack, so a forged list costs no read either.
+  list can lose a file. A proxy only declines to cache a listed pack, so a forged list costs no read either. With `--trust`, it verifies the manifest first.
 - **Replaced catalogs stay,** as packs of files in the index. Otherwise the next `gc` would break running jobs.
 - **Packs are deterministic,** so publishing the same file again can produce a listed pack. That commit takes it off the list. Refusing it was
   rejected, because a mistaken purge could then never be repaired.
@@ -57,3 +57,5 @@ Neither was measured at that size. Walking before the commit lock is taken, and 
 
 - A restarted mount with `--tag` was expected to show the rewritten tree. It keeps its recorded root, and reads through the map. That was left,
   because its cache stays usable offline.
+- The servers' reports were taken as proof. But an origin that loses the unconfirmed purge leaves them all up to date with the previous one. The
+  command now checks that its revision is still in the index.

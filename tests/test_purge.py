@@ -169,6 +169,22 @@ def test_servers_that_were_down_purge_when_they_return(cluster):
     assert_no_copies(list_servers(cluster), SECRET)
 
 
+def test_proxy_with_trusted_keys_obeys_only_those(cluster):
+    cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    other_option = ["--trust", cluster.keys / "publisher.pub"]
+    refusing_proxy = cluster.start_proxy(*other_option)
+    trusting_proxy = cluster.start_proxy(*other_option, "--trust", cluster.trust_key)
+    for proxy in cluster.proxies:
+        assert read_files(cluster.start_mount(proxies=[proxy]).path / "app") == RELEASE
+    cluster.run_publisher_command("purge", "app/etc/licence", "--server", trusting_proxy.url)
+    assert_no_copies([trusting_proxy], SECRET)
+    wait_until(lambda: "cannot apply the purge list" in refusing_proxy.read_log())
+    report = purge(cluster, "--timeout=0", expected_exit_code=EXIT_UNCONFIRMED)
+    assert list_pending_urls(report) == [refusing_proxy.url]
+    assert list_copies(refusing_proxy.directory, SECRET)
+
+
 @pytest.mark.parametrize("step", ["before_commit", "before_sync", "before_deletion"])
 def test_purge_completes_after_all_servers_crash(running_cluster, step):
     """src/origin/purge/purge_test.cc cuts the origin's power at each of its writes."""

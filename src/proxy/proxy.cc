@@ -67,7 +67,8 @@ class SiteProxy final : public Proxy {
         client_(std::move(client)),
         object_client_(std::move(object_client)),
         repositories_(options.cache_directory + "/repositories"),
-        traces_(options, cache_, misses_, std::move(trace_client)) {
+        traces_(options, cache_, misses_, std::move(trace_client)),
+        purges_(&manifests_, &cache_, client_.get(), options.trusted_roots) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     const bool warms_up = options.warms_up_connections;
     for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});
@@ -88,6 +89,7 @@ class SiteProxy final : public Proxy {
   ~SiteProxy() override {
     server_.reset();
     directory_->Stop();
+    purges_.Stop();
     traces_.Stop();
     manifests_.Stop();
     client_->Stop();
@@ -127,7 +129,6 @@ class SiteProxy final : public Proxy {
   void HandleRevision(const std::string& upstream_url, const Manifest& manifest) {
     misses_.Prefetch(upstream_url, {{manifest.key_list, manifest.root}},
                      FetchPriority::kSpeculative);
-    purges_.HandleManifest(upstream_url, manifest);
     repositories_.Save([this] { return manifests_.ListFollowedUrls(); });
   }
 
@@ -306,11 +307,11 @@ class SiteProxy final : public Proxy {
   const std::unique_ptr<HttpClient> client_;
   // Separate, so that no long poll occupies a connection that has left slow start.
   const std::unique_ptr<HttpClient> object_client_;
-  PurgeFollower purges_{&cache_, client_.get()};
   ManifestCache manifests_{client_.get(), std::bind_front(&SiteProxy::HandleRevision, this)};
   MissCollapser misses_{&cache_, object_client_.get()};
   RepositoryList repositories_;
   SiteTraces traces_;
+  PurgeFollower purges_;
   std::unique_ptr<HttpServer> server_;
 };
 

@@ -2,7 +2,7 @@
 
 #include "base/logging.h"
 #include "catalog/purge_list.h"
-#include "http/protocol.h"
+#include "format/trust.h"
 
 namespace zenith {
 namespace {
@@ -12,51 +12,58 @@ constexpr Duration kRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
-void PurgeFollower::HandleManifest(const std::string& upstream_url, const Manifest& manifest) {
-  const MutexLock lock(mutex_);
-  if (manifest.purge_revision != 0 || upstreams_.contains(upstream_url)) {
-    upstreams_[upstream_url].manifest = manifest;
-  }
-}
-
 uint64_t PurgeFollower::GetCompletedRevision(const std::string& upstream_url) const {
   const MutexLock lock(mutex_);
-  const auto found = upstreams_.find(upstream_url);
-  return found == upstreams_.end() ? 0 : found->second.completed_revision;
+  const auto found = completed_revisions_.find(upstream_url);
+  return found == completed_revisions_.end() ? 0 : found->second;
 }
 
-Status PurgeFollower::ApplyPurgeList(const std::string& upstream_url, const Manifest& manifest,
-                                     const std::stop_token& stop_token) {
-  const TreeReader reader([&](const ObjectRef& object) {
+Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
+                                    const std::string& manifest_text,
+                                    const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+  if (manifest.purge_revision == GetCompletedRevision(upstream_url)) return OkStatus();
+  const ObjectLoader loader = [&](const ObjectRef& object) {
     return client_.FetchBody({.url = upstream_url + MakeObjectUrlPath(object.hash),
                               .max_response_bytes = std::min(object.size, kMaxObjectBytes)},
                              stop_token);
-  });
-  ZENITH_ASSIGN_OR_RETURN(packs_by_upstream_[upstream_url], ListPurgedPacks(reader, manifest));
+  };
+  Status trust;
+  for (const PublicKey& root : trusted_roots_) {
+    trust = VerifyManifest(manifest_text, root, nullptr, loader).status();
+    if (!absl::IsUnauthenticated(trust)) break;
+  }
+  ZENITH_RETURN_IF_ERROR(trust);
+  ZENITH_ASSIGN_OR_RETURN(packs_by_upstream_[upstream_url],
+                          ListPurgedPacks(TreeReader(loader), manifest));
   std::vector<Hash> all_packs;
   for (const auto& [url, packs] : packs_by_upstream_) {
     all_packs.insert(all_packs.end(), packs.begin(), packs.end());
   }
-  return cache_.SetPurgedPacks(all_packs);
+  ZENITH_RETURN_IF_ERROR(cache_.SetPurgedPacks(all_packs));
+  const MutexLock lock(mutex_);
+  completed_revisions_[upstream_url] = manifest.purge_revision;
+  return OkStatus();
 }
 
 void PurgeFollower::Run(const std::stop_token& stop_token) {
   LogThrottle log_throttle;
+  std::map<std::string, std::string> handled_manifests;  // By upstream.
   for (Duration delay = kPollInterval; SleepUnlessStopped(delay, stop_token);) {
     delay = kPollInterval;
-    MutexLock lock(mutex_);
-    // No element of `upstreams_` is ever erased, so the iterator stays valid without the lock.
-    for (auto& [url, upstream] : upstreams_) {
-      if (upstream.manifest.purge_revision == upstream.completed_revision) continue;
-      const Manifest manifest = upstream.manifest;
-      lock.unlock();
-      const Status status = ApplyPurgeList(url, manifest, stop_token);
-      lock.lock();
-      if (status.ok()) {
-        upstream.completed_revision = manifest.purge_revision;
-      } else if (delay = kRetryDelay; log_throttle.ShouldLog(status)) {
-        LogWarning("cannot complete the purge of revision {} of {}: {}", manifest.purge_revision,
-                   url, status);
+    std::map<std::string, std::string> previous_manifests = std::exchange(handled_manifests, {});
+    for (const ManifestCache::UpstreamStatus& upstream : manifests_.GetUpstreamStatuses()) {
+      if (!upstream.revision || !upstream.last_result.ok()) continue;
+      const Status status = previous_manifests[upstream.url] == upstream.manifest_text
+                                ? OkStatus()
+                                : ApplyManifest(upstream.url, upstream.manifest_text, stop_token);
+      if (status.ok() || absl::IsUnauthenticated(status)) {
+        handled_manifests[upstream.url] = upstream.manifest_text;
+      } else {
+        delay = kRetryDelay;
+      }
+      if (!status.ok() && !stop_token.stop_requested() && log_throttle.ShouldLog(status)) {
+        LogWarning("cannot apply the purge list of {}: {}", upstream.url, status);
       }
     }
   }
