@@ -57,5 +57,7 @@ Neither was measured at that size. Walking before the commit lock is taken, and 
 
 - A restarted mount with `--tag` was expected to show the rewritten tree. It keeps its recorded root, and reads through the map. That was left,
   because its cache stays usable offline.
+- The fault history first leaked files with `--add`, which gives each source its own pack, so its purges moved no other file. The leak is now
+  published inside a copy of the checked tree.
 - The servers' reports were taken as proof. But an origin that loses the unconfirmed purge leaves them all up to date with the previous one. The
   command now checks that its revision is still in the index.

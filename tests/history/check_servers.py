@@ -41,10 +41,8 @@ def check_purges(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that no server stores a purged file, unless the origin may have lost its pack."""
     for purged in timeline.history.get_events(PurgedFile):
         faults = timeline.list_faults("origin", purged.publish_start, purged.purge_end)
-        if any(fault.kind in DATA_LOSS_FAULTS for fault in faults):
-            continue
         counts["purged_files"] += 1
-        if purged.holders:
+        if purged.holders and not any(fault.kind in DATA_LOSS_FAULTS for fault in faults):
             yield Violation("purge", f"servers still store {purged}")
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import threading
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Optional
@@ -14,7 +15,7 @@ from .events import EventLog, ProcessFailure, Update, get_time
 if TYPE_CHECKING:
     from .leaks import LeakTracker
 
-LEAK_VERSION_INTERVAL = 5
+LEAK_VERSION_INTERVAL = 3
 RETRY_DELAY_S = 0.2
 DOCUMENTED_EXIT_CODES = (0, 1, 3, 4)
 UNKNOWN_OUTCOME_TEXT = "may or may not be committed"
@@ -83,7 +84,7 @@ class AreaPublisher:
         self._version = first_version - 1
         self._tree: model.Tree = {}
         self.binary = ZENITH_BINARY
-        self.leaks: Optional["LeakTracker"] = None  # If set, some publishes include a leaked file.
+        self.leaks: Optional["LeakTracker"] = None  # If set, some versions follow a leaked file.
         self.confirmed_revisions: list[int] = []
         source_directory.mkdir(parents=True)
 
@@ -95,17 +96,23 @@ class AreaPublisher:
         arguments: list[object] = ["publish", self._origin_url, self._source_directory,
                                    "--path", model.get_area_path(self._area), "--key", self._key]
         arguments += SHORT_TIMEOUT_OPTIONS if self._version % 2 == 0 else []
-        leaks = self.leaks if self._version % LEAK_VERSION_INTERVAL == 0 else None
-        if leaks:
-            leaked_path = leaks.create_file()
-            arguments += ["--add", f"leaks/{leaked_path.name[:16]}={leaked_path}"]
+        if self.leaks and self._version % LEAK_VERSION_INTERVAL == 0:
+            self._publish_leak(self.leaks)
         update = record_update(
             self._log, "publish", arguments, self.binary, area=self._area, version=self._version)
-        if leaks:
-            leaks.record_publish(leaked_path, update)
         if update.confirmed and update.revision is not None:
             self.confirmed_revisions.append(update.revision)
         return update
+
+    def _publish_leak(self, leaks: "LeakTracker") -> None:
+        """Publishes the source elsewhere with one more file, whose pack the area then reuses."""
+        path = leaks.create_file()
+        source_path = Path(shutil.copy(path, self._source_directory / "leak"))
+        leaks.record_publish(path, record_update(self._log, "leak", [
+            "publish", self._origin_url, self._source_directory, "--path", f"leaks/{self._area}",
+            "--force", "--key", self._key, *SHORT_TIMEOUT_OPTIONS]))
+        source_path.unlink()
+        write_tree(self._source_directory, self._tree, self._tree)  # Restores the mtime.
 
     def publish_until_confirmed(self) -> int:
         """Returns the revision of the first confirmed publish."""
