@@ -16,6 +16,7 @@ import pytest
 from harness import Cluster, find_free_port, run_zenith, wait_until
 from harness.cluster import repeat_option
 from harness.counting_server import CountingServer
+from harness.replication import publish_unconfirmed
 from harness.third_party import run_squid
 
 
@@ -68,6 +69,15 @@ def replicas(cluster):
     return old, new
 
 
+@pytest.fixture
+def replicas_with_voter(cluster):
+    """Like `replicas`, but the second one confirms publishes."""
+    cluster.start_origin("--lifetime", "4s", replica_count=1)
+    old = start_replica(cluster)
+    change_replicas(cluster, add=[old])
+    return old, cluster.replicas[0]
+
+
 @contextlib.contextmanager
 def run_jobs(cluster, mounts):
     """Publishes and runs jobs on new data. Yields a function that waits for some of those."""
@@ -109,8 +119,8 @@ def run_jobs(cluster, mounts):
     print(f"jobs: {job_counts}")
 
 
-def test_only_configured_replica_is_replaced_under_load(cluster, replicas, tmp_path):
-    old, new = replicas
+def test_only_configured_replica_is_replaced_under_load(cluster, replicas_with_voter, tmp_path):
+    old, new = replicas_with_voter
     proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old])
     mirror = start_replica(cluster, old)
     squid_port = find_free_port()
@@ -141,8 +151,8 @@ def test_only_configured_replica_is_replaced_under_load(cluster, replicas, tmp_p
         assert run_zenith("status", mounts[0].path).stdout.startswith("OK")
 
 
-def test_removed_replica_is_left_and_an_unpublished_one_stays(cluster, replicas):
-    old, new = replicas
+def test_removed_replica_is_left_and_an_unpublished_one_stays(cluster, replicas_with_voter):
+    old, new = replicas_with_voter
     site_mirror = start_replica(cluster)
     mount = cluster.start_mount(sources=[old])
     mirror = start_replica(cluster, old)
@@ -151,9 +161,56 @@ def test_removed_replica_is_left_and_an_unpublished_one_stays(cluster, replicas)
     wait_until(lambda: mount.get_status()["preferred_replica"] == new.url)
     wait_until(lambda: list_upstreams(mirror) == list_upstreams(site_mirror)[1:] == [new.url])
     wait_until(lambda: list_mount_replicas(site_mount) == [site_mirror.url, new.url])
-    # A published mirror does not follow itself.
-    wait_until(lambda: list_upstreams(new) == [cluster.origin.url])
+    assert list_upstreams(new) == [cluster.origin.url]
     assert_new_release_arrives(cluster, [mount], [mirror])
+
+
+def test_mirrors_keep_a_removed_upstream_while_they_reach_only_mirrors(cluster, replicas):
+    change_replicas(cluster, add=[*replicas, cluster.origin])
+    # A published mirror does not follow itself.
+    for mirror, other in itertools.permutations(replicas):
+        wait_until(lambda: list_upstreams(mirror) == [cluster.origin.url, other.url])
+    change_replicas(cluster, remove=[cluster.origin])
+    for _ in range(5):
+        time.sleep(0.3)  # Lets the mirrors apply the list.
+        assert_new_release_arrives(cluster, [], replicas)
+
+
+def test_proxy_leaves_a_removed_replica_that_is_frozen(cluster, replicas, tmp_path):
+    old, new = replicas
+    shutil.copytree(cluster.origin.directory, tmp_path / "copy")
+    with CountingServer(tmp_path / "copy") as frozen:
+        proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[frozen])
+        pinned = cluster.start_mount("--pin-replicas", sources=[frozen], proxies=[proxy])
+        change_replicas(cluster, add=[frozen])
+        change_replicas(cluster, remove=[frozen])
+        assert_new_release_arrives(cluster, [pinned])
+
+
+def test_mount_without_a_cache_asks_the_published_replicas(cluster, replicas, tmp_path):
+    shutil.copytree(cluster.origin.directory, tmp_path / "copy")
+    revision = cluster.publish({"file": b"a"}, "/new")["revision"]
+    with CountingServer(tmp_path / "copy") as frozen:
+        mount = cluster.start_mount("--switch", "manual", sources=[frozen])
+        assert mount.get_revision() == revision
+
+
+def test_published_list_does_not_affect_confirmation(cluster):
+    cluster.start_origin(replica_count=3)
+    voters = list(cluster.replicas)
+    mirror = start_replica(cluster, voters[0])
+    change_replicas(cluster, add=[cluster.origin, *voters])
+    change_replicas(cluster, add=[mirror], remove=[cluster.origin, *voters])
+    # A voter with an empty disk follows the list until it has an epoch again.
+    voters[0].stop()
+    shutil.rmtree(voters[0].directory)
+    voters[0].start()
+    voters[1].kill()
+    assert_new_release_arrives(cluster, [], [voters[0], voters[2], mirror])
+    assert list_upstreams(voters[2]) == [cluster.origin.url, voters[0].url, voters[1].url]
+    for voter in voters:
+        voter.kill()
+    publish_unconfirmed(cluster, "unconfirmed")
 
 
 def test_sites_can_pin_their_replicas(cluster, replicas):
@@ -174,14 +231,16 @@ def test_proxy_relays_only_to_exact_urls_under_a_trusted_root_key(cluster, repli
     with contextlib.closing(Cluster(tmp_path / "other")) as other, \
             CountingServer(cluster.origin.directory) as outsider:
         other.start_origin()
-        change_replicas(other, add=[outsider])
+        for _ in range(8):  # Its revision, key list number and serial become the highest.
+            change_replicas(other, add=[outsider])
         proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[old, other.origin])
         for key in ("publisher.key", "signing.key"):
             change_replicas(cluster, add=[outsider], key=key, expected_exit_code=1)
         assert get_proxy_status_code(proxy, f"{other.origin.url}/manifest") == 200
         change_replicas(cluster, add=[new])
         wait_until(lambda: get_proxy_status_code(proxy, f"{new.url}/manifest") == 200)
-        for url in (f"{outsider.url}/manifest", f"{new.url}/sub/manifest", f"{new.url}0/status"):
+        for url in (f"{outsider.url}/manifest", f"{new.url}/sub/manifest", f"{new.url}0/status",
+                    f"{new.url}/../manifest", f"{new.url}@127.0.0.1:{outsider.port}/manifest"):
             assert get_proxy_status_code(proxy, url) == 403
         assert get_proxy_status_code(proxy, f"{new.url}/metrics") == 404
         assert not outsider.request_counts
@@ -211,7 +270,7 @@ def test_list_survives_key_rotations_and_a_restored_origin(cluster, replicas, tm
     origin.start()
     change_replicas(cluster, add=[new], remove=[old], key="root2.key")
     lost_change_time = time.time()
-    wait_until(lambda: list_upstreams(mirror) == [new.url] and new.url in list_upstreams(proxy))
+    wait_until(lambda: new.url in list_upstreams(mirror) and new.url in list_upstreams(proxy))
     assert_new_release_arrives(cluster, [mount])
     old.kill()
 
@@ -226,7 +285,8 @@ def test_list_survives_key_rotations_and_a_restored_origin(cluster, replicas, tm
     assert list_replicas(cluster) == [old.url]
     for _ in range(2):
         assert_new_release_arrives(cluster, [mount], [mirror])
-        assert list_mount_replicas(mount) == list_upstreams(mirror) == [new.url]
+        assert list_mount_replicas(mount) == [new.url]
+        assert list_upstreams(mirror) == [old.url, new.url]
         for node in (proxy, mirror, mount):
             node.restart()
 
@@ -266,9 +326,12 @@ def test_mistaken_changes_are_refused(cluster, replicas):
     for change, message in (({"remove": [old]}, "would have 0 replicas"),
                             ({"remove": [new]}, "is not in `zenith replicas list`"),
                             ({"add": ["ftp://host"]}, "the scheme must be"),
+                            ({"add": [old.url.replace("//", "//user@")]}, "credentials"),
+                            ({"add": [f"{old.url}/a b"]}, "invalid URL"),
+                            ({"add": [f"{old.url}?a"]}, "a query"),
                             ({"add": [f"host{index}" for index in range(32)]}, "1 to 32"),
                             ({}, "give --add")):
         result = change_replicas(cluster, **change, expected_exit_code=None)
         assert result.returncode != 0 and message in result.stderr
-    change_replicas(cluster, add=[f" {old.url.upper()}/"])
+    change_replicas(cluster, add=[f" {old.url.upper()}/", f"{old.url}/a/../.", f"{old.url}/%2e"])
     assert list_replicas(cluster) == [old.url]

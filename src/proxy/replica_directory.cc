@@ -13,7 +13,8 @@ constexpr seconds kRetryInterval{1};
 constexpr seconds kUntrustedRetryInterval{60};  // Normally the manifest is of another repository.
 
 // Returns the working upstream of `urls` with the highest revision and then the lowest latency.
-std::optional<std::string> FindBestUpstream(
+// Returns null if none works.
+const ManifestCache::UpstreamStatus* FindBestUpstream(
     const std::vector<ManifestCache::UpstreamStatus>& statuses, std::span<const std::string> urls) {
   const ManifestCache::UpstreamStatus* best = nullptr;
   for (const auto& status : statuses) {
@@ -23,7 +24,7 @@ std::optional<std::string> FindBestUpstream(
       best = &status;
     }
   }
-  return best == nullptr ? std::nullopt : std::optional(best->url);
+  return best;
 }
 
 }  // namespace
@@ -109,12 +110,13 @@ void ReplicaDirectory::UpdateUpstreams(const UpstreamStatuses& statuses) {
     const PublishedReplicas& replicas = store.replicas();
     if (replicas.urls.empty()) continue;
     published_urls.insert(replicas.urls.begin(), replicas.urls.end());
-    const std::optional<std::string> substitute = FindBestUpstream(statuses, replicas.urls);
+    const auto* substitute = FindBestUpstream(statuses, replicas.urls);
     for (const std::string& url : replicas.removed_urls) {
-      // The site's own --allow applies until that upstream fails and a published one works.
-      const bool is_allowed = allow_list_.IsAllowed(ParseUrl(url).value_or(Url()));
-      if (is_allowed && (!substitute || FindBestUpstream(statuses, {&url, 1}))) continue;
-      upstreams[url] = substitute.value_or(replicas.urls.front());
+      // A removed --allow URL stays its own upstream while `substitute` is null or lags.
+      const auto* removed = FindBestUpstream(statuses, {&url, 1});
+      const bool is_needed = !substitute || (removed && removed->revision > substitute->revision);
+      if (is_needed && allow_list_.IsAllowed(ParseUrl(url).value_or(Url()))) continue;
+      upstreams[url] = substitute ? substitute->url : replicas.urls.front();
     }
   }
   for (const std::string& url : published_urls) upstreams[url] = url;

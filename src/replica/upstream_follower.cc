@@ -190,8 +190,10 @@ void UpstreamFollower::FollowUpstream(size_t index) {
     const StatusOr<uint64_t> revision =
         response.ok() ? SyncToResponse(index, *response) : response.status();
     if (stop_token_.stop_requested()) return;
-    const bool is_voter = response.ok() && ParseManifestEvidence(response->headers).quorum_size > 0;
-    list_.RecordPoll(url, !revision.ok() ? kFailed : is_voter ? kSyncedFromVoter : kSynced);
+    const bool is_voter =
+        revision.ok() && (response->headers.Get(kRoleHeader) == kOriginRole ||
+                          ParseManifestEvidence(response->headers).quorum_size > 0);
+    list_.RecordPoll(url, is_voter ? kSyncedFromVoter : kOther);
     RecordAttempt(index, revision.status());
     if (!revision.ok()) {
       known_revision.reset();

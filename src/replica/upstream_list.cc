@@ -43,14 +43,13 @@ std::vector<std::string> UpstreamList::ListUrls() const {
   std::erase_if(urls, [&](const std::string& url) {
     return !is_configured(url) && has_result(PollResult::kIsOwnUrl, url);
   });
-  const bool has_working_url = std::ranges::any_of(urls, [&](const std::string& url) {
-    return has_result(PollResult::kSynced, url) || has_result(PollResult::kSyncedFromVoter, url);
-  });
+  const auto is_voter = std::bind_front(has_result, PollResult::kSyncedFromVoter);
+  const bool has_voter = std::ranges::any_of(urls, is_voter);
   for (const std::string& url : configured_urls_) {
-    if (!has_working_url && std::ranges::count(urls, url) == 0) urls.push_back(url);
+    if (!has_voter && std::ranges::count(urls, url) == 0) urls.push_back(url);
   }
   std::stable_partition(urls.begin(), urls.end(), [&](const std::string& url) {
-    return is_configured(url) || has_result(PollResult::kSyncedFromVoter, url);
+    return is_configured(url) || is_voter(url);
   });
   return urls;
 }

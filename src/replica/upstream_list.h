@@ -15,17 +15,19 @@ namespace zenith {
 // Thread-safe, except that one thread at a time may call Update.
 class UpstreamList {
  public:
-  enum class PollResult { kFailed, kSynced, kSyncedFromVoter, kIsOwnUrl };
+  // kSyncedFromVoter: the upstream is the origin or a confirming replica.
+  enum class PollResult { kOther, kSyncedFromVoter, kIsOwnUrl };
 
   UpstreamList(Repository* repository, std::vector<std::string> configured_urls,
                const PublicKey& trusted_root);
 
-  // Takes over the published replicas of the stored manifest if `is_following`, and else none.
+  // Applies the published replicas of the stored manifest if `is_following`, and otherwise none.
   void Update(bool is_following);
   void RecordPoll(const std::string& url, PollResult result);
 
-  // Never empty. A configured URL that the publication removes is included only while no other
-  // upstream works. Published mirrors come last, since they may forward a report back to this one.
+  // Never empty. Omits a removed URL of `configured_urls` only while another upstream has the
+  // result kSyncedFromVoter, since mirrors that follow only each other get no new revision.
+  // Published mirrors come last, since they may forward a trace report back to this one.
   std::vector<std::string> ListUrls() const;
   bool Contains(const std::string& url) const { return std::ranges::count(ListUrls(), url) > 0; }
 

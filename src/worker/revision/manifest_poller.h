@@ -15,8 +15,7 @@ namespace zenith {
 
 // Two kinds of polling run side by side:
 // - Every replica in use is polled three times per manifest lifetime, or more if a cached answer is
-// old.
-//   That alone bounds staleness, whichever replicas are frozen and whatever caches lie between.
+//   old. That alone bounds staleness, even with frozen replicas and behind caches.
 // - The preferred replica is watched with long polls, which bring a publish in one round trip.
 //   Where the server or proxy cannot hold a request, it is polled every second instead. A Zenith
 //   proxy ends a long poll early if that replica is unresponsive and another has a newer revision;

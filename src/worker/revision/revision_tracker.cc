@@ -36,9 +36,15 @@ Status RevisionTracker::Start() {
   replica_store_.Load();
   if (record) FollowPublishedReplicas(*record);
   lock.unlock();
-  if (!record) return Refresh(/*bypass_cache=*/false);
-  Install(*std::move(record));
-  if (options_.start_from_record) return OkStatus();
+  if (record) {
+    Install(*std::move(record));
+    if (options_.start_from_record) return OkStatus();
+  } else {
+    const int configured_count = fetcher_.sources().replica_count();
+    ZENITH_RETURN_IF_ERROR(Refresh(/*bypass_cache=*/false));
+    // Before it lost its cache, this mount may have shown a later revision of a published replica.
+    if (fetcher_.sources().replica_count() == configured_count) return OkStatus();
+  }
   if (const Status status = Refresh(/*bypass_cache=*/false); !status.ok()) {
     errors_.AddWarning(
         fmt::format("starting from the recorded revision {}: {}", GetRevision().number, status));
