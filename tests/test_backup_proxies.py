@@ -39,10 +39,10 @@ class Site:
             cluster.publish({"file": make_content(index)}, f"/{index}")
         self._indexes = itertools.count()
 
-    def start_mount(self, proxies=None, backup=None):
+    def start_mount(self, proxies=None, backup=None, sources=None):
         self.mount = self.cluster.start_mount(
             "--no-prefetch", *repeat_option("--backup-proxy", [backup or self.backup]),
-            sources=[self.cluster.replicas[0], self.cluster.origin],
+            sources=sources or [self.cluster.replicas[0], self.cluster.origin],
             proxies=proxies or self.primaries)
 
     def read_new_files(self, count=4):
@@ -135,6 +135,21 @@ def test_dead_replica_does_not_move_requests_to_the_backup(cluster):
     site.read_new_files()
     cluster.replicas[0].kill()
     assert site.count_backup_requests() == 0
+
+
+def test_primary_that_reaches_only_the_second_replica_stays_in_use(cluster):
+    site = Site(cluster, 0)
+    with contextlib.closing(Relay([], "origin", lambda: cluster.origin.port, 0.1)) as distant:
+        primary = cluster.start_proxy(allowed=[distant])
+        site.backup = cluster.start_proxy(allowed=[cluster.replicas[0], distant])
+        site.start_mount([primary], sources=[cluster.replicas[0], distant])
+        site.read_new_files()
+        assert site.backup.get_metric(OBJECT_REQUESTS) == 0
+        with kill_proxies([primary], []):
+            assert site.count_backup_requests() >= 8
+            wait_until(lambda: site.mount.get_status()["preferred_replica"] != distant.url)
+        site.wait_for_primaries()
+        assert site.count_backup_requests() == 0
 
 
 def test_squid_can_be_the_backup(cluster, tmp_path):

@@ -7,20 +7,38 @@ namespace zenith {
 
 void ProxyMonitor::ProbeFailedProxies() {
   for (const int proxy : selector_.ListProxiesToProbe(GetMonotonicTime())) {
-    if (!probed_proxies_.insert(proxy).second) continue;
-    const Route route{proxy, selector_.RankReplicas().front()};
-    HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
-    request.max_response_bytes = kMaxManifestBytes;
-    request.total_timeout = fetch_tuning::kProbeTimeout;
-    ApplyCacheBypass(CacheBypass::kRevalidate, request);
-    http_.Start(std::move(request), [this, route](const StatusOr<HttpClientResponse>& response) {
-      if (!response.ok()) return FinishProbe(route.proxy, response.status());
-      // No other proxy does better with a replica that has failed.
-      if (!selector_.IsReplicaHealthy(route.replica)) return FinishProbe(route.proxy, OkStatus());
-      if (response->status != 200) return FinishProbe(route.proxy, response->ToStatus());
-      ProbeObject(route);
-    });
+    if (probed_proxies_.insert(proxy).second) ProbeManifest(proxy, {});
   }
+}
+
+void ProxyMonitor::ProbeManifest(int proxy, std::map<int, Status> replica_errors) {
+  std::vector<int> replicas = selector_.RankReplicas();
+  for (const auto& [replica, error] : replica_errors) std::erase(replicas, replica);
+  const Route route{proxy, replicas.front()};
+  // A primary that reaches any replica must replace the backups.
+  const bool tries_next_replica = replicas.size() > 1 && !selector_.IsBackupProxy(proxy) &&
+                                  selector_.IsBackupProxy(selector_.RankProxies(Hash()).front());
+  HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
+  request.max_response_bytes = kMaxManifestBytes;
+  request.total_timeout = fetch_tuning::kProbeTimeout;
+  ApplyCacheBypass(CacheBypass::kRevalidate, request);
+  http_.Start(std::move(request), [=, this](const StatusOr<HttpClientResponse>& response) mutable {
+    // No other proxy does better with a preferred replica that has failed.
+    if (response.ok() && replica_errors.empty() && !selector_.IsReplicaHealthy(route.replica)) {
+      return FinishProbe(proxy, OkStatus());
+    }
+    const Status status = response.ok() ? response->ToStatus() : response.status();
+    if (status.ok()) {
+      for (const auto& [replica, error] : replica_errors) {
+        selector_.ReportManifestFailure(replica, proxy, error);
+      }
+      return ProbeObject(route);
+    }
+    const bool may_be_replica_failure = response.ok() || absl::IsDeadlineExceeded(status);
+    if (!tries_next_replica || !may_be_replica_failure) return FinishProbe(proxy, status);
+    replica_errors[route.replica] = status;
+    ProbeManifest(proxy, std::move(replica_errors));
+  });
 }
 
 void ProxyMonitor::ProbeObject(Route route) {

@@ -1,6 +1,7 @@
 // Returns failed proxies to their rank without making a reader wait for them.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "fetch/response_verifier.h"
@@ -21,6 +22,8 @@ class ProxyMonitor {
   void ProbeFailedProxies();
 
  private:
+  // `replica_errors` has the replicas that this probe has tried.
+  void ProbeManifest(int proxy, std::map<int, Status> replica_errors);
   void ProbeObject(Route route);
   void FinishProbe(int proxy, const Status& result);
 

@@ -104,6 +104,25 @@ void RoutePlanner::DemoteFailedHop(Route failed_route, Route working_route, cons
   }
 }
 
+// A manifest request tries one replica only. So if `working_route` bypasses the primaries, one that
+// still responds is not suspect while another replica is healthy.
+void RoutePlanner::ClearResponsivePrimaries(Route working_route) {
+  const auto is_primary = [&](int proxy) {
+    return proxy != kDirect && !selector_.IsBackupProxy(proxy);
+  };
+  const auto is_alternative = [&](int replica) {
+    return replica != working_route.replica && selector_.IsReplicaHealthy(replica);
+  };
+  if (!allows_backups_ || is_primary(working_route.proxy) ||
+      std::ranges::none_of(selector_.ListReplicasInUse(), is_alternative)) {
+    return;
+  }
+  std::erase_if(suspect_routes_, [&](const auto& item) {
+    const int proxy = item.first.proxy;
+    return is_primary(proxy) && context_.response_times[proxy] >= start_time_;
+  });
+}
+
 void RoutePlanner::RecordWorkingRoute(Route route, bool is_replica_known) {
   if (request_.IsObject()) {
     if (route.proxy != kDirect) selector_.ReportProxyDelivery(route.proxy);
@@ -114,6 +133,7 @@ void RoutePlanner::RecordWorkingRoute(Route route, bool is_replica_known) {
     // Judge the proxy only by a manifest of the preferred replica, since that of any other replica
     // may come from a cache.
     if (route.replica != selector_.RankReplicas().front()) return;
+    ClearResponsivePrimaries(route);
   }
   for (const auto& [failed_route, error] : suspect_routes_) {
     DemoteFailedHop(failed_route, route, error, FailureKind::kError);

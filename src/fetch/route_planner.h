@@ -31,6 +31,7 @@ struct RouteContext {
   const uint64_t worker_id = random();
 
   std::map<int, TransferRequest> failed_requests;  // By proxy. Its probe must deliver this object.
+  std::map<int, MonotonicTime> response_times;     // Of the last response, by proxy.
   MonotonicTime upstream_progress_time;            // When a proxy last reported progress.
   MonotonicTime outage_start_time;  // Calls that start from then until `outage_end_time` get
   MonotonicTime outage_end_time;    // kOutageTimeout.
@@ -75,11 +76,13 @@ class RoutePlanner {
   void DemoteSuspectReplicas();
 
  private:
+  void ClearResponsivePrimaries(Route working_route);
   void DemoteReplica(Route route, const Status& error);
 
   RouteContext& context_;
   SourceSelector& selector_;
   const TransferRequest& request_;
+  const MonotonicTime start_time_ = context_.get_time();
   bool allows_backups_ = false;
   std::map<Route, int> attempt_counts_;
   std::map<int, int> proxy_penalties_;

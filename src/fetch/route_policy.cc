@@ -146,6 +146,7 @@ bool RoutePolicy::HandleResponse(const AttemptPointer& attempt,
     return false;
   }
   const Route route = attempt->route;
+  context_.response_times[route.proxy] = context_.get_time();
   if (route.proxy != kDirect)
     selector_.ReportProxyKind(route.proxy, IsFromZenithProxy(response->headers));
   if (request_.IsAuxiliary()) return true;

@@ -422,6 +422,53 @@ TEST_F(RouteBackupTest, IsAskedAfterEveryPrimaryRouteHasFailed) {
   EXPECT_TRUE(IsBackupAsked());
 }
 
+TEST_F(RouteBackupTest, IsNotAskedFirstWhenAnOutageOfAllReplicasEnds) {
+  StartTransfer();
+  for (int round = 0; round < 8; ++round) {
+    RespondToAll(502);
+    const size_t attempt_count = attempts_.size();
+    while (attempts_.size() == attempt_count) AdvanceTime(fetch_tuning::kCheckInterval);
+    EXPECT_NE(attempts_.back()->route.proxy, kBackup);
+  }
+}
+
+TEST_F(RouteBackupTest, RanksAfterAPrimaryThatWasOnlySlower) {
+  selector_.ReportProxyFailure(0, UnavailableError("slow"), now_, FailureKind::kSlow);
+  selector_.ReportProxyFailure(1, UnavailableError("refused"), now_);
+  StartTransfer();
+  EXPECT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}));
+}
+
+TEST_F(RouteBackupTest, MayNotRedirectAHotObjectToThePrimaries) {
+  selector_.ReportProxyKind(0, /*is_zenith_proxy=*/true);
+  StartTransfer();
+  AdvanceTime(2s);
+  ASSERT_TRUE(IsBackupAsked());
+  for (const AttemptPointer& attempt : attempts_) {
+    EXPECT_EQ(attempt->may_spread, attempt->route.proxy != kBackup);
+  }
+}
+
+TEST_F(RouteBackupTest, AManifestDemotesThePrimariesOnlyIfTheyReachNoOtherReplica) {
+  const auto fetch_manifest_from_backup = [&] {
+    StartTransfer({.kind = TransferKind::kManifest, .only_replica = 0});
+    for (const size_t index : {0, 1}) Respond(index, 502);
+    Respond(2, 200);
+  };
+  fetch_manifest_from_backup();
+  EXPECT_THAT(ListDemotedSources(), ElementsAre());
+  selector_.ReportManifestFailure(1, 0, UnavailableError("unreachable"));
+  fetch_manifest_from_backup();
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy0", "proxy1"));
+}
+
+TEST_F(RouteBackupTest, AManifestDemotesUnresponsivePrimaries) {
+  StartTransfer({.kind = TransferKind::kManifest, .only_replica = 0});
+  AdvanceTime(2s);
+  Respond(2, 200);
+  EXPECT_THAT(ListDemotedSources(), ElementsAre("proxy0", "proxy1"));
+}
+
 TEST_F(RouteRetryTest, AnAbsentObjectFailsWithoutWaitingForARemovedReplica) {
   selector_.SetPublishedReplicas({1, {"replica1"}, {"replica0"}});
   selector_.ReportReplicaRevision(1, 7);

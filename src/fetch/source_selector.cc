@@ -250,6 +250,13 @@ void SourceSelector::ReportProxyFailure(int proxy, const Status& error, Monotoni
                                         FailureKind kind) {
   const MutexLock lock(mutex_);
   proxies_[proxy].RecordFailure(error, now, kFirstProxyBackoff, kind);
+  const auto primaries = std::span(proxies_).first(proxy_count());
+  const auto is_healthy = [](const Source& source) { return source.status.is_healthy; };
+  if (!HasBackupProxies() || std::ranges::any_of(primaries, is_healthy)) return;
+  // A slow primary still works, so it ranks before the backups.
+  for (Source& primary : primaries) {
+    if (std::exchange(primary.is_slow, false)) primary.RecordDelivery();
+  }
 }
 
 void SourceSelector::ReportProxyAlive(int proxy, MonotonicTime now) {

@@ -35,7 +35,7 @@ HttpClientRequest MakeHttpRequest(const SourceSelector& selector, Route route,
     if (owner != route.proxy && owner != kDirect) {
       request.headers.Add(kOwnerHeader, selector.proxy_url(owner));
     }
-  } else if (selector.proxy_count() > 1) {
+  } else if (selector.proxy_count() > 1 && !selector.IsBackupProxy(route.proxy)) {
     request.headers.Add(kMaySpreadHeader, "1");
   }
   return request;
