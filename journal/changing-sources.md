@@ -52,6 +52,20 @@ may have a new owner. It answers from a published replica instead, which also se
 
 ## Failures
 
+A review by a model found these:
+
+- Published mirrors whose `--upstream` was removed followed only each other, and silently got no new revision. A mirror now leaves
+  a removed upstream only for the origin or a confirming replica.
+- A primary that could not reach the preferred replica lost all content requests to a backup that could, and never returned, since manifest polls
+  and probes tried that replica only. The probe now tries every replica. Never demoting a primary for a manifest was rejected: each job start would wait for a paused one.
+- A primary that was demoted as slow ranked after the backups when its sibling failed.
+- A proxy kept using a removed `--allow` URL for as long as it answered, even with a frozen manifest.
+- A mount that had lost its cache asked only its configured URLs, so it could start below a revision that a published replica had given it.
+- The packaged proxy configuration lacked `trust`, so every site would have needed an edit.
+- A proxy that accepted any root key passed the tests, because the other repository's key list was not the newer one.
+
+Earlier:
+
 - The list was first written with a rename, which the broker refuses to a mount daemon. Only the test with a restored origin failed, since the
   trust record has the same list otherwise. Two copies are now overwritten in turn.
 - After a restore, the next list omitted the lost replica without removing it. The proxy learned that first, and refused the worker's only working URL.
