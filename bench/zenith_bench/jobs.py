@@ -35,7 +35,8 @@ CORPUS_PLANS = {"scatter": ["--pattern=scatter", "--files=300"],
                 "sparse-mmap": ["--pattern=sparse-mmap", "--files=12"]}
 
 # The same for jobs that read a generated release.
-GENERATED_PLANS = {"synthetic": "--pattern=packages", "mapped": "--pattern=mapped-packages"}
+GENERATED_PLANS = {"synthetic": "--pattern=packages", "mapped": "--pattern=mapped-packages",
+                   "scattered": "--pattern=scatter"}
 
 # Maps a job to a pipeline whose output is compared with local disk's. CernVM-FS lists its markers.
 SHELL_JOBS = {

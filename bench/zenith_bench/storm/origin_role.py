@@ -25,6 +25,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="workers arrive at random times in it (default: %(default)s)")
     parser.add_argument("--omit-variant", type=int, metavar="INDEX",
                         help="no worker runs this variant, so the next storm's history lacks it")
+    parser.add_argument("--unrelated-jobs", action="store_true",
+                        help="workers take the variants in turn, and not by Zipf's law")
     exclusive = parser.add_mutually_exclusive_group()
     exclusive.add_argument("--fault", choices=coordination.FAULTS,
                            help="hits one server or every fifth worker, in mid-window")
@@ -60,6 +62,7 @@ def run_storm(paths: workspace.Workspace, group: ProcessGroup, keys: Path, varia
     coordinator.publish_document("site", {
         "root_key": (keys / "root.pub").read_text(),
         "variants": [index for index in range(len(variants)) if index != arguments.omit_variant],
+        "has_unrelated_jobs": arguments.unrelated_jobs,
         "proxy_urls": [proxy["sender"] for proxy in proxies]})
     worker_count = len(coordinator.run_barrier("workers-ready", arguments.workers))
 

@@ -73,6 +73,8 @@ def summarize_storm(storm: Record, storms: Iterable[Record]) -> dict[str, str]:
                 "worker CPU s": get_percentile((worker["cpu_s"] for worker in workers), 0.5),
                 "max upload ratio": get_percentile(upload_ratios, 1),
                 "compute %": 100 * sum(worker["compute_cpu_s"] for worker in workers)
+                / compute_demand_s,
+                "steal %": 100 * sum(worker["compute_steal_s"] for worker in workers)
                 / compute_demand_s}
     return {**{name: f"{value:.0f}" for name, value in counts.items()},
             **{name: "" if math.isnan(value) else f"{value:.2f}"

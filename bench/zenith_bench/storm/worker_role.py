@@ -46,6 +46,13 @@ def reserve_port() -> socket.socket:
     return reservation
 
 
+def choose_variant(site: Record, index: int) -> int:
+    ranks: list[int] = site["variants"]
+    if site["has_unrelated_jobs"]:
+        return ranks[index % len(ranks)]
+    return random.Random(index).choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
+
+
 def run_scheduled_job(worker: Worker, job: Job, schedule: Record, memory: mmap.mmap,
                       is_victim: bool) -> Record:
     arrival_s = random.Random(f"arrival {worker.index}").uniform(0, schedule["window_s"])
@@ -62,13 +69,14 @@ def run_scheduled_job(worker: Worker, job: Job, schedule: Record, memory: mmap.m
 
 def compute_until_jobs_end(paths: workspace.Workspace, client: CoordinatorClient,
                            core_count: int) -> Record:
-    """Returns the CPU time that `core_count` busy processes asked for, and that they got."""
+    """Returns the CPU time that `core_count` busy processes asked for and got, and steal time."""
     with ProcessGroup(paths.log_directory) as group:
         for _ in range(core_count):
             group.start_process("compute", ["sha256sum", "/dev/zero"])
-        start_time = time.monotonic()
+        start_time, cpu_at_start = time.monotonic(), coordination.read_machine_cpu_seconds()
         client.wait_for_document("jobs-ended")
         return {"compute_demand_s": core_count * (time.monotonic() - start_time),
+                "compute_steal_s": coordination.measure_machine_cpu_since(cpu_at_start)["steal_s"],
                 "compute_cpu_s": sum(group.get_cpu_seconds().values())}
 
 
@@ -77,8 +85,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     index = arguments.machine_index
     client = CoordinatorClient(arguments, str(index))
     site = client.wait_for_document("site")
-    ranks = site["variants"]
-    variant = random.Random(index).choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
+    variant = choose_variant(site, index)
     job = workload.restore_variant(paths, arguments.pair,
                                    client.wait_for_document(f"variant-{variant}"))
     metrics_socket = reserve_port()
