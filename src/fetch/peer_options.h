@@ -13,7 +13,7 @@ struct PeerOptions {
   // off by default because it opens a port. The packaged worker configuration turns it on, as every
   // site with proxies should; see journal/peer-sets.md.
   std::optional<HostPort> listen_address;
-  uint64_t upload_bytes_per_second = 256 * kMiB;
+  uint64_t upload_bytes_per_second = kGiB;
   // Bounds the responses that are copied from the cache, and a quarter of it the requests' bodies.
   uint64_t buffer_bytes = 32 * kMiB;
 };

@@ -1,7 +1,7 @@
 #include "fetch/peer_policy.h"
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 namespace zenith {
 
@@ -57,11 +57,6 @@ bool SourceLoad::HasRoom() const {
   return request_count_ < limits_.max_requests && requested_bytes_ < GetWindowBytes();
 }
 
-bool SourceLoad::HasSpareCapacity() const {
-  return HasRoom() && static_cast<double>(requested_bytes_) <=
-                          bytes_per_second_ * ToSeconds(2 * round_trip_time_);
-}
-
 Duration SourceLoad::EstimateResponseTime(uint64_t size) const {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
       seconds_per_byte_ * static_cast<double>(size + kRequestOverheadBytes)));
@@ -70,32 +65,22 @@ Duration SourceLoad::EstimateResponseTime(uint64_t size) const {
 bool Peer::IsRefreshDue(bool is_urgent, MonotonicTime now) const {
   Duration interval = kRefreshInterval;
   if (!is_responsive) {
-    interval = kFirstRecoveryInterval * (1 << std::min(refusal_count, kMaxRecoveryDoublings));
+    interval = kFirstRecoveryInterval * (1 << std::max(suspension_count - 1, 0));
   } else if (is_urgent && is_downloading && now - use_time < kPeerReplacementTime) {
     interval = kUrgentRefreshInterval;
   }
   return now - refresh_time >= interval;
 }
 
-PeerPolicy::Choice PeerPolicy::ChooseSource(std::span<const PeerPointer> peers,
-                                            const Query& query) const {
-  Choice choice = FindBestPeer(peers, query);
-  const Peer* peer = choice.peer.get();
-  const bool uses_spare_capacity = !query.is_urgent && (peer == nullptr || peer->is_downloading) &&
-                                   proxy_load_.HasSpareCapacity();
-  if (!choice.has_holder || uses_spare_capacity ||
-      AreProxiesFaster(peer != nullptr ? peer->load : peer_load_)) {
-    choice.source = Source::kProxies;
-  } else {
-    choice.source = peer != nullptr ? Source::kPeer : Source::kQueue;
-  }
-  return choice;
+void Peer::Suspend() {
+  is_responsive = false;
+  suspension_count = std::min(suspension_count, kMaxRecoveryDoublings) + 1;
 }
 
-PeerPolicy::Choice PeerPolicy::FindBestPeer(std::span<const PeerPointer> peers,
-                                            const Query& query) {
+PeerPolicy::Choice PeerPolicy::ChooseSource(std::span<const PeerPointer> peers,
+                                            const Query& query) const {
   Choice choice;
-  std::tuple<uint64_t, bool, double> best_score;
+  std::pair<uint64_t, double> best_score;
   for (const PeerPointer& peer : peers) {
     const uint64_t held_bytes =
         peer->is_responsive ? peer->inventory.CountHeldBytes(query.object, query.blocks) : 0;
@@ -104,10 +89,13 @@ PeerPolicy::Choice PeerPolicy::FindBestPeer(std::span<const PeerPointer> peers,
     if (!query.is_urgent && !peer->load.HasRoom()) continue;
     const double cost =
         peer->load.seconds_per_byte() * static_cast<double>(peer->load.request_count() + 1);
-    const std::tuple score(held_bytes, !peer->is_downloading, -cost);
+    const std::pair score(held_bytes, -cost);
     if (score <= best_score) continue;
     choice.peer = peer;
     best_score = score;
+  }
+  if (choice.has_holder && !AreProxiesFaster(choice.peer ? choice.peer->load : peer_load_)) {
+    choice.source = choice.peer ? Source::kPeer : Source::kQueue;
   }
   return choice;
 }
@@ -122,10 +110,6 @@ Duration PeerPolicy::GetHedgeDelay(uint64_t size, bool is_demand) const {
   return std::clamp(std::max(kResponseTimesPerDemandHedge * expected_time,
                              kRoundTripsPerDemandHedge * peer_load_.round_trip_time()),
                     kMinDemandHedgeDelay, kMaxPeerHedgeDelay);
-}
-
-bool PeerPolicy::AreProxiesSlower() const {
-  return proxy_load_.seconds_per_byte() > kSignificantSpeedRatio * peer_load_.seconds_per_byte();
 }
 
 bool PeerPolicy::AreProxiesFaster(const SourceLoad& peer_load) const {

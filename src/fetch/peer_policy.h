@@ -31,9 +31,6 @@ class SourceLoad {
   // kTargetQueueTime. So the window grows until responses take that long.
   uint64_t GetWindowBytes() const;
   bool HasRoom() const;
-  // True while the bytes in flight are under two round trips' worth. That bound grows only as long
-  // as the source has no queue, and falls to one request otherwise.
-  bool HasSpareCapacity() const;
   Duration EstimateResponseTime(uint64_t size) const;
 
   size_t request_count() const { return request_count_; }
@@ -58,13 +55,15 @@ class SourceLoad {
 struct Peer {
   // Returns true if its inventory is to be requested. `is_urgent`: a fetch has found no holder.
   bool IsRefreshDue(bool is_urgent, MonotonicTime now) const;
+  // Call when it is late, refuses, or lacks a block that it has listed.
+  void Suspend();
 
   std::string address;
   PeerInventory inventory;
   SourceLoad load{fetch_tuning::kSinglePeerWindow};
   bool is_responsive = false;  // Only then is it asked for blocks.
   bool is_downloading = false;
-  int refusal_count = 0;       // Since its last response with status 200.
+  int suspension_count = 0;    // Since its latest delivery of blocks.
   MonotonicTime use_time;      // Of its introduction or its latest delivery.
   MonotonicTime refresh_time;  // Of the end of the latest request for its inventory.
 
@@ -76,8 +75,7 @@ struct Peer {
 using PeerPointer = std::shared_ptr<Peer>;
 
 // A fetch goes to the fastest peer that has its blocks, and to the proxies if there is none or they
-// are much faster. A peer whose own job is starting comes after the idle ones and after the
-// proxies' spare capacity. Beyond that, the proxies are kept for the blocks that no peer has.
+// are much faster. So the proxies are kept for the blocks that no peer has.
 class PeerPolicy {
  public:
   struct Query {
@@ -95,13 +93,11 @@ class PeerPolicy {
   Choice ChooseSource(std::span<const PeerPointer> peers, const Query& query) const;
   // Returns the time after which a request of `size` bytes is repeated at another source.
   Duration GetHedgeDelay(uint64_t size, bool is_demand) const;
-  bool AreProxiesSlower() const;
 
   SourceLoad& proxy_load() { return proxy_load_; }
   SourceLoad& peer_load() { return peer_load_; }
 
  private:
-  static Choice FindBestPeer(std::span<const PeerPointer> peers, const Query& query);
   bool AreProxiesFaster(const SourceLoad& peer_load) const;
 
   SourceLoad proxy_load_{fetch_tuning::kProxyWindow};

@@ -15,13 +15,13 @@ constexpr ObjectKey kObject = 1;
 
 // Sends the requests of `load` to a source that serves them in order, on a simulated clock.
 struct SimulatedSource {
-  // Keeps requests in flight for a second while `has_room` is true. Returns their largest number.
-  size_t RunSecond(SourceLoad& load, bool (SourceLoad::*has_room)() const = &SourceLoad::HasRoom) {
+  // Keeps requests in flight for a second while `load` has room. Returns their largest number.
+  size_t RunSecond(SourceLoad& load) {
     const MonotonicTime end_time = now + 1s;
     size_t max_request_count = 0;
     delivered_bytes = 0;
     while (now < end_time) {
-      while ((load.*has_room)()) {
+      while (load.HasRoom()) {
         send_time = std::max(send_time, now) + Duration(1s) * kRequestBytes / bytes_per_second;
         responses.emplace_back(load.BeginRequest(kRequestBytes, now), send_time + latency);
       }
@@ -66,15 +66,6 @@ TEST(SourceLoadTest, TheWindowFollowsTheRateWithinItsLimits) {
   EXPECT_EQ((SimulatedSource{10 * kGiB, 2ms}.RunSecond(narrow_load)), 5);
 }
 
-TEST(SourceLoadTest, OnlyASourceWithoutAQueueHasSpareCapacityForSeveralRequests) {
-  SourceLoad load(fetch_tuning::kProxyWindow);
-  SimulatedSource source{kGiB, 2ms};
-  EXPECT_GT(source.RunSecond(load, &SourceLoad::HasSpareCapacity), 8);
-  source.latency = 20ms;  // Other workers' requests are ahead.
-  source.RunSecond(load, &SourceLoad::HasSpareCapacity);
-  EXPECT_EQ(source.RunSecond(load, &SourceLoad::HasSpareCapacity), 1);
-}
-
 TEST(SourceLoadTest, RefusedAndCancelledRequestsNeverMakeASourceLookFaster) {
   SourceLoad load(fetch_tuning::kSinglePeerWindow);
   load.RecordResponseTime(kRequestBytes, 20ms);
@@ -94,9 +85,8 @@ class PeerPolicyTest : public testing::Test {
     policy_.peer_load().RecordResponseTime(kRequestBytes, 10ms);
   }
 
-  PeerPointer AddHolder(Duration response_time, bool is_downloading = false) {
-    const auto peer =
-        std::make_shared<Peer>(Peer{.is_responsive = true, .is_downloading = is_downloading});
+  PeerPointer AddHolder(Duration response_time) {
+    const auto peer = std::make_shared<Peer>(Peer{.is_responsive = true});
     const InventoryEntry entry{kObject, {0, kRequestBytes}};
     peer->inventory.AddEntries({&entry, 1});
     peer->load.RecordResponseTime(kRequestBytes, response_time);
@@ -117,33 +107,28 @@ class PeerPolicyTest : public testing::Test {
   std::vector<PeerPointer> peers_;
 };
 
-TEST_F(PeerPolicyTest, AStartingPeerComesAfterIdlePeersAndTheProxiesSpareCapacity) {
-  const PeerPointer starting_peer = AddHolder(1ms, /*is_downloading=*/true);
-  const PeerPointer idle_peer = AddHolder(15ms);
+TEST_F(PeerPolicyTest, TheFastestPeerWithRoomInItsWindowIsChosen) {
+  const PeerPointer slow_peer = AddHolder(15ms);
+  const PeerPointer fast_peer = AddHolder(1ms);
+  EXPECT_EQ(ChooseSource().peer, fast_peer);
+  FillWindow(fast_peer->load);
   EXPECT_EQ(ChooseSource().source, Source::kPeer);
-  EXPECT_EQ(ChooseSource().peer, idle_peer);
-  FillWindow(idle_peer->load);
-  EXPECT_EQ(ChooseSource().source, Source::kProxies);
-  policy_.proxy_load().BeginRequest(kRequestBytes, now_);
-  EXPECT_EQ(ChooseSource().source, Source::kPeer);
-  EXPECT_EQ(ChooseSource().peer, starting_peer);
+  EXPECT_EQ(ChooseSource().peer, slow_peer);
 }
 
-TEST_F(PeerPolicyTest, LoadedProxiesGetOnlyTheBlocksThatNoPeerHas) {
+TEST_F(PeerPolicyTest, EquallyFastProxiesGetOnlyTheBlocksThatNoPeerHas) {
   FillWindow(AddHolder(10ms)->load);
-  policy_.proxy_load().BeginRequest(kRequestBytes, now_);
   EXPECT_EQ(ChooseSource().source, Source::kQueue);
   EXPECT_EQ(ChooseSource(/*is_urgent=*/false, kObject + 1).source, Source::kProxies);
   EXPECT_FALSE(ChooseSource(/*is_urgent=*/false, kObject + 1).has_holder);
 }
 
-TEST_F(PeerPolicyTest, DemandIgnoresWindowsAndMayUseAStartingPeer) {
-  FillWindow(AddHolder(10ms, /*is_downloading=*/true)->load);
+TEST_F(PeerPolicyTest, DemandIgnoresWindows) {
+  FillWindow(AddHolder(10ms)->load);
   EXPECT_EQ(ChooseSource(/*is_urgent=*/true).source, Source::kPeer);
 }
 
 TEST_F(PeerPolicyTest, NoFetchWaitsForPeersThatAreMuchSlowerThanTheProxies) {
-  policy_.proxy_load().BeginRequest(kRequestBytes, now_);
   const PeerPointer peer = AddHolder(21ms);
   EXPECT_EQ(ChooseSource().source, Source::kProxies);
   EXPECT_EQ(ChooseSource(/*is_urgent=*/true).source, Source::kProxies);
@@ -153,7 +138,6 @@ TEST_F(PeerPolicyTest, NoFetchWaitsForPeersThatAreMuchSlowerThanTheProxies) {
 }
 
 TEST_F(PeerPolicyTest, ALatePeerIsNoHolder) {
-  policy_.proxy_load().BeginRequest(kRequestBytes, now_);
   AddHolder(1ms)->is_responsive = false;
   EXPECT_EQ(ChooseSource().source, Source::kProxies);
   const PeerPointer other_peer = AddHolder(15ms);
@@ -187,11 +171,12 @@ TEST_F(PeerPolicyTest, ALatePeerIsPolledSoonAndOneThatKeepsRefusingRarely) {
   peer.is_downloading = true;
   EXPECT_EQ(get_interval(/*is_urgent=*/false), 1s);
   EXPECT_EQ(get_interval(/*is_urgent=*/true), 50ms);
-  peer.is_responsive = false;
+  peer.Suspend();
   EXPECT_EQ(get_interval(/*is_urgent=*/false), 30ms);
-  peer.refusal_count = 2;
+  peer.Suspend();
+  peer.Suspend();
   EXPECT_EQ(get_interval(/*is_urgent=*/false), 120ms);
-  peer.refusal_count = 1000;
+  for (int count = 0; count < 1000; ++count) peer.Suspend();
   EXPECT_EQ(get_interval(/*is_urgent=*/true), 960ms);
 }
 

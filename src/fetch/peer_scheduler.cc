@@ -134,7 +134,8 @@ void PeerScheduler::AssignFetches() {
   std::erase_if(fetches_, [](const FetchPointer& fetch) { return !fetch->callback; });
   if (fetches_.empty()) return;
   const MonotonicTime now = GetMonotonicTime();
-  std::vector<FetchPointer> unassigned_fetches;
+  // Queueing for the proxies' window is useful only if a peer may get the blocks meanwhile.
+  const bool are_peers_useful = now - peer_delivery_time_ < fetch_tuning::kDeliveryLifetime;
   bool lacks_holder = false;
   for (const FetchPointer& fetch : fetches_) {
     if (!fetch->requests.empty()) {
@@ -149,15 +150,11 @@ void PeerScheduler::AssignFetches() {
     lacks_holder |= !choice.has_holder;
     if (choice.source == PeerPolicy::Source::kPeer) {
       RequestFromPeer(fetch, choice.peer);
-    } else if (choice.source == PeerPolicy::Source::kQueue) {
-      continue;
-    } else if (is_urgent || (choice.has_holder && policy_.proxy_load().HasSpareCapacity())) {
+    } else if (choice.source == PeerPolicy::Source::kProxies &&
+               (is_urgent || !are_peers_useful || policy_.proxy_load().HasRoom())) {
       RequestFromProxies(fetch);
-    } else {
-      unassigned_fetches.push_back(fetch);
     }
   }
-  AssignToProxies(std::move(unassigned_fetches), now);
   peer_set_.RefreshInventories(lacks_holder);
   hedge_timer_.RunAfter(fetch_tuning::kMinDemandHedgeDelay);
 }
@@ -167,7 +164,7 @@ void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
   const Duration delay =
       policy_.GetHedgeDelay(latest.ticket.size, fetch->policy.priority == FetchPriority::kDemand);
   if (latest.is_verifying || now - latest.ticket.start_time < delay) return;
-  if (latest.peer != nullptr) latest.peer->is_responsive = false;
+  if (latest.peer != nullptr && latest.peer->is_responsive) latest.peer->Suspend();
   // Peers may fail together, so the proxies are the third source at the latest.
   const PeerPointer peer =
       fetch->requests.size() == 1
@@ -181,19 +178,6 @@ void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
     return;
   }
   PeerMetrics::Get().hedges.Increment();
-}
-
-void PeerScheduler::AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now) {
-  // Queueing here is useful only if a peer may get the blocks meanwhile.
-  const bool are_peers_useful = now - peer_delivery_time_ < fetch_tuning::kDeliveryLifetime;
-  // Workers that advance in lockstep then take different blocks from the proxies, and swap them.
-  if (are_peers_useful && policy_.proxy_load().HasRoom() && policy_.AreProxiesSlower()) {
-    std::ranges::shuffle(fetches, random_);
-  }
-  for (const FetchPointer& fetch : fetches) {
-    if (are_peers_useful && !policy_.proxy_load().HasRoom()) return;
-    RequestFromProxies(fetch);
-  }
 }
 
 void PeerScheduler::RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer) {
@@ -238,10 +222,12 @@ void PeerScheduler::AcceptPeerBlocks(const FetchPointer& fetch, const RequestPoi
     peer_set_.RecordFailure(peer, response.status());
     return EndRequest(fetch, request);
   }
-  if (blocks.size() < request->blocks.size()) {
+  if (blocks.size() == request->blocks.size()) {
+    peer.suspension_count = 0;
+  } else {
     // It has evicted blocks, so the rest of its inventory is doubtful too.
     peer.inventory.RemoveObject(fetch->key);
-    peer.is_responsive = false;
+    peer.Suspend();
   }
   if (!blocks.empty()) {
     const SharedBytes bytes = response->TakeBody();

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <list>
-#include <random>
 
 #include "fetch/peer_set.h"
 #include "fetch/peer_transfer.h"
@@ -35,7 +34,6 @@ class PeerScheduler {
 
   void AssignFetches();
   void HedgeIfLate(const FetchPointer& fetch, MonotonicTime now);
-  void AssignToProxies(std::vector<FetchPointer> fetches, MonotonicTime now);
 
   void RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer);
   void HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
@@ -56,7 +54,6 @@ class PeerScheduler {
   std::list<FetchPointer> fetches_;  // The oldest first.
   PeerPolicy policy_;
   MonotonicTime peer_delivery_time_;
-  std::minstd_rand random_{std::random_device()()};
   ResponseVerifier verifier_{*http_, 4};
 };
 

@@ -58,12 +58,13 @@ void PeerSet::RecordFailure(Peer& peer, const Status& error) {
 bool PeerSet::RecordResponse(Peer& peer, const StatusOr<HttpClientResponse>& response) {
   if (absl::IsCancelled(response.status())) return false;
   peer.is_responsive = response.ok() && response->status == 200;
-  peer.refusal_count = peer.is_responsive ? 0 : peer.refusal_count + 1;
   if (peer.is_responsive) {
     peer.is_downloading = response->headers.Contains(kDownloadingHeader);
   } else if (!response.ok()) {
     RecordFailure(peer, response.status());
-  } else if (response->status != kUploadLimitStatus) {
+  } else if (response->status == kUploadLimitStatus) {
+    peer.Suspend();
+  } else {
     RecordFailure(peer, UnavailableError("unexpected HTTP status {}", response->status));
   }
   return peer.is_responsive;

@@ -109,7 +109,7 @@ inline constexpr Duration kPeerFailureLifetime = 2min;
 // Between requests for a peer's inventory: usually, and while it may be getting a missing block.
 inline constexpr Duration kRefreshInterval = 1s;
 inline constexpr Duration kUrgentRefreshInterval = 50ms;
-// The same for a peer that was late or has refused. It doubles with each further refusal.
+// The same for a peer that was late or has refused. It doubles until the peer delivers.
 inline constexpr Duration kFirstRecoveryInterval = 30ms;
 inline constexpr int kMaxRecoveryDoublings = 5;
 

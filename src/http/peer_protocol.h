@@ -58,7 +58,7 @@ inline constexpr std::string_view kPeerBlocksUrlPath = "/blocks";
 // In that response, "1" or "0" for each listed block.
 inline constexpr std::string_view kIncludedBlocksHeader = "Zenith-Included-Blocks";
 
-// "1" on a peer's responses while it is downloading, so that idle peers are preferred.
+// "1" on a peer's responses while it is downloading, so that its inventory is polled more often.
 inline constexpr std::string_view kDownloadingHeader = "Zenith-Downloading";
 // A peer's response to either request while an upload limit is reached.
 inline constexpr int kUploadLimitStatus = 503;

@@ -215,6 +215,23 @@ TEST_F(PeerExchangeTest, APeerThatPausesCostsAHedgeAndNoTimeout) {
   EXPECT_EQ(GetPeerCounter("failures"), failure_count);
 }
 
+TEST_F(PeerExchangeTest, APeerThatListsBlocksButNeverSendsThemIsRetriedWithBackoff) {
+  const auto peer = AddFakePeer([](const HttpResponder& responder) {
+    responder.Send({200, MakeHeaders(kIncludedBlocksHeader, "0")});
+  });
+  Worker& worker = AddWorker();
+  const double request_count = GetPeerCounter("requests");
+  ASSERT_TRUE(FetchUntil(worker, 0, 1, [&] { return GetPeerCounter("requests") > request_count; }));
+  // While the proxies do not answer, the peer is asked whenever it counts as responsive.
+  proxy_.reset();
+  const MonotonicTime start_time = GetMonotonicTime();
+  const auto call = worker.fetcher->FetchBlocks(pack_, ListBlocks(0, 1), FetchPriority::kDemand,
+                                                [](const StatusOr<FetchedBytes>&) {});
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  const double retry_count = GetPeerCounter("requests") - request_count;
+  EXPECT_LE(retry_count, 7 + 2 * ToSeconds(GetMonotonicTime() - start_time));
+}
+
 TEST_F(PeerExchangeTest, APeerThatNeverAnswersIsNotAskedForBlocks) {
   std::atomic<bool> was_contacted = false;
   const auto peer = AddFakePeer(HoldRequest, [&](const HttpResponder& responder) {
