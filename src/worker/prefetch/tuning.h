@@ -46,10 +46,9 @@ inline constexpr uint64_t kMaxQueuedReplayBytes = 64 * kMiB;
 // What follows a miss in the order of a trace, and overtakes the other predictions.
 inline constexpr uint64_t kContinuationBytes = 2 * kMiB;
 // A subtree of this size is requested whole and in the order of its packs, which needs the fewest
-// requests and decompresses each block once.
+// requests and decompresses each block once. So is this much of a file, because the order of its
+// page faults differs between builds.
 inline constexpr uint64_t kMaxGroupBytes = 4096 * kKiB;
-// The order of the page faults in a file differs between builds, so this much of it is one group.
-inline constexpr uint64_t kMaxFileGroupBytes = 32 * kMiB;
 // The packs that cross the WAN ahead of a job: its bandwidth-delay product is 125 MB at 10 Gbit/s
 // and 100 ms.
 inline constexpr uint64_t kDistantWindowBytes = 256 * kMiB;

@@ -172,8 +172,8 @@ TraceReplay::Cursor TraceReplay::FindFileGroup(uint32_t unit) const {
                                                     }) -
                        units.begin());
   };
-  const uint64_t offset = model_.units()[unit].offset / kMaxFileGroupBytes * kMaxFileGroupBytes;
-  return {-1, find_offset(offset), find_offset(offset + kMaxFileGroupBytes)};
+  const uint64_t offset = model_.units()[unit].offset / kMaxGroupBytes * kMaxGroupBytes;
+  return {-1, find_offset(offset), find_offset(offset + kMaxGroupBytes)};
 }
 
 uint64_t TraceReplay::GetMaxPackageBytes() const {
