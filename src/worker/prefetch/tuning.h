@@ -33,6 +33,13 @@ inline constexpr WasteBudget::Limits kNearbyLimits{.initial_bytes = 168 * kMiB,
 // For the order of a trace. It leaves the rest of the budget to the surroundings of misses.
 inline constexpr WasteBudget::Limits kOrderedLimits{.initial_bytes = 144 * kMiB,
                                                     .waste_ratio = 0.85};
+// A job that misses in distant packages follows no trace's order. That order then leaves even more
+// of the budget to the packages that the job enters.
+inline constexpr uint64_t kReservedBytesPerDistantMiss = 48 * kMiB;
+inline constexpr uint64_t kMaxReservedBytes = 144 * kMiB;
+// Such a job also gets the catalogs of the traces, which saves a round trip per package.
+inline constexpr uint32_t kDistantMissesBeforeCatalogs = 2;
+inline constexpr uint64_t kMaxFetchedCatalogBytes = 4 * kMiB;
 // A job's report cannot tell the files of a chunk apart, so chunks start small. Those in the order
 // of a trace grow to this fraction of the earlier ones.
 inline constexpr uint64_t kMinChunkBytes = 512 * kKiB;

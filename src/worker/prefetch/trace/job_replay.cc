@@ -102,9 +102,22 @@ bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   if (active_releases_.empty()) return is_traced;
   context_.executor.Resume();
   Refill();
-  if (is_traced && predicts_content_ && context_.executor.site().IsCold())
-    RequestDistantUnits(*release);
-  return is_traced;
+  if (!is_traced || !predicts_content_) return is_traced;
+  if (context_.executor.site().IsCold()) RequestDistantUnits(*release);
+  if (release->replay.GetDistantMissCount() >= kDistantMissesBeforeCatalogs)
+    FetchCatalogs(*release);
+  return true;
+}
+
+void JobReplay::FetchCatalogs(Release& release) {
+  if (std::exchange(release.are_catalogs_fetched, true)) return;
+  std::vector<BlockRef> blocks;
+  uint64_t byte_count = 0;
+  for (const ObjectRef& catalog : release.traces->catalogs) {
+    if ((byte_count += catalog.size) > kMaxFetchedCatalogBytes) break;
+    blocks.push_back(MakeWholeObjectBlock(catalog));
+  }
+  context_.executor.SubmitGuess(catalog_stream_, blocks);
 }
 
 bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
@@ -160,7 +173,13 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
       queue.stream->is_urgent
           ? 2 * kMaxNearbyChunkBytes
           : std::min(kMaxQueuedReplayBytes, context_.executor.max_lookahead_bytes() / 4);
-  while (*queue.queued_bytes < std::min(queue.stream->GetAvailableBytes(), max_queued_bytes)) {
+  const uint64_t reserved_bytes =
+      queue.stream->is_urgent
+          ? 0
+          : std::min(release.replay.GetDistantMissCount() * kReservedBytesPerDistantMiss,
+                     kMaxReservedBytes);
+  while (*queue.queued_bytes < max_queued_bytes &&
+         *queue.queued_bytes + reserved_bytes < queue.stream->GetAvailableBytes()) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
     if (units.empty()) return;
     uint64_t cost_bytes = 0;

@@ -7,6 +7,7 @@
 #include "worker/prefetch/prefetch_context.h"
 #include "worker/prefetch/trace/release_traces.h"
 #include "worker/prefetch/trace/trace_replay.h"
+#include "worker/prefetch/tuning.h"
 
 namespace zenith {
 
@@ -46,7 +47,8 @@ class JobReplay {
     ReleaseTracesPtr traces;
     TraceReplay replay;
     bool is_started = false;
-    bool are_catalogs_requested = false;
+    bool are_catalogs_requested = false;  // For the site.
+    bool are_catalogs_fetched = false;    // For this worker.
   };
   struct Queue {
     TraceReplay::Kind kind;
@@ -58,6 +60,7 @@ class JobReplay {
   Release* FindRelease(std::string_view path);
   bool ObserveTracedStep(Release& release, const ProfileStep& step, Profile& inferred_steps);
   void RequestDistantUnits(Release& release);
+  void FetchCatalogs(Release& release);
   void RefillQueue(const Queue& queue, Release& release);
   // Resolves the paths of `units` on the pool, and submits each as soon as its catalogs are loaded.
   // The last batch gets `on_started`.
@@ -69,6 +72,8 @@ class JobReplay {
   const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
   const std::array<Queue, 2> queues_;
   const PrefetchStreamPtr distant_stream_ = MakeStream({PrefetchTarget::kSite});
+  const PrefetchStreamPtr catalog_stream_ =
+      MakeStream({PrefetchTarget::kWorker, budget_, kNearbyLimits});
   std::function<void()> on_room_;
   std::list<Release> releases_;
   std::list<Release*> active_releases_;  // Those that may have predictions, last observed first.

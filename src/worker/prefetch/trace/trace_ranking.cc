@@ -65,7 +65,9 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
       bits = std::log2(static_cast<double>(model_.units().size())) + kLackedFileBits;
     } else {
       const uint32_t position = model_.GetFilePosition(trace, path_index);
-      score.is_in_order = IsNextInOrder(trace, position, is_hidden);
+      // A miss behind the last position shows that the job did not come through that part.
+      score.is_in_order =
+          IsNextInOrder(trace, position, is_hidden) && !(is_miss && position < score.position);
       const double distance =
           std::abs(static_cast<double>(position) - std::exchange(score.position, position));
       if (!score.is_in_order) {
@@ -76,6 +78,7 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
                            static_cast<double>(model_.GetOrder(trace).size()) / kMaxPackageFraction,
                            4 * kMaxReorderedUnits);
         if (is_miss || is_far) ++score.jump_count;
+        if (is_miss && is_far) ++score.distant_miss_count;
       }
     }
     score.total_bits += bits;
@@ -123,7 +126,8 @@ void TraceRanking::SelectTraces() {
   });
   leader_ = FindCheapestTrace(consistent_traces & eligible_traces_, &Score::total_bits);
   // A trace with the job's order and a few holes predicts more than a complete one without it.
-  if (leader_ < 0 || scores_[leader_].total_bits > scores_[best].total_bits + kMaxContenderBits) {
+  if (leader_ < 0 || is_unordered_ ||
+      scores_[leader_].total_bits > scores_[best].total_bits + kMaxContenderBits) {
     leader_ = is_unordered_ ? best : FindCheapestTrace(eligible_traces_, &Score::recent_bits);
     selection_ = {(eligible_traces_ & covering_traces_) | 1U << best | 1U << leader_};
     return;

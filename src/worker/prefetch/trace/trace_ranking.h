@@ -33,6 +33,8 @@ class TraceRanking {
   int FindBestReader(uint32_t path_index) const;
   // True if `trace` had the last observed file next in its order.
   bool IsInOrder(int trace) const { return scores_[trace].is_in_order; }
+  // The number of misses that lay in another package than the leader's order predicted.
+  uint32_t GetDistantMissCount() const { return scores_[leader_].distant_miss_count; }
   // True once the job has shown that no trace tells when it reads a file.
   bool IsUnordered() const { return is_unordered_; }
 
@@ -59,6 +61,7 @@ class TraceRanking {
     double recent_bits = 0;
     uint32_t lacked_count = 0;
     uint32_t jump_count = 0;  // Of those that the lookahead did not cover.
+    uint32_t distant_miss_count = 0;
     uint32_t position = 0;
     bool is_in_order = false;
   };

@@ -36,6 +36,9 @@ class TraceReplay {
 
   const TraceRanking& ranking() const { return ranking_; }
 
+  // See TraceRanking.
+  uint32_t GetDistantMissCount() const { return ranking_.GetDistantMissCount(); }
+
   // Returns the next chunk, or nothing. No unit is returned twice.
   std::vector<uint32_t> TakeChunk(Kind kind);
   // Returns the units further ahead whose packs should cross the WAN now.

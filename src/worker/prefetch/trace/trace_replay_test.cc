@@ -152,6 +152,40 @@ TEST(TraceReplayTest, AJobInANewOrderMissesAboutOncePerPackage) {
   }
 }
 
+TEST(TraceReplayTest, AJobInANewOrderGetsAPackageThatItsLeaderLacks) {
+  const Trace extra = MakeTrace({"extra/a", "extra/b"}, 25);
+  Trace other = MakeVariant(2);
+  std::erase_if(other.steps, [](const ProfileStep& step) { return step.path.starts_with('1'); });
+  other.steps.insert(other.steps.end(), extra.steps.rbegin(), extra.steps.rend());
+  const std::vector<Trace> traces = {MakeVariant(1), other};
+  Trace job = MakeVariant(1);
+  std::ranges::reverse(job.steps);
+  const size_t miss_count = SimulatedJob(traces).Run(job).miss_count;
+  job.steps.insert(job.steps.end(), extra.steps.begin(), extra.steps.end());
+  EXPECT_LE(SimulatedJob(traces).Run(job).miss_count, miss_count + 1);
+}
+
+TEST(TraceReplayTest, AnyOrderOfTheSameFilesMissesFewOfThem) {
+  const Trace variant = MakeVariant(1);
+  std::map<std::string, Trace> jobs = {
+      {"reversed", variant}, {"sorted", variant}, {"shuffled", variant}};
+  std::ranges::reverse(jobs["reversed"].steps);
+  std::ranges::sort(jobs["sorted"].steps, {}, &ProfileStep::path);
+  std::ranges::shuffle(jobs["shuffled"].steps, std::mt19937(1));
+  for (const size_t thread_count : {2, 8}) {
+    Profile& steps = jobs[fmt::format("{} threads", thread_count)].steps;
+    const size_t part_size = variant.steps.size() / thread_count;
+    for (size_t index = 0; index < part_size * thread_count; ++index)
+      steps.push_back(variant.steps[index % thread_count * part_size + index / thread_count]);
+  }
+  for (const auto& [name, job] : jobs) {
+    // The bound on waste lets no predictor miss under a fifth of a shuffled job of this size.
+    EXPECT_LT(SimulatedJob({variant, MakeVariant(2)}).Run(job).miss_count,
+              name == "shuffled" ? job.steps.size() / 4 : 250)
+        << name;
+  }
+}
+
 TEST(TraceReplayTest, TheReportOfAJobInANewOrderPredictsItsNextRun) {
   std::vector<Trace> traces = {MakeVariant(1), MakeVariant(2)};
   const Trace job = MakeVariant(3);
