@@ -58,11 +58,13 @@ A review by a model found these:
   a removed upstream only for the origin or a confirming replica.
 - A primary that could not reach the preferred replica lost all content requests to a backup that could, and never returned, since manifest polls
   and probes tried that replica only. The probe now tries every replica. Never demoting a primary for a manifest was rejected: each job start would wait for a paused one.
-- A primary that was demoted as slow ranked after the backups when its sibling failed.
+- A primary that was demoted as slow ranked after the backups when its sibling failed. The probe of a demoted backup requested an object while a primary worked.
 - A proxy kept using a removed `--allow` URL for as long as it answered, even with a frozen manifest.
 - A mount that had lost its cache asked only its configured URLs, so it could start below a revision that a published replica had given it.
 - The packaged proxy configuration lacked `trust`, so every site would have needed an edit.
 - A proxy that accepted any root key passed the tests, because the other repository's key list was not the newer one.
+
+It remains that a backup can answer first when an outage of all replicas ends. The primaries are then demoted until their next probe.
 
 Earlier:
 

@@ -11,13 +11,17 @@ void ProxyMonitor::ProbeFailedProxies() {
   }
 }
 
+bool ProxyMonitor::AreBackupsInUse() const {
+  return selector_.IsBackupProxy(selector_.RankProxies(Hash()).front());
+}
+
 void ProxyMonitor::ProbeManifest(int proxy, std::map<int, Status> replica_errors) {
   std::vector<int> replicas = selector_.RankReplicas();
   for (const auto& [replica, error] : replica_errors) std::erase(replicas, replica);
   const Route route{proxy, replicas.front()};
   // A primary that reaches any replica must replace the backups.
-  const bool tries_next_replica = replicas.size() > 1 && !selector_.IsBackupProxy(proxy) &&
-                                  selector_.IsBackupProxy(selector_.RankProxies(Hash()).front());
+  const bool tries_next_replica =
+      replicas.size() > 1 && !selector_.IsBackupProxy(proxy) && AreBackupsInUse();
   HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
   request.max_response_bytes = kMaxManifestBytes;
   request.total_timeout = fetch_tuning::kProbeTimeout;
@@ -43,7 +47,10 @@ void ProxyMonitor::ProbeManifest(int proxy, std::map<int, Status> replica_errors
 
 void ProxyMonitor::ProbeObject(Route route) {
   const auto found = routes_.failed_requests.find(route.proxy);
-  if (found == routes_.failed_requests.end()) return FinishProbe(route.proxy, OkStatus());
+  const bool is_unused_backup = selector_.IsBackupProxy(route.proxy) && !AreBackupsInUse();
+  if (found == routes_.failed_requests.end() || is_unused_backup) {
+    return FinishProbe(route.proxy, OkStatus());
+  }
   const auto verify = [this, route,
                        request = found->second](StatusOr<HttpClientResponse> response) {
     const Status status = response.ok() ? response->ToStatus() : response.status();

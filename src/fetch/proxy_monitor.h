@@ -22,6 +22,7 @@ class ProxyMonitor {
   void ProbeFailedProxies();
 
  private:
+  bool AreBackupsInUse() const;
   // `replica_errors` has the replicas that this probe has tried.
   void ProbeManifest(int proxy, std::map<int, Status> replica_errors);
   void ProbeObject(Route route);
