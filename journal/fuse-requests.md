@@ -1,6 +1,6 @@
 # The cost of a FUSE request
 
-> Its core sharing was deleted after the measurements in [page-cache-stores.md](page-cache-stores.md), which also supersedes its last section.
+> Its core sharing was deleted: see [one-mechanism.md](one-mechanism.md). [page-cache-stores.md](page-cache-stores.md) supersedes its last section.
 > Its readers that wait for a fetch are superseded by [asynchronous-read-path.md](asynchronous-read-path.md).
 
 ## Problem
