@@ -71,4 +71,4 @@ To measure that, compare 62087d1 with and without `--no-core-sharing`. The flag 
 | A pool per kind of task and user, as before | Isolated, but six objects in four classes, each with its own idle threads. Delays and invalidations were shared between users. |
 | One pool with a queue and a limit per kind and user | Chosen. A task within its limit always gets a thread. |
 | Move the disk, hashing and prefetching pools into it too | Not done: they lie in lower layers, and would keep one limit each anyway |
-| A pool of one thread for dropping inodes | Reverted before it ran. Request threads submit to it, so it must outlive them, while its task must end before them. |
+| A pool of one thread for dropping inodes | Written, and reverted. Request threads submit to it, so it must outlive them, while its task must end before them. |

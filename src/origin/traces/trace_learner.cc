@@ -79,15 +79,20 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
   LogFailure("pass traces to the new revision", FollowHead());
   if (tree_.root == nullptr) return;
   RunIfDue(next_expiry_time_, std::min(Duration(lifetime_) / 10, kMaxExpiryInterval), [&] {
+    mutex_.AssumeHeld();
     table_.RemoveObsoleteTraces();
     is_state_changed_ |= !table_.releases().empty();
   });
   if (table_.HasChanges()) {
     is_state_changed_ = true;
-    RunIfDue(next_flush_time_, kMinFlushInterval, [&] { table_.Flush(); });
+    RunIfDue(next_flush_time_, kMinFlushInterval, [&] {
+      mutex_.AssumeHeld();
+      table_.Flush();
+    });
   }
   if (!changed_releases_.empty() && !table_.HasChanges()) {
     RunIfDue(next_propagation_time_, kMinFlushInterval, [&] {
+      mutex_.AssumeHeld();
       LogFailure("pass traces to other releases",
                  inheritance_.PropagateReports(std::exchange(changed_releases_, {}),
                                                std::exchange(new_releases_, {})));
@@ -97,6 +102,7 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
   }
   if (!is_state_changed_) return;
   RunIfDue(next_save_time_, kMinSaveInterval, [&] {
+    mutex_.AssumeHeld();
     mutex_.AssumeHeld();
     LogFailure("store the state of the traces", SaveState());
     malloc_trim(0);  // The expanded steps of a bundle take many times the memory that stays in use.

@@ -45,25 +45,27 @@ class TraceLearner {
   TraceStore store_{repository_, /*is_origin=*/true};
   const std::string state_path_ = store_.directory() + "/learner";
 
-  Mutex mutex_;  // Guards the members from here to intake_.
-  TracedTree tree_;
-  LearnerState state_;
-  ReleaseTable table_{store_, tree_, state_, lifetime_.count()};
-  TraceInheritance inheritance_{store_, tree_, state_, table_, [this](const BlockRef& block) {
-                                  return repository_.objects().ReadRange(
-                                      block.pack.hash, block.pack_offset, block.stored_size);
-                                }};
-  std::optional<uint64_t> followed_revision_;
-  RecentMap<size_t, Contribution> contributions_{65'536};  // By a hash of report id and release.
-  RecentMap<std::string, TokenBucket> change_tokens_{kMaxTracedReleases};
+  Mutex mutex_;
+  TracedTree tree_ ABSL_GUARDED_BY(mutex_);
+  LearnerState state_ ABSL_GUARDED_BY(mutex_);
+  ReleaseTable table_ ABSL_GUARDED_BY(mutex_){store_, tree_, state_, lifetime_.count()};
+  TraceInheritance inheritance_ ABSL_GUARDED_BY(mutex_){
+      store_, tree_, state_, table_, [this](const BlockRef& block) {
+        return repository_.objects().ReadRange(block.pack.hash, block.pack_offset,
+                                               block.stored_size);
+      }};
+  std::optional<uint64_t> followed_revision_ ABSL_GUARDED_BY(mutex_);
+  // By a hash of report id and release.
+  RecentMap<size_t, Contribution> contributions_ ABSL_GUARDED_BY(mutex_){65'536};
+  RecentMap<std::string, TokenBucket> change_tokens_ ABSL_GUARDED_BY(mutex_){kMaxTracedReleases};
   // Arguments for the next TraceInheritance::PropagateReports.
-  std::set<std::string> changed_releases_;
-  std::set<std::string> new_releases_;
-  bool is_state_changed_ = false;
-  MonotonicTime next_flush_time_;
-  MonotonicTime next_propagation_time_;
-  MonotonicTime next_expiry_time_;
-  MonotonicTime next_save_time_;
+  std::set<std::string> changed_releases_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> new_releases_ ABSL_GUARDED_BY(mutex_);
+  bool is_state_changed_ ABSL_GUARDED_BY(mutex_) = false;
+  MonotonicTime next_flush_time_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime next_propagation_time_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime next_expiry_time_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime next_save_time_ ABSL_GUARDED_BY(mutex_);
 
   std::jthread thread_;  // Stops after the intake, and then stores what is pending.
   ReportIntake intake_{
