@@ -89,7 +89,8 @@ class PendingFetches::Transfer final : public LinkTransfer,
   }
 
   void SendPromotion(Route route) override {
-    owner_.hint_sender_.SendPromotion(route, std::get<ObjectRef>(key_), owner_.context_.worker_id);
+    owner_.hint_sender_.SendPromotion(route, std::get<ObjectRef>(key_),
+                                      owner_.context_.worker_id());
   }
 
   void ScheduleTimer(Duration delay) override {
@@ -134,7 +135,7 @@ class PendingFetches::Transfer final : public LinkTransfer,
 
   void CheckCalls() {
     if (is_stopped_) return;
-    const auto& on_fetch_failed = owner_.context_.options.on_fetch_failed;
+    const auto& on_fetch_failed = owner_.context_.options().on_fetch_failed;
     for (const CallPointer& call : std::vector(calls_)) {
       const Status error = policy_.CheckCaller(call->start_time);
       if (error.ok()) continue;

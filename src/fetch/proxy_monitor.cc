@@ -46,13 +46,13 @@ void ProxyMonitor::ProbeManifest(int proxy, std::map<int, Status> replica_errors
 }
 
 void ProxyMonitor::ProbeObject(Route route) {
-  const auto found = routes_.failed_requests.find(route.proxy);
+  const TransferRequest* failed_request = routes_.FindFailedRequest(route.proxy);
   const bool is_unused_backup = selector_.IsBackupProxy(route.proxy) && !AreBackupsInUse();
-  if (found == routes_.failed_requests.end() || is_unused_backup) {
+  if (failed_request == nullptr || is_unused_backup) {
     return FinishProbe(route.proxy, OkStatus());
   }
   const auto verify = [this, route,
-                       request = found->second](StatusOr<HttpClientResponse> response) {
+                       request = *failed_request](StatusOr<HttpClientResponse> response) {
     const Status status = response.ok() ? response->ToStatus() : response.status();
     if (!status.ok())
       return FinishProbe(route.proxy, absl::IsNotFound(status) ? OkStatus() : status);
@@ -61,13 +61,13 @@ void ProxyMonitor::ProbeObject(Route route) {
         *std::move(response), request.GetExpectedParts(is_range), /*is_thread_idle=*/false,
         [this, route](const auto& result) { FinishProbe(route.proxy, result.status()); });
   };
-  http_.Start(MakeHttpRequest(selector_, route, found->second), verify);
+  http_.Start(MakeHttpRequest(selector_, route, *failed_request), verify);
 }
 
 void ProxyMonitor::FinishProbe(int proxy, const Status& result) {
   probed_proxies_.erase(proxy);
   if (!result.ok()) return selector_.ReportProxyFailure(proxy, result, GetMonotonicTime());
-  routes_.failed_requests.erase(proxy);
+  routes_.ClearFailedRequest(proxy);
   selector_.ReportProxyAlive(proxy, GetMonotonicTime());
 }
 

@@ -30,7 +30,7 @@ class ProxyMonitor {
 
   HttpClient& http_;
   RouteContext& routes_;
-  SourceSelector& selector_ = routes_.selector;
+  SourceSelector& selector_ = routes_.selector();
   ResponseVerifier& verifier_;
   std::set<int> probed_proxies_;  // With a probe in flight.
 };

@@ -24,8 +24,9 @@ TEST(ProxyMonitorTest, RequestsNoObjectFromABackupWhileAPrimaryIsHealthy) {
   const FetcherOptions options;
   FetchCounters counters;
   RouteContext context{options, selector, counters, GetMonotonicTime, nullptr};
-  context.failed_requests[kBackup] = {
-      .url_path = MakeObjectUrlPath(Hash()), .max_bytes = kKiB, .timeout = options.timeout};
+  context.SetFailedRequest(
+      kBackup,
+      {.url_path = MakeObjectUrlPath(Hash()), .max_bytes = kKiB, .timeout = options.timeout});
   ASSERT_OK_AND_ASSIGN(const auto http, HttpClient::Create());
   ResponseVerifier verifier(*http, /*max_threads=*/1);
   ProxyMonitor monitor(*http, context, verifier);

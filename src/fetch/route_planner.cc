@@ -25,7 +25,7 @@ std::vector<int> RoutePlanner::RankProxies() const {
            selector_.IsBackupProxy(proxy) == selector_.IsBackupProxy(proxies.front());
   });
   if (healthy_count < 2) return proxies;
-  const size_t first = (is_hot ? context_.worker_id : request_.proxy_rotation) % healthy_count;
+  const size_t first = (is_hot ? context_.worker_id() : request_.proxy_rotation) % healthy_count;
   std::swap(proxies[0], proxies[first]);
   return proxies;
 }
@@ -83,7 +83,7 @@ std::optional<Route> RoutePlanner::TakeNextRoute(std::span<const int> proxies,
 
 void RoutePlanner::DemoteProxy(int proxy, const Status& error) {
   PenalizeProxy(proxy);
-  selector_.ReportProxyFailure(proxy, error, context_.get_time());
+  selector_.ReportProxyFailure(proxy, error, context_.GetTime());
 }
 
 void RoutePlanner::RecordRouteFailure(Route route, const Status& error) {
@@ -96,10 +96,10 @@ void RoutePlanner::DemoteFailedHop(Route failed_route, Route working_route, cons
   const bool has_same_proxy = failed_route.proxy == working_route.proxy;
   const bool has_same_replica = failed_route.replica == working_route.replica;
   if (has_same_proxy && !has_same_replica) {
-    selector_.ReportReplicaFailure(failed_route.replica, error, context_.get_time(), kind);
+    selector_.ReportReplicaFailure(failed_route.replica, error, context_.GetTime(), kind);
   } else if (has_same_replica && !has_same_proxy && failed_route.proxy != kDirect) {
-    if (request_.IsObject()) context_.failed_requests[failed_route.proxy] = request_;
-    selector_.ReportProxyFailure(failed_route.proxy, error, context_.get_time(), kind);
+    if (request_.IsObject()) context_.SetFailedRequest(failed_route.proxy, request_);
+    selector_.ReportProxyFailure(failed_route.proxy, error, context_.GetTime(), kind);
     selector_.RetractManifestFailures(failed_route.proxy);
   }
 }
@@ -119,7 +119,7 @@ void RoutePlanner::ClearResponsivePrimaries(Route working_route) {
   }
   std::erase_if(suspect_routes_, [&](const auto& item) {
     const int proxy = item.first.proxy;
-    return is_primary(proxy) && context_.response_times[proxy] >= start_time_;
+    return is_primary(proxy) && context_.HasRespondedSince(proxy, start_time_);
   });
 }
 
@@ -128,8 +128,8 @@ void RoutePlanner::RecordWorkingRoute(Route route, bool is_replica_known) {
     if (route.proxy != kDirect) selector_.ReportProxyDelivery(route.proxy);
     if (is_replica_known) selector_.ReportReplicaDelivery(route.replica);
   } else {
-    if (route.proxy != kDirect) selector_.ReportProxyAlive(route.proxy, context_.get_time());
-    selector_.ReportReplicaAlive(route.replica, context_.get_time());
+    if (route.proxy != kDirect) selector_.ReportProxyAlive(route.proxy, context_.GetTime());
+    selector_.ReportReplicaAlive(route.replica, context_.GetTime());
     // Judge the proxy only by a manifest of the preferred replica, since that of any other replica
     // may come from a cache.
     if (route.replica != selector_.RankReplicas().front()) return;
@@ -150,7 +150,7 @@ void RoutePlanner::DemoteReplica(Route route, const Status& error) {
     return;
   if (!request_.IsObject())
     return selector_.ReportManifestFailure(route.replica, route.proxy, error);
-  selector_.ReportReplicaFailure(route.replica, error, context_.get_time());
+  selector_.ReportReplicaFailure(route.replica, error, context_.GetTime());
 }
 
 }  // namespace zenith

@@ -2,52 +2,18 @@
 #pragma once
 
 #include <map>
-#include <random>
 #include <span>
 
-#include "fetch/fetch_counters.h"
-#include "fetch/fetcher_options.h"
-#include "fetch/transfer_request.h"
+#include "fetch/route_context.h"
 
 namespace zenith {
-
-// What the worker's own link does, for all transfers together.
-struct LinkState {
-  bool is_idle = true;  // No transfer is running.
-  MonotonicTime receive_time;
-  double bytes_per_second = 0;
-  Duration max_connection_pause{0};  // As LinkScheduler::GetMaxConnectionPause.
-};
-
-// What the routing decisions of one Fetcher's transfers read and share. Not thread-safe.
-struct RouteContext {
-  const FetcherOptions& options;
-  SourceSelector& selector;
-  FetchCounters& counters;
-  const std::function<MonotonicTime()> get_time;
-  const std::function<LinkState()> get_link_state;
-  std::mt19937_64 random{std::random_device()()};
-  // Tells proxies whose request it is, and selects the proxy for a hot object.
-  const uint64_t worker_id = random();
-
-  std::map<int, TransferRequest> failed_requests;  // By proxy. Its probe must deliver this object.
-  std::map<int, MonotonicTime> response_times;     // Of the last response, by proxy.
-  MonotonicTime upstream_progress_time;            // When a proxy last reported progress.
-  MonotonicTime outage_start_time;  // Calls that start from then until `outage_end_time` get
-  MonotonicTime outage_end_time;    // kOutageTimeout.
-  struct ComparisonBudget {
-    Duration wait_time{0};  // Of readers for slow routes, since the last comparison.
-    Duration interval = fetch_tuning::kFirstComparisonInterval;
-    MonotonicTime next_time;
-  } comparison_budget;
-};
 
 // A failure on a route through a proxy may lie at either hop. The route stays suspect until one
 // that differs in a single hop works, which shows the failed hop. Does no I/O. Not thread-safe.
 class RoutePlanner {
  public:
   RoutePlanner(RouteContext& context, const TransferRequest& request)
-      : context_(context), selector_(context.selector), request_(request) {}
+      : context_(context), selector_(context.selector()), request_(request) {}
 
   std::vector<int> RankProxies() const;
   // Lets RankProxies return the backup proxies although a primary counts as healthy. Returns those
@@ -82,7 +48,7 @@ class RoutePlanner {
   RouteContext& context_;
   SourceSelector& selector_;
   const TransferRequest& request_;
-  const MonotonicTime start_time_ = context_.get_time();
+  const MonotonicTime start_time_ = context_.GetTime();
   bool allows_backups_ = false;
   std::map<Route, int> attempt_counts_;
   std::map<int, int> proxy_penalties_;

@@ -21,18 +21,6 @@ double GetBytesPerSecond(const RouteAttempt& attempt, MonotonicTime now) {
                                                     ToSeconds(now - attempt.start_time));
 }
 
-// Records that a reader has waited kCheckInterval for a slow route. Returns true if a comparison
-// is due.
-bool RecordSlowWait(RouteContext::ComparisonBudget& budget, MonotonicTime now) {
-  if (now < budget.next_time) return false;
-  if ((budget.wait_time += kCheckInterval) < kMinSlowWaitTime) return false;
-  if (now - budget.next_time > kMaxComparisonInterval) budget = {};
-  budget.wait_time = {};
-  budget.next_time = now + budget.interval;
-  budget.interval = std::min(kComparisonIntervalFactor * budget.interval, kMaxComparisonInterval);
-  return true;
-}
-
 }  // namespace
 
 // Requests.
@@ -43,7 +31,7 @@ void RoutePolicy::Start() {
 }
 
 void RoutePolicy::SetSuspended(bool is_suspended) {
-  const MonotonicTime now = context_.get_time();
+  const MonotonicTime now = context_.GetTime();
   past_progress_time_ = GetProgressTime(now);
   is_running_ = !is_suspended;
   comparison_.reset();
@@ -77,7 +65,7 @@ HttpCall* RoutePolicy::GetLeadingCall() const {
 }
 
 void RoutePolicy::StartRound() {
-  round_start_time_ = context_.get_time();
+  round_start_time_ = context_.GetTime();
   next_round_time_.reset();
   round_attempt_count_ = 0;
   round_had_transient_error_ = false;
@@ -102,14 +90,14 @@ void RoutePolicy::StartAttempt(Route route) {
                    .cache_bypass = request_.cache_bypass,
                    .is_range = request.range.has_value(),
                    .may_spread = request.headers.Contains(kMaySpreadHeader),
-                   .start_time = context_.get_time() + request_.server_wait});
-  if (request_.IsObject()) context_.counters.requests.Add();
+                   .start_time = context_.GetTime() + request_.server_wait});
+  if (request_.IsObject()) context_.counters().requests.Add();
   if (request_.IsObject() && route.proxy != kDirect) {
     // Another cache passes the header on to a Zenith parent, but neither reports nor promotions.
     const bool is_zenith_proxy = selector_.IsZenithProxy(route.proxy);
     attempt->is_speculative = is_zenith_proxy && !is_demand_;
     AddFetchHeader(
-        {request_.max_bytes, context_.worker_id, attempt->is_speculative, is_zenith_proxy},
+        {request_.max_bytes, context_.worker_id(), attempt->is_speculative, is_zenith_proxy},
         request.headers);
   }
   if (request_.IsAuxiliary()) driver_.ScheduleTimer(kAuxiliaryHedgeDelay);
@@ -131,10 +119,11 @@ void RoutePolicy::RemoveAttempt(AttemptPointer attempt) {
 
 void RoutePolicy::HandleProgressReport(RouteAttempt& attempt, const HttpHeaders& headers) {
   if (!request_.IsObject() || attempt.route.proxy == kDirect) return;
-  attempt.report_time = context_.get_time();
+  attempt.report_time = context_.GetTime();
   attempt.upstream_bytes_per_second = headers.GetNumber(kUpstreamRateHeader).value_or(0);
   if (attempt.upstream_bytes_per_second > 0) {
-    context_.upstream_progress_time = attempt.upstream_progress_time = attempt.report_time;
+    attempt.upstream_progress_time = attempt.report_time;
+    context_.RecordUpstreamProgress(attempt.report_time);
   }
   if (is_demand_) PromoteToDemand();
 }
@@ -146,7 +135,7 @@ bool RoutePolicy::HandleResponse(const AttemptPointer& attempt,
     return false;
   }
   const Route route = attempt->route;
-  context_.response_times[route.proxy] = context_.get_time();
+  context_.RecordResponse(route.proxy);
   if (route.proxy != kDirect)
     selector_.ReportProxyKind(route.proxy, IsFromZenithProxy(response->headers));
   if (request_.IsAuxiliary()) return true;
@@ -225,13 +214,13 @@ void RoutePolicy::HandleErrorResponse(const AttemptPointer& attempt,
 void RoutePolicy::HandleInvalidBody(const AttemptPointer& attempt, const Status& cause) {
   const Route route = attempt->route;
   const Status error = MakeRouteError(route, cause);
-  context_.counters.verification_failures.Add();
+  context_.counters().verification_failures.Add();
   FailAttempt(attempt, error);
   request_.cache_bypass =
       std::max(request_.cache_bypass, EscalateCacheBypass(attempt->cache_bypass));
   // A Zenith proxy verifies what it serves. Any other may just pass on the replica's bytes.
   if (attempt->cache_bypass != CacheBypass::kNone && selector_.IsZenithProxy(route.proxy)) {
-    if (request_.IsObject()) context_.failed_requests[route.proxy] = request_;
+    if (request_.IsObject()) context_.SetFailedRequest(route.proxy, request_);
     planner_.DemoteProxy(route.proxy, error);
   } else if (attempt->cache_bypass == CacheBypass::kUniqueUrl) {
     planner_.RecordRouteFailure(route, error);
@@ -249,7 +238,7 @@ void RoutePolicy::HandleSuccess(const RouteAttempt& attempt, const HttpClientRes
   const std::optional<int> upstream =
       selector_.FindReplica(response.headers.Get(kUpstreamHeader).value_or(""));
   if (upstream && selector_.IsZenithProxy(route.proxy)) route.replica = *upstream;
-  if (request_.IsObject()) context_.outage_end_time = {};
+  if (request_.IsObject()) context_.EndOutage();
   for (const AttemptPointer& other : attempts_) {
     const bool has_lost_to_backup =
         selector_.IsBackupProxy(route.proxy) && !selector_.IsBackupProxy(other->route.proxy);
@@ -261,17 +250,17 @@ void RoutePolicy::HandleSuccess(const RouteAttempt& attempt, const HttpClientRes
         (upstream || !comparison_->is_waiting_for_upstream)) {
       const auto size =
           static_cast<double>(upstream ? request_.max_bytes : response.GetBody().size());
-      DemoteIfSlower(route, size / ToSeconds(context_.get_time() - other->start_time));
+      DemoteIfSlower(route, size / ToSeconds(context_.GetTime() - other->start_time));
     }
   }
   planner_.RecordWorkingRoute(route, route.proxy == kDirect || upstream);
 }
 
 void RoutePolicy::FailAttempt(const AttemptPointer& attempt, const Status& error) {
-  context_.counters.failed_requests.Add();
-  if (context_.options.on_request_error) context_.options.on_request_error(error);
+  context_.counters().failed_requests.Add();
+  if (context_.options().on_request_error) context_.options().on_request_error(error);
   if (error_.ok() || !absl::IsNotFound(error)) error_ = error;
-  const MonotonicTime progress_time = GetAttemptProgressTime(*attempt, context_.get_time());
+  const MonotonicTime progress_time = GetAttemptProgressTime(*attempt, context_.GetTime());
   if (progress_time > past_progress_time_ && ++failed_progress_count_ <= kMaxFailedProgressCount) {
     past_progress_time_ = progress_time;
   }
@@ -310,15 +299,15 @@ void RoutePolicy::ScheduleRound() {
   planner_.DemoteSuspectReplicas();
   const Duration backoff =
       kFirstRetryDelay * (1 << std::min(completed_round_count_++, kMaxRetryDoublings));
-  const Duration delay = backoff / 2 + Duration(context_.random() % backoff.count());
-  next_round_time_ = context_.get_time() + delay;
+  const Duration delay = backoff / 2 + Duration(context_.GenerateRandomNumber() % backoff.count());
+  next_round_time_ = context_.GetTime() + delay;
   driver_.ScheduleTimer(delay);
 }
 
 // Hedges.
 
 void RoutePolicy::HandleTimer() {
-  const MonotonicTime now = context_.get_time();
+  const MonotonicTime now = context_.GetTime();
   if (next_round_time_ && now >= *next_round_time_) StartRound();
   if (!is_running_) return;
   for (const AttemptPointer& attempt : attempts_) {
@@ -345,7 +334,7 @@ bool RoutePolicy::IsStalled(const RouteAttempt& attempt, MonotonicTime now) cons
       now - std::max(attempt.start_time, GetAttemptProgressTime(attempt, now));
   if (idle_time < kStallTime || request_.IsAuxiliary()) return false;
   // On a congested link, single connections pause while others receive.
-  const LinkState link = context_.get_link_state();
+  const LinkState link = context_.GetLinkState();
   const bool may_be_congested =
       now - attempt.report_time >= kStallTime && now - link.receive_time < kStallTime;
   return idle_time >= (may_be_congested ? link.max_connection_pause : kStallTime) +
@@ -385,7 +374,7 @@ void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
 void RoutePolicy::StartHedge(std::span<const int> proxies, std::span<const int> replicas) {
   if (attempts_.size() < (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts) &&
       StartNextAttempt(proxies, replicas)) {
-    context_.counters.hedged_requests.Add();
+    context_.counters().hedged_requests.Add();
   }
 }
 
@@ -401,7 +390,7 @@ void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
     std::vector<int> primaries = planner_.RankProxies();
     std::erase_if(primaries,
                   [&](int proxy) { return proxy == kDirect || selector_.IsBackupProxy(proxy); });
-    while (StartNextAttempt(primaries, replica)) context_.counters.hedged_requests.Add();
+    while (StartNextAttempt(primaries, replica)) context_.counters().hedged_requests.Add();
   }
   // A primary that sends reports works, and may need several round trips to another replica.
   const auto is_awaited = [&, stall_time = *stall_time_](const AttemptPointer& attempt) {
@@ -410,7 +399,7 @@ void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
   };
   if (now - *stall_time_ >= kBackupProxyDelay && std::ranges::none_of(attempts_, is_awaited) &&
       StartNextAttempt(planner_.AllowBackupProxies(), replica)) {
-    context_.counters.hedged_requests.Add();
+    context_.counters().hedged_requests.Add();
   }
 }
 
@@ -418,7 +407,7 @@ RoutePolicy::Comparison RoutePolicy::MakeComparison(const RouteAttempt& attempt,
                                                     MonotonicTime now) const {
   const bool is_waiting_for_upstream = attempt.call->GetProgress().body_bytes == 0;
   const double rate = is_waiting_for_upstream ? GetBytesPerSecond(attempt, now)
-                                              : context_.get_link_state().bytes_per_second;
+                                              : context_.GetLinkState().bytes_per_second;
   return {attempt.route, std::max(rate, 1.0), is_waiting_for_upstream, now + kComparisonTime};
 }
 
@@ -431,8 +420,7 @@ void RoutePolicy::CompareIfSlow(const RouteAttempt& attempt, MonotonicTime now) 
     return;
   }
   const Comparison comparison = MakeComparison(attempt, now);
-  if (comparison.bytes_per_second >= kSlowSourceBytesPerSecond ||
-      !RecordSlowWait(context_.comparison_budget, now)) {
+  if (comparison.bytes_per_second >= kSlowSourceBytesPerSecond || !context_.RecordSlowWait(now)) {
     return;
   }
   comparison_ = comparison;
@@ -448,7 +436,7 @@ bool RoutePolicy::DemoteIfSlower(Route other_route, double other_bytes_per_secon
       other_bytes_per_second < kFasterRouteRatio * comparison_->bytes_per_second) {
     return false;
   }
-  context_.comparison_budget = {};
+  context_.ResetComparisonBudget();
   const Route route = comparison_->route;
   const Status cause =
       UnavailableError("only {:.0f} bytes per second", comparison_->bytes_per_second);
@@ -473,12 +461,7 @@ void RoutePolicy::EndComparison(Route slow_route, MonotonicTime now) {
 
 // Returns when a source last made progress towards this transfer.
 MonotonicTime RoutePolicy::GetProgressTime(MonotonicTime now) const {
-  MonotonicTime time = past_progress_time_;
-  if (!is_running_) {
-    // A queued transfer advances with those ahead of it. If there are none, it waits for no source.
-    const LinkState link = context_.get_link_state();
-    time = link.is_idle ? now : std::max(link.receive_time, context_.upstream_progress_time);
-  }
+  MonotonicTime time = is_running_ ? past_progress_time_ : context_.GetQueueProgressTime(now);
   for (const AttemptPointer& attempt : attempts_)
     time = std::max(time, GetAttemptProgressTime(*attempt, now));
   return time;
@@ -491,21 +474,18 @@ bool RoutePolicy::HasTimedOut(MonotonicTime start_time, MonotonicTime now) {
   const MonotonicTime progress_time = GetProgressTime(now);
   const Duration idle_time = now - std::max(start_time, progress_time);
   if (idle_time >= request_.timeout) {
-    if (now >= context_.outage_end_time) context_.outage_start_time = now;
-    context_.outage_end_time = now + kOutageLifetime;
+    context_.RecordTimeout(now);
     return true;
   }
-  const bool started_in_outage =
-      start_time >= context_.outage_start_time && start_time < context_.outage_end_time;
   const bool has_seen_whole_round =
       next_round_time_ && attempts_.empty() && start_time <= round_start_time_;
-  return started_in_outage && progress_time < start_time &&
+  return context_.IsInOutage(start_time) && progress_time < start_time &&
          (idle_time >= kOutageTimeout || has_seen_whole_round);
 }
 
 Status RoutePolicy::CheckCaller(MonotonicTime start_time) {
   if (start_time <= failure_time_) return failure_;
-  const MonotonicTime now = context_.get_time();
+  const MonotonicTime now = context_.GetTime();
   if (!HasTimedOut(start_time, now)) return OkStatus();
   Status error = error_;
   for (const AttemptPointer& attempt : attempts_) {

@@ -44,7 +44,7 @@ class RouteDriver {
 
 // Decides when to start, hedge and cancel requests, which source to demote, and when a caller
 // fails. It tries the routes in rounds until Stop, and takes the time only from
-// RouteContext::get_time. Not thread-safe.
+// RouteContext::GetTime. Not thread-safe.
 class RoutePolicy {
  public:
   RoutePolicy(RouteContext& context, RouteDriver& driver, TransferRequest request)
@@ -111,7 +111,7 @@ class RoutePolicy {
   Status MakeStallError(Route route) const;
 
   RouteContext& context_;
-  SourceSelector& selector_ = context_.selector;
+  SourceSelector& selector_ = context_.selector();
   RouteDriver& driver_;
   TransferRequest request_;
   RoutePlanner planner_{context_, request_};

@@ -118,7 +118,7 @@ class RoutePolicyFixture : public ::testing::Test, public RouteDriver {
     return urls;
   }
 
-  bool HasObjectToProbe(int proxy) const { return context_.failed_requests.contains(proxy); }
+  bool HasObjectToProbe(int proxy) const { return context_.FindFailedRequest(proxy) != nullptr; }
 
   MonotonicTime now_ = MonotonicTime() + std::chrono::hours(1);
   LinkState link_{
@@ -145,8 +145,8 @@ class RoutePolicyFixture : public ::testing::Test, public RouteDriver {
   const FetcherOptions options_;
   FetchCounters counters_;
   RouteContext context_{
-      options_,          selector_, counters_, [this] { return now_; }, [this] { return link_; },
-      std::mt19937_64(1)};
+      options_,  selector_, counters_, [this] { return now_; }, [this] { return link_; },
+      /*seed=*/1};
 };
 
 }  // namespace zenith
