@@ -9,15 +9,15 @@ The aim was one mechanism per job, in no more production code than 514d599 had.
 Production lines are all lines of `src/**/*.{cc,h}`, except `*_test.cc` and `testing/`:
 `git grep -c '' COMMIT -- 'src/*.cc' 'src/*.h' | grep -vE '_test\.cc|/testing/'`, summed.
 
-| | 514d599 | 1d3fa77 | What remains |
+| | 514d599 | 6f52d16 | What remains |
 |---|---|---|---|
-| Production lines | 68,981 | 82,220 | **The aim is missed.** See below. |
-| Production files | 822 | 929 | |
+| Production lines | 68,981 | 82,296 | **The aim is missed.** See below. |
+| Production files | 822 | 931 | |
 | Hedges | 4 | 3 | `RoutePolicy`, the hedge among peers, and the HTTP client's reconnect ([why](fetch-state-machine.md)) |
 | Timers that time out a read | 5 | 4 | The HTTP call, the transfer, the disk read, and the FUSE request |
 | Tables of transfers in flight | 2 | 2 | `BlockStore` merges by block, also for disk reads; `PendingFetches` by object and range, also for the servers and commands |
 | Thread pools of the mount daemon | 17 | 12 | Hashing, decompressing, two for the cache disk, two for prefetching, requests, switches, manifests, the revision log, purges, uploads to peers |
-| Mutexes that the analysis sees | 48 of 118 | 132 of 132 | 110 have `ABSL_GUARDED_BY` members. Most others are local, or only serialize an operation. `scripts/lint` refuses a bare mutex. |
+| Mutexes that the analysis sees | 48 of 118 | 132 of 132 | 111 have `ABSL_GUARDED_BY` members. Most others are local, or only serialize an operation. `scripts/lint` refuses a bare mutex. |
 
 The growth is features and fixes, led by `trace` (+1,600 lines), `origin` (+1,500), `transaction` (+1,000) and `worker/prefetch` (+1,000).
 The restructuring itself saved nothing, because a class's private declarations and a constant's reason take lines:
@@ -29,7 +29,8 @@ The restructuring itself saved nothing, because a class's private declarations a
 | One pool for the tasks of all requests | +74 |
 | `WalkGuard` owns walk tracking; `MountContext` is a class | +73 |
 | Tuning headers for `http`, `fuse`, `vfs` and `daemon` | +113 |
-| Annotate the mutexes | +110 |
+| `RouteContext` is a class | +68 |
+| Annotate the mutexes | +118 |
 | Rewrite 149 comments | +87 |
 
 ## The search for code to delete
