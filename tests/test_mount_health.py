@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import urllib.error
 import urllib.request
@@ -66,6 +67,24 @@ def test_timestamps_reveal_a_cut_off_replica_on_every_route(tmp_path):
         relay.is_cut = False
         for mount in mounts:
             wait_until(lambda: run_probe(mount, "--max-age", "6s").returncode == 0)
+
+
+def test_replaced_daemon_gets_a_manifest_before_its_first_long_poll(cluster):
+    """`probe --max-age` fails until a replica answers, which a long poll would delay."""
+    with FaultRelay(cluster.start_origin().port) as relay:
+        mount = cluster.start_mount("--no-prefetch", sources=[relay])
+        daemon_pid = mount.get_status()["worker_pid"]
+
+        def list_polls():
+            return [path for path in relay.paths if "/manifest" in path]
+
+        relay.paths.clear()
+        wait_until(lambda: any("wait=" in path for path in list_polls()))
+        old_daemon_poll_count = len(list_polls())
+        os.kill(daemon_pid, signal.SIGKILL)
+        wait_until(lambda: len(list_polls()) > old_daemon_poll_count)
+        assert "wait=" not in list_polls()[old_daemon_poll_count]
+        wait_until(lambda: run_probe(mount, "--max-age", "1h").returncode == 0)
 
 
 def test_health_fails_while_reads_fail_and_recovers_without_a_read(cluster):

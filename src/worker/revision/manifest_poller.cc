@@ -98,7 +98,8 @@ void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
       can_long_poll &=
           proxy == kDirect || sources.IsZenithProxy(proxy) || !sources.IsProxyHealthy(proxy);
     }
-    if (can_long_poll && !bypass_cache) {
+    // `zenith probe --max-age` fails until the first contact, which a long poll would delay.
+    if (can_long_poll && !bypass_cache && tracker_.GetLastContactTime()) {
       const seconds half_lifetime = std::chrono::ceil<seconds>(GetLifetime() / 2);
       request.long_poll = {revision, std::min(kLongPollWait, half_lifetime)};
     }
