@@ -190,7 +190,8 @@ TEST_F(ClientRevisionTest, LaterClientListsNoVoidedOrModifiedLogRecord) {
   Publish({{"file", "four"}});
   ASSERT_TRUE(WaitForRevision(4));
   client_.reset();
-  std::fstream(options_.cache_directory + "/trust/revisions/2").seekp(100) << "modified";
+  // Revision 2 was looked up and not adopted, so its slot is RevisionLog::kSlotCount + 2.
+  std::fstream(options_.cache_directory + "/trust/revisions/258").seekp(100) << "modified";
 
   ASSERT_OK(OpenClient());
   EXPECT_TRUE(WaitUntil([&] { return list_numbers() == std::set<uint64_t>{1, 3, 4}; }));
