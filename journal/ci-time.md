@@ -34,6 +34,7 @@ The figures are CPU minutes on 32 cores at a load of 70 to 290, which inflates t
 - The rolling upgrades need the earlier programs. Committing them would add 60 MB, so CI builds them from the git history, by hash: 39 CPU
   minutes for both at a load of 55, which machines with fewer than 8 cores omit. Each upgrade takes 155 s, mostly idle. They and the fault
   history start first in different processes, so they overlap the other cluster tests; xdist would give all three to one process.
+- A checkout without those commits skips the tests that run the earlier programs, and says so.
 - A skipped test fails the run unless `.ci/run` lists it. The check reads the JUnit reports, so it covers CTest and pytest alike.
 - In a new minimal Debian 12 root, at 993cbf0, `scripts/quickstart` and `scripts/test` did all their set-up. Three tests of `fusermount3` needed
   `/etc/mtab`, which a root that has never booted lacks; they passed with that link.

@@ -74,6 +74,8 @@ def apptainer():
 def old_binary(request):
     """The program of each earlier release."""
     path = PROJECT_ROOT / "build/old-versions" / request.param / "zenith"
+    if path.with_name("commit-is-absent").exists():
+        pytest.skip("the git history lacks the earlier release")
     if not path.exists():
         pytest.skip("needs scripts/build-old-versions")
     return path
