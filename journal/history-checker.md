@@ -101,6 +101,9 @@ A late audit was wrong in both directions. All runs are of 993cbf0, once each, a
 
 Both seeds were also clean at d08c863, with 238 faults. The first such mutation changed only the origin by mistake, and neither checker reported it. `test_store_journal.py` keeps both directions as tests.
 
+A model that had not written the change found the audits as strict as before, with one exception: a manifest was copied before its rename, and so
+counted as stored even if the rename never happened. It is now copied afterwards.
+
 ## Review of those changes
 
 A second model, which had written neither the product nor the changes and did not read `src/`, reviewed three of them.

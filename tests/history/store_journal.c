@@ -65,12 +65,15 @@ int rename(const char* from, const char* to) {
   if (object_suffix != NULL) {
     if (access(to, F_OK) != 0) AppendChange('+', object_suffix, time);
     CopyToJournal(from, object_suffix);
-  } else if (FindSuffix(to, strlen("/manifest"), "/manifest") != NULL) {
+  }
+  const int result = ((__typeof__(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+  // A manifest is copied only after the rename, because the copy counts as a stored revision.
+  if (result == 0 && FindSuffix(to, strlen("/manifest"), "/manifest") != NULL) {
     char suffix[64];
     snprintf(suffix, sizeof suffix, "/manifests/%020.6f", time);
-    CopyToJournal(from, suffix);
+    CopyToJournal(to, suffix);
   }
-  return ((__typeof__(&rename))dlsym(RTLD_NEXT, "rename"))(from, to);
+  return result;
 }
 
 int unlink(const char* path) {

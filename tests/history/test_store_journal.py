@@ -1,5 +1,9 @@
 """An audit gives the same result however late it runs."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 
 from harness import Server, wait_until
@@ -62,3 +66,28 @@ def test_object_that_arrived_after_the_manifest_was_served_is_missing(cluster):
     assert manifest.get_reference("root").hash in missing
     manifest, start, end = fetch_manifest(replica)
     assert repository.audit_objects(manifest, set(), start, end) == []
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_bytes(b"damaged")],
+                         ids=["removed", "overwritten"])
+def test_journal_copy_does_not_hide_a_damaged_object(cluster, damage):
+    cluster.start_origin()
+    replica, repository = start_journaled_replica(cluster, SERVER_GRACE_S)
+    cluster.publish({"file": "first"}, "/app")
+    manifest, start, end = fetch_manifest(replica)
+    replica.stop()
+    root_hash = manifest.get_reference("root").hash
+    damage(Path(repository.get_object_path(root_hash)))
+    assert repository.audit_objects(manifest, set(), start, end) == [root_hash]
+
+
+def test_manifest_whose_rename_failed_is_not_stored(tmp_path):
+    repository = JournaledRepository(tmp_path / "absent", tmp_path / "journal", SERVER_GRACE_S)
+    environment = {}
+    repository.extend_environment(build_preload_library("store_journal.c", tmp_path), environment)
+    (tmp_path / "staged").write_text("manifest")
+    program = "import os; os.rename('staged', 'absent/manifest')"
+    result = subprocess.run([sys.executable, "-c", program], cwd=tmp_path, env=environment,
+                            capture_output=True)
+    assert b"FileNotFoundError" in result.stderr
+    assert repository.list_manifests() == []
