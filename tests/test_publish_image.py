@@ -374,9 +374,10 @@ def test_scripts_for_apptainer_reproduce_the_configuration_literally(cluster, tm
 def test_credentials_in_the_environment_are_private(cluster, tmp_path, options):
     layout = tmp_path / "layout"
     settings = ["BEARER_TOKEN_FILE=/tmp/token", "TOKENIZERS_PARALLELISM=false", "GPG_KEY=A035",
-                "DB_PASSWORD=", "SOURCE=ssh://git@host:22/a:b@c"]
+                "DB_PASSWORD=", "SOURCE=ssh://git@host:22/a:b@c", "ALLOW_EMPTY_PASSWORD=Yes",
+                "HF_HUB_DISABLE_IMPLICIT_TOKEN=1", "NSS_WRAPPER_PASSWD=/opt/app-root/etc/passwd"]
     names = ["HF_TOKEN", "aws_secret_access_key", "PGPASSWORD"]
-    credentials = [*(f"{name}=hunter2" for name in names),
+    credentials = [*(f"{name}=hunter2" for name in names), "AWS_SECRET_ACCESS_KEY=/Xhunter2",
                    "PIP_EXTRA_INDEX_URL=https://host/simple https://user:hunter2@host/simple"]
     config = {"Env": settings + credentials}
     write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})

@@ -92,6 +92,17 @@ bool ContainsUrlWithPassword(std::string_view text) {
   return false;
 }
 
+// True for the value of a setting, as in ALLOW_EMPTY_PASSWORD=yes or
+// NSS_WRAPPER_PASSWD=/tmp/passwd. A key in Base64 may also start with a slash, but has capital
+// letters.
+bool IsFlagOrPath(std::string_view value) {
+  constexpr auto kFlags =
+      std::to_array<std::string_view>({"", "0", "1", "false", "no", "off", "on", "true", "yes"});
+  const std::string lower_value = absl::AsciiStrToLower(std::string(value));
+  return std::ranges::count(kFlags, lower_value) > 0 ||
+         (value.starts_with('/') && value == lower_value);
+}
+
 // Only the end of a name counts, because BEARER_TOKEN_FILE and TOKENIZERS_PARALLELISM are settings.
 bool IsCredential(std::string_view name, std::string_view value) {
   constexpr auto kSuffixes = std::to_array<std::string_view>(
@@ -99,7 +110,7 @@ bool IsCredential(std::string_view name, std::string_view value) {
        "PRIVATE_KEY", "_PWD", "SECRET", "SECRET_KEY", "TOKEN"});
   const std::string upper_name = absl::AsciiStrToUpper(std::string(name));
   const auto is_suffix = [&](std::string_view suffix) { return upper_name.ends_with(suffix); };
-  return (!value.empty() && std::ranges::any_of(kSuffixes, is_suffix)) ||
+  return (!IsFlagOrPath(value) && std::ranges::any_of(kSuffixes, is_suffix)) ||
          ContainsUrlWithPassword(value);
 }
 
