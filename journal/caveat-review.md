@@ -13,6 +13,13 @@ docs/guarantees.md and of this journal against the project's requirements, at 99
 | A server that first writes after a transaction's timeout loses that write. | Any listening socket was taken to mean "acts only for clients". Sending SIGTERM would save a flush at exit, but not a write on a timer. Refusing every process would refuse each build that signs something. | Only the key agents of GnuPG and OpenSSH may remain, by name. A build server that is left running now refuses the publish; the message names it, and the work is kept. |
 | An image's `Env` is published, with any token in it. | Omit `Env`: programs need `PATH`. Refuse the image: `--exclude` would then drop all of `Env`. Match `TOKEN` anywhere in a name: it would drop `BEARER_TOKEN_FILE`. | Variables whose names end like a credential, and URLs with a password, are treated as the image's private files are. This is a heuristic: a secret under another name is still published, as it is in a readable file. |
 
+A second model's review changed two of these:
+
+- The ctime, of the manifest or of the lock file, made `chown -R`, `cp -al` or a reset of atimes stop an origin's publishing at its next start. The
+  record now holds the manifest's birth time, and overrules the lock file. It is overwritten in place, so a return to a snapshot of hard links is
+  still detected. Only a filesystem without birth times keeps the ctime.
+- `ALLOW_EMPTY_PASSWORD=yes` and `NSS_WRAPPER_PASSWD=/tmp/passwd` were omitted. A Boolean or a lower-case absolute path now counts as a setting.
+
 ## Narrowed
 
 The link guard searched no deeper than the removed path. It now continues until it has read 1,000 directories. It cannot be complete: that needs a

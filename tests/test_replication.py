@@ -310,6 +310,26 @@ def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
     assert_converges(cluster, ["first", "fourth", "second", "third", "replicated"])
 
 
+def test_changed_metadata_is_no_restore_but_a_return_to_hard_links_is(cluster, tmp_path):
+    origin = cluster.start_origin()
+    if subprocess.check_output(["stat", "--format=%W", origin.directory]) == b"0\n":
+        pytest.skip("the filesystem has no birth times")
+    publish(cluster, "first")
+    (origin.directory / "state/manifest-identity").unlink()  # As after an upgrade from 0.2.0.
+    origin.restart()
+    commands = ["chown -R $(id -u) .", "chmod -R u+w .", "find . -exec touch -a {} +",
+                f"cp -al . {tmp_path}/snapshot"]
+    for revision, command in enumerate(commands, 2):
+        origin.stop()
+        subprocess.run(command, shell=True, cwd=origin.directory, check=True)
+        origin.start()
+        assert publish(cluster, f"file{revision}") == revision
+    destroy_disk(origin)
+    (tmp_path / "snapshot").rename(origin.directory)
+    origin.start()
+    assert_next_revision_is_demanded(cluster)
+
+
 @pytest.mark.parametrize("options, is_from_old_version", [
     ("-a --delete", True), ("-a --delete", False), ("-a --inplace", False), ("-r --inplace", False),
     ("-rc", False),

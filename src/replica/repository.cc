@@ -31,16 +31,32 @@ StatusOr<std::string> GetFileFingerprint(const std::string& path) {
   return fmt::format("{} {}.{:09}\n", info.st_ino, info.st_ctim.tv_sec, info.st_ctim.tv_nsec);
 }
 
+// Returns nullopt if `path` is absent, or its filesystem has no birth times.
+std::optional<struct statx> GetAttributesWithBirthTime(const std::string& path) {
+  struct statx info {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_INO, &info) != 0 ||
+      (info.stx_mask & STATX_BTIME) == 0) {
+    return std::nullopt;
+  }
+  return info;
+}
+
 // Returns "" unless `path` is a copy with a preserved mtime, which then precedes the file's birth.
 std::string GetCopyFingerprint(const std::string& path) {
-  struct statx info {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &info) != 0 ||
-      (info.stx_mask & STATX_BTIME) == 0) {
-    return "";
-  }
-  const std::pair birth_time(info.stx_btime.tv_sec, info.stx_btime.tv_nsec);
-  if (birth_time <= std::pair(info.stx_mtime.tv_sec, info.stx_mtime.tv_nsec)) return "";
+  const std::optional<struct statx> info = GetAttributesWithBirthTime(path);
+  if (!info) return "";
+  const std::pair birth_time(info->stx_btime.tv_sec, info->stx_btime.tv_nsec);
+  if (birth_time <= std::pair(info->stx_mtime.tv_sec, info->stx_mtime.tv_nsec)) return "";
   return fmt::format("{}.{:09}\n", birth_time.first, birth_time.second);
+}
+
+// Identifies the inode of the manifest at `path`, which every commit replaces. Unlike the ctime,
+// the birth time is unchanged by chown, chmod, link and utimensat.
+std::string FormatManifestRecord(uint64_t revision, const std::string& path) {
+  const std::optional<struct statx> info = GetAttributesWithBirthTime(path);
+  if (!info) return fmt::format("{} {}", revision, GetFileFingerprint(path).value_or(""));
+  return fmt::format("{} {} {}.{:09}\n", revision, info->stx_ino, info->stx_btime.tv_sec,
+                     info->stx_btime.tv_nsec);
 }
 
 // Static web servers and rsync compare mtimes in whole seconds, and would take two manifests of one
@@ -127,27 +143,25 @@ Status Repository::LoadHead() {
   return OkStatus();
 }
 
-// The record is not flushed: it may lag behind the manifest, and then proves nothing.
+// The record is not flushed, so it may lag behind the manifest. It is overwritten in place, so that
+// a snapshot of hard links also receives the records of later commits.
 void Repository::RecordManifestFingerprint(uint64_t revision) {
-  const StatusOr<std::string> fingerprint = GetFileFingerprint(manifest_path_);
   const auto file =
       file_system_.OpenFile(state_directory_ + kManifestRecordName, OpenMode::kTruncate);
-  if (!fingerprint.ok() || !file.ok()) return;
-  (*file)->WriteAt(0, fmt::format("{} {}", revision, *fingerprint)).IgnoreError();
+  if (file.ok()) (*file)->WriteAt(0, FormatManifestRecord(revision, manifest_path_)).IgnoreError();
 }
 
-// A restore either brings back the record of its manifest, whose ctime it cannot reproduce, or
-// leaves the record of a later one.
-bool Repository::IsManifestRestored() const {
+// A restore either brings back the record of its manifest, whose inode it cannot reproduce, or
+// leaves the record of a later one. Returns nullopt if the record is absent or lags.
+std::optional<bool> Repository::IsManifestRestored() const {
   const std::string record =
       ReadFile(file_system_, state_directory_ + kManifestRecordName, kKiB).value_or("");
   const std::optional<uint64_t> revision = ParseUint64(record.substr(0, record.find(' ')));
   const auto head = GetHead();
   if (head == nullptr || !record.ends_with('\n') || revision < head->manifest.revision) {
-    return false;
+    return std::nullopt;
   }
-  return record != fmt::format("{} {}", head->manifest.revision,
-                               GetFileFingerprint(manifest_path_).value_or(""));
+  return record != FormatManifestRecord(head->manifest.revision, manifest_path_);
 }
 
 Status Repository::DetectRestoredCopy() {
@@ -158,23 +172,31 @@ Status Repository::DetectRestoredCopy() {
   // backup of a version that lacks RecordManifestFingerprint. The next commit makes it empty again.
   fingerprint += GetCopyFingerprint(manifest_path_);
   const StatusOr<std::string> recorded = ReadFile(file_system_, identity_path, kKiB);
+  const std::optional<bool> is_manifest_restored = IsManifestRestored();
   const bool has_same_identity =
-      recorded.ok() && recorded->starts_with(fingerprint) && !IsManifestRestored();
+      recorded.ok() && recorded->starts_with(fingerprint) && is_manifest_restored != true;
+  const auto head = GetHead();
   // Clear the complete set of a copied directory: if it was copied while in use, the set may list
   // objects that the copy lacks.
-  if (!has_same_identity || GetHead() == nullptr) {
+  if (!has_same_identity || head == nullptr) {
     ZENITH_RETURN_IF_ERROR(complete_set_->RetainOnly([](const Reference&) { return false; }));
   }
-  is_restored_copy_ = (!has_same_identity && GetHead() != nullptr) ||
-                      !absl::IsNotFound(file_system_.GetFileInfo(marker_path).status());
-  if (has_same_identity) return OkStatus();
+  // A change of metadata also changes `fingerprint`, so the manifest's record takes precedence.
+  is_restored_copy_ =
+      (head != nullptr && (!recorded.ok() || is_manifest_restored.value_or(!has_same_identity))) ||
+      !absl::IsNotFound(file_system_.GetFileInfo(marker_path).status());
+  if (has_same_identity) {
+    if (head != nullptr && !is_manifest_restored.has_value())
+      RecordManifestFingerprint(head->manifest.revision);
+    return OkStatus();
+  }
   // A commit takes a present object for durable, but cp, tar and rsync do not flush what they copy.
   ZENITH_ASSIGN_OR_RETURN(const auto buckets, file_system_.ListDirectory(directory_ + "/objects"));
   if (!buckets.empty()) ZENITH_RETURN_IF_ERROR(file_system_.SyncFileSystem(directory_));
   // On a full disk these writes fail, and the next start reaches the same conclusion.
   if (!is_restored_copy_ || WriteFileDurably(file_system_, marker_path, "").ok()) {
     WriteFileDurably(file_system_, identity_path, fingerprint).IgnoreError();
-    if (const auto head = GetHead()) RecordManifestFingerprint(head->manifest.revision);
+    if (head != nullptr) RecordManifestFingerprint(head->manifest.revision);
   }
   return OkStatus();
 }

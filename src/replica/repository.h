@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -86,7 +87,7 @@ class Repository {
   Status CreateLayout();
   Status LoadHead();
   void RecordManifestFingerprint(uint64_t revision);
-  bool IsManifestRestored() const;
+  std::optional<bool> IsManifestRestored() const;
   Status DetectRestoredCopy();
   Status ReadCommitTime();
   StatusOr<std::shared_ptr<const RepositoryHead>> MakeHead(std::string_view manifest_text);
