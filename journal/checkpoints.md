@@ -52,6 +52,22 @@ file. The priorities and the growing window trade one case against another, and 
 | Checkpoints kept compressed | On paper: 0.2 ms of each read on the job's path, against 0.02 |
 | `fanotify` instead of checkpoints | On paper: it needs root, reports no page of a mapped file, and would be a second mechanism |
 
+## Review of the bound on waste
+
+A model's review ran misleading histories of 2,400 or 4,000 incompressible files of one block through a mount. LAN bytes in MB:
+
+| Job | Bound | Above changes | Cause | Remedy | Now |
+|---|---|---|---|---|---|
+| Reads every tenth file | 127 | 110 to 150; 2 of 7 runs above the bound. 993cbf0: 94 to 105 | One checkpoint confirmed up to 8 MiB, and the limits left 6 MB for the error of the samples | A slice that is stored fetches about 3 MiB at most | 110 to 133; 2 of 20 runs above the bound |
+| Reads every second file, all of them in the disk cache | 64 | 157: the whole trace | The read of a cached block confirmed the fetches of its slice | Fetches are confirmed only by a fetched block. A mostly cached slice has a second checkpoint. | 59 |
+
+So the bound holds on average, and a single job can exceed it. With `miss_weight = 0.5` in both limits, 14 runs moved 97 to 113 MB, but a
+simulated job in a shuffled order missed 28% of its files, above its test's limit of 25%, so that was not adopted. The times above predate
+both remedies.
+
+The review also found that a checkpoint could take its offset from a
+compressed block and its size from a raw block with the same hash, which read past a buffer.
+
 ## What remains
 
 Without the bound, ROOT moves the same bytes and starts a fifth sooner: it maps a module long before it reads most of it, and a job that exited in

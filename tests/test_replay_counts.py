@@ -186,7 +186,7 @@ def format_reads(contents, names):
     return [f"0 {len(contents[name])} {len(contents[name])} {name}" for name in names]
 
 
-def check_waste(cluster, contents, profile_lines, names):
+def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
     """Runs a job that reads `names`, and checks its LAN bytes against the bound on waste.
 
     A profile is replayed like a learned trace, but no server drops it as implausible. It is
@@ -204,7 +204,12 @@ def check_waste(cluster, contents, profile_lines, names):
     needed_bytes = get_metric(mount, LAN_BYTES)
     mount.stop()
 
-    mount = cluster.start_mount("--no-trace-reports")
+    if is_cache_warm:
+        needed_bytes = 0
+        mount.arguments[mount.arguments.index("--no-prefetch")] = "--no-trace-reports"
+        mount.start()
+    else:
+        mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, contents, ["bin/job", names[0]])
     wait_until(lambda: get_metric(mount, LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
     group_size = max(len(names) // 12, 1)
@@ -228,6 +233,13 @@ def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
     contents = {**used, **generate_blocks("lib")}
     traced_names = sorted(name for name in contents if name in used or name.endswith(".a"))
     check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
+
+
+def test_reads_of_cached_blocks_earn_no_waste(cluster):
+    contents = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
+                for index in range(2 * UNUSED_BLOCK_COUNT)}
+    used_names = [name for index, name in enumerate(contents) if index % 3 != 0]
+    check_waste(cluster, contents, format_reads(contents, contents), used_names, is_cache_warm=True)
 
 
 @pytest.mark.parametrize("is_traced", [False, True])

@@ -260,21 +260,31 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
 
 void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored) {
   const bool is_limited = stream->limits.initial_bytes != WasteBudget::Limits::kUnlimitedBytes;
-  uint64_t fetched_bytes = 0;
+  std::vector<BlockRef> absent_blocks;
+  std::vector<BlockRef> other_blocks;
   std::erase_if(slice.blocks, [&](const BlockRef& block) {
     const BlockStore::Location location = blocks_.Locate(block);
-    if (location == BlockStore::Location::kAbsent) {
-      fetched_bytes += GetFetchCostBytes(block);
-      // The job's read of every such block is visible.
-      if (!is_stored && is_limited) AddCharge({stream, {GetFetchCostBytes(block)}}, block.hash);
-    }
+    (location == BlockStore::Location::kAbsent ? absent_blocks : other_blocks).push_back(block);
     return !is_stored && location == BlockStore::Location::kLocal;
   });
-  if (!is_stored || !is_limited) return;
-  const uint64_t content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
-  slice.TakeCheckpoint(random_());
-  AddCharge({stream, {fetched_bytes, content_bytes}},
-            slice.checkpoint ? std::optional(slice.checkpoint->block.hash) : std::nullopt);
+  if (!is_limited) return;
+  if (!is_stored) {
+    // The job's read of every such block is visible.
+    for (const BlockRef& block : absent_blocks)
+      AddCharge({stream, {GetFetchCostBytes(block)}}, block.hash);
+    return;
+  }
+  uint64_t content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
+  const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
+  // Only the read of a fetched block confirms fetches: a warm cache holds the blocks that jobs use
+  // and lacks the others. So the content of a mostly cached slice has a checkpoint of its own.
+  if (2 * absent_bytes <= slice.stored_bytes) {
+    AddCharge({stream, {.content_bytes = std::exchange(content_bytes, 0)}},
+              slice.TakeCheckpoint(other_blocks, random_()));
+  }
+  if (absent_bytes == 0) return;
+  AddCharge({stream, {kCostPerFetchedByte * absent_bytes, content_bytes}},
+            slice.TakeCheckpoint(absent_blocks, random_()));
 }
 
 void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target,
@@ -305,8 +315,9 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
       batch->status.Update(outcome.status());
       if (!outcome.ok()) continue;
       if (batch->should_decode) blocks_to_decode.push_back({block, *outcome});
-      if (slice->checkpoint && slice->checkpoint->block == block)
-        cache_.StartDecodingPart(*slice->checkpoint, *outcome);
+      for (const BlockPart& checkpoint : slice->checkpoints) {
+        if (checkpoint.block.hash == block.hash) cache_.StartDecodingPart(checkpoint, *outcome);
+      }
       loaded_blocks.emplace(block.hash, *std::move(outcome));
     }
     cache_.StartDecoding(blocks_to_decode);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "worker/content/file_reader.h"
+#include "worker/prefetch/tuning.h"
 
 namespace zenith {
 namespace {
@@ -95,13 +96,20 @@ uint64_t Slice::CountClaimedBytes() const {
   return byte_count;
 }
 
-void Slice::TakeCheckpoint(uint64_t random_number) {
-  if (blocks.empty() || ranges.empty()) return;
-  uint64_t offset = random_number % stored_bytes;
-  auto block = blocks.begin();
+uint64_t CountStoredBytes(std::span<const BlockRef> blocks) {
+  uint64_t byte_count = 0;
+  for (const BlockRef& block : blocks) byte_count += block.stored_size;
+  return byte_count;
+}
+
+std::optional<Hash> Slice::TakeCheckpoint(std::span<const BlockRef> sampled_blocks,
+                                          uint64_t random_number) {
+  const uint64_t sampled_bytes = CountStoredBytes(sampled_blocks);
+  if (sampled_bytes == 0) return std::nullopt;
+  uint64_t offset = random_number % sampled_bytes;
+  auto block = sampled_blocks.begin();
   for (; offset >= block->stored_size; ++block) offset -= block->stored_size;
-  // Each of `blocks` was added for an extent of `ranges`. A range may hold only the last bytes of
-  // an extent, so the candidates are weighted by their length.
+  // A range may hold only the last bytes of an extent, so the candidates are weighted by length.
   struct Candidate {
     std::vector<PageRange>::iterator range;
     const FileExtent* item = nullptr;
@@ -117,6 +125,8 @@ void Slice::TakeCheckpoint(uint64_t random_number) {
       candidates.push_back({range, &item, total_weight});
     }
   }
+  // An earlier checkpoint has taken the pages of `block`, so the job's read of it is visible.
+  if (total_weight == 0) return block->hash;
   auto [position, item, end_weight] = *std::ranges::upper_bound(
       candidates, offset * total_weight / block->stored_size, {}, &Candidate::end_weight);
   // The READ of a page that two extents share would also load and decompress the other's block.
@@ -125,13 +135,16 @@ void Slice::TakeCheckpoint(uint64_t random_number) {
   uint64_t end_offset = GetEndOffset(*item);
   end_offset =
       end_offset < position->end_offset ? RoundDown(end_offset, page_bytes) : position->end_offset;
-  checkpoint = {*block, 0, block->content_size};
+  // `block` has the same stored bytes, but its content_size differs if only one of them is raw.
+  const BlockRef extent_block = item->extent.block.value_or(*block);
+  BlockPart& checkpoint =
+      checkpoints.emplace_back(BlockPart{extent_block, 0, extent_block.content_size});
   if (begin_offset >= end_offset) {
     begin_offset = RoundDown(item->file_offset, page_bytes);
     end_offset = RoundUp(GetEndOffset(*item), page_bytes);
   } else if (position->file->is_read_whole) {
     end_offset = std::min(end_offset, begin_offset + page_bytes);
-    checkpoint = {*block, item->extent.block_offset + (begin_offset - item->file_offset),
+    checkpoint = {extent_block, item->extent.block_offset + (begin_offset - item->file_offset),
                   end_offset - begin_offset};
   }
   const PageRange range = std::move(*position);
@@ -141,6 +154,7 @@ void Slice::TakeCheckpoint(uint64_t random_number) {
     if (begin < end)
       position = ranges.insert(position, MakeRange(range.file, range.extents, begin, end));
   }
+  return block->hash;
 }
 
 Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,
@@ -158,6 +172,7 @@ Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t ma
                                   HaveSameDirectory(step.path, batch.steps[index - 1].path);
     if (builder.cost_bytes >= (may_share_blocks ? 3 * max_bytes : max_bytes)) break;
     if (builder.slice.stored_bytes >= max_bytes) break;  // Bounds the overdraft of a budget.
+    if (target != nullptr && builder.slice.stored_bytes >= kMaxCheckpointStoredBytes) break;
     uint64_t remaining_bytes = 0;
     if (step.kind == PrefetchStep::Kind::kRange && step.entry->is_file() &&
         step.offset < step.entry->size) {

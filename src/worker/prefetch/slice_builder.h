@@ -22,20 +22,24 @@ struct BatchPosition {
 struct Slice {
   bool is_empty() const { return steps.empty() && blocks.empty(); }
   uint64_t CountClaimedBytes() const;
-  // Removes the pages of one extent from `ranges`, or only one of them if the job is expected to
-  // read its whole file, and sets `checkpoint`. The pages stay claimed until the job reads them.
-  // Each stored byte is drawn with equal probability, which makes the confirmed LAN bytes an
-  // unbiased estimate of those used. A tiny file counts as its whole block.
-  void TakeCheckpoint(uint64_t random_number);
+  // Draws one of `sampled_blocks`, a subset of `blocks`, and returns its hash. Moves the pages of
+  // one of its extents from `ranges` to `checkpoints`, or only one page if the job is expected to
+  // read the whole file. The pages stay claimed until the job reads them. Each stored byte is drawn
+  // with equal probability, which makes the confirmed LAN bytes an unbiased estimate of those used.
+  // A tiny file counts as its whole block.
+  std::optional<Hash> TakeCheckpoint(std::span<const BlockRef> sampled_blocks,
+                                     uint64_t random_number);
 
   std::span<const PrefetchStep> steps;  // Those that it covers wholly or in part.
   std::vector<PageRange> ranges;        // Claimed.
   std::vector<BlockRef> blocks;         // In order of first use.
   uint64_t stored_bytes = 0;            // Of `blocks`, as TakeSlice returns them.
-  std::optional<BlockPart> checkpoint;
+  std::vector<BlockPart> checkpoints;
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
 };
+
+uint64_t CountStoredBytes(std::span<const BlockRef> blocks);
 
 // Takes about `max_bytes` of content from `position`, and advances that. If `target` is not null,
 // the pages are claimed there, and the slice holds only the blocks that are needed.

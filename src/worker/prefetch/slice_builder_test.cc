@@ -37,7 +37,7 @@ TEST(SliceTest, ACheckpointIsRarelyThePageThatTwoExtentsShare) {
   for (uint64_t random_number = 0; random_number < kStoredBytes; ++random_number) {
     Slice slice = MakeSlice(/*is_read_whole=*/false);
     const uint64_t claimed_bytes = slice.CountClaimedBytes();
-    slice.TakeCheckpoint(random_number);
+    slice.TakeCheckpoint(slice.blocks, random_number);
     if (claimed_bytes - slice.CountClaimedBytes() < 32 * kPageBytes) ++small_checkpoint_count;
   }
   EXPECT_LE(small_checkpoint_count, 1);
@@ -46,12 +46,30 @@ TEST(SliceTest, ACheckpointIsRarelyThePageThatTwoExtentsShare) {
 TEST(SliceTest, TheCheckpointOfAWhollyReadFileIsOnePageOfOneBlock) {
   Slice slice = MakeSlice(/*is_read_whole=*/true);
   const uint64_t claimed_bytes = slice.CountClaimedBytes();
-  slice.TakeCheckpoint(kStoredBytes);
+  slice.TakeCheckpoint(slice.blocks, kStoredBytes);
   EXPECT_EQ(claimed_bytes - slice.CountClaimedBytes(), kPageBytes);
-  const BlockPart checkpoint = slice.checkpoint.value_or(BlockPart());
+  const BlockPart checkpoint = slice.checkpoints.at(0);
   EXPECT_EQ(checkpoint.block, slice.blocks.back());
   EXPECT_EQ(checkpoint.offset, 33 * kPageBytes - kExtentBytes);
   EXPECT_EQ(checkpoint.length, kPageBytes);
+}
+
+// A published file may equal the compressed form of another file's block.
+TEST(SliceTest, ACheckpointLiesWithinItsBlockIfARawBlockHasTheSameHash) {
+  Slice slice = MakeSlice(/*is_read_whole=*/true);
+  BlockRef raw_block = slice.blocks.back();
+  raw_block.content_size = raw_block.stored_size;
+  slice.TakeCheckpoint({{raw_block}}, 0);
+  const BlockPart checkpoint = slice.checkpoints.at(0);
+  EXPECT_LE(checkpoint.offset + checkpoint.length, checkpoint.block.content_size);
+}
+
+TEST(SliceTest, ABlockWhosePagesAreAlreadyTakenNeedsNoFurtherCheckpoint) {
+  Slice slice = MakeSlice(/*is_read_whole=*/false);
+  const BlockRef block = slice.blocks.front();
+  for (int draw_count = 0; draw_count < 3; ++draw_count)
+    EXPECT_EQ(slice.TakeCheckpoint({{block}}, 0), block.hash);
+  EXPECT_EQ(slice.checkpoints.size(), 2);
 }
 
 }  // namespace

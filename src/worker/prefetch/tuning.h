@@ -13,6 +13,8 @@ namespace zenith {
 // A slice is fetched and stored as a whole, and has one checkpoint.
 inline constexpr uint64_t kMinSliceBytes = 512 * kKiB;
 inline constexpr uint64_t kMaxSliceBytes = 8 * kMiB;
+// Bounds the LAN bytes that one checkpoint confirms if content is incompressible.
+inline constexpr uint64_t kMaxCheckpointStoredBytes = 3 * kMiB;
 // A slice may overdraw its budget by this fraction of WasteBudget::Limits::initial_bytes.
 inline constexpr uint64_t kInitialBytesPerOverdraft = 16;
 // For guesses and urgent streams, whose blocks are needed soon. It also bounds the overdraft of
@@ -25,7 +27,7 @@ inline constexpr uint64_t kCostPerFetchedByte = 3;
 // On a slow link, each wasted byte delays the job.
 inline constexpr uint64_t kSlowLinkLookaheadBytes = 8 * kMiB;
 
-// Replay. A job wastes at most 56 MiB on the LAN, and as much as it uses.
+// Replay. A job wastes at most 56 MiB on the LAN, and on average as much as it uses.
 
 // For the surroundings of a miss.
 inline constexpr WasteBudget::Limits kNearbyLimits{.initial_bytes = 168 * kMiB,
