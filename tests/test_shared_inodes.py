@@ -92,15 +92,23 @@ def test_new_mount_reads_offline_what_the_page_cache_served_after_a_repack(clust
     check_traced_files(mount.path)
 
 
-def test_lookups_of_old_revisions_do_not_hide_cached_blocks_from_a_new_mount(cluster):
+@pytest.mark.parametrize("follows_tag", [False, True], ids=["newest", "tag"])
+def test_lookups_of_old_revisions_do_not_hide_cached_blocks_from_a_new_mount(cluster, follows_tag):
     cluster.start_origin()
     cluster.publish({"file": "content"}, "/other")
     for index in range(255):
         cluster.run_publisher_command("cp", "other", f"copy{index}")
     cluster.publish(CONTENTS, "app")
-    mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+    if follows_tag:
+        publish_repacked_release(cluster)
+        cluster.run_publisher_command("tag", "production", 257)
+    tag_options = ["--tag", "production"] if follows_tag else []
+    mount = cluster.start_mount("--timeout", "1s", "--no-prefetch", *tag_options)
     check_traced_files(mount.path)
-    publish_repacked_release(cluster)
+    if follows_tag:
+        cluster.run_publisher_command("tag", "production", 259, "--force")
+    else:
+        publish_repacked_release(cluster)
     mount.wait_for_revision(259)
     # Modulo the size of the revision log, these equal the revisions that name the cached blocks.
     for number in (1, 2):

@@ -37,7 +37,7 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number,
   }
   ZENITH_ASSIGN_OR_RETURN(const Revision revision,
                           LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, number));
-  tracker_.revision_log().AddRevision(revision, manifest);
+  tracker_.revision_log().AddLookedUpRevision(revision, manifest);
   return revision;
 }
 

@@ -18,11 +18,6 @@ RevisionLog::RevisionLog(FileSystem& file_system, std::string directory, PublicK
       trusted_root_(std::move(trusted_root)),
       local_reader_(local_reader) {}
 
-uint64_t RevisionLog::ComputeSlot(const Record& record) {
-  const bool is_adopted = record.revision.number == record.manifest->manifest.revision;
-  return record.revision.number % kSlotCount + (is_adopted ? 0 : kSlotCount);
-}
-
 void RevisionLog::StartLoad() {
   disk_thread_.Submit([this] {
     const auto names = file_system_.ListDirectory(directory_).value_or(std::vector<std::string>());
@@ -30,14 +25,12 @@ void RevisionLog::StartLoad() {
   });
 }
 
-void RevisionLog::AddRevision(const Revision& revision,
-                              std::shared_ptr<const VerifiedManifest> manifest) {
-  const Record record = {revision, std::move(manifest)};
+void RevisionLog::AddRecord(uint64_t slot, const Record& record) {
   const MutexLock lock(mutex_);
-  Record& stored = records_by_slot_[ComputeSlot(record)];
-  if (stored.revision == revision) return;
+  Record& stored = records_by_slot_[slot];
+  if (stored.revision == record.revision) return;
   stored = record;
-  disk_thread_.TrySubmit([this, record] { SaveRecord(record).IgnoreError(); });
+  disk_thread_.TrySubmit([this, slot, record] { SaveRecord(slot, record).IgnoreError(); });
 }
 
 std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted) const {
@@ -51,6 +44,8 @@ std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted
 }
 
 Status RevisionLog::LoadRecord(const std::string& name) {
+  const std::optional<uint64_t> slot = ParseUint64(name);
+  if (!slot || *slot >= 2 * kSlotCount) return InvalidArgumentError("{} is no slot", Quote(name));
   ZENITH_ASSIGN_OR_RETURN(const std::string content,
                           ReadFile(file_system_, directory_ + "/" + name, kMaxRecordBytes));
   ByteReader reader(content);
@@ -63,16 +58,16 @@ Status RevisionLog::LoadRecord(const std::string& name) {
   }
   const Record record = {revision, std::make_shared<const VerifiedManifest>(std::move(verified))};
   const MutexLock lock(mutex_);
-  records_by_slot_.try_emplace(ComputeSlot(record), record);
+  records_by_slot_.try_emplace(*slot, record);
   return OkStatus();
 }
 
-Status RevisionLog::SaveRecord(const Record& record) {
+Status RevisionLog::SaveRecord(uint64_t slot, const Record& record) {
   ByteWriter writer;
   writer.WriteVarint(record.revision.number);
   writer.WriteString(EncodeTrustRecord(*record.manifest));
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
-  const std::string path = fmt::format("{}/{}", directory_, ComputeSlot(record));
+  const std::string path = fmt::format("{}/{}", directory_, slot);
   ZENITH_ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kReadWrite));
   return file->WriteAt(0, writer.bytes());
 }

@@ -22,8 +22,8 @@ namespace zenith {
 // Records are not synced, since a lost one costs only a fetch. No method blocks. Thread-safe.
 class RevisionLog {
  public:
-  // Revision N replaces the record of any other revision with the same N % kSlotCount. Adopted
-  // revisions have slots of their own, because any user can look up the others.
+  // Revision N replaces the record of any other revision with the same N % kSlotCount. Those that
+  // were only looked up have a second range of slots, because any user can add them.
   static constexpr uint64_t kSlotCount = 256;
 
   // `local_reader` must not fetch.
@@ -33,7 +33,14 @@ class RevisionLog {
   // Call once, before AddRevision.
   void StartLoad();
   // `revision` is that of `manifest`, or was found in its revision index.
-  void AddRevision(const Revision& revision, std::shared_ptr<const VerifiedManifest> manifest);
+  void AddRevision(const Revision& revision, std::shared_ptr<const VerifiedManifest> manifest) {
+    AddRecord(revision.number % kSlotCount, {revision, std::move(manifest)});
+  }
+  // AddRevision for one that the mount has neither adopted nor followed a tag to.
+  void AddLookedUpRevision(const Revision& revision,
+                           std::shared_ptr<const VerifiedManifest> manifest) {
+    AddRecord(kSlotCount + revision.number % kSlotCount, {revision, std::move(manifest)});
+  }
   // Omits the records that the key list of `adopted` voids.
   std::vector<Revision> ListRevisions(const VerifiedManifest& adopted) const;
 
@@ -43,9 +50,9 @@ class RevisionLog {
     std::shared_ptr<const VerifiedManifest> manifest;
   };
 
-  static uint64_t ComputeSlot(const Record& record);
+  void AddRecord(uint64_t slot, const Record& record);
   Status LoadRecord(const std::string& name);
-  Status SaveRecord(const Record& record);
+  Status SaveRecord(uint64_t slot, const Record& record);
 
   FileSystem& file_system_;
   const std::string directory_;
