@@ -99,9 +99,11 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
   const auto jobs = jobs_;
   lock.unlock();
   uint64_t recorder_bytes = 0;
-  uint64_t free_history_bytes = GetShareBytes(kHistoryMemory);
+  const uint64_t max_history_bytes = GetShareBytes(kHistoryMemory);
+  uint64_t history_bytes = 0;
   for (const auto& [job, planner] : jobs) {
-    free_history_bytes -= planner->LimitHistory(free_history_bytes);
+    history_bytes +=
+        planner->LimitHistory(max_history_bytes - std::min(history_bytes, max_history_bytes));
     const uint64_t own_bytes = planner->GetRecorderBytes();
     const Duration idle_time = GetMonotonicTime() - planner->last_access_time();
     const bool has_ended = is_final || idle_time > kJobTimeout;
@@ -114,6 +116,9 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
     const MutexLock erase_lock(mutex_);
     jobs_.erase(job);
   }
+  static Gauge& history_gauge =
+      GetGauge("zenith_client_history_bytes", "Memory for the reads that heuristics remember.");
+  history_gauge.Set(static_cast<double>(history_bytes));
   context_.executor.Resume();  // Drops the batches of the jobs that have ended.
 }
 
