@@ -143,12 +143,21 @@ entry is now covered with an empty directory.
 
 **A mount that a Slurm job's first node lacks** got a revision on each node. To agree, every `srun` of every batch job would need a step on all
 nodes, because the first node cannot know what it lacks. Selecting by publish time fails for tags and lagging replicas. So only the last node selects
-one, which keeps jobs of one and two nodes working, and the others get an empty directory. Where `srun` runs its step on all nodes anyway, it merges their records.
+one, which keeps jobs of one and two nodes working, and the others got an empty directory. Where `srun` runs its step on all nodes anyway, it merges their records.
 The test for that showed that this step had used one node under Slurm 22.05, because of `--ntasks-per-node`. A first version read the node list in
 `slurmstepd`, where it can be that of the step.
 
+A model's review found that this broke a heterogeneous job whose first component has no mount: of its healthy nodes, only one saw the software. A
+record without any mount shows `srun` that case, so it now runs one step on the last node and passes those revisions to all. That costs a step per
+`srun` in jobs of three or more nodes whose first has no Zenith mount.
+
+**A mount that a job may not read** was covered with an empty directory, so `ENOENT` told the job that the repository lacks every file, and each search
+path fell through to the system's version. The cover is now a FUSE mount whose device is closed at once, which fails with `ENOTCONN`, as a dead mount does
+without pinning. A process that cannot open `/dev/fuse` gets a directory of mode 0.
+
 **A mount below `/tmp`** failed every job under `job_container/tmpfs`, which hides it. A filesystem that no path reaches is now skipped.
 
-**A stopped mount** blocked every job start. It now gets 10 s to answer `listxattr`, which needs no catalog, from an orphaned process, since a request that
-the daemon has read cannot be killed. A mount on top of it would wait for its pending lookups, so it is detached first, which a user namespace cannot do.
-A job that would have read it after a longer pause now fails. An autofs trigger in the job's namespace could serve both kinds of job; it was not built.
+**A stopped mount** blocks every job start, also of jobs that would not read it. Commit e51294a gave it 10 s to answer `listxattr` from an orphaned
+process, and then covered it. That was removed: a daemon on an overloaded node also misses a timeout, and a job that would have waited and been right
+then ran without its software. An error does not stop that, because bash and dash skip a directory of `PATH` after any error. An autofs trigger in the
+job's namespace could serve both kinds of job, but needs a privileged process per job; it was not built.

@@ -28,7 +28,7 @@ It found no way for a user to gain privileges or to change the host's mounts.
 
 | Limit | Verdict |
 |---|---|
-| One dead mount failed every job on the node. | Fixed. Skipping the mount would expose its replacement, so the job gets an empty directory and a warning. A hung mount still made jobs wait; job-pinning.md has the later fix. |
+| One dead mount failed every job on the node. | Fixed. Skipping the mount would expose its replacement, so the job gets an empty directory and a warning. A hung mount still makes jobs wait: it cannot be told from a slow one. job-pinning.md has the later changes. |
 | Wildcard entries of autofs were not pinned. | Fixed where `trust` or `config` contains `&`, because those files list the keys. For other maps, the mount helper would have to enter the namespace of every running job, and nodes would still disagree. That was not built. |
 | A job saw the live tree after `umount --lazy` under autofs, whose expiry does the `rmdir`. | Fixed where the job has pinned the whole map: its copy of the directory is private. In a map with other entries, that would break those entries. |
 | An entry that failed to mount at the start of a job was later mounted unpinned. | Fixed in the same way. |

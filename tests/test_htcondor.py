@@ -131,9 +131,10 @@ def test_node_without_the_revisions_of_node_0_reads_none(start_worker_node, chir
     assert node.run("""
         ln -s /usr/libexec/zenith/htcondor-job-wrapper wrapper
         _CONDOR_NPROCS=2 _CONDOR_PROCNO=1 zenith run --all -- $AS_USER ./wrapper \\
-            sh -c 'ls -A /mnt/sw; echo ran' 2>errors
+            sh -c 'cat /mnt/sw/app/file; echo ran' 2>errors
     """) == "ran"
-    assert "is empty" in node.run("cat errors")
+    assert "is unavailable" in node.run("cat errors")
+    assert "not connected" in node.run("cat errors")
 
 
 def run_mock_starter(node, script, prefix="", enforces_disk_limits=False):

@@ -83,7 +83,6 @@ def test_upgrade_reloads_each_mount_of_root_once_and_no_other(start_worker_node)
     output = node.run(f"""
         mkdir /mnt/bound; mount --bind /mnt/sw /mnt/bound
         echo user_allow_other >>/etc/fuse.conf
-        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
         chmod 644 root.pub; install -d -o batch /mnt/user /mnt/cache
         $AS_USER zenith mount {node.cluster.origin.url} /mnt/user --allow-other --trust root.pub \
             --cache /mnt/cache >mount.log 2>&1

@@ -1,13 +1,13 @@
 """`zenith run` on a worker that has the package: the life of a pin, nesting, and the launcher."""
 
-import select
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from harness.processes import PROJECT_ROOT, TIMEOUT_SECONDS
+from harness.processes import PROJECT_ROOT
 from harness.shell import Shell
 from harness.worker_node import AS_USER, publish_during_job
 
@@ -115,37 +115,36 @@ def test_bind_mounts_keep_their_flags_and_are_empty_if_the_revision_lacks_their_
 def test_job_starts_beside_a_dead_mount_and_never_reads_its_replacement(node, caller):
     node.mount_repository("/mnt/dead")
     node.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
-    node.write_script("job", "wait_for_publish; ls -A /mnt/dead; cat /mnt/sw/app/file")
+    node.write_script("job", "wait_for_publish; cat /mnt/dead/app/file /mnt/sw/app/file")
     job = node.start(f"{caller} zenith run --all -- ./job 2>errors")
     wait_until(lambda: (node.shared_directory / "waiting").exists() or job.poll() is not None)
     node.run("umount /mnt/dead")
     node.mount_repository("/mnt/dead")
     publish_during_job(node, process=job)
     assert job.communicate()[0] == "one\n"
-    assert "not connected" in node.run("cat errors")
+    errors = node.run("cat errors")
+    assert "is unavailable for new jobs" in errors
+    assert "/mnt/dead/app/file: Transport endpoint is not connected" in errors
 
 
-def test_job_starts_beside_a_stopped_mount_and_never_reads_it(node):
-    node.mount_repository("/mnt/stopped")
-    node.run("mkdir /mnt/app; mount --bind /mnt/stopped/app /mnt/app")
-    daemon_pid = node.run("zenith status /mnt/stopped --json | grep -Po '\"worker_pid\": *\\K\\d+'")
+def test_dead_mount_is_unreadable_for_a_job_that_cannot_open_the_fuse_device(node):
+    node.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
+    node.run("mount --bind /dev/null /dev/fuse")
+    job = f"{CALLERS['launcher']} zenith run --all -- cat /mnt/sw/app/file"
+    assert node.run(job, expected_exit_code=1).endswith("Permission denied")
+
+
+def test_job_waits_for_a_stopped_mount_and_then_reads_it(node):
+    daemon_pid = node.run("zenith status /mnt/sw --json | grep -Po '\"worker_pid\": *\\K\\d+'")
     node.run(f"kill -STOP {daemon_pid}")
-    node.write_script("job", "echo started; wait_for_publish; find /mnt/stopped /mnt/app; "
-                             "cat /mnt/sw/app/file")
     try:
-        # This lookup holds the lock of the root directory.
-        lookup = node.start("test ! -e /mnt/stopped/absent")
-        jobs = [node.start(f"{CALLERS[name]} zenith run --all -- ./job 2>{name}.errors")
-                for name in ("root", "launcher")]
-        for job in jobs:
-            assert select.select([job.stdout], [], [], TIMEOUT_SECONDS)[0]
+        jobs = [node.start(f"{caller} zenith run --all -- cat /mnt/sw/app/file")
+                for caller in CALLERS.values()]
+        time.sleep(15)
     finally:
         node.run(f"kill -CONT {daemon_pid}")
-    publish_during_job(node)
     for job in jobs:
-        assert job.communicate()[0].split() == ["started", "/mnt/stopped", "/mnt/app", "one"]
-    assert lookup.communicate()[0] == ""
-    assert "did not answer" in node.run("cat root.errors")
+        assert job.communicate()[0] == "one\n"
 
 
 def test_daemon_in_its_own_pid_namespace_drops_only_unused_trees(node):
@@ -194,7 +193,6 @@ def test_launcher_works_without_user_namespaces_and_with_another_libstdcxx(node)
 
 def test_mount_of_an_ordinary_user_is_pinned_only_in_that_user_s_jobs(node):
     node.run(f"""
-        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
         $AS_USER mkdir own; install -m 644 {node.cluster.trust_key} root.pub
         $AS_USER zenith mount {node.cluster.origin.url} own --trust root.pub --cache cache
     """)
@@ -206,7 +204,6 @@ def test_mount_of_an_ordinary_user_is_pinned_only_in_that_user_s_jobs(node):
 def test_stopped_mount_of_a_user_below_1000_does_not_block_other_jobs(node):
     as_owner = "setpriv --reuid 600 --regid 600 --clear-groups"
     node.run(f"""
-        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
         echo user_allow_other >>/etc/fuse.conf; echo legacy:x:600:600::/:/bin/sh >>/etc/passwd
         {as_owner} mkdir own; install -m 644 {node.cluster.trust_key} root.pub
         {as_owner} zenith mount {node.cluster.origin.url} own --trust root.pub --cache cache \\
@@ -255,9 +252,10 @@ def test_job_changes_to_the_revisions_of_another_node(node):
         run = "zenith run --pins '/mnt/sw {} /elsewhere 1' --"
         assert job.run(run.format(1) + " cat /mnt/sw/app/file") == "one"
         assert job.run(run.format(2) + " printenv ZENITH_REVISION") == "2"
-        assert job.run(run.format("none") + " ls -A /mnt/sw").endswith("could not read it")
-        for pins in ("none", "'/elsewhere 1'"):
-            assert job.run(f"zenith run --pins {pins} -- ls -A /mnt/sw 2>/dev/null") == ""
+        assert "could not read it" in job.run(run.format("none") + " true")
+        for pins in ("none", "'/elsewhere 1'", "'/mnt/sw none /elsewhere 1'"):
+            output = job.run(f"zenith run --pins {pins} -- ls -A /mnt/sw")
+            assert output.endswith("'/mnt/sw': Transport endpoint is not connected")
     node.run("mkdir /mnt/alias; mount --bind /mnt/sw /mnt/alias")
     with start_job(node, AS_USER) as job:
         assert job.run(run.format(1) + " cat /mnt/sw/app/file /mnt/alias/app/file") == "one one"

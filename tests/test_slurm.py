@@ -185,7 +185,6 @@ def test_tasks_get_the_revision_of_their_srun_and_later_steps_that_of_the_job(no
 def test_steps_see_the_mounts_of_their_job_and_the_later_ones_of_the_node(nodes):
     login, first, _ = nodes
     first.run(f"""
-        mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
         install -d -o batch /mnt/own; mkdir /mnt/data /mnt/alias
         install -m 644 {first.cluster.trust_key} root.pub
     """)
@@ -308,8 +307,18 @@ def test_nodes_never_read_two_revisions_of_a_mount_that_the_first_node_lacks(nod
     login.write_script("job", "{ %s; } >job.out 2>errors" % "; ".join(steps))
     for command in ("sbatch --wait -N3", "salloc -N3"):
         login.run(f"rm -f job.out errors; $AS_USER {command} --quiet ./job")
-        assert login.run("cat job.out") == "two two", command
-        assert "is empty for new jobs" in login.run("cat errors")
+        assert login.run("cat job.out") == "two two two two", command
+    login.write_script("components", f"srun --het-group=0-2 {read} >job.out")
+    login.run("$AS_USER sbatch --wait --quiet -w first : -w second : -w third ./components")
+    assert login.run("cat job.out") == "two two"
+
+    # With another mount on the first node, srun cannot tell that the record lacks one.
+    first.mount_repository("/mnt/other")
+    login.write_script("job", f"srun -N1 -w second {READ} 2>errors; srun {read} >job.out")
+    login.run("rm job.out errors; $AS_USER sbatch --wait -N3 --quiet ./job")
+    assert login.run("cat job.out") == "two"
+    assert "is unavailable for new jobs" in login.run("cat errors")
+    assert "not connected" in login.run("cat errors")
 
 
 @pytest.mark.parametrize("allocation, groups", [("-N2", ""), ("-w first : -w second", "0,1")])
@@ -371,7 +380,7 @@ def test_job_runs_in_a_working_directory_that_root_cannot_enter(nodes):
 def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mount(nodes):
     login, first, _ = nodes
     first.run("umount /mnt/sw; echo 'url /mnt/sw zenith defaults' >/etc/fstab")
-    login.write_script("job", "wait_for_publish; ls /mnt/sw; srun ls /mnt/sw")
+    login.write_script("job", "wait_for_publish; ls /mnt/sw && ! srun ls /mnt/sw")
     job = login.start("$AS_USER sbatch --wait -w first --output job.out --error errors job")
     wait_until(lambda: (login.shared_directory / "waiting").exists())
     first.mount_repository()
@@ -379,6 +388,7 @@ def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mou
     job.communicate(timeout=TIMEOUT_SECONDS)
     assert job.returncode == 0 and login.run("cat job.out") == ""
     assert "/etc/fstab is not mounted" in login.run("cat errors")
+    assert "not connected" in login.run("cat errors")
 
 
 def test_opting_out_and_failure_to_pin(nodes):
@@ -398,14 +408,15 @@ def test_opting_out_and_failure_to_pin(nodes):
     assert "cannot pin the job" in login.run(job, expected_exit_code=1)
 
 
-def test_dead_mount_is_empty_and_the_others_are_pinned(nodes):
+def test_dead_mount_is_unreadable_and_the_others_are_pinned(nodes):
     login, first, _ = nodes
     first.mount_repository("/mnt/dead")
     # With the mount busy, --force only aborts its connection.
     first.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
     job = "$AS_USER srun --quiet --nodelist first sh -c 'ls -A /mnt/dead; ls /mnt/sw/.zenith'"
     assert login.run(f"{job} 2>errors") == "revision"
-    assert "is empty for new jobs" in login.run("cat errors")
+    assert "is unavailable for new jobs" in login.run("cat errors")
+    assert "'/mnt/dead': Transport endpoint is not connected" in login.run("cat errors")
     first.run("umount --lazy /mnt/dead /mnt/sw")
     assert login.run("$AS_USER srun --quiet --nodelist first echo unmounted") == "unmounted"
 

@@ -80,7 +80,7 @@ const CommandRegistration kRegistration(
       command
           .AddOption("--pins", options->expected_pins,
                      "Instead of MOUNTPOINT, in a pinned job: change to the revisions that `zenith "
-                     "pins --own` has printed on another node. Other mounts become empty")
+                     "pins --own` has printed on another node. Other mounts become unreadable")
           .SetValueName("PINS");
       command.AddFlag("--share-mounts", options->shares_mounts,
                       "For root: let the host see what the job mounts in the directories beside "

@@ -143,12 +143,6 @@ std::optional<std::string> GetRelativePath(std::string_view path, std::string_vi
   return std::string(path.substr(prefix.size()));
 }
 
-bool IsInAnyDirectory(std::string_view path, const std::set<std::string>& directories) {
-  return std::ranges::any_of(directories, [&](const std::string& directory) {
-    return GetRelativePath(path, directory).has_value();
-  });
-}
-
 std::string EscapeMountField(std::string_view text) {
   std::string field;
   for (const unsigned char character : text) {

@@ -7,7 +7,6 @@
 #include <sys/types.h>
 
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -63,7 +62,6 @@ std::optional<std::string> GetLivePath(const MountTable& table, const MountInfo&
 
 // Returns `path` relative to `directory`, "." if they are equal, or nullopt if it is outside.
 std::optional<std::string> GetRelativePath(std::string_view path, std::string_view directory);
-bool IsInAnyDirectory(std::string_view path, const std::set<std::string>& directories);
 
 // As in mountinfo and fstab, white space and backslashes become octal escapes.
 std::string EscapeMountField(std::string_view text);

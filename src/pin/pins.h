@@ -13,7 +13,7 @@ namespace zenith {
 using Pins = std::map<std::string, uint64_t>;
 
 // These replace a revision for a path at which the job could otherwise reach a live tree later.
-// A Zenith mount is covered with an empty directory, and an autofs mount receives no further
+// A Zenith mount is covered with an unreadable directory, and an autofs mount receives no further
 // mounts.
 inline constexpr uint64_t kNoRevision = UINT64_MAX;
 // The path has no Zenith mount, and the job does not receive a later one.

@@ -23,10 +23,25 @@ constexpr long kFuseSuperMagic = 0x65735546;
 
 constexpr unsigned long kFixedFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
 constexpr const char* kRevisionsPath = ".zenith/revisions";
+constexpr const char* kUnreadableSource = "zenith-unavailable";
 
 bool MountEmptyDirectory(const FileDescriptor& target, const std::string& source) {
   return mount(source.c_str(), GetDescriptorPath(target).c_str(), "tmpfs", kFixedFlags, nullptr) ==
          0;
+}
+
+// Every access to the new mount fails with ENOTCONN, because its FUSE device is closed. ENOENT
+// would tell a job that the repository lacks the file. A process that may not use /dev/fuse gets an
+// empty directory with mode 0, which is weaker: search paths skip EACCES, and root ignores the
+// mode.
+bool MountUnreadableDirectory(const FileDescriptor& target) {
+  const FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  const std::string options = "allow_other,rootmode=40000,fd=" + std::to_string(device.get()) +
+                              ",user_id=" + std::to_string(geteuid()) +
+                              ",group_id=" + std::to_string(getegid());
+  const std::string path = GetDescriptorPath(target);
+  return mount(kUnreadableSource, path.c_str(), "fuse", kFixedFlags, options.c_str()) == 0 ||
+         mount(kUnreadableSource, path.c_str(), "tmpfs", kFixedFlags, "mode=0") == 0;
 }
 
 unsigned long GetMountFlags(const MountInfo& mount) {
@@ -116,8 +131,9 @@ std::optional<InnerMounts> CloneInnerMounts(const MountTable& table, const Mount
   return clones;
 }
 
-// Covers `mount` with its counterpart in the revision whose root is `tree`, or with an empty
-// directory if there is none or `tree` is invalid. Sets errno on failure.
+// Covers `mount` with its counterpart in the revision whose root is `tree`, with an empty
+// directory if there is none, or with an unreadable one if `tree` is invalid. Sets errno on
+// failure.
 bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescriptor& tree) {
   FileDescriptor target = OpenMount(table, mount);
   if (!target.is_valid()) return true;
@@ -149,14 +165,8 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
   if (is_directory && live_path != "/" && mount.root == live_path) {
     target = DetachMounts(table, mount);
     if (!target.is_valid() || !MountMarker(target, live_path)) return false;
-  } else if (!tree.is_valid()) {
-    // A mount on `target` waits for the lookups in it, which an unresponsive daemon never answers.
-    // If it cannot be detached, it is covered all the same.
-    FileDescriptor mount_point = DetachMounts(table, mount);
-    if (mount_point.is_valid() && !MountEmptyDirectory(target = std::move(mount_point), "tmpfs"))
-      return false;
   }
-  if (!tree.is_valid()) return MountEmptyDirectory(target, "tmpfs");
+  if (!tree.is_valid()) return MountUnreadableDirectory(target);
   const FileDescriptor new_root = CloneMount(source);
   if (!AttachMount(new_root, target)) return false;
   // A user namespace may add noexec, but gets EPERM if it tries to clear it.

@@ -14,7 +14,7 @@ namespace zenith {
 //
 // The process must have one thread, CAP_SYS_ADMIN, and a mount namespace that it has just created.
 // `pins` may come from an untrusted user: only Zenith mounts are covered, each with a directory of
-// its own file system or an empty one, and no symbolic link is followed.
+// its own file system, an empty one or an unreadable one, and no symbolic link is followed.
 //
 // Returns an error message, or nullopt. After an error the namespace is unfit for a job.
 [[nodiscard]] std::optional<std::string> MountRevisions(const Pins& pins);

@@ -213,9 +213,19 @@ void WarnAboutSubmitterPins(spank_t spank) {
   }
 }
 
-bool IsSrunWithoutRecord(spank_t spank) {
+bool IsPinningSrun(spank_t spank) {
   return spank_context() == kSpankContextSrun && !IsAuxiliaryStep(spank) &&
-         !IsPinningDisabled(spank) && !GetInheritedRecord(spank);
+         !IsPinningDisabled(spank);
+}
+
+// Runs in srun, before it copies the environment for its tasks.
+void CompleteRecord(spank_t spank) {
+  // After a failure, slurm_spank_local_user_init tries again.
+  if (!GetInheritedRecord(spank)) FetchRecord();
+  // After a failure, only the last node reads its mounts.
+  if (const std::optional<PinRecord> record = GetInheritedRecord(spank);
+      record && record->pins.empty())
+    FetchLastNodeRecord();
 }
 
 void LogFailure(const std::string& message) {
@@ -244,8 +254,7 @@ int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** argument
   } else if (std::strcmp(program_invocation_short_name, "sbatch") == 0) {
     zenith::WarnAboutSubmitterPins(spank);
   }
-  // After a failure, slurm_spank_local_user_init tries again.
-  if (zenith::IsSrunWithoutRecord(spank)) zenith::FetchRecord();
+  if (zenith::IsPinningSrun(spank)) zenith::CompleteRecord(spank);
   return zenith::kSpankSuccess;
 }
 
@@ -260,7 +269,8 @@ int slurm_spank_task_init_privileged(spank_t, int, char**) {
 // An srun that creates the job, or has --jobid, knows the job only now, when it has already copied
 // the environment for its tasks.
 int slurm_spank_local_user_init(spank_t spank, int, char**) {
-  if (!zenith::IsSrunWithoutRecord(spank)) return zenith::kSpankSuccess;
+  if (!zenith::IsPinningSrun(spank) || zenith::GetInheritedRecord(spank))
+    return zenith::kSpankSuccess;
   const std::optional<std::string> error = zenith::SynchronizeRecords();
   if (error) zenith::LogFailure(*error);
   return error ? zenith::kSpankFailure : zenith::kSpankSuccess;

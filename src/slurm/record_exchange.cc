@@ -1,5 +1,6 @@
 #include "slurm/record_exchange.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <map>
 #include <set>
@@ -34,11 +35,23 @@ std::vector<std::string> ListNodeNames(const std::string& variable) {
   return names;
 }
 
-// Runs a task on each node that `node_options` select in the first `component_count` components.
+// Returns the nodes of all components, in their order.
+std::vector<std::string> ListJobNodeNames() {
+  if (GetComponentCount() <= 1) return ListNodeNames("SLURM_JOB_NODELIST");
+  std::vector<std::string> names;
+  for (int index = 0; index < GetComponentCount(); ++index) {
+    std::ranges::move(ListNodeNames("SLURM_JOB_NODELIST_HET_GROUP_" + std::to_string(index)),
+                      std::back_inserter(names));
+  }
+  return names;
+}
+
+// Runs a task on each node that `node_options` select in the components `components`, as "0-2".
 // Adds their records to `records`, and exports their union, in which the lowest task ID wins.
 std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
-                                          int component_count, std::set<std::string>& records) {
-  const std::string group_option = "--het-group=0-" + std::to_string(component_count - 1);
+                                          const std::string& components,
+                                          std::set<std::string>& records) {
+  const std::string group_option = "--het-group=" + components;
   if (GetComponentCount() > 1) node_options.push_back(group_option.c_str());
   // The marker tells the line from the output of a task prolog.
   const std::string script =
@@ -67,30 +80,39 @@ std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
   return std::nullopt;
 }
 
+std::optional<std::string> CollectNodeRecord(const std::string& node_name, int component_index) {
+  std::set<std::string> records;
+  return CollectRecords({"--nodes=1", "--ntasks=1", "--nodelist", node_name.c_str()},
+                        std::to_string(component_index), records);
+}
+
 }  // namespace
 
 std::string GetLastNodeName() {
-  const int component_count = GetComponentCount();
-  const std::vector<std::string> names = ListNodeNames(
-      "SLURM_JOB_NODELIST" +
-      (component_count > 1 ? "_HET_GROUP_" + std::to_string(component_count - 1) : ""));
+  const std::vector<std::string> names = ListJobNodeNames();
   return names.empty() ? "" : names.back();
 }
 
 std::optional<std::string> FetchRecord() {
   const std::vector<std::string> names = ListNodeNames("SLURM_JOB_NODELIST");
   if (names.empty() || HasOneNode()) return std::nullopt;
-  std::set<std::string> records;
-  return CollectRecords({"--nodes=1", "--ntasks=1", "--nodelist", names[0].c_str()}, 1, records);
+  return CollectNodeRecord(names.front(), 0);
+}
+
+std::optional<std::string> FetchLastNodeRecord() {
+  const std::vector<std::string> names = ListJobNodeNames();
+  if (names.size() <= 2) return std::nullopt;
+  return CollectNodeRecord(names.back(), GetComponentCount() - 1);
 }
 
 std::optional<std::string> SynchronizeRecords() {
   if (HasOneNode()) return std::nullopt;
   std::set<std::string> records;
+  const std::string components = "0-" + std::to_string(GetComponentCount() - 1);
   // By default each node gets one task. With --ntasks-per-node, Slurm 22.05 would use one node.
-  std::optional<std::string> error = CollectRecords({}, GetComponentCount(), records);
+  std::optional<std::string> error = CollectRecords({}, components, records);
   if (error || records.size() <= 1) return error;
-  return CollectRecords({}, GetComponentCount(), records);
+  return CollectRecords({}, components, records);
 }
 
 }  // namespace zenith

@@ -1,6 +1,6 @@
-// How srun gets the PinRecord of a job that has no batch script to inherit it from. The last two
-// functions put the record of the job's first node in srun's environment, and return an error
-// message or nullopt. They do nothing for a job with one node.
+// How srun gets the PinRecord of a job that has no batch script to inherit it from. FetchRecord and
+// SynchronizeRecords put the record of the job's first node in srun's environment, and return an
+// error message or nullopt. They do nothing for a job with one node.
 #pragma once
 
 #include <optional>
@@ -13,6 +13,10 @@ std::string GetLastNodeName();
 
 // For an srun in the shell of salloc. Runs a step on the first node.
 std::optional<std::string> FetchRecord();
+
+// For an srun whose record has no mount, because the job's first node had none. Runs a step on the
+// last node, and adds its revisions to the record. Does nothing if no third node could need them.
+std::optional<std::string> FetchLastNodeRecord();
 
 // For an srun that can no longer change the environment of its tasks. Runs a step on all nodes, and
 // if their records differ, a second one that replaces them. A mount that the first node lacks gets

@@ -25,6 +25,8 @@ mount -t overlay -o lowerdir="$1" overlay /usr
 mount -t overlay -o lowerdir=/etc,upperdir=/run/etc,workdir=/run/etc-work overlay /etc
 mount -t tmpfs tmpfs /dev/shm
 mount -t tmpfs -o mode=755 tmpfs /mnt
+mknod -m 666 /mnt/fuse c 10 229  # As udev creates it.
+mount --bind /mnt/fuse /dev/fuse
 mkdir /mnt/shared
 mount --bind "$2" /mnt/shared
 mount --make-rshared /

@@ -83,10 +83,16 @@ std::string GetBindSource(const MapEntry& entry) {
   return "";
 }
 
+bool IsInAnyDirectory(const std::string& path, const std::set<std::string>& directories) {
+  return std::ranges::any_of(directories, [&](const std::string& directory) {
+    return GetRelativePath(path, directory).has_value();
+  });
+}
+
 // automount(8) gives the path of the map as the source. The keys of a direct map are absolute.
 // Binds count if their source is in one of `zenith_directories`.
 void AddMap(const MountInfo& mount, const std::set<std::string>& zenith_directories,
-            const std::set<std::string>& unresponsive_paths, Automounts& automounts) {
+            Automounts& automounts) {
   const auto get_path = [&](const std::string& key) -> std::string {
     return std::filesystem::path(mount.mount_point) / key;
   };
@@ -100,12 +106,11 @@ void AddMap(const MountInfo& mount, const std::set<std::string>& zenith_director
     for (const std::string& key : keys) automounts.mount_points.insert(get_path(key));
     const std::string source = GetBindSource(entry);
     if (keys.empty() && IsInAnyDirectory(source, zenith_directories)) {
-      const bool is_accessible = !IsInAnyDirectory(source, unresponsive_paths);
-      keys = entry[0] == "*" ? FindKeys(is_accessible ? source : "") : std::set{entry[0]};
+      keys = entry[0] == "*" ? FindKeys(source) : std::set{entry[0]};
       for (const std::string& key : keys)
         automounts.bind_sources.emplace(get_path(key), absl::StrReplaceAll(source, {{"&", key}}));
       has_bind_wildcard |= entry[0] == "*";
-      if (entry[0] == "*" || !is_accessible ||
+      if (entry[0] == "*" ||
           access(absl::StrReplaceAll(source, {{"&", entry[0]}}).c_str(), F_OK) != 0)
         growing_sources.insert(source);
     } else if (keys.empty() && (entry[0] == "*" || entry[0].starts_with('+'))) {
@@ -158,8 +163,7 @@ bool HasOption(const MapEntry& entry, std::initializer_list<std::string_view> na
 
 }  // namespace
 
-Automounts ListAutomounts(const MountTable& table,
-                          const std::set<std::string>& unresponsive_paths) {
+Automounts ListAutomounts(const MountTable& table) {
   Automounts automounts;
   const std::vector<MapEntry> fstab_entries = ReadEntries("/etc/fstab");
   for (const MapEntry& entry : fstab_entries) {
@@ -180,12 +184,11 @@ Automounts ListAutomounts(const MountTable& table,
     // Each key of a direct map has a mount, but the map is read once.
     const bool is_direct = mount.file_system_options.find(",direct") != std::string::npos;
     if (maps.emplace(std::pair(mount.source, is_direct ? "" : mount.mount_point), &mount).second)
-      AddMap(mount, {}, {}, automounts);
+      AddMap(mount, {}, automounts);
   }
   // The source of a bind entry may be in a mount of any other map.
   zenith_directories.insert(automounts.mount_points.begin(), automounts.mount_points.end());
-  for (const auto& [key, mount] : maps)
-    AddMap(*mount, zenith_directories, unresponsive_paths, automounts);
+  for (const auto& [key, mount] : maps) AddMap(*mount, zenith_directories, automounts);
   for (const MapEntry& entry : fstab_entries) {
     const std::string source = UnescapeMountField(entry[0]);
     if (HasOption(entry, {"bind", "rbind"}) && IsInAnyDirectory(source, zenith_directories))

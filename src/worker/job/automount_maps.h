@@ -25,9 +25,7 @@ struct Automounts {
 
 // Reads /etc/fstab and the map files of the autofs mounts in `table`. The keys of a wildcard entry
 // are those for which the file in its `config` or `trust` option, or the source of its bind
-// mount, exists. Listing those sources mounts their file system, and skips
-// `unresponsive_paths`.
-Automounts ListAutomounts(const MountTable& table,
-                          const std::set<std::string>& unresponsive_paths = {});
+// mount, exists. Listing those sources mounts their file system.
+Automounts ListAutomounts(const MountTable& table);
 
 }  // namespace zenith

@@ -15,14 +15,11 @@
 #include "worker/job/automount_maps.h"
 #include "worker/job/control_client.h"
 #include "worker/job/pinned_mount.h"
-#include "worker/job/unresponsive_mounts.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kDefaultFirstUserId = 1000;
-// Far longer than the replacement of a mount daemon takes.
-constexpr std::chrono::seconds kReplyTimeout{10};
 
 // Returns UID_MIN of /etc/login.defs, below which the accounts are the system's.
 uint64_t ReadFirstOrdinaryUserId() {
@@ -62,23 +59,8 @@ bool IsAutofsMount(const MountTable& table, const std::string& path) {
 }
 
 void PrintWarning(const std::string& mount_point, std::string_view cause) {
-  fmt::print(stderr, "zenith: warning: {} is empty for new jobs: {}\n", Quote(mount_point), cause);
-}
-
-// Returns the mount points, bind mounts included, of the file systems that a job would get pinned
-// and that do not answer.
-std::set<std::string> ListUnresponsivePaths(const MountTable& table) {
-  std::map<dev_t, std::string> paths_by_device;
-  for (const MountInfo& mount : table) {
-    if (mount.is_zenith() && IsOwnOrSystemMount(mount))
-      paths_by_device.emplace(mount.device_number, mount.mount_point);
-  }
-  const std::set<dev_t> device_numbers = FindUnresponsiveMounts(paths_by_device, kReplyTimeout);
-  std::set<std::string> paths;
-  for (const MountInfo& mount : table) {
-    if (device_numbers.contains(mount.device_number)) paths.insert(mount.mount_point);
-  }
-  return paths;
+  fmt::print(stderr, "zenith: warning: {} is unavailable for new jobs: {}\n", Quote(mount_point),
+             cause);
 }
 
 // Each of `entry_paths` leads into a live tree, and has been triggered. One that is not mounted
@@ -106,13 +88,11 @@ void IsolateMixedDirectories(const Automounts& automounts, const std::set<std::s
 }  // namespace
 
 StatusOr<Pins> SelectNodeRevisions() {
-  const MountTable initial_table = ReadMountTable().value_or(MountTable());
-  const std::set<std::string> unresponsive_paths = ListUnresponsivePaths(initial_table);
-  const Automounts automounts = ListAutomounts(initial_table, unresponsive_paths);
+  const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
   std::set<std::string> autofs_paths = automounts.mount_points;
   for (const std::string& path : automounts.mount_points) TriggerAutomount(path);
   for (const auto& [path, source] : automounts.bind_sources) {
-    if (!IsInAnyDirectory(source, unresponsive_paths)) TriggerAutomount(path);
+    TriggerAutomount(path);
     autofs_paths.insert(path);
   }
   for (const auto& [path, entries] : automounts.exclusive_directories) autofs_paths.insert(path);
@@ -131,10 +111,9 @@ StatusOr<Pins> SelectNodeRevisions() {
         !device_numbers.insert(mount.device_number).second) {
       continue;
     }
-    const StatusOr<uint64_t> revision =
-        unresponsive_paths.contains(path)
-            ? DeadlineExceededError("its daemon did not answer within {} s", kReplyTimeout.count())
-            : SelectRevision(path, {});
+    // This has no timeout: a slow daemon cannot be told from a stopped one, and a shell skips a
+    // directory of PATH that is unreadable, so a job without the mount could run other programs.
+    const StatusOr<uint64_t> revision = SelectRevision(path, {});
     if (!revision.ok()) PrintWarning(path, GetMessage(revision.status()));
     pins[path] = revision.value_or(kNoRevision);
   }

@@ -10,9 +10,10 @@ namespace zenith {
 // Entries of /etc/fstab and of autofs map files that are mounted on demand are mounted first. The
 // mounts of other ordinary users are left out, so that they cannot block or fail this call.
 //
-// These get kNoRevision: a mount that is dead, does not answer or refuses the request, and an
-// autofs mount through which a live tree could arrive. An entry of /etc/fstab that is not mounted
-// gets kNotMounted. A warning on standard error names each repository that the job cannot read.
+// These get kNoRevision: a mount that is dead or refuses the request, and an autofs mount through
+// which a live tree could arrive. An entry of /etc/fstab that is not mounted gets kNotMounted. A
+// warning on standard error names each repository that the job cannot read. Waits for a mount whose
+// daemon does not answer.
 StatusOr<Pins> SelectNodeRevisions();
 
 // Returns the pin of one mount, and kNoRevision for each autofs mount through which its live tree
