@@ -6,12 +6,10 @@
 #include "base/logging.h"
 #include "base/lru_cache.h"
 #include "base/metrics.h"
+#include "origin/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr size_t kCopyBatchEntryCount = 4096;
-constexpr size_t kPresenceCacheObjectCount = 4096;
 
 void ReportError(const Status& status) {
   static Counter& errors = GetCounter("zenith_origin_index_errors_total",
@@ -31,8 +29,9 @@ StatusOr<uint64_t> CopyLiveRecords(const IndexLog& source, uint64_t offset,
   const auto copy_record = [&](uint64_t, std::span<const IndexEntry> entries) -> Status {
     ZENITH_ASSIGN_OR_RETURN(const bool is_live, is_present(entries.front().GetOwner()));
     if (is_live) batch.insert(batch.end(), entries.begin(), entries.end());
-    return batch.size() < kCopyBatchEntryCount ? OkStatus()
-                                               : target.Append(std::exchange(batch, {}));
+    return batch.size() < origin_tuning::kCopyBatchEntryCount
+               ? OkStatus()
+               : target.Append(std::exchange(batch, {}));
   };
   ZENITH_ASSIGN_OR_RETURN(const uint64_t end_offset, source.Scan(offset, copy_record));
   ZENITH_RETURN_IF_ERROR(target.Append(batch));
@@ -78,7 +77,7 @@ bool ContentIndex::HasMarker(const Hash& marker) const {
 }
 
 Status ContentIndex::Compact(const PresenceCheck& is_present, const std::stop_token& stop_token) {
-  LruCache<ObjectRef, bool> presence_cache(kPresenceCacheObjectCount);
+  LruCache<ObjectRef, bool> presence_cache(origin_tuning::kPresenceCacheObjectCount);
   const PresenceCheck check_presence = [&](const ObjectRef& object) -> StatusOr<bool> {
     if (stop_token.stop_requested()) return CancelledError("the index compaction was cancelled");
     if (const std::optional<bool> cached = presence_cache.Find(object)) return *cached;

@@ -6,17 +6,12 @@
 #include "base/metrics.h"
 #include "base/thread_pool.h"
 #include "format/wire_fields.h"
+#include "origin/tuning.h"
 
 namespace zenith {
 namespace {
 
-// A large file is loaded in windows of this much block content.
-constexpr uint64_t kWindowBytes = 8 * kMiB;
-// Loading and hashing extents takes about three times as long as hashing the whole file, which
-// cannot be parallelized.
-constexpr int kLargeFileThreadCount = 4;
-constexpr uint64_t kMinParallelFileBytes = 16 * kMiB;
-constexpr size_t kMaxBufferedEntryCount = 4096;
+using namespace origin_tuning;
 
 bool HasSingleStoredExtent(const Entry& file) {
   return file.extents.size() == 1 && file.extents.front().block.has_value();
@@ -150,7 +145,8 @@ StatusOr<Hash> FileVerifier::HashLargeFile(const Entry& file) {
     if (stop_token_.stop_requested()) return CancelledError("verification was cancelled");
     ZENITH_ASSIGN_OR_RETURN(
         const std::vector<FileExtent> extents,
-        storage_.reader.GetExtents(file, offset, std::min(kWindowBytes, file.size - offset)));
+        storage_.reader.GetExtents(file, offset,
+                                   std::min(kVerificationWindowBytes, file.size - offset)));
     std::vector<LoadedExtent> window;
     std::set<BlockRef> window_blocks;
     for (uint64_t loaded_bytes = 0; const FileExtent& next : extents) {
@@ -159,7 +155,7 @@ StatusOr<Hash> FileVerifier::HashLargeFile(const Entry& file) {
       if (next.extent.block && window_blocks.insert(*next.extent.block).second) {
         loaded_bytes += next.extent.block->content_size;
       }
-      if (loaded_bytes >= kWindowBytes) break;
+      if (loaded_bytes >= kVerificationWindowBytes) break;
     }
     // Task 0 hashes the previous window while the others load this one.
     ZENITH_RETURN_IF_ERROR(RunInParallel(window.size() + 1, thread_count, [&](size_t task) {

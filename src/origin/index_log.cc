@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "format/wire_fields.h"
+#include "origin/tuning.h"
 
 namespace zenith {
 namespace {
@@ -16,7 +17,6 @@ constexpr size_t kChecksumBytes = 8;
 constexpr size_t kMaxRecordEntryCount = 16;
 constexpr size_t kMaxRecordBytes = 768;
 constexpr size_t kMaxCandidateCount = 16;
-constexpr size_t kScanBufferBytes = kMiB;
 
 std::string ComputeChecksum(std::string_view payload) {
   return std::string(ComputeHash(payload).AsBytes().substr(0, kChecksumBytes));
@@ -137,7 +137,7 @@ StatusOr<std::vector<IndexEntry>> IndexLog::Find(const Hash& hash) const {
 }
 
 StatusOr<uint64_t> IndexLog::Scan(uint64_t offset, RecordVisitor visit) const {
-  std::string buffer(kScanBufferBytes, '\0');
+  std::string buffer(origin_tuning::kLogScanBufferBytes, '\0');
   while (true) {
     const uint64_t buffer_offset = offset;
     ZENITH_ASSIGN_OR_RETURN(const size_t size, file_->ReadAt(buffer_offset, buffer));

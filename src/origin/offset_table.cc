@@ -5,14 +5,9 @@
 #include "base/logging.h"
 #include "base/mutex.h"
 #include "base/text.h"
+#include "origin/tuning.h"
 
 namespace zenith {
-namespace {
-
-// Fewer levels per merge would rewrite each pair more often; more would slow lookups down.
-constexpr size_t kMinMergeLevelCount = 3;
-
-}  // namespace
 
 StatusOr<std::unique_ptr<OffsetTable>> OffsetTable::Open(FileSystem& file_system,
                                                          const std::string& directory,
@@ -149,7 +144,7 @@ Status OffsetTable::MergeNewestLevels() {
     newer_pair_count += (*snapshot)[i].run->pair_count();
   }
   const std::span<const Level> inputs = std::span(*snapshot).subspan(first_index);
-  if (inputs.size() < kMinMergeLevelCount) return OkStatus();
+  if (inputs.size() < origin_tuning::kMinMergeLevelCount) return OkStatus();
 
   std::vector<SortedRun::Pointer> runs;
   runs.reserve(inputs.size());

@@ -5,13 +5,12 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "origin/traces/trace_learner.h"
+#include "origin/tuning.h"
 #include "replica/repository.h"
 
 namespace zenith {
 namespace {
 
-// Most of these threads wait for the disk or the replicas.
-constexpr int kPublishThreadCount = 128;
 // HttpClient cuts the body of an error at 4 KiB, which would invalidate its checksum.
 constexpr size_t kMaxErrorMessageBytes = 3000;
 
@@ -108,16 +107,16 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
   http_options.max_total_body_bytes = 512 * kMiB;
   http_options.congestion_control = kWanCongestionControl;
   http_options.check_health = [this] { return replication_->CheckReady(); };
-  HttpHandler handler =
-      [this, handle_publish = MakeBlockingHandler(
-                 std::bind_front(&OriginServer::HandlePublishRequest, this), kPublishThreadCount)](
-          HttpRequest request, HttpResponder responder) {
-        if (request.method == "POST" && request.path == kPublishUrlPath) {
-          handle_publish(std::move(request), std::move(responder));
-        } else if (!traces_->TryHandleRequest(request, responder)) {
-          replication_->HandleRequest(std::move(request), std::move(responder));
-        }
-      };
+  HttpHandler handler = [this, handle_publish = MakeBlockingHandler(
+                                   std::bind_front(&OriginServer::HandlePublishRequest, this),
+                                   origin_tuning::kPublishThreadCount)](HttpRequest request,
+                                                                        HttpResponder responder) {
+    if (request.method == "POST" && request.path == kPublishUrlPath) {
+      handle_publish(std::move(request), std::move(responder));
+    } else if (!traces_->TryHandleRequest(request, responder)) {
+      replication_->HandleRequest(std::move(request), std::move(responder));
+    }
+  };
   ZENITH_ASSIGN_OR_RETURN(http_server_,
                           HttpServer::Start(std::move(http_options), std::move(handler)));
   return OkStatus();

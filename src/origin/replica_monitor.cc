@@ -5,21 +5,11 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "origin/tuning.h"
 
 namespace zenith {
-namespace {
 
-using std::chrono::milliseconds;
-
-constexpr Duration kIdlePollInterval = milliseconds(1000);
-constexpr Duration kFirstRetryDelay = milliseconds(5);
-constexpr Duration kMaxRetryDelay = milliseconds(250);
-constexpr Duration kExtensionTimeout = milliseconds(3000);
-// An epoch that follows a gap commits an empty revision unless a publish arrives within this time,
-// as it does if a publisher is still retrying.
-constexpr Duration kGapRevisionDelay = std::chrono::seconds(10);
-
-}  // namespace
+using namespace origin_tuning;
 
 ReplicaMonitor::ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls,
                                OfferFactory make_offer, std::stop_token stop_token)
@@ -94,7 +84,7 @@ StatusOr<uint64_t> ReplicaMonitor::GetNextRevision() {
   const auto is_reserved = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return ComputeNextRevision() <= epoch_.replaceable_limit;
   };
-  if (changed_.wait_for(lock, stop_token_, kExtensionTimeout, is_reserved)) {
+  if (changed_.wait_for(lock, stop_token_, kEpochExtensionTimeout, is_reserved)) {
     return ComputeNextRevision();
   }
   return UnavailableError(
@@ -156,7 +146,7 @@ ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
 ReplicaMonitor::RequiredActions ReplicaMonitor::WaitForRequiredActions() {
   MutexLock lock(mutex_);
   RequiredActions actions;
-  changed_.wait_for(lock, stop_token_, kIdlePollInterval,
+  changed_.wait_for(lock, stop_token_, kIdleReplicaPollInterval,
                     [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
                       actions = ComputeRequiredActions();
                       return actions.extension || actions.empty_revision;
@@ -283,7 +273,7 @@ void ReplicaMonitor::WatchReplica(Replica& replica, const std::stop_token& stop_
                                              status->is_serving))
                   : std::nullopt;
   };
-  Duration retry_delay = kFirstRetryDelay;
+  Duration retry_delay = kFirstReplicaRetryDelay;
   while (!stop_token.stop_requested()) {
     const MonotonicTime start_time = GetMonotonicTime();
     StatusOr<NodeStatus> status = ExchangeStatus(replica, stop_token);
@@ -298,14 +288,14 @@ void ReplicaMonitor::WatchReplica(Replica& replica, const std::stop_token& stop_
     };
     const bool has_progressed =
         replica.status && !had_error && summarize(replica.status) != previous;
-    if (has_progressed) retry_delay = kFirstRetryDelay;
+    if (has_progressed) retry_delay = kFirstReplicaRetryDelay;
     if (!has_work()) {
-      changed_.wait_for(lock, stop_token, kIdlePollInterval, has_work);
-      retry_delay = kFirstRetryDelay;
+      changed_.wait_for(lock, stop_token, kIdleReplicaPollInterval, has_work);
+      retry_delay = kFirstReplicaRetryDelay;
     } else if (!has_progressed) {
       lock.unlock();
       SleepUnlessStopped(start_time + retry_delay - GetMonotonicTime(), stop_token);
-      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+      retry_delay = std::min(2 * retry_delay, kMaxReplicaRetryDelay);
     }
   }
 }

@@ -11,6 +11,7 @@
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
 #include "origin/revision_review.h"
+#include "origin/tuning.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 #include "replica/status_query.h"
@@ -18,11 +19,9 @@
 namespace zenith {
 namespace {
 
-using std::chrono::milliseconds;
+using namespace origin_tuning;
 
-constexpr Duration kRetryDelay = milliseconds(200);
-constexpr milliseconds kTimestampIssueInterval{1'000};
-constexpr milliseconds kCloseTimeout{1'000};
+using std::chrono::milliseconds;
 
 // Refuses at once what the directory alone shows to be a removal. Recovery checks the rest.
 Status CheckReplicaList(Repository& repository, const ReplicationOptions& options) {
@@ -215,7 +214,7 @@ class ReplicationImpl final : public Replication {
       } else {
         service_.StopServing();
       }
-    } while (SleepUnlessStopped(kRetryDelay, stop_token_));
+    } while (SleepUnlessStopped(kRecoveryRetryDelay, stop_token_));
     return false;
   }
 
@@ -236,7 +235,7 @@ class ReplicationImpl final : public Replication {
       if (log_throttle.ShouldLog(status)) {
         LogError("cannot maintain the epoch: {}", status);
       }
-      if (!status.ok()) SleepUnlessStopped(kRetryDelay, stop_token_);
+      if (!status.ok()) SleepUnlessStopped(kRecoveryRetryDelay, stop_token_);
     }
     return false;
   }
@@ -267,7 +266,8 @@ class ReplicationImpl final : public Replication {
     epochs_.Store({epoch, options_.replica_urls}).IgnoreError();
     const StatusOr<std::string> offer = MakeOffer(epoch, "");
     if (!offer.ok()) return;
-    QueryNodes(*http_, options_.replica_urls, {.epoch_offer = *offer, .timeout = kCloseTimeout},
+    QueryNodes(*http_, options_.replica_urls,
+               {.epoch_offer = *offer, .timeout = kEpochCloseTimeout},
                [](std::span<const NodeResponse>) { return false; }, {});
   }
 

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "origin/tuning.h"
+
 namespace zenith {
 namespace {
 
 constexpr size_t kPagePairCount = 128;
-constexpr size_t kBufferPairCount = 16384;
 constexpr uint64_t kMaxFilteredPairCount = uint64_t{1} << 24;
 
 uint64_t GetFilterWordCount(uint64_t pair_count) {
@@ -48,7 +49,7 @@ Status WriteRunFile(File& file, uint64_t pair_count, const SortedRun::PairSource
     if (i % kPagePairCount == 0) trailer.push_back(pair.key);
     if (!filter.empty()) filter[GetFilterIndex(pair.key, filter.size())] |= GetFilterMask(pair.key);
     buffer.push_back(pair);
-    if (buffer.size() < kBufferPairCount) continue;
+    if (buffer.size() < origin_tuning::kRunBufferPairCount) continue;
     ZENITH_RETURN_IF_ERROR(AppendElements(file, buffer, file_size));
     buffer.clear();
   }
@@ -64,7 +65,7 @@ struct RunCursor {
   // Refills `pairs` if it is empty. It stays empty at the end of the run.
   Status Refill() {
     if (!pairs.empty() || next_index == run->pair_count()) return OkStatus();
-    buffer.resize(kBufferPairCount);
+    buffer.resize(origin_tuning::kRunBufferPairCount);
     ZENITH_ASSIGN_OR_RETURN(pairs, run->ReadPairs(next_index, buffer));
     next_index += pairs.size();
     return OkStatus();

@@ -5,20 +5,20 @@
 
 #include "format/references.h"
 #include "origin/index_rebuilder.h"
+#include "origin/tuning.h"
 
 namespace zenith {
 namespace {
 
 // About two billion entries.
 constexpr size_t kMaxCatalogCount = size_t{1} << 21;
-// The files of a catalog are verified in parallel, in batches of about this size.
-constexpr uint64_t kBatchBytes = 8 * kMiB;
 
 std::vector<std::span<const Entry* const>> SplitIntoBatches(std::span<const Entry* const> files) {
   std::vector<std::span<const Entry* const>> batches;
   while (!files.empty()) {
     size_t count = 0;
-    for (uint64_t bytes = 0; count < files.size() && bytes < kBatchBytes; ++count) {
+    for (uint64_t bytes = 0; count < files.size() && bytes < origin_tuning::kVerificationBatchBytes;
+         ++count) {
       bytes += files[count]->size;
     }
     batches.push_back(files.first(count));
@@ -199,7 +199,8 @@ Status TreeVerifier::VerifyFiles(std::span<const Entry* const> files) {
     return OkStatus();
   };
   const std::vector<std::span<const Entry* const>> batches = SplitIntoBatches(files);
-  if (batches.size() == 1 && files.back()->size < kBatchBytes) return verify_batch(files);
+  if (batches.size() == 1 && files.back()->size < origin_tuning::kVerificationBatchBytes)
+    return verify_batch(files);
 
   std::vector<std::future<Status>> results;
   for (const std::span<const Entry* const> batch : batches) {

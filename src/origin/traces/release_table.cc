@@ -3,21 +3,16 @@
 #include <bit>
 
 #include "base/logging.h"
+#include "origin/tuning.h"
 #include "trace/bundle_builder.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
 namespace {
 
-// Applies separately to the cached histories and to the changed ones.
-constexpr uint64_t kMaxHistoryBytes = 32 * kMiB;
-constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
+using namespace origin_tuning;
+
 constexpr uint64_t kMaxTotalPathBytes = kMaxTraceMessageBytes / 2;
-constexpr int kBundleThreadCount = 4;
-// Fractions of the lifetime: a removed directory can still be a predecessor for a thirtieth, and a
-// release without a report for a tenth is the first to be evicted.
-constexpr int64_t kRemovalPeriodsPerLifetime = 30;
-constexpr int64_t kIdlePeriodsPerLifetime = 10;
 
 int64_t GetLastReportTime(const TraceRecord& record) {
   return record.attributes.last_report_unix_seconds;

@@ -2,20 +2,13 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "origin/tuning.h"
 #include "trace/name_matcher.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
-namespace {
 
-constexpr size_t kMaxNewDirectories = 1024;
-// Sites fetch what a successor inherits, so only the newest ones get traces after their publish.
-constexpr int kMaxLateSuccessors = 2;
-// A job that reports a revision this long after its replacement has chosen that revision.
-constexpr std::chrono::minutes kMaxReportDelay{5};
-constexpr size_t kMaxRecentCommits = 16;
-
-}  // namespace
+using namespace origin_tuning;
 
 TraceInheritance::TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
                                    ReleaseTable& table, BlockLoader load_block)

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "http/protocol.h"
+#include "origin/tuning.h"
 #include "trace/release_splitter.h"
 #include "trace/report_validation.h"
 #include "trace/service/state_file.h"
@@ -11,15 +12,10 @@
 namespace zenith {
 namespace {
 
-using std::chrono::milliseconds;
+using namespace origin_tuning;
+
 using std::chrono::seconds;
 
-constexpr Duration kHeadCheckInterval = milliseconds(50);
-constexpr Duration kMinFlushInterval = milliseconds(250);
-constexpr Duration kMinSaveInterval = seconds(2);
-constexpr Duration kMaxExpiryInterval = std::chrono::minutes(10);
-// Each commit trims the catalog cache to this size, which evicts the catalogs of unused releases.
-constexpr uint64_t kRetainedCatalogBytes = 8 * kMiB;
 // Each new bundle crosses the WAN to every site that runs its release.
 const TokenBucket kReleaseChangeLimit(64, seconds(30));
 

@@ -1,0 +1,88 @@
+// The origin's constants that trade speed, memory and time against each other.
+#pragma once
+
+#include <chrono>
+
+#include "base/clock.h"
+#include "base/text.h"
+
+namespace zenith::origin_tuning {
+
+using namespace std::chrono_literals;
+
+// Most threads that serve publishers wait for the disk or the replicas.
+inline constexpr int kPublishThreadCount = 128;
+
+// Verifying a publish.
+
+// The files of a catalog are verified in parallel, in batches of about this size.
+inline constexpr uint64_t kVerificationBatchBytes = 8 * kMiB;
+// A large file is loaded in windows of this much block content.
+inline constexpr uint64_t kVerificationWindowBytes = 8 * kMiB;
+// Loading and hashing extents takes about three times as long as hashing the whole file, which
+// cannot be parallelized.
+inline constexpr int kLargeFileThreadCount = 4;
+inline constexpr uint64_t kMinParallelFileBytes = 16 * kMiB;
+
+// The content index.
+
+// Entries that one write adds to the index, after verification and in a compaction.
+inline constexpr size_t kMaxBufferedEntryCount = 4096;
+inline constexpr size_t kCopyBatchEntryCount = 4096;
+// A compaction caches whether this many packs exist, to save a stat call per entry.
+inline constexpr size_t kPresenceCacheObjectCount = 4096;
+// The buffers for scanning the log and for streaming a sorted run.
+inline constexpr size_t kLogScanBufferBytes = kMiB;
+inline constexpr size_t kRunBufferPairCount = 16384;
+// Fewer levels per merge would rewrite each pair more often; more would slow lookups down.
+inline constexpr size_t kMinMergeLevelCount = 3;
+
+// Replication.
+
+// How often the origin queries a replica while nothing waits for it.
+inline constexpr Duration kIdleReplicaPollInterval = 1000ms;
+// The backoff while a replica makes no progress. It is short, because a publish waits.
+inline constexpr Duration kFirstReplicaRetryDelay = 5ms;
+inline constexpr Duration kMaxReplicaRetryDelay = 250ms;
+// How long a commit waits for a quorum to reserve more revision numbers.
+inline constexpr Duration kEpochExtensionTimeout = 3000ms;
+// An epoch that follows a gap commits an empty revision unless a publish arrives within this time,
+// as it does if a publisher is still retrying.
+inline constexpr Duration kGapRevisionDelay = 10s;
+// Between two attempts to recover from the replicas or to maintain the epoch.
+inline constexpr Duration kRecoveryRetryDelay = 200ms;
+// How long an unreachable replica can delay the origin's shutdown.
+inline constexpr std::chrono::milliseconds kEpochCloseTimeout{1'000};
+// How often the origin checks whether a new timestamp is due.
+inline constexpr std::chrono::milliseconds kTimestampIssueInterval{1'000};
+
+// Learning traces.
+
+// Bounds the delay between a commit and the inheritance of its traces.
+inline constexpr Duration kHeadCheckInterval = 50ms;
+// Rebuilding bundles and saving histories cost far more than a report, so both are batched.
+inline constexpr Duration kMinFlushInterval = 250ms;
+inline constexpr Duration kMinSaveInterval = 2s;
+// Expiry runs ten times per trace lifetime, and at least this often.
+inline constexpr Duration kMaxExpiryInterval = 10min;
+// Each commit trims the catalog cache to this size, which evicts the catalogs of unused releases.
+inline constexpr uint64_t kRetainedCatalogBytes = 8 * kMiB;
+// Applies separately to the cached histories and to the changed ones.
+inline constexpr uint64_t kMaxHistoryBytes = 32 * kMiB;
+// Every replica stores all bundles.
+inline constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
+// Leaves cores to publishes.
+inline constexpr int kBundleThreadCount = 4;
+// Fractions of the lifetime: a removed directory can still be a predecessor for a thirtieth, and a
+// release without a report for a tenth is the first to be evicted.
+inline constexpr int64_t kRemovalPeriodsPerLifetime = 30;
+inline constexpr int64_t kIdlePeriodsPerLifetime = 10;
+// What late inheritance remembers: the creation revisions of directories, and the latest commits.
+inline constexpr size_t kMaxNewDirectories = 1024;
+inline constexpr size_t kMaxRecentCommits = 16;
+// Sites fetch what a successor inherits, so only the newest ones get traces after their publish.
+inline constexpr int kMaxLateSuccessors = 2;
+// A job that reports a revision this long after its replacement has chosen that revision.
+inline constexpr std::chrono::minutes kMaxReportDelay{5};
+
+}  // namespace zenith::origin_tuning
