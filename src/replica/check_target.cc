@@ -5,13 +5,11 @@
 #include "format/trust.h"
 #include "replica/repository.h"
 #include "replica/synchronizer.h"
+#include "replica/tuning.h"
 #include "store/object_store.h"
 
 namespace zenith {
 namespace {
-
-// Keeps a disk's queue full, and bounds the catalogs in memory.
-constexpr int kDirectoryThreadCount = 16;
 
 // Stores objects from other nodes in a directory that a server may have open.
 class DirectoryRepairer {
@@ -91,7 +89,7 @@ StatusOr<CheckResult> CheckDirectory(const std::string& directory,
     return repair;
   };
   check.report_progress = options.report_progress;
-  check.thread_count = kDirectoryThreadCount;
+  check.thread_count = replica_tuning::kCheckDirectoryThreadCount;
   return CheckManifest(text, options, check);
 }
 

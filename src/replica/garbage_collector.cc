@@ -8,12 +8,10 @@
 #include "replica/object_walker.h"
 #include "replica/pack_usage.h"
 #include "replica/tag_usage.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
-
-// Leaves cores to publishers and readers, and bounds the catalogs in memory.
-constexpr int kMaxMarkThreadCount = 8;
 
 class GarbageCollector {
  public:
@@ -192,7 +190,7 @@ class GarbageCollector {
   const int64_t mtime_cutoff_ns_;
   const TreeReader reader_{
       [this](const ObjectRef& object) { return repository_.objects().Get(object); }};
-  const int thread_count_ = std::min(GetCoreCount(), kMaxMarkThreadCount);
+  const int thread_count_ = std::min(GetCoreCount(), replica_tuning::kMaxMarkThreadCount);
   ObjectWalker walker_{thread_count_};
   std::shared_ptr<const RepositoryHead> marked_head_;
   std::shared_ptr<const RepositoryHead> pruned_head_;  // When the complete set was last pruned.

@@ -3,19 +3,11 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "http/protocol.h"
+#include "replica/tuning.h"
 
 namespace zenith {
-namespace {
 
-// A reader waits for the repair, and has other replicas to turn to.
-constexpr std::chrono::milliseconds kConnectTimeout{2'000};
-constexpr std::chrono::milliseconds kStallTimeout{3'000};
-// Per kAbsencePeriod, the sources are asked at most once for each absent object, and for no further
-// unknown object once kMaxAbsentObjectsPerPeriod were absent.
-constexpr Duration kAbsencePeriod = std::chrono::seconds(2);
-constexpr size_t kMaxAbsentObjectsPerPeriod = 32;
-
-}  // namespace
+using namespace replica_tuning;
 
 StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Hash& hash,
                                                std::optional<uint64_t> after_revision,
@@ -25,8 +17,8 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
   request.headers.Add(kRepairHeader, "1");
   if (after_revision) request.headers.Add(kAfterRevisionHeader, std::to_string(*after_revision));
   request.max_response_bytes = kMaxObjectBytes;
-  request.connect_timeout = kConnectTimeout;
-  request.stall_timeout = kStallTimeout;
+  request.connect_timeout = kRepairConnectTimeout;
+  request.stall_timeout = kRepairStallTimeout;
   request.reconnect_delay = kReconnectDelay;
   ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http_.Send(std::move(request), stop_token_));
   is_irreparable |= response.headers.Contains(kIrreparableHeader);

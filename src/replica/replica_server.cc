@@ -11,12 +11,10 @@
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
 #include "replica/trace_mirror.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr Duration kCatchUpRetryDelay = std::chrono::milliseconds(250);
-constexpr Duration kUpstreamUpdateInterval = std::chrono::milliseconds(250);
 
 // Refuses a directory that belongs to a repository with another root key.
 Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_root) {
@@ -54,7 +52,8 @@ class ReplicaServerImpl final : public ReplicaServer {
         }));
     UpdateUpstreams();
     upstream_thread_ = std::jthread([this] {
-      while (SleepUnlessStopped(kUpstreamUpdateInterval, stop_token_)) UpdateUpstreams();
+      while (SleepUnlessStopped(replica_tuning::kUpstreamUpdateInterval, stop_token_))
+        UpdateUpstreams();
     });
     catch_up_thread_ = std::jthread([this] {
       CatchUpAndServe();
@@ -172,7 +171,7 @@ class ReplicaServerImpl final : public ReplicaServer {
       catch_up_status_ = status;
       if (progress.has_tried_every_upstream && log_throttle.ShouldLog(status))
         LogInfo("not serving yet: {}", status);
-      progress_changed_.wait_for(lock, stop_token_, kCatchUpRetryDelay,
+      progress_changed_.wait_for(lock, stop_token_, replica_tuning::kCatchUpRetryDelay,
                                  [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
                                    return std::exchange(has_new_progress_, false);
                                  });

@@ -2,13 +2,10 @@
 
 #include "base/metrics.h"
 #include "http/manifest_evidence.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr int kObjectThreadCount = 32;
-// A file whose inode is unchanged is not hashed again for this long.
-constexpr Duration kVerificationLifetime = std::chrono::minutes(1);
 
 void SendObject(const HttpHeaders& headers, const HttpBody& body, const HttpResponder& responder) {
   static Counter& object_count = GetCounter("zenith_served_objects_total", "Objects served.");
@@ -51,7 +48,7 @@ RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* rep
       role_(role),
       instance_(GenerateNonce()),
       add_status_(std::move(add_status)),
-      object_pool_("serve", kObjectThreadCount) {
+      object_pool_("serve", replica_tuning::kObjectThreadCount) {
   NotifyHeadChanged();
 }
 
@@ -171,7 +168,8 @@ void RepositoryService::RespondOrWait(const HttpRequest& request, const Waiter& 
 
 StatusOr<HttpBody> RepositoryService::OpenVerifiedObject(const Hash& hash, bool must_verify) {
   ObjectStore& objects = repository_.objects();
-  ZENITH_RETURN_IF_ERROR(objects.Verify(hash, must_verify ? Duration(0) : kVerificationLifetime));
+  ZENITH_RETURN_IF_ERROR(
+      objects.Verify(hash, must_verify ? Duration(0) : replica_tuning::kVerificationLifetime));
   return OpenObjectBody(objects, hash);
 }
 

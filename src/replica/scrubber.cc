@@ -6,20 +6,14 @@
 #include "base/metrics.h"
 #include "replica/object_walker.h"
 #include "replica/purge_sweeper.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr Duration kStartupCheckTimeout = std::chrono::seconds(5);
-constexpr Duration kTickInterval = std::chrono::seconds(1);
-constexpr Duration kMaxRetryDelay = std::chrono::minutes(1);
-// Commits and requests look for changed files themselves, so this only bounds an idle node's delay.
-constexpr Duration kDetectionInterval = std::chrono::seconds(15);
-// Anybody can request absent objects, so the resulting checks take 1% of the time at most.
-constexpr int kCheckPauseFactor = 100;
+using namespace replica_tuning;
+
 constexpr uint64_t kMaxMarksFileBytes = 256 * kMiB;
-// Readers come first.
-constexpr int kCheckThreadCount = 2;
 
 }  // namespace
 
@@ -69,7 +63,7 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
     objects.SetUnreachable(object.hash, false);
     return repairer_.Repair(object.hash);
   };
-  options.thread_count = kCheckThreadCount;
+  options.thread_count = kScrubThreadCount;
   options.stop_token = stop_token_;
   ZENITH_ASSIGN_OR_RETURN(const CheckReport report, CheckObjects(head->manifest, options));
   LogInfo("checked the {} of {} objects: {} repaired, {} still corrupt",
@@ -102,7 +96,7 @@ Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePo
     }
     return ReadReferences(reference);
   };
-  return ObjectWalker(kCheckThreadCount).Walk(roots, visit);
+  return ObjectWalker(kScrubThreadCount).Walk(roots, visit);
 }
 
 void Scrubber::VerifyHeldObject(const Hash& hash) {
@@ -119,7 +113,7 @@ void Scrubber::DetectCorruption() {
   if (changes.is_incomplete) CheckRepository(/*verify_packs=*/false).IgnoreError();
   // Repair changed objects without checking that they are reachable, which would cost more. Run
   // repairs those that remain at `deadline`.
-  const MonotonicTime deadline = GetMonotonicTime() + kTickInterval;
+  const MonotonicTime deadline = GetMonotonicTime() + kScrubTickInterval;
   for (const Hash& hash : changes.hashes) {
     if (GetMonotonicTime() >= deadline) break;
     if (repository_.objects().IsCorrupt(hash)) repairer_.Repair(hash).IgnoreError();
@@ -137,7 +131,7 @@ void Scrubber::ClassifyCorruption() {
     if (objects.IsCorrupt(reference.object.hash)) return std::vector<Reference>();
     return ReadReferences(reference);
   };
-  ObjectWalker walker(kCheckThreadCount);
+  ObjectWalker walker(kScrubThreadCount);
   if (!walker.Walk(ListReferences(head->manifest), visit).ok()) return;
   for (const Hash& hash : hashes) objects.SetUnreachable(hash, !walker.HasVisited(hash));
 }
@@ -191,11 +185,11 @@ void Scrubber::Run() {
   repairer_.FinishStartupCheck();
   startup_check_done_.set_value();
 
-  Duration retry_delay = kTickInterval;
+  Duration retry_delay = kScrubTickInterval;
   MonotonicTime next_retry_time = GetMonotonicTime();
   MonotonicTime next_check_time = next_retry_time;
   MonotonicTime next_detection_time = next_retry_time + kDetectionInterval;
-  while (SleepUnlessStopped(kTickInterval, stop_token_)) {
+  while (SleepUnlessStopped(kScrubTickInterval, stop_token_)) {
     if (scrub_task_.IsDue() && CheckRepository(/*verify_packs=*/true).ok()) scrub_task_.RecordRun();
     const MonotonicTime now = GetMonotonicTime();
     if (now >= next_check_time && repairer_.TakeUnexplainedAbsence()) {
@@ -210,7 +204,8 @@ void Scrubber::Run() {
     const uint64_t corrupt_count = repository_.objects().GetCorruptCount();
     corrupt_objects.Set(static_cast<double>(corrupt_count));
     if (corrupt_count == 0 || GetMonotonicTime() < next_retry_time) continue;
-    retry_delay = RetryRepairs() ? kTickInterval : std::min(2 * retry_delay, kMaxRetryDelay);
+    retry_delay =
+        RetryRepairs() ? kScrubTickInterval : std::min(2 * retry_delay, kMaxRepairRetryDelay);
     next_retry_time = GetMonotonicTime() + retry_delay;
   }
 }

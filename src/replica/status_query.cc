@@ -5,14 +5,10 @@
 
 #include "base/mutex.h"
 #include "replica/epoch_store.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
-
-using std::chrono::milliseconds;
-
-constexpr milliseconds kConnectTimeout{3'000};
-constexpr milliseconds kLateResponseTimeout{500};
 
 HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& request,
                                   std::string_view nonce) {
@@ -26,7 +22,7 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
   }
   result.body = request.epoch_offer;
   result.max_response_bytes = kMiB;
-  result.connect_timeout = kConnectTimeout;
+  result.connect_timeout = replica_tuning::kStatusConnectTimeout;
   result.total_timeout = request.timeout;
   return result;
 }
@@ -92,7 +88,7 @@ StatusQueryResult QueryNodes(
     progress->mutex.AssumeHeld();
     return is_finished() || is_sufficient(progress->query.responses);
   });
-  progress->changed.wait_for(lock, stop_token, kLateResponseTimeout, is_finished);
+  progress->changed.wait_for(lock, stop_token, replica_tuning::kLateStatusTimeout, is_finished);
   StatusQueryResult result = progress->query;
   lock.unlock();
   for (const auto& call : calls) call->Cancel();

@@ -7,13 +7,10 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
-
-// Small objects need many requests to hide the round trip. With as many for full packs, each
-// connection gets so little of the link that the last ones take seconds (journal/replica-sync.md).
-constexpr uint64_t kBytesInFlightPerRequest = 768 * kKiB;
 
 // Limits the bytes of the objects in flight. Thread-safe.
 class ByteBudget {
@@ -146,7 +143,7 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   const auto previous_head = repository_.GetHead();
   std::atomic<uint64_t> object_count = 0;
   std::atomic<uint64_t> byte_count = 0;
-  ByteBudget budget(options_.parallel_request_count * kBytesInFlightPerRequest);
+  ByteBudget budget(options_.parallel_request_count * replica_tuning::kBytesInFlightPerRequest);
   const auto fetch_object = [&](const ObjectRef& object) {
     budget.Acquire(object.size);
     StatusOr<std::string> bytes = FetchObject(object);

@@ -4,16 +4,16 @@
 
 #include "base/logging.h"
 #include "http/protocol.h"
+#include "replica/tuning.h"
 #include "trace/service/index_follower.h"
 #include "trace/service/report_forwarding.h"
 
 namespace zenith {
 namespace {
 
+using namespace replica_tuning;
+
 constexpr std::string_view kRealAddressHeader = "X-Real-IP";
-constexpr int kParallelRequestCount = 16;
-constexpr Duration kRevisionCheckInterval = std::chrono::milliseconds(50);
-constexpr Duration kMaxRevisionWait = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -62,7 +62,7 @@ void TraceMirror::FollowUpstream(const std::string& url) {
 
 Status TraceMirror::CopyBundles(const std::string& url, const VersionedIndex& index) {
   const std::vector<ObjectRef> absent = store_.MarkAbsentBundles(index);
-  return RunInParallel(absent.size(), kParallelRequestCount, [&](size_t position) -> Status {
+  return RunInParallel(absent.size(), kParallelBundleRequestCount, [&](size_t position) -> Status {
     const ObjectRef& bundle = absent[position];
     if (store_.HasBundle(bundle)) return OkStatus();
     const StatusOr<std::string> bytes = http_.FetchBody(

@@ -5,15 +5,13 @@
 #include "base/byte_stream.h"
 #include "base/metrics.h"
 #include "http/protocol.h"
+#include "replica/tuning.h"
 #include "trace/service/state_file.h"
 
 namespace zenith {
 namespace {
 
 constexpr std::string_view kIndexMagic = "ZTX1";
-// Far longer than any cache or worker keeps an index.
-constexpr Duration kSupersededLifetime = std::chrono::hours(1);
-constexpr uint64_t kMaxSupersededBytes = 512 * kMiB;
 
 }  // namespace
 
@@ -184,7 +182,9 @@ void TraceStore::RemoveSupersededBundles() {
   uint64_t superseded_bytes = 0;
   for (const auto& [time, bundle] : superseded) {
     superseded_bytes += std::max(bundle.size, 4 * kKiB);
-    if (now - time <= kSupersededLifetime && superseded_bytes <= kMaxSupersededBytes) continue;
+    if (now - time <= replica_tuning::kSupersededBundleLifetime &&
+        superseded_bytes <= replica_tuning::kMaxSupersededBundleBytes)
+      continue;
     RemoveBundle(bundle.hash);
     total_bytes -= bundle.size;
   }

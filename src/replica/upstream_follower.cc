@@ -7,18 +7,14 @@
 #include "http/manifest_evidence.h"
 #include "http/protocol.h"
 #include "replica/repository_service.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 namespace {
 
-using std::chrono::milliseconds;
-using std::chrono::seconds;
+using namespace replica_tuning;
 
-constexpr Duration kFirstRetryDelay = milliseconds(50);
-// A publish waits for this replica, so an upstream that is back must be noticed soon.
-constexpr Duration kMaxPollRetryDelay = milliseconds(500);
-constexpr Duration kMaxSyncRetryDelay = seconds(5);
-constexpr milliseconds kResponseTimeout{3'000};
+using std::chrono::seconds;
 
 }  // namespace
 
@@ -88,9 +84,9 @@ StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
                   after_revision ? '&' : '?', kNonceParameter, nonce);
   request.headers.Add("Cache-Control", "no-cache");
   request.max_response_bytes = kMaxManifestBytes;
-  request.connect_timeout = kResponseTimeout;
-  request.stall_timeout = wait + kResponseTimeout;
-  request.total_timeout = wait + 2 * kResponseTimeout;
+  request.connect_timeout = kPollResponseTimeout;
+  request.stall_timeout = wait + kPollResponseTimeout;
+  request.total_timeout = wait + 2 * kPollResponseTimeout;
   StatusOr<HttpClientResponse> response = http_.Send(std::move(request), stop_token_);
   ZENITH_RETURN_IF_ERROR(response.status());
   ZENITH_RETURN_IF_ERROR(response->ToStatus());
@@ -173,7 +169,7 @@ void UpstreamFollower::FollowUpstream(size_t index) {
   using enum UpstreamList::PollResult;
   const std::string url = GetUrl(index);
   std::optional<uint64_t> known_revision;
-  Duration retry_delay = kFirstRetryDelay;
+  Duration retry_delay = kFirstUpstreamRetryDelay;
   for (Duration delay(0); true;) {
     if (WaitForPollRequest(index, delay)) known_revision.reset();
     if (stop_token_.stop_requested()) return;
@@ -202,7 +198,7 @@ void UpstreamFollower::FollowUpstream(size_t index) {
       retry_delay = 2 * delay;
       continue;
     }
-    retry_delay = kFirstRetryDelay;
+    retry_delay = kFirstUpstreamRetryDelay;
     const bool has_changed = std::exchange(known_revision, *revision) != *revision;
     const Duration min_period =
         response->headers.Contains(kRoleHeader) ? kMaxPollRetryDelay : sync_interval_;
