@@ -1,18 +1,11 @@
 #include "proxy/connection_keeper.h"
 
 #include "http/protocol.h"
+#include "proxy/tuning.h"
 
 namespace zenith {
-namespace {
 
-constexpr std::chrono::minutes kInterval{2};
-constexpr std::chrono::milliseconds kMinWanRoundTrip{5};
-
-// On a link too slow to carry the padding in this time, it would only delay the first jobs.
-constexpr int kMaxPaddingRoundTrips = 15;
-constexpr std::chrono::milliseconds kMinPaddingTimeout{500};
-
-}  // namespace
+using namespace proxy_tuning;
 
 void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target) {
   if (target.stop_token.stop_requested()) return;
@@ -37,7 +30,7 @@ void KeepConnectionsOpen(HttpClient& client, const ConnectionPoolTarget& target)
         client.Start(request, [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
       }
     }
-    client.Schedule(kInterval, [target, &client] { KeepConnectionsOpen(client, target); });
+    client.Schedule(kKeepAliveInterval, [target, &client] { KeepConnectionsOpen(client, target); });
   });
 }
 

@@ -2,25 +2,14 @@
 
 #include <algorithm>
 
+#include "proxy/tuning.h"
+
 namespace zenith {
 namespace {
 
-// The window's bounds, in bandwidth-delay products.
-constexpr double kMaxGain = 3;
-constexpr double kMinGain = 1.25;
-// The starts of one window are spread over this many round trips.
-constexpr double kPacingRoundTrips = 1.25;
-// Even a tiny object takes a connection.
-constexpr uint64_t kMinReservedBytes = 512 * kKiB;
-// A fetch waits this many round trips for a connection that has left slow start, because a pack
-// takes nine round trips on a new connection.
-constexpr int kMaxDemandWaitRoundTrips = 4;
-constexpr int kMaxHintWaitRoundTrips = 9;
-constexpr int kDemandConnectionCount = 2;  // Warm connections that hints leave idle for demand.
+using namespace proxy_tuning;
+
 constexpr uint64_t kMinDemandBytes = 32 * FetchWindow::kTypicalObjectBytes;
-constexpr std::chrono::minutes kRoundTripLifetime{10};
-// Shorter delays are noise of the two hosts rather than a queue on the path.
-constexpr std::chrono::milliseconds kMinQueueDelay{5};
 
 }  // namespace
 

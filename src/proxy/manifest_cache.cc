@@ -6,39 +6,18 @@
 #include "format/signed_timestamp.h"
 #include "http/manifest_evidence.h"
 #include "proxy/metrics.h"
+#include "proxy/tuning.h"
 #include "proxy/upstream_error.h"
 
 namespace zenith {
 namespace {
 
+using namespace proxy_tuning;
+
 using std::chrono::ceil;
 using std::chrono::floor;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
-
-constexpr size_t kMaxUpstreams = 1024;
-constexpr seconds kFetchTimeout{5};
-// An upstream that is cut off sends no reset, so workers may keep preferring it until a poll times
-// out: for up to kMaxPollWait + kFetchTimeout. See journal/grid-scale.md.
-constexpr seconds kMaxPollWait{2};
-// An upstream counts as unresponsive if a probe takes this much longer than two round trips, of
-// which one may open a connection.
-constexpr milliseconds kProbeMargin{200};
-// How long a request waits for an upstream whose last fetch timed out. A starting mount waits for
-// every replica, so this bounds its delay.
-constexpr milliseconds kWaitAfterTimeout{500};
-constexpr seconds kMinPollInterval{1};  // For a static server, which answers a long poll at once.
-// The first value of `poll_interval`. A stopping server also answers long polls at once; the next
-// poll must fail, and invalidate the copy, before that server restarts with a newer revision.
-constexpr milliseconds kFirstPollInterval{4};
-// Polling lasts this long after a worker's request, and kFollowingPeriod for up to
-// kMaxFollowedUpstreams repositories below the allowed URLs.
-constexpr seconds kMinPollingPeriod{120};
-constexpr seconds kFollowingPeriod = std::chrono::days(14);
-constexpr size_t kMaxFollowedUpstreams = 128;
-// After a failure. An allowed URL need not be a repository, so status 404 is repeated less often.
-constexpr seconds kRetryInterval{3};
-constexpr seconds kNotFoundRetryInterval{60};
 
 struct ManifestCopy {
   Duration GetAge() const { return GetMonotonicTime() - receive_time + initial_age; }
@@ -211,11 +190,11 @@ void ManifestCache::Stop() {
 
 ManifestCache::UpstreamPointer ManifestCache::FindOrAddUpstream(const std::string& url) {
   if (const auto found = upstreams_.find(url); found != upstreams_.end()) return found->second;
-  if (upstreams_.size() >= kMaxUpstreams) {
+  if (upstreams_.size() >= kMaxManifestUpstreams) {
     std::erase_if(upstreams_, [this](const auto& item) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
       return !item.second->is_fetching && !item.second->is_polling && !NeedsPolling(*item.second);
     });
-    if (upstreams_.size() >= kMaxUpstreams) return nullptr;
+    if (upstreams_.size() >= kMaxManifestUpstreams) return nullptr;
   }
   return upstreams_[url] = std::make_shared<Upstream>(Upstream{.url = url});
 }
@@ -233,7 +212,7 @@ void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
   if (is_stopped_ || std::exchange(upstream->is_fetching, true)) return;
   HttpClientRequest request{.url = upstream->url + std::string(kManifestUrlPath),
                             .max_response_bytes = kMaxManifestBytes,
-                            .total_timeout = kFetchTimeout};
+                            .total_timeout = kManifestFetchTimeout};
   if (!upstream->no_cache_waiters.empty()) request.headers.Add("Cache-Control", "no-cache");
   for (Waiter& waiter : std::exchange(upstream->no_cache_waiters, {})) {
     upstream->fetch_waiters.push_back(std::move(waiter));
@@ -267,7 +246,7 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
   upstream->is_polling = true;
   HttpClientRequest request{.url = upstream->url + std::string(kManifestUrlPath),
                             .max_response_bytes = kMaxManifestBytes,
-                            .total_timeout = kFetchTimeout};
+                            .total_timeout = kManifestFetchTimeout};
   const std::optional<uint64_t> old_revision =
       upstream->last_result.ok() ? upstream->copy->revision : std::nullopt;
   if (old_revision) {
@@ -288,7 +267,8 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
     const Duration elapsed_time = GetMonotonicTime() - start_time;
     Duration delay{0};
     if (!upstream->last_result.ok()) {
-      delay = absl::IsNotFound(upstream->last_result) ? kNotFoundRetryInterval : kRetryInterval;
+      delay =
+          absl::IsNotFound(upstream->last_result) ? kNotFoundRetryInterval : kManifestRetryInterval;
       upstream->poll_interval = Duration(0);
     } else if (upstream->copy->revision <= old_revision) {
       const Duration longer_interval =

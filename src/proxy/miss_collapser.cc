@@ -5,15 +5,13 @@
 #include "base/logging.h"
 #include "http/protocol.h"
 #include "proxy/metrics.h"
+#include "proxy/tuning.h"
 #include "proxy/upstream_error.h"
 
 namespace zenith {
 namespace {
 
-// Hints are dropped beyond this. Requests are bounded by the server's connections.
-constexpr size_t kMaxPendingObjects = 32768;
-constexpr size_t kMaxPostedHints = 1 << 20;
-constexpr size_t kMaxQueueSizeForBackground = 1024;
+using namespace proxy_tuning;
 
 Status VerifyResult(const Hash& hash, const FetchRoute& route,
                     const StatusOr<HttpClientResponse>& result) {

@@ -7,18 +7,14 @@
 
 #include "http/url.h"
 #include "proxy/metrics.h"
+#include "proxy/tuning.h"
 
 namespace zenith {
 namespace {
 
-// Enough that most holders have finished with an object, even at 100 arrivals per second.
-constexpr size_t kMaxHoldersPerObject = 512;
+using namespace proxy_tuning;
+
 constexpr size_t kMaxDraws = 8 * kMaxPeersPerResponse;
-constexpr std::chrono::minutes kAnnouncementLifetime{10};
-constexpr double kLoadAverageSeconds = 1;
-// Introductions last at least this long. They lower the load, which would otherwise end them at
-// once.
-constexpr std::chrono::seconds kMinIntroductionTime{10};
 
 }  // namespace
 

@@ -1,16 +1,12 @@
 #include "proxy/replica_directory.h"
 
 #include "base/logging.h"
+#include "proxy/tuning.h"
 
 namespace zenith {
 namespace {
 
-using std::chrono::seconds;
-
-constexpr std::chrono::milliseconds kUpdateInterval{100};
-constexpr seconds kKeyListTimeout{5};
-constexpr seconds kRetryInterval{1};
-constexpr seconds kUntrustedRetryInterval{60};  // Normally the manifest is of another repository.
+using namespace proxy_tuning;
 
 // Returns the working upstream of `urls` with the highest revision and then the lowest latency.
 // Returns null if none works.
@@ -47,7 +43,7 @@ void ReplicaDirectory::Start(ManifestCache& manifests, HttpClient& http,
     do {
       VerifyManifests(manifests.GetUpstreamStatuses(), http, stop_token);
       UpdateUpstreams(manifests.GetUpstreamStatuses());
-    } while (SleepUnlessStopped(kUpdateInterval, stop_token));
+    } while (SleepUnlessStopped(kReplicaUpdateInterval, stop_token));
   });
 }
 
@@ -97,7 +93,7 @@ void ReplicaDirectory::VerifyManifests(const UpstreamStatuses& statuses, HttpCli
       }
       const bool is_untrusted = absl::IsUnauthenticated(candidate.status());
       retry_times_[key] =
-          GetMonotonicTime() + (is_untrusted ? kUntrustedRetryInterval : kRetryInterval);
+          GetMonotonicTime() + (is_untrusted ? kUntrustedRetryInterval : kKeyListRetryInterval);
       LogDebug("ignoring the key list of {}: {}", status.url, candidate.status());
     }
   }

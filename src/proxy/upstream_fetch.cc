@@ -3,14 +3,9 @@
 #include "base/logging.h"
 #include "http/protocol.h"
 #include "proxy/metrics.h"
+#include "proxy/tuning.h"
 
 namespace zenith {
-namespace {
-
-constexpr std::chrono::seconds kUpstreamStallTimeout{20};
-constexpr std::chrono::seconds kSiblingStallTimeout{2};
-
-}  // namespace
 
 UpstreamFetch::UpstreamFetch(std::shared_ptr<UpstreamLink> link, const ObjectRef& object,
                              FetchRoute route, FetchPriority priority, uint64_t flow_id,
@@ -63,13 +58,13 @@ void UpstreamFetch::Start() {
   is_running_ = true;
   start_time_ = GetMonotonicTime();
   reservation_ = window_.RecordStart(object_.size, queue_time_, start_time_);
-  HttpClientRequest request{
-      .url = route_.upstream_url + MakeObjectUrlPath(object_.hash),
-      .proxy_url = route_.sibling_url,
-      .max_response_bytes = kMaxObjectBytes,
-      .stall_timeout = is_sibling ? kSiblingStallTimeout : kUpstreamStallTimeout,
-      .reconnect_delay = kReconnectDelay,
-      .connection_group = static_cast<int>(object_class_)};
+  HttpClientRequest request{.url = route_.upstream_url + MakeObjectUrlPath(object_.hash),
+                            .proxy_url = route_.sibling_url,
+                            .max_response_bytes = kMaxObjectBytes,
+                            .stall_timeout = is_sibling ? proxy_tuning::kSiblingStallTimeout
+                                                        : proxy_tuning::kUpstreamStallTimeout,
+                            .reconnect_delay = kReconnectDelay,
+                            .connection_group = static_cast<int>(object_class_)};
   ApplyCacheBypass(route_.cache_bypass, request);
   const auto handle_result =
       [this, weak_callback = std::weak_ptr(callback_)](StatusOr<HttpClientResponse> result) {

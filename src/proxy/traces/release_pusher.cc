@@ -9,16 +9,14 @@
 #include "catalog/tree_reader.h"
 #include "format/manifest.h"
 #include "http/protocol.h"
+#include "proxy/tuning.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
 namespace {
 
-// Enough packs to fill 10 Gbit/s at 200 ms.
-constexpr size_t kMaxFetchCount = 128;
-constexpr int kMaxFailuresPerPush = 32;
-constexpr Duration kFirstRetryDelay = std::chrono::seconds(2);
-constexpr Duration kMaxRetryDelay = std::chrono::hours(1);
+using namespace proxy_tuning;
+
 constexpr int64_t kSecondsPerDay = 86'400;
 
 struct PushMetrics {
@@ -82,7 +80,7 @@ bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteSha
   std::erase_if(requests, [&](const PushRequest& request) {
     mutex_.AssumeHeld();
     PushPtr& push = pushes_[request.entry.release];
-    Duration retry_delay = kFirstRetryDelay;
+    Duration retry_delay = kFirstPushRetryDelay;
     if (push != nullptr && push->request.entry.bundle == request.entry.bundle) {
       if (is_urgent && !push->remaining.empty()) {
         std::erase(queue_, push);
@@ -92,7 +90,7 @@ bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteSha
           GetMonotonicTime() < push->start_time + push->retry_delay) {
         return true;
       }
-      retry_delay = std::min(2 * push->retry_delay, kMaxRetryDelay);
+      retry_delay = std::min(2 * push->retry_delay, kMaxPushRetryDelay);
     }
     if (push != nullptr) {
       push->is_superseded = true;
@@ -171,7 +169,7 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
 
 void ReleasePusher::StartFetches() {
   if (const int64_t day = GetUnixSeconds() / kSecondsPerDay; day != pushed_.day) pushed_ = {day};
-  while (!queue_.empty() && fetch_counts_.size() < kMaxFetchCount &&
+  while (!queue_.empty() && fetch_counts_.size() < kMaxPushFetchCount &&
          !stop_token_.stop_requested()) {
     const PushPtr push = queue_.front();
     if (push->remaining.empty() || push->is_over_budget ||

@@ -4,22 +4,15 @@
 
 #include "base/json.h"
 #include "http/protocol.h"
+#include "proxy/tuning.h"
 #include "trace/path_lookup.h"
 #include "trace/service/index_follower.h"
 #include "trace/service/report_forwarding.h"
 #include "trace/service/state_file.h"
 
 namespace zenith {
-namespace {
 
-constexpr size_t kMaxUpstreamCount = 128;
-// For repositories below an allowed URL, with traces and without.
-constexpr Duration kIdleTimeout = std::chrono::days(14);
-constexpr Duration kUnusedTimeout = std::chrono::minutes(2);
-constexpr int64_t kUsageLifetimeSeconds = std::chrono::seconds(std::chrono::days(14)).count();
-constexpr int64_t kUsageResolutionSeconds = 3600;
-
-}  // namespace
+using namespace proxy_tuning;
 
 SiteTraces::SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
                        std::unique_ptr<HttpClient> http)
@@ -59,14 +52,14 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(
     const std::string& url, bool is_configured, const std::stop_token& stop_token) {
   if (auto upstream = FindUpstream(url)) return upstream;
   const WriterLock lock(upstreams_mutex_);
-  // An ended upstream is safe to remove after kUnusedTimeout without a request, since all its long
-  // polls have been answered by then.
+  // An ended upstream is safe to remove after kUnusedTraceUpstreamTimeout without a request, since
+  // all its long polls have been answered by then.
   std::erase_if(upstreams_, [](const auto& item) {
     return item.second->has_ended &&
-           GetMonotonicTime() - item.second->last_request_time.load() > kUnusedTimeout;
+           GetMonotonicTime() - item.second->last_request_time.load() > kUnusedTraceUpstreamTimeout;
   });
   if (const auto found = upstreams_.find(url); found != upstreams_.end()) return found->second;
-  if (!is_configured && upstreams_.size() >= kMaxUpstreamCount) return nullptr;
+  if (!is_configured && upstreams_.size() >= kMaxTraceUpstreams) return nullptr;
   const auto upstream = std::make_shared<Upstream>();
   upstream->url = url;
   upstream->is_configured = is_configured;
@@ -132,7 +125,8 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
     if (upstream.stop_token.stop_requested()) return false;
     return upstream.is_configured ||
            GetMonotonicTime() - upstream.last_request_time.load() <
-               (follower.index().releases.empty() ? kUnusedTimeout : kIdleTimeout);
+               (follower.index().releases.empty() ? kUnusedTraceUpstreamTimeout
+                                                  : kIdleTraceUpstreamTimeout);
   };
   for (bool is_first_poll = true; is_needed(); is_first_poll = false) {
     upstream.is_healthy = follower.Poll().ok();

@@ -1,6 +1,7 @@
 #include "proxy/traces/site_usage.h"
 
 #include "format/wire_fields.h"
+#include "proxy/tuning.h"
 #include "trace/name_matcher.h"
 #include "trace/service/state_file.h"
 
@@ -8,15 +9,12 @@ namespace zenith {
 namespace {
 
 constexpr std::string_view kMagic = "ZTU1";
-// Successors are followed for this many generations, since a site may skip releases.
-constexpr int kMaxGenerationCount = 3;
-constexpr int kMaxSuccessorsPerRelease = 2;
 
 // Returns the nearest of the predecessors of `entry` that is in `used`.
 template <typename Map>
 typename Map::const_iterator FindUsedAncestor(const Map& used, const ReleaseMap& releases,
                                               const TraceIndexEntry* entry) {
-  for (int count = 0; count < kMaxGenerationCount && entry->predecessor; ++count) {
+  for (int count = 0; count < proxy_tuning::kMaxGenerationCount && entry->predecessor; ++count) {
     if (const auto found = used.find(*entry->predecessor); found != used.end()) return found;
     const auto next = releases.find(*entry->predecessor);
     if (next == releases.end()) break;
@@ -86,7 +84,7 @@ std::vector<PushRequest> SelectReleasesToPush(const SiteUsage& usage, const Rele
   });
   std::map<std::string_view, int> successor_counts;
   for (const auto& [entry, ancestor] : successors) {
-    if (++successor_counts[ancestor->first] <= kMaxSuccessorsPerRelease) {
+    if (++successor_counts[ancestor->first] <= proxy_tuning::kMaxSuccessorsPerRelease) {
       requests.push_back({*entry, ancestor->second.upstream_url});
     }
   }

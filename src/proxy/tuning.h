@@ -1,0 +1,122 @@
+// The proxy's constants that trade speed, memory and time against each other.
+#pragma once
+
+#include <chrono>
+
+#include "base/clock.h"
+#include "base/text.h"
+
+namespace zenith::proxy_tuning {
+
+using namespace std::chrono_literals;
+
+// Fetching objects.
+
+// A sibling is on the LAN, and the upstream can replace it, so its timeout is short.
+inline constexpr std::chrono::seconds kUpstreamStallTimeout{20};
+inline constexpr std::chrono::seconds kSiblingStallTimeout{2};
+// Hints are dropped beyond these counts. Requests are bounded by the server's connections.
+inline constexpr size_t kMaxPendingObjects = 32768;
+inline constexpr size_t kMaxPostedHints = 1 << 20;
+// Background fetches are refused while this many fetches are queued for their upstream.
+inline constexpr size_t kMaxQueueSizeForBackground = 1024;
+
+// How often the connections to an upstream are used, if its round trip is at least
+// kMinWanRoundTrip.
+inline constexpr std::chrono::minutes kKeepAliveInterval{2};
+inline constexpr std::chrono::milliseconds kMinWanRoundTrip{5};
+// On a link too slow to carry the padding in this time, it would only delay the first jobs.
+inline constexpr int kMaxPaddingRoundTrips = 15;
+inline constexpr std::chrono::milliseconds kMinPaddingTimeout{500};
+
+// The window of fetches from one upstream.
+
+// The window's bounds, in bandwidth-delay products.
+inline constexpr double kMaxGain = 3;
+inline constexpr double kMinGain = 1.25;
+// The starts of one window are spread over this many round trips.
+inline constexpr double kPacingRoundTrips = 1.25;
+// Even a tiny object takes a connection.
+inline constexpr uint64_t kMinReservedBytes = 512 * kKiB;
+// A fetch waits this many round trips for a connection that has left slow start, because a pack
+// takes nine round trips on a new connection.
+inline constexpr int kMaxDemandWaitRoundTrips = 4;
+inline constexpr int kMaxHintWaitRoundTrips = 9;
+// Warm connections that hints leave idle for demand.
+inline constexpr int kDemandConnectionCount = 2;
+// The minimum round trip expires, because the route can change.
+inline constexpr std::chrono::minutes kRoundTripLifetime{10};
+// Shorter delays are noise of the two hosts rather than a queue on the path.
+inline constexpr std::chrono::milliseconds kMinQueueDelay{5};
+
+// Polling manifests.
+
+// An upstream that is cut off sends no reset, so workers may keep preferring it until a poll times
+// out: for up to kMaxPollWait + kManifestFetchTimeout. See journal/grid-scale.md.
+inline constexpr std::chrono::seconds kMaxPollWait{2};
+inline constexpr std::chrono::seconds kManifestFetchTimeout{5};
+// An upstream counts as unresponsive if a probe takes this much longer than two round trips, of
+// which one may open a connection.
+inline constexpr std::chrono::milliseconds kProbeMargin{200};
+// How long a request waits for an upstream whose last fetch timed out. A starting mount waits for
+// every replica, so this bounds its delay.
+inline constexpr std::chrono::milliseconds kWaitAfterTimeout{500};
+// For a static server, which answers a long poll at once.
+inline constexpr std::chrono::seconds kMinPollInterval{1};
+// The first value of `poll_interval`. A stopping server also answers long polls at once; the next
+// poll must fail, and invalidate the copy, before that server restarts with a newer revision.
+inline constexpr std::chrono::milliseconds kFirstPollInterval{4};
+// After a failure. An allowed URL need not be a repository, so status 404 is repeated less often.
+inline constexpr std::chrono::seconds kManifestRetryInterval{3};
+inline constexpr std::chrono::seconds kNotFoundRetryInterval{60};
+// Polling lasts this long after a worker's request, and kFollowingPeriod for up to
+// kMaxFollowedUpstreams repositories below the allowed URLs.
+inline constexpr std::chrono::seconds kMinPollingPeriod{120};
+inline constexpr std::chrono::seconds kFollowingPeriod = std::chrono::days(14);
+inline constexpr size_t kMaxFollowedUpstreams = 128;
+// Bounds the memory that requests for arbitrary URLs below an allowed one can occupy.
+inline constexpr size_t kMaxManifestUpstreams = 1024;
+
+// Following the published replicas.
+
+// How often the cached manifests are checked for a new key list. The check sends no request.
+inline constexpr std::chrono::milliseconds kReplicaUpdateInterval{100};
+inline constexpr std::chrono::seconds kKeyListTimeout{5};
+inline constexpr std::chrono::seconds kKeyListRetryInterval{1};
+// Normally the manifest is of another repository.
+inline constexpr std::chrono::seconds kUntrustedRetryInterval{60};
+
+// Introducing peers.
+
+// Enough that most holders have finished with an object, even at 100 arrivals per second.
+inline constexpr size_t kMaxHoldersPerObject = 512;
+// A worker that has not announced itself for this long is no longer introduced.
+inline constexpr std::chrono::minutes kAnnouncementLifetime{10};
+// The time constant of the load average. Introductions lower that load, which would end them at
+// once, so they last at least kMinIntroductionTime.
+inline constexpr double kLoadAverageSeconds = 1;
+inline constexpr std::chrono::seconds kMinIntroductionTime{10};
+
+// Traces and pushes.
+
+// For repositories below an allowed URL: how many are followed, and how long after the last request
+// if they have traces and if they have none.
+inline constexpr size_t kMaxTraceUpstreams = 128;
+inline constexpr Duration kIdleTraceUpstreamTimeout = std::chrono::days(14);
+inline constexpr Duration kUnusedTraceUpstreamTimeout = 2min;
+// How long a job counts as a use of its release. Its time is rounded, so that few jobs cause a
+// save.
+inline constexpr int64_t kUsageLifetimeSeconds =
+    std::chrono::seconds(std::chrono::days(14)).count();
+inline constexpr int64_t kUsageResolutionSeconds = 3600;
+// Successors are followed for this many generations, since a site may skip releases.
+inline constexpr int kMaxGenerationCount = 3;
+inline constexpr int kMaxSuccessorsPerRelease = 2;
+// Enough packs to fill 10 Gbit/s at 200 ms.
+inline constexpr size_t kMaxPushFetchCount = 128;
+// A push ends after this many failed fetches, and is retried with exponential backoff.
+inline constexpr int kMaxFailuresPerPush = 32;
+inline constexpr Duration kFirstPushRetryDelay = 2s;
+inline constexpr Duration kMaxPushRetryDelay = 1h;
+
+}  // namespace zenith::proxy_tuning
