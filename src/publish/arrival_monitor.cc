@@ -9,14 +9,12 @@
 #include "format/manifest.h"
 #include "http/client.h"
 #include "http/protocol.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr int kMaxConcurrentRequests = 256;
-constexpr Duration kPollInterval = std::chrono::milliseconds(200);
-constexpr Duration kMinRequestTimeout = std::chrono::seconds(1);
-constexpr Duration kMaxRequestTimeout = std::chrono::seconds(5);
+using namespace publish_tuning;
 
 // What the server at `url` serves, directly or through a proxy.
 struct Observation {
@@ -50,14 +48,14 @@ class ArrivalMonitor {
       if (std::ranges::all_of(report_.servers, has_arrived) || remaining <= Duration::zero()) {
         return OkStatus();
       }
-      std::this_thread::sleep_for(std::min(remaining, kPollInterval));
+      std::this_thread::sleep_for(std::min(remaining, kArrivalPollInterval));
     }
   }
 
  private:
   HttpClientRequest MakeRequest(const Observation& observation, std::string_view path) const {
-    const Duration timeout =
-        std::clamp(deadline_ - GetMonotonicTime(), kMinRequestTimeout, kMaxRequestTimeout);
+    const Duration timeout = std::clamp(deadline_ - GetMonotonicTime(), kMinArrivalRequestTimeout,
+                                        kMaxArrivalRequestTimeout);
     return {.url = observation.url + std::string(path),
             .proxy_url = observation.proxy_url,
             .total_timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)};
@@ -85,7 +83,7 @@ class ArrivalMonitor {
   }
 
   Status FetchObservations(std::vector<Observation>& observations) const {
-    return RunInParallel(observations.size(), kMaxConcurrentRequests, [&](size_t index) {
+    return RunInParallel(observations.size(), kMaxArrivalRequestCount, [&](size_t index) {
       observations[index].status = FetchObservation(observations[index]);
       return OkStatus();
     });
@@ -95,9 +93,9 @@ class ArrivalMonitor {
     const Observation* newest = nullptr;
     for (const Observation& observation : observations) {
       if (!observation.status.ok()) continue;
-      if (newest != nullptr &&
-          !IsSameRepository(client_, {newest->url, newest->manifest_text},
-                            {observation.url, observation.manifest_text}, kMaxRequestTimeout)) {
+      if (newest != nullptr && !IsSameRepository(client_, {newest->url, newest->manifest_text},
+                                                 {observation.url, observation.manifest_text},
+                                                 kMaxArrivalRequestTimeout)) {
         return FailedPreconditionError("{} and {} serve different repositories", newest->url,
                                        observation.url);
       }

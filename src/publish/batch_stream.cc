@@ -3,21 +3,15 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-// A larger file is split at multiples of this size, so that many threads chunk it.
-constexpr uint64_t kSegmentBytes = 8 * kMiB;
-constexpr uint64_t kMaxQueuedBytes = 128 * kMiB;
+using namespace publish_tuning;
+
 // The extents of one file are held in memory, at about 1 MiB per GiB.
 constexpr uint64_t kMaxSourceFileBytes = 1024 * kGiB;
-constexpr uint64_t kBatchBytes = 4 * kMiB;
-constexpr size_t kMaxBatchItemCount = 1024;
-// An unread batch keeps the directories of its files open.
-constexpr int kMaxBatchDirectoryCount = 32;
-constexpr size_t kMaxUnreadBatchCount = 4;
-constexpr uint64_t kItemOverheadBytes = 1024;
 
 uint64_t GetMemoryBytes(const Batch& batch) {
   return batch.content_bytes + batch.items.size() * kItemOverheadBytes;
@@ -30,7 +24,7 @@ BatchStream::BatchStream(Source& source, BaseTreeWalker& base_walker, const Batc
     : source_(source),
       base_walker_(base_walker),
       reader_(reader),
-      max_queued_bytes_(std::min(thread_count * kSegmentBytes, kMaxQueuedBytes)),
+      max_queued_bytes_(std::min(thread_count * kSegmentBytes, kMaxReadAheadBytes)),
       read_pool_("read", thread_count, kMaxUnreadBatchCount),
       scan_thread_([this] {
         Status status = ScanSource();
@@ -71,7 +65,7 @@ Status BatchStream::ScanSource() {
     BatchItem item{.source = *std::move(source_item)};
     if (base) item.base = std::make_shared<Entry>(*std::move(base));
     if (item.source.content != nullptr) item.length = item.source.entry.size;
-    if (batch.content_bytes + item.length > kBatchBytes ||
+    if (batch.content_bytes + item.length > kReadBatchBytes ||
         batch.items.size() == kMaxBatchItemCount || directory_count == kMaxBatchDirectoryCount) {
       ZENITH_RETURN_IF_ERROR(SubmitBatch(std::exchange(batch, {})));
       directory_count = 0;

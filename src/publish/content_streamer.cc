@@ -8,14 +8,12 @@
 #include <vector>
 
 #include "base/thread_pool.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr uint64_t kWindowBytes = 64 * kMiB;
-// Bounds the pending fetches and the queued decode tasks, so that a fetch callback never blocks.
-constexpr size_t kMaxWindowBlockCount = 1024;
-constexpr int kMaxDecoderThreadCount = 8;
+using namespace publish_tuning;
 
 using WriteFunction = absl::FunctionRef<Status(std::string_view)>;
 using DecodeTask = std::packaged_task<StatusOr<std::string>(const StatusOr<FetchedBytes>&)>;
@@ -41,7 +39,7 @@ class Window {
   }
 
   bool IsFull() const {
-    return memory_bytes_ >= kWindowBytes || blocks_.size() >= kMaxWindowBlockCount;
+    return memory_bytes_ >= kStreamWindowBytes || blocks_.size() >= kMaxStreamWindowBlockCount;
   }
 
   // Starts one fetch for each run of adjacent blocks. Its callback submits one task per block to
@@ -114,7 +112,7 @@ Status StreamContent(Fetcher& fetcher, const TreeReader& reader,
   };
   for (const StreamedFile& file : files) {
     for (uint64_t offset = 0; offset < file.entry.size;) {
-      const auto extents = reader.GetExtents(file.entry, offset, kWindowBytes);
+      const auto extents = reader.GetExtents(file.entry, offset, kStreamWindowBytes);
       if (!extents.ok()) {
         ZENITH_RETURN_IF_ERROR(flush_windows());
         return AddContext(extents.status(), Quote(file.path));

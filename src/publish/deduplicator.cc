@@ -1,14 +1,11 @@
 #include "publish/deduplicator.h"
 
+#include "publish/tuning.h"
+
 namespace zenith {
 namespace {
 
-constexpr uint64_t kWindowBytes = 64 * kMiB;
-constexpr uint64_t kItemOverheadBytes = 1024;
-constexpr uint64_t kTypicalCompressionRatio = 3;
-constexpr uint64_t kNearBlockCount = 8;
-// Just below the load limit of a hash table with 2^20 slots, which takes 65 MiB.
-constexpr size_t kPiecesPerGeneration = 900'000;
+using namespace publish_tuning;
 
 StoredCopy DescribeCopy(const Extent& extent) {
   const BlockRef& block = *extent.block;
@@ -57,7 +54,7 @@ Deduplicator::Deduplicator(const ReuseOptions& reuse_options, const LayoutOption
 Status Deduplicator::AddBatch(std::shared_ptr<Batch> batch) {
   open_window_bytes_ += batch->content_bytes + batch->items.size() * kItemOverheadBytes;
   open_window_.push_back(std::move(batch));
-  return open_window_bytes_ < kWindowBytes ? OkStatus() : CloseWindow();
+  return open_window_bytes_ < kDeduplicationWindowBytes ? OkStatus() : CloseWindow();
 }
 
 Status Deduplicator::Finish() {

@@ -16,14 +16,13 @@
 
 #include "base/text.h"
 #include "format/path.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
 // The longest tick of the clock that Linux takes file times from.
 constexpr std::chrono::milliseconds kFileTimeGranularity{10};
-// A publish walks its source more than once. This many entries, about 64 MiB, are read only once.
-constexpr uint64_t kMaxCachedEntryCount = 1 << 19;
 
 struct OpenDirectory {
   std::string GetChildPath(const std::string& child_name) const {
@@ -268,7 +267,8 @@ class DirectorySource : public Source {
     StatusOr<ChildList> children = cached_children;
     if (cached_children == nullptr) {
       children = ListChildren(*directory);
-      if (children.ok() && (*listed_count_ += (*children)->size()) <= kMaxCachedEntryCount) {
+      if (children.ok() &&
+          (*listed_count_ += (*children)->size()) <= publish_tuning::kMaxCachedEntryCount) {
         cached_children = *children;
       }
     }

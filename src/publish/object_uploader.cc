@@ -4,28 +4,24 @@
 
 #include <memory>
 
+#include "publish/tuning.h"
+
 namespace zenith {
-namespace {
 
-constexpr int kConnectionCount = 16;
-constexpr size_t kMaxQueuedBatchCount = 4;
-constexpr uint64_t kBatchBytes = 3 * kMiB;
-constexpr size_t kMaxBatchObjectCount = 256;
-
-}  // namespace
+using namespace publish_tuning;
 
 ObjectUploader::ObjectUploader(OriginClient& origin, bool is_dry_run, PublishStats& stats)
     : origin_(origin),
       is_dry_run_(is_dry_run),
       stats_(stats),
-      limiter_(kConnectionCount),
-      pool_("upload", kConnectionCount, kMaxQueuedBatchCount) {}
+      limiter_(kUploadConnectionCount),
+      pool_("upload", kUploadConnectionCount, kMaxQueuedUploadCount) {}
 
 void ObjectUploader::AddObject(UploadObject::Kind kind, const ObjectRef& ref, std::string bytes) {
   MutexLock lock(mutex_);
   batch_bytes_ += bytes.size();
   batch_.push_back({kind, ref, std::move(bytes)});
-  if (batch_bytes_ < kBatchBytes && batch_.size() < kMaxBatchObjectCount) return;
+  if (batch_bytes_ < kUploadBatchBytes && batch_.size() < kMaxUploadBatchObjectCount) return;
   auto objects = std::make_shared<std::vector<OwnedObject>>(std::exchange(batch_, {}));
   batch_bytes_ = 0;
   lock.unlock();

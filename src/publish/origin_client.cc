@@ -8,21 +8,16 @@
 #include "http/client.h"
 #include "http/protocol.h"
 #include "http/url.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
+using namespace publish_tuning;
+
 using RequestType = PublishRequest::Type;
 using State = CommitReply::State;
 using std::chrono::milliseconds;
-
-constexpr Duration kBaseConfirmTimeout = std::chrono::seconds(30);
-// An origin that has never answered is more likely a wrong URL than one that restarts.
-constexpr Duration kFirstContactTimeout = std::chrono::seconds(5);
-constexpr milliseconds kStallTimeout{60'000};
-constexpr milliseconds kAbortTimeout{2'000};
-constexpr milliseconds kMinRetryDelay{10};
-constexpr milliseconds kMaxRetryDelay{500};
 
 // True unless `code` proves that the request had no effect. The origin refuses a request that the
 // HTTP library has sent twice with kUnavailable, after it has executed the first copy.
@@ -183,7 +178,8 @@ class HttpOriginClient final : public OriginClient {
   // Calls `attempt` until it succeeds, fails permanently, or has failed for `timeout`.
   Status Retry(Duration timeout, const std::function<Status()>& attempt) {
     std::optional<MonotonicTime> first_failure_time;
-    for (milliseconds delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    for (milliseconds delay = kFirstOriginRetryDelay;;
+         delay = std::min(2 * delay, kMaxOriginRetryDelay)) {
       Status status = attempt();
       if (!IsTransient(status)) return status;
       if (!first_failure_time) first_failure_time = GetMonotonicTime();
@@ -207,7 +203,7 @@ class HttpOriginClient final : public OriginClient {
     http_request.method = "POST";
     http_request.url = options_.url + std::string(kPublishUrlPath);
     http_request.body = EncodePublishRequest(request, key_);
-    http_request.stall_timeout = kStallTimeout;
+    http_request.stall_timeout = kOriginStallTimeout;
     return http_request;
   }
 

@@ -2,17 +2,11 @@
 
 #include <chrono>
 
+#include "publish/tuning.h"
+
 namespace zenith {
-namespace {
 
-constexpr size_t kCompressingBlocksPerThread = 8;
-// Skipped content of kGapBlockCount blocks ends the open block if that has 1/kMinBlockDivisor of
-// its normal size, and the open pack if that has 1/kMinPackDivisor of its normal size.
-constexpr uint64_t kGapBlockCount = 2;
-constexpr uint64_t kMinBlockDivisor = 8;
-constexpr uint64_t kMinPackDivisor = 4;
-
-}  // namespace
+using namespace publish_tuning;
 
 PackWriter::PackWriter(const LayoutOptions& options, int thread_count, PackConsumer consumer)
     : options_(options),

@@ -8,6 +8,7 @@
 
 #include "base/first_error.h"
 #include "base/thread_pool.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
@@ -15,7 +16,6 @@ namespace {
 constexpr uint32_t kReadBits = S_IRUSR | S_IRGRP | S_IROTH;
 constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr uint64_t kMaxKeyFileBytes = 4 * kKiB;
-constexpr int kCheckThreadCount = 16;
 
 bool MatchesPattern(std::string pattern, const std::string& relative_path, const Entry& entry) {
   if (pattern.ends_with('/')) {
@@ -144,7 +144,8 @@ class FilteredSource : public Source {
       ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, ReadUncheckedItem());
       if (!item) return OkStatus();
       visit(relative_path_, *item);
-      if (!item->OpensDirectory() || task_count >= 2 * kCheckThreadCount) continue;
+      if (!item->OpensDirectory() || task_count >= 2 * publish_tuning::kSourceWalkThreadCount)
+        continue;
       std::unique_ptr<Source> subtree = source_.SplitDirectory();
       if (subtree == nullptr) continue;
       ++task_count;
@@ -262,7 +263,7 @@ Status CheckSource(Source& source, const SourceFilter& filter, const ItemVisitor
   FilteredSource filtered(source, filter, unused_stats);
   FirstError error;
   std::atomic<int> task_count = 0;
-  ThreadPool pool("check", kCheckThreadCount);
+  ThreadPool pool("check", publish_tuning::kSourceWalkThreadCount);
   error.Update(filtered.ReadAllItems(visit, pool, task_count, error));
   pool.WaitUntilIdle();
   ZENITH_RETURN_IF_ERROR(error.GetStatus());

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
+#include "publish/tuning.h"
+
 namespace zenith {
 namespace {
-
-// About 50 MiB of memory. Beyond it, a pack that fills slowly is ended early.
-constexpr uint64_t kMaxPendingWeight = 150'000;
 
 bool IsResolved(const PlannedExtent& extent) {
   return extent.pending_block == nullptr || PackWriter::IsResolved(*extent.pending_block);
@@ -19,7 +18,7 @@ Status TreeAssembler::AddItem(BatchItem item, std::vector<PlannedExtent> extents
   pending_weight_ += 1 + extents.size();
   pending_items_.push_back({std::move(item), std::move(extents)});
   while (!pending_items_.empty() &&
-         (pending_weight_ > kMaxPendingWeight ||
+         (pending_weight_ > publish_tuning::kMaxPendingWeight ||
           std::ranges::all_of(pending_items_.front().extents, IsResolved))) {
     ZENITH_RETURN_IF_ERROR(AssembleOldestItem());
   }

@@ -12,11 +12,11 @@
 #include "publish/image/runtime_files.h"
 #include "publish/spool.h"
 #include "publish/tar_source.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr int kMaxUnpackThreadCount = 16;
 constexpr uint64_t kReadBytes = 256 * kKiB;
 // Some builders end a layer right after its last file, without padding or an end marker.
 constexpr uint64_t kLayerPaddingBytes = 3 * kTarBlockBytes;
@@ -114,11 +114,12 @@ StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
   StatusOr<Image> image = LoadSelectedImage(find_file, options, runtime_files);
   if (!image.ok()) return InvalidArgumentError("cannot read the image: {}", image.status());
   std::vector<ImageLayer>& layers = image->layers;
-  ZENITH_RETURN_IF_ERROR(RunInParallel(
-      layers.size(), std::min(GetCoreCount(), kMaxUnpackThreadCount), [&](size_t index) {
-        ImageLayer& layer = layers[index];
-        return AddContext(UnpackLayer(layer), "layer " + Quote(layer.path));
-      }));
+  ZENITH_RETURN_IF_ERROR(
+      RunInParallel(layers.size(), std::min(GetCoreCount(), publish_tuning::kMaxUnpackThreadCount),
+                    [&](size_t index) {
+                      ImageLayer& layer = layers[index];
+                      return AddContext(UnpackLayer(layer), "layer " + Quote(layer.path));
+                    }));
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<TarSource> source, TarSource::Create());
   for (const ImageLayer& layer : layers) {
     ZENITH_RETURN_IF_ERROR(

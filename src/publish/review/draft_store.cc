@@ -1,13 +1,9 @@
 #include "publish/review/draft_store.h"
 
 #include "publish/spool_file.h"
+#include "publish/tuning.h"
 
 namespace zenith {
-namespace {
-
-constexpr uint64_t kMaxMemoryBytes = 32 * kMiB;
-
-}  // namespace
 
 DraftStore::DraftStore(OriginClient& origin)
     : origin_(origin),
@@ -21,7 +17,7 @@ StatusOr<EntryPtr> DraftStore::LookUpBase(const TreePath& path) const {
 
 Status DraftStore::KeepObject(const ObjectRef& object, std::string bytes) {
   const MutexLock lock(mutex_);
-  if (memory_bytes_ + bytes.size() <= kMaxMemoryBytes) {
+  if (memory_bytes_ + bytes.size() <= publish_tuning::kMaxDraftMemoryBytes) {
     memory_bytes_ += bytes.size();
     memory_objects_.try_emplace(object, std::move(bytes));
     return OkStatus();

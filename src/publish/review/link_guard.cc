@@ -6,21 +6,13 @@
 #include "base/thread_pool.h"
 #include "catalog/tree_diff.h"
 #include "publish/review/tree_shape.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-// No directory of releases has more names, and listing a larger one would make `rm` slow.
-constexpr uint64_t kMaxSearchedNameCount = 100'000;
-// The limit on the entries of all directories that SearchChild enters. Each link may load a
-// catalog.
-constexpr uint64_t kMaxViewEntryCount = 1'000;
-// For each level that SearchTopLevels reads. Each directory may be a catalog to download.
-constexpr size_t kMaxLevelDirectoryCount = 256;
-constexpr uint64_t kMaxLevelNameCount = 2'000;  // Of one directory.
-// Below the depth of the removed path, SearchTopLevels starts no level after this many directories.
-constexpr size_t kMaxSearchedDirectoryCount = 1'000;
-constexpr int kListingThreadCount = 32;
+using namespace publish_tuning;
+
 constexpr int kMaxSymlinkCount = 40;  // As in Linux.
 
 enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };

@@ -3,17 +3,12 @@
 #include <algorithm>
 #include <bit>
 
+#include "publish/tuning.h"
+
 namespace zenith {
 namespace {
 
-// A piece of which its traces read this fraction on average stays whole, and is stored only once.
-constexpr double kDenseFraction = 0.8;
-constexpr double kMaxTracedFraction = 2.0 / 3;
-// The parts of a piece are stored twice, and a reader of the whole file fetches them twice.
-constexpr double kMaxCopiedFraction = 0.2;
-constexpr double kMinCopiedPackCount = 4;
-// About 200 MB of memory.
-constexpr size_t kMaxFragmentCount = 400'000;
+using namespace publish_tuning;
 
 struct TracedPiece {
   Fragment whole;

@@ -7,19 +7,12 @@
 #include <cmath>
 
 #include "publish/start_packs/trace_groups.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr double kSparseUtilization = 0.5;
-constexpr double kSufficientUtilization = 0.85;
-// Thresholds for the bytes that traces fetch from the kept containers, relative to a new layout.
-constexpr double kToleratedRatio = 1.1;  // Up to this, nothing moves.
-constexpr double kSparseRatio = 1.75;    // Above this, sparse containers may use the reserve.
-// Each release adds small packs, and each pack costs a request. Above the first multiple of the
-// requests of a new layout, the smallest packs are merged until the second holds.
-constexpr double kMaxRequestRatio = 2;
-constexpr double kMergedRequestRatio = 1.25;
+using namespace publish_tuning;
 
 enum class ContainerKind : uint8_t { kBlock, kPack };
 

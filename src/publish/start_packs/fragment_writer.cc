@@ -5,15 +5,10 @@
 #include <algorithm>
 
 #include "publish/start_packs/trace_groups.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
-
-// Content compresses better in file order, so the reading order holds only between windows of this
-// many blocks. A worker requests at least that much at once.
-constexpr uint64_t kWindowBlockCount = 16;
-// The content of one file is replaced together, so its blocks can be larger.
-constexpr uint64_t kSingleFileBlockFactor = 2;
 
 struct StartBlock {
   std::vector<Fragment*> fragments;
@@ -45,11 +40,11 @@ void SortWindowsByFile(std::span<Fragment*> fragments, uint64_t window_bytes) {
 
 // Returns the blocks of the packs of `pack_group`, in reading order.
 std::vector<StartBlock> CutBlocks(const TraceGroup& pack_group, uint64_t block_bytes) {
-  const uint64_t single_file_bytes =
-      std::min<uint64_t>(kSingleFileBlockFactor * block_bytes, kMaxBlockContentBytes);
+  const uint64_t single_file_bytes = std::min<uint64_t>(
+      publish_tuning::kSingleFileBlockFactor * block_bytes, kMaxBlockContentBytes);
   std::vector<StartBlock> blocks;
   for (TraceGroup& group : GroupForBlocks(pack_group.fragments)) {
-    SortWindowsByFile(group.fragments, kWindowBlockCount * block_bytes);
+    SortWindowsByFile(group.fragments, publish_tuning::kReadOrderWindowBlockCount * block_bytes);
     for (Fragment* fragment : group.fragments) {
       if (fragment == group.fragments.front() ||
           blocks.back().size + fragment->size >

@@ -6,11 +6,10 @@
 #include "base/thread_pool.h"
 #include "catalog/listing_cursor.h"
 #include "publish/spool_file.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr int kDownloadThreadCount = 16;
 
 class PublishedSource : public Source {
  public:
@@ -115,7 +114,7 @@ Status DownloadFiles(const DraftStore& draft, std::span<SourceItem* const> items
   std::vector<const ExtentsByBlock*> packs;
   packs.reserve(blocks_by_pack.size());
   for (const auto& [pack, blocks] : blocks_by_pack) packs.push_back(&blocks);
-  return RunInParallel(packs.size(), kDownloadThreadCount, [&](size_t index) {
+  return RunInParallel(packs.size(), publish_tuning::kDownloadThreadCount, [&](size_t index) {
     return SpoolPack(draft.origin(), *packs[index], *spool);
   });
 }

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
+#include "publish/tuning.h"
+
 namespace zenith {
 namespace {
-
-// At the cost of a second copy, start packs could save a trace that reads more than this fraction
-// of the release at most a third of its bytes.
-constexpr double kMaxReadFraction = 2.0 / 3;
 
 // Returns the size of the smallest directory that holds the release and the sorted `paths`.
 StatusOr<uint64_t> GetReleaseBytes(const MappingContext& context,
@@ -64,7 +62,7 @@ StatusOr<MappedTraces> MapReads(const MappingContext& context, std::vector<Trace
   for (TraceSet::Member& trace : mapped.traces) {
     double read_bytes = 0;
     for (const TraceSet::Step& step : trace.steps) read_bytes += static_cast<double>(step.length);
-    if (trace.steps.empty() || read_bytes > kMaxReadFraction * release_bytes ||
+    if (trace.steps.empty() || read_bytes > publish_tuning::kMaxReadFraction * release_bytes ||
         result.traces.size() == kMaxTracesPerSet ||
         step_count + trace.steps.size() > kMaxTraceSetSteps) {
       continue;

@@ -7,14 +7,13 @@
 #include "catalog/tree_operations.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/read_mapping.h"
+#include "publish/tuning.h"
 #include "trace/predecessor_finder.h"
 
 namespace zenith {
 namespace {
 
-constexpr uint64_t kMaxModelMemoryBytes = 256 * kMiB;
-constexpr int kProfileThreadCount = 8;
-constexpr int kMappingThreadCount = 16;
+using namespace publish_tuning;
 
 bool IsWritten(const std::string& release, std::span<const Operation> operations) {
   const StatusOr<TreePath> path = ParseTreePath(release);

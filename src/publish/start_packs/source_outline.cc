@@ -6,11 +6,13 @@
 
 #include "base/thread_pool.h"
 #include "catalog/listing_builder.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr int kThreadCount = 16;
+using namespace publish_tuning;
+
 constexpr size_t kMaxPendingChildCount = 4096;
 constexpr int kMaxDepth = 128;  // A deeper directory is empty in the outline.
 
@@ -80,8 +82,8 @@ class OutlineWriter {
   }
 
   const ObjectWriter& writer_;
-  std::counting_semaphore<kThreadCount> idle_threads_{kThreadCount};
-  ThreadPool pool_{"outline", kThreadCount};
+  std::counting_semaphore<kSourceWalkThreadCount> idle_threads_{kSourceWalkThreadCount};
+  ThreadPool pool_{"outline", kSourceWalkThreadCount};
 };
 
 }  // namespace

@@ -12,18 +12,13 @@
 #include "publish/start_packs/fragment_writer.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/source_outline.h"
+#include "publish/tuning.h"
 #include "trace/release_map.h"
 
 namespace zenith {
 namespace {
 
-// Sources of up to this many blocks have too little to gain for the time that loading traces takes.
-constexpr uint64_t kMinSourceBlockCount = 4;
-// Bytes that may be stored again per byte of new traced content. A worker that has the predecessor
-// cached pays for them.
-constexpr double kRewriteRatio = 0.2;
-// The fraction of a release that one publish may move out of sparse blocks and packs.
-constexpr double kMaxMovedFraction = 0.25;
+using namespace publish_tuning;
 
 // Without start blocks, only a piece that precedes zeros or the end of a file shares its block.
 bool HasSplitPiece(std::span<const FileExtent> extents) {

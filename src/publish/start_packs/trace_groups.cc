@@ -4,13 +4,11 @@
 #include <bit>
 #include <map>
 
+#include "publish/tuning.h"
+
 namespace zenith {
 namespace {
 
-// What a further container costs a job, in bytes of content: a request and, for a block, a
-// reference in the catalogs and worse compression.
-constexpr int64_t kPackOverheadBytes = 256 * kKiB;
-constexpr int64_t kBlockOverheadBytes = 8 * kKiB;
 constexpr size_t kMaxGroupCount = 256;
 
 // Returns the bytes that all traces together save if the groups are merged.
@@ -53,11 +51,11 @@ std::vector<TraceGroup> GroupFragments(std::span<Fragment* const> fragments,
 }  // namespace
 
 std::vector<TraceGroup> GroupForPacks(std::span<Fragment* const> fragments) {
-  return GroupFragments(fragments, kPackOverheadBytes);
+  return GroupFragments(fragments, publish_tuning::kPackOverheadBytes);
 }
 
 std::vector<TraceGroup> GroupForBlocks(std::span<Fragment* const> fragments) {
-  return GroupFragments(fragments, kBlockOverheadBytes);
+  return GroupFragments(fragments, publish_tuning::kBlockOverheadBytes);
 }
 
 }  // namespace zenith
