@@ -6,13 +6,10 @@
 #include "trace/nearby_packs.h"
 #include "trace/path_lookup.h"
 #include "trace/step_resolver.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
-
-// A trace with a single report may be false. It adds no more packs than the first trace needs, or
-// than this.
-constexpr uint64_t kMinUnconfirmedPackBytes = 256 * kMiB;
 
 // A profile that was copied from an earlier release has other sizes for the rebuilt files.
 StatusOr<bool> HasExactProfile(const ObjectLoader& loader, const EntryPtr& release) {
@@ -80,7 +77,7 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
       }
     }
     if (!max_unconfirmed_bytes) {
-      max_unconfirmed_bytes = std::max(pack_bytes, kMinUnconfirmedPackBytes);
+      max_unconfirmed_bytes = std::max(pack_bytes, trace_tuning::kMinUnconfirmedPackBytes);
     }
   }
   if (may_add_nearby_packs && !HasExactProfile(loader, release).value_or(false)) {

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
+#include "trace/tuning.h"
+
 namespace zenith {
 namespace {
 
 constexpr size_t kSketchSize = StoredTrace::kSketchSize;
-constexpr double kMinFileSimilarity = 0.85;
-// Unrelated reports that touch most of a release have nearly the same files, but not pages.
-constexpr double kMinPageSimilarity = 0.75;
 
 }  // namespace
 
@@ -27,12 +26,14 @@ uint32_t CandidateTable::TakeReportCount(const StoredTrace& report) {
   const Footprint sketch = report.files.BuildSketch(kSketchSize);
   const auto get_similarity = [&](const Candidate& candidate) {
     return report.page_sketch.EstimateSimilarity(candidate.page_sketch, kSketchSize) <
-                   kMinPageSimilarity
+                   trace_tuning::kMinCandidatePageSimilarity
                ? 0
                : sketch.EstimateSimilarity(candidate.file_sketch, kSketchSize);
   };
   const auto nearest = std::ranges::max_element(candidates_, {}, get_similarity);
-  if (nearest == candidates_.end() || get_similarity(*nearest) < kMinFileSimilarity) return 0;
+  if (nearest == candidates_.end() ||
+      get_similarity(*nearest) < trace_tuning::kMinCandidateFileSimilarity)
+    return 0;
   const uint32_t report_count = nearest->report_count;
   candidates_.erase(nearest);
   return report_count;

@@ -5,13 +5,11 @@
 #include <algorithm>
 #include <cstring>
 
+#include "trace/tuning.h"
+
 namespace zenith {
 namespace {
 
-// A larger directory is not searched for a renamed entry.
-constexpr uint64_t kMaxSearchedNames = 8192;
-// More names with one mask are numbered files, not versions.
-constexpr size_t kMaxVersionsPerName = 32;
 constexpr int kMaxSymlinkDepth = 4;
 
 size_t CountLeading(std::string_view text, std::string_view characters) {
@@ -107,10 +105,12 @@ StatusOr<EntryPtr> NameMatcher::FindChild(const TreeReader& reader, const Entry&
   }
   std::vector<std::string_view> versions;
   const std::string masked_name = MaskVersions(name, &versions);
-  if (versions.empty() || directory.listing->name_count() > kMaxSearchedNames) return nullptr;
+  if (versions.empty() || directory.listing->name_count() > trace_tuning::kMaxSearchedNames)
+    return nullptr;
   ZENITH_ASSIGN_OR_RETURN(const NamesByMask* names, ListVersionedNames(reader, directory));
   const auto found = names->find(masked_name);
-  if (found == names->end() || found->second.size() > kMaxVersionsPerName) return nullptr;
+  if (found == names->end() || found->second.size() > trace_tuning::kMaxVersionsPerName)
+    return nullptr;
 
   std::string_view best_name;  // Empty after a tie.
   std::pair best_rating(-1, -1);

@@ -7,17 +7,12 @@
 #include <set>
 
 #include "trace/path_lookup.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxVisitedEntries = 100'000;
-constexpr uint64_t kMaxVisitedFileBytes = 4 * kGiB;
-// Traced files that are one more directory level away count this much.
-constexpr double kWeightPerLevel = 0.25;
-// Start packs are up to four times as dense as the ordinary packs around their content.
-constexpr uint64_t kMaxLikelyBytesPerTracedByte = 4;
-constexpr uint64_t kListedBytesPerUnlikelyByte = 10;
+using namespace trace_tuning;
 
 using PackScores = std::map<ObjectRef, double>;
 
@@ -93,7 +88,7 @@ class PackPredictor {
     }
     size_t entry_count = 0;
     std::deque pending = {&directories_.emplace_back(VisitedDirectory{"", release})};
-    while (!pending.empty() && entry_count < kMaxVisitedEntries) {
+    while (!pending.empty() && entry_count < kMaxNearbySearchEntries) {
       VisitedDirectory* directory = pending.front();
       pending.pop_front();
       Status status;
@@ -105,7 +100,7 @@ class PackPredictor {
           pending.insert(is_traced ? pending.begin() : pending.end(),
                          &directories_.emplace_back(VisitedDirectory{path, child, directory}));
         }
-        return status.ok() && ++entry_count < kMaxVisitedEntries;
+        return status.ok() && ++entry_count < kMaxNearbySearchEntries;
       }));
       ZENITH_RETURN_IF_ERROR(status);
     }

@@ -8,21 +8,13 @@
 
 #include "trace/name_matcher.h"
 #include "trace/path_lookup.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr double kMinProbability = 0.1;
-constexpr double kBudgetFraction = 0.25;
-constexpr uint64_t kMinBudgetBytes = 2 * kMiB;
-constexpr uint64_t kMinFileCostBytes = 8 * kKiB;
-constexpr uint64_t kMaxFileBytes = 8 * kMiB;
-// Jobs read about half of a larger file.
-constexpr uint64_t kMaxWholeFileBytes = kMiB;
-// A larger new directory is another package, which no trace predicts.
-constexpr uint64_t kMaxNewDirectoryEntries = 1024;
-constexpr uint64_t kMaxDirectoryNames = 16'384;
-constexpr int64_t kMaxVisitedEntries = 1'000'000;
+using namespace trace_tuning;
+
 // Counts subdirectories like the files of one more extension.
 constexpr std::string_view kDirectoryKind = "/";
 
@@ -167,7 +159,7 @@ class NewFilePredictor {
   Status AddFiles(std::string_view directory_path, const Entry& entry, DirectoryChange& change) {
     const std::string path = AppendName(directory_path, entry.name);
     if (path.size() > kMaxTracePathBytes) return OkStatus();
-    if (entry.is_file() && entry.size > 0 && entry.size <= kMaxFileBytes) {
+    if (entry.is_file() && entry.size > 0 && entry.size <= kMaxNewFileBytes) {
       change.new_files.push_back(mapped_.paths.size());
       mapped_.paths.push_back({.path = path, .old_size = entry.size, .size = entry.size});
     }
@@ -204,7 +196,7 @@ class NewFilePredictor {
                                  ? get_local_rate(kind)
                                  : get_local_rate(kDirectoryKind) * get_rate(kind);
         if (file.size > kMaxWholeFileBytes) probability /= 2;
-        if (probability < kMinProbability || read_paths.contains(file.path)) continue;
+        if (probability < kMinNewFileProbability || read_paths.contains(file.path)) continue;
         candidates.push_back({path_index, std::min(probability, 1.0), use.step_index});
       }
     }
@@ -213,7 +205,8 @@ class NewFilePredictor {
   void SelectCandidates(std::vector<Candidate> candidates, uint64_t read_bytes,
                         TraceSet::Member& trace) {
     std::ranges::stable_sort(candidates, std::greater(), &Candidate::probability);
-    auto budget_bytes = std::max<uint64_t>(kBudgetFraction * read_bytes, kMinBudgetBytes);
+    auto budget_bytes =
+        std::max<uint64_t>(kNewFileBudgetFraction * read_bytes, kMinNewFileBudgetBytes);
     absl::flat_hash_set<uint32_t> removed_indexes;
     std::multimap<size_t, TraceSet::Step> added_steps;
     for (const auto& [path_index, probability, step_index] : candidates) {
@@ -245,7 +238,7 @@ class NewFilePredictor {
   PathLookup old_lookup_;
   PathLookup new_lookup_;
   absl::node_hash_map<std::string, DirectoryChange> changes_;  // By path from the root.
-  int64_t remaining_entry_count_ = kMaxVisitedEntries;
+  int64_t remaining_entry_count_ = kMaxNewFileSearchEntries;
 };
 
 }  // namespace

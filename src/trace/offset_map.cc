@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/text.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
@@ -18,8 +19,6 @@ constexpr uint64_t kMaxSectionNameTableBytes = 64 * kKiB;
 constexpr uint64_t kMaxSymbolCount = 2'000'000;
 constexpr uint64_t kMaxSymbolNameTableBytes = 128 * kMiB;
 constexpr size_t kMaxNameBytes = 1024;  // Longer names are compared by this prefix.
-// An anchor that is closer than this to the previous one in both files adds no precision.
-constexpr uint64_t kMinAnchorDistanceBytes = 16 * kKiB;
 
 // A hash of a name, and a file offset.
 using NamedOffsets = std::vector<std::pair<size_t, uint64_t>>;
@@ -130,8 +129,8 @@ OffsetMap::OffsetMap(uint64_t old_size, uint64_t new_size, std::vector<Anchor> a
   for (const Anchor& anchor : anchors) {
     if (anchors_.size() >= 2) {
       const Anchor& earlier = anchors_[anchors_.size() - 2];
-      if (anchor.old_offset - earlier.old_offset < kMinAnchorDistanceBytes &&
-          anchor.new_offset - earlier.new_offset < kMinAnchorDistanceBytes) {
+      if (anchor.old_offset - earlier.old_offset < trace_tuning::kMinAnchorDistanceBytes &&
+          anchor.new_offset - earlier.new_offset < trace_tuning::kMinAnchorDistanceBytes) {
         anchors_.pop_back();
       }
     }

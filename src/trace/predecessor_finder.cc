@@ -7,21 +7,11 @@
 #include "trace/name_matcher.h"
 #include "trace/path_lookup.h"
 #include "trace/release_splitter.h"
+#include "trace/tuning.h"
 
 namespace zenith {
-namespace {
 
-constexpr size_t kSampleSize = 48;
-constexpr size_t kMaxComparedCandidates = 24;
-constexpr size_t kMaxSearchedDirectories = 8192;
-constexpr size_t kMaxListedNames = 262'144;
-// Further releases inside a new tree are compared only with those that have a similar name.
-constexpr size_t kMaxRenamedReleases = 64;
-constexpr double kMinMatchingFraction = 0.5;
-// A difference in the matching fraction below this is chance.
-constexpr double kSamplingError = 0.1;
-
-}  // namespace
+using namespace trace_tuning;
 
 struct PredecessorFinder::Candidate {
   explicit Candidate(const TraceIndexEntry& entry)
@@ -68,7 +58,7 @@ std::shared_ptr<const PredecessorFinder::Sample> PredecessorFinder::LoadSample(
   for (const TraceSet::Path& path : decoded->set.paths) {
     if (path.file_size > 0) files.push_back(&path.path);
   }
-  const size_t sample_size = std::min(files.size(), kSampleSize);
+  const size_t sample_size = std::min(files.size(), kPredecessorSampleSize);
   for (size_t index = 0; index < sample_size; ++index) {
     sample->file_paths.push_back(*files[index * files.size() / sample_size]);
   }

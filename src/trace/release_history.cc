@@ -5,52 +5,12 @@
 #include <set>
 
 #include "base/clock.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-// A trace predicts a job that misses at most kMaxMissedFraction of its own reads in it, and skips
-// at most kMaxWastedFraction of the trace. Other traces cover all but kMaxUnknownFraction.
-constexpr double kMaxMissedFraction = 0.03;
-constexpr double kMaxWastedFraction = 0.1;
-constexpr double kMaxUnknownFraction = 0.01;
-// A job may always skip this many regions of a trace: fetching them costs less than the miss by
-// which a worker would tell two traces apart.
-constexpr size_t kMaxFreeRegionCount = 12;
-// An inexact trace names some files that its job skips, and whole extents of rebuilt files.
-constexpr double kMinCorrectedFileFraction = 0.85;
-constexpr double kMinCorrectedRegionFraction = 0.5;
-constexpr double kMinPredictedFraction = 0.7;
-// Workers ignore a trace that is more than this many times as large as the job's own.
-constexpr size_t kMaxSizeRatio = 4;
-// A partial report with fewer files gains nothing from a trace of its own.
-constexpr size_t kMinRecurringFileCount = 32;
-
-// Unconfirmed traces together add at most this multiple of the confirmed regions, or the minimum.
-constexpr size_t kUnconfirmedRegionRatio = 2;
-constexpr size_t kMinUnconfirmedRegionCount = 4096;
-// After this many reports of confirmed traces, that multiple also bounds each unconfirmed one.
-constexpr uint64_t kMinRepresentativeReportCount = 32;
-// Every job decodes every step of the bundle.
-constexpr size_t kStepsPerRegion = 16;
-constexpr size_t kMaxLargeTraceCount = 16;
-constexpr size_t kMaxSmallSetSteps = 200'000;
-
-// Workers may still start to replay a bundle this long after it was replaced.
-constexpr int64_t kMaxBundleAgeSeconds = 120;
-
-// These bound how long past popularity protects a trace.
-constexpr uint64_t kMaxTotalReportCount = 512;
-constexpr uint32_t kMaxInheritedReportCount = 16;
-constexpr double kRecencyPeriodsPerLifetime = 720;  // By default, a period is one hour.
-// A candidate needs this multiple of a trace's weight, so that equal programs do not alternate.
-constexpr double kAdmissionRatio = 1.5;
-// The weight of a trace with one report that is a tenth of the lifetime old.
-constexpr double kFirstReportWeight = 10 / kRecencyPeriodsPerLifetime;
-
-// A trace with few reports is probably an earlier version of a newer one that is this similar.
-constexpr uint32_t kMaxSupersededReportCount = 3;
-constexpr double kMinSupersedingSimilarity = 0.6;
+using namespace trace_tuning;
 
 uint32_t GetReportCount(const StoredTrace& trace) { return trace.record.attributes.report_count; }
 

@@ -9,16 +9,12 @@
 
 #include "trace/path_lookup.h"
 #include "trace/release_map.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-// A job that reads from this many subdirectories uses their parent as a whole.
-constexpr size_t kMinWideChildCount = 8;
-// A release counts as a package up to these sizes. A larger one takes a job longer to read than its
-// own bundle takes to load.
-constexpr uint64_t kMaxPackageBytes = 64 * kMiB;
-constexpr size_t kMaxPackageSteps = 2048;
+using namespace trace_tuning;
 
 // A directory in or below which the job has read files.
 struct UsedDirectory {

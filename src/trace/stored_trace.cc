@@ -7,16 +7,12 @@
 #include "base/hash.h"
 #include "trace/path_lookup.h"
 #include "trace/trace_model.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr size_t kMinScannedPathCount = 512;
-constexpr double kMinListedFraction = 0.9;
-constexpr double kMinAscendingFraction = 0.97;
-// Loaders, compilers and interpreters search for their files, so they look up absent names. The
-// report of a scan has only those that its worker has inferred from their traces.
-constexpr double kMaxAbsentFraction = 0.05;
+using namespace trace_tuning;
 
 // A scanner finds its paths in listings. The kernel's cache can hide those, but then the paths
 // still ascend. That order means nothing in an inexact trace, which its worker has partly sorted.

@@ -11,19 +11,13 @@
 #include "trace/path_lookup.h"
 #include "trace/step_resolver.h"
 #include "trace/trace_model.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-// Code moves into the gaps between the ranges of a rebuilt file, so those up to this size are
-// filled. Unlike a margin, that adds nothing when it is repeated.
-constexpr uint64_t kMaxFilledGapBytes = 512 * kKiB;
-// Added around the ranges of an exact trace, which lacks the kernel's read-around. The mapped trace
-// is inexact, so the margin is added only once.
-constexpr uint64_t kExactMarginBytes = 64 * kKiB;
-// Only the largest rebuilt files are parsed. Filled gaps cover most of a small one.
-constexpr size_t kMaxAlignedFileCount = 256;
-constexpr uint64_t kMinAlignedFileBytes = 2 * kMaxFilledGapBytes;
+using namespace trace_tuning;
+
 constexpr uint32_t kNoPath = UINT32_MAX;
 
 uint64_t RoundToPage(uint64_t offset) {

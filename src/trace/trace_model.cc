@@ -4,14 +4,10 @@
 #include <numeric>
 #include <tuple>
 
+#include "trace/tuning.h"
+
 namespace zenith {
 namespace {
-
-// Bounds the memory of the position tables.
-constexpr uint64_t kMaxUnitsTimesTraces = 24'000'000;
-
-// A smaller unit costs about as much CPU time as this.
-constexpr uint64_t kMinUnitCostBytes = 8 * kKiB;
 
 // Where a step begins or ends. A metadata step has the range from 0 to 1.
 struct Boundary {
@@ -40,7 +36,7 @@ void NormalizeSteps(TraceSet& set) {
       max_unit_count += 2 + length / TraceModel::kMaxUnitBytes;
     }
     steps.resize(step_count);
-    if (max_unit_count * (index + 1) > kMaxUnitsTimesTraces) set.traces.resize(index);
+    if (max_unit_count * (index + 1) > trace_tuning::kMaxUnitsTimesTraces) set.traces.resize(index);
   }
 }
 
@@ -51,7 +47,8 @@ TraceModel::TraceModel(TraceSet set) {
   paths_ = std::move(set.paths);
   CutUnits(set);
   for (const TraceUnit& unit : units_) {
-    cost_sums_.push_back(cost_sums_.back() + std::max<uint64_t>(unit.length, kMinUnitCostBytes));
+    cost_sums_.push_back(cost_sums_.back() +
+                         std::max<uint64_t>(unit.length, trace_tuning::kMinUnitCostBytes));
   }
   readers_.resize(paths_.size());
   for (const TraceSet::Member& trace : set.traces) AddOrder(trace);

@@ -2,16 +2,11 @@
 
 #include "http/protocol.h"
 #include "trace/service/index_protocol.h"
+#include "trace/tuning.h"
 
 namespace zenith {
-namespace {
 
-constexpr std::chrono::seconds kPollWait{30};
-constexpr std::chrono::seconds kResponseTimeout{5};
-constexpr Duration kMinPollInterval = std::chrono::milliseconds(100);
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(3);
-
-}  // namespace
+using namespace trace_tuning;
 
 Status TraceIndexFollower::FetchChanges(std::chrono::seconds wait) {
   const std::string url =
@@ -19,7 +14,7 @@ Status TraceIndexFollower::FetchChanges(std::chrono::seconds wait) {
   ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response,
                           http_.Send({.url = url,
                                       .max_response_bytes = kMaxTraceMessageBytes,
-                                      .stall_timeout = wait + kResponseTimeout},
+                                      .stall_timeout = wait + kIndexResponseTimeout},
                                      stop_token_));
   if (response.status >= 500) return response.ToStatus();
   const HttpHeaders& headers = response.headers;
@@ -50,12 +45,13 @@ Status TraceIndexFollower::Poll(bool is_retry) {
   }
   last_poll_time_ = GetMonotonicTime();
   const uint64_t old_version = index_.version;
-  Status status = FetchChanges(is_current_ && !is_retry ? kPollWait : std::chrono::seconds(0));
+  Status status = FetchChanges(is_current_ && !is_retry ? kIndexPollWait : std::chrono::seconds(0));
   // An HTTP cache on the way may answer a long poll at once. That is paced like a failure.
   const bool has_progress = status.ok() && (!is_current_ || index_.version != old_version);
-  poll_interval_ = has_progress ? kMinPollInterval
-                                : std::clamp(2 * poll_interval_, kMinPollInterval, kMaxRetryDelay);
-  if (absl::IsNotFound(status)) poll_interval_ = kPollWait;
+  poll_interval_ =
+      has_progress ? kMinIndexPollInterval
+                   : std::clamp(2 * poll_interval_, kMinIndexPollInterval, kMaxIndexPollInterval);
+  if (absl::IsNotFound(status)) poll_interval_ = kIndexPollWait;
   is_current_ = status.ok();
   return status;
 }

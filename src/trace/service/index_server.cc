@@ -5,16 +5,12 @@
 #include "http/protocol.h"
 #include "trace/service/index_page.h"
 #include "trace/service/index_protocol.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxLoggedVersions = 64;
-// After a larger change, followers get the whole index.
-constexpr size_t kMaxLoggedReleasesPerVersion = 1024;
-constexpr std::chrono::seconds kFirstIndexTimeout{1};
-// A plain HTTP cache fetches the whole index. Its lifetime there keeps that near this rate.
-constexpr uint64_t kCacheRefreshBytesPerSecond = 16 * kKiB;
+using namespace trace_tuning;
 
 std::vector<std::string> ListChangedReleases(const ReleaseMap& old_releases,
                                              const ReleaseMap& new_releases) {

@@ -4,24 +4,20 @@
 
 #include "base/metrics.h"
 #include "http/protocol.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
 
+using namespace trace_tuning;
+
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
 // A client may be a proxy or a replica, which speaks for many workers.
 const TokenBucket kClientLimit(128, milliseconds(200));
-// Reports of one program have nearly the same size, so a class spans about 4%.
-constexpr double kSizeClassesPerDoubling = 16;
 const TokenBucket kSizeClassLimit(32, seconds(1));
 const TokenBucket kGroupLimit(4, seconds(60));
-constexpr double kMinGroupSimilarity = 0.98;
-constexpr size_t kMaxGroupCount = 64;
-// A job whose report was admitted may replace it this often, whatever the limit of its group.
-constexpr int kMaxAdmissionsPerJob = 4;
 
 template <typename Key>
 TokenBucket& GetTokens(RecentMap<Key, TokenBucket>& buckets, const Key& key,
@@ -51,7 +47,7 @@ bool ReportIntake::AdmitRequest(const HttpRequest& request) {
   TokenBucket& client = GetTokens(client_tokens_, request.client_address, kClientLimit);
   TokenBucket& size = GetTokens(size_class_tokens_, size_class, kSizeClassLimit);
   if (!client.HasToken(now) || !size.HasToken(now) ||
-      queued_bytes_ + request.body.size() > kMaxQueuedBytes) {
+      queued_bytes_ + request.body.size() > kMaxQueuedReportBytes) {
     return false;
   }
   client.TakeToken(now);
@@ -93,7 +89,7 @@ bool ReportIntake::AdmitReport(const std::string& body, const TraceReport& repor
            footprint.GetSimilarity(candidate.footprint) >= kMinGroupSimilarity;
   });
   if (group == groups_.end()) {
-    if (groups_.size() == kMaxGroupCount) groups_.pop_front();
+    if (groups_.size() == kMaxReportGroupCount) groups_.pop_front();
     group =
         groups_.insert(groups_.end(), {std::move(footprint), is_exact, report.root, kGroupLimit});
   }
