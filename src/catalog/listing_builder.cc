@@ -2,23 +2,15 @@
 
 #include <algorithm>
 
+#include "catalog/tuning.h"
 #include "format/catalog_codec.h"
 #include "format/path.h"
 
 namespace zenith {
 namespace {
 
-// A weight estimates stored bytes. journal/catalog-format.md explains the values.
-constexpr uint64_t kMinCatalogWeight = 32 * kKiB;  // A lighter directory stays inline.
-constexpr uint64_t kMeanBoundarySpacing = 24 * kKiB;
-constexpr uint64_t kMaxCatalogWeight = 96 * kKiB;
-constexpr uint64_t kEntryWeight = 40;
-constexpr uint64_t kReferenceWeight = 44;
-constexpr uint64_t kExtentWeight = 6;
+using namespace catalog_tuning;
 
-constexpr size_t kMaxInlineShards = 64;
-constexpr size_t kMaxInlineExtents = 64;
-constexpr size_t kExtentsPerPage = 2048;
 constexpr size_t kMaxExtentPages = 16384;
 
 uint64_t GetWeight(const Shard& shard) {

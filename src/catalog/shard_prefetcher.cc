@@ -3,15 +3,14 @@
 #include <algorithm>
 #include <memory>
 
+#include "catalog/tuning.h"
+
 namespace zenith {
-namespace {
 
-constexpr int kPrefetchCount = 16;
-
-}  // namespace
+using namespace catalog_tuning;
 
 ShardPrefetcher::ShardPrefetcher(const TreeReader& reader, const Listing& listing)
-    : reader_(reader), pool_("prefetch", kPrefetchCount, kPrefetchCount) {
+    : reader_(reader), pool_("prefetch", kShardPrefetchCount, kShardPrefetchCount) {
   AddShards(listing);
 }
 
@@ -46,7 +45,7 @@ void ShardPrefetcher::StartLoads() {
   for (UpcomingShard& upcoming : upcoming_shards_) {
     const Hash& hash = upcoming.shard.catalog.hash;
     if (other_tree_ != nullptr && other_tree_->found_catalogs_.contains(hash)) continue;
-    if (++load_count > kPrefetchCount) return;
+    if (++load_count > kShardPrefetchCount) return;
     if (upcoming.loaded.valid()) continue;
     auto loaded = std::make_shared<std::promise<void>>();
     upcoming.loaded = loaded->get_future();
