@@ -106,6 +106,15 @@ TEST_F(JobPlannerTest, AJobThatFollowsATraceSpendsNoWanBytesOnGuesses) {
   EXPECT_FALSE(WasHinted(GetBlocks("app/share/followed").at(400).pack));
 }
 
+TEST_F(JobPlannerTest, AnUntracedPageOfATracedFileHintsTheRestOfThatFile) {
+  files_["app/sparse"] = GenerateRandomBytes(8 * kMiB);
+  profile_.push_back({"sparse", 8 * kMiB, 0, kTracePageBytes});
+  SimulateColdProxy();
+  StartProfiledJob();
+  ASSERT_OK(ReadFile("app/sparse", 4 * kMiB, 100));
+  EXPECT_TRUE(WaitUntil([&] { return WasHinted(GetBlocks("app/sparse").at(300).pack); }));
+}
+
 TEST_F(JobPlannerTest, UntracedFilesEarnThePrefetchOfAnUntracedPackage) {
   for (int index = 0; index < 20; ++index)
     files_[fmt::format("app/new/{}", index)] = GenerateRandomBytes(128 * kKiB);

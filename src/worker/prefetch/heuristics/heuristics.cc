@@ -34,8 +34,10 @@ void Heuristics::ObserveAccess(const Access& access, const TraceState& traces) {
   if (!event) return;
   if (!traces.holds_access) RecordUntracedRead(*event, traces);
   PredictBlocks(*event, traces);
-  // PredictPacks spends WAN bytes, so skip it while a trace predicts the packs.
-  if (!traces.is_followed) PredictPacks(*event);
+  // PredictPacks spends WAN bytes, so skip it while a trace predicts the packs. The pages that a
+  // trace lacks in one of its files may lie in other packs than the traced ones.
+  if (!traces.is_followed || (!traces.holds_access && traces.holds_path(access.path)))
+    PredictPacks(*event);
 }
 
 // A program such as `find` lists several directories of one subtree.
