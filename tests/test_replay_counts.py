@@ -133,14 +133,15 @@ def test_a_job_does_not_report_the_files_of_an_unconfirmed_trace_that_it_skips(c
     contents = generate_release(2)
     cluster.start_origin()
     cluster.publish(contents, "/app/v2")
-    steps = list_reads("app/v2", contents, SEEN_NAMES)
+    traced_names = SEEN_NAMES[:1000]
+    steps = list_reads("app/v2", contents, traced_names)
     post_report(cluster.origin, encode_report(steps, is_exact=False))
     wait_for_release(cluster, "/app/v2")
     start_warm_proxy(cluster)
     mount = cluster.start_mount()
-    names = SEEN_NAMES[::2]
+    names = traced_names[::2]
     check_files(mount, contents, names[:5])
-    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * len(SEEN_NAMES) * FILE_BYTES,
+    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * len(traced_names) * FILE_BYTES,
                "the preloading of the trace")
     check_files(mount, contents, names)
 

@@ -15,8 +15,8 @@ namespace zenith {
 // fetch. One monitor serves all jobs of a mount. Thread-safe; never blocks.
 class FileUseMonitor {
  public:
-  // Each one that is used delays its job by about 20 microseconds.
-  static constexpr size_t kMaxFileCount = 4096;
+  // Each file costs two requests, so that a job loses at most about 0.1 s.
+  static constexpr size_t kMaxFileCount = 1024;
 
   // Monitors the next kMaxFileCount files that `traces` read, and that get an inode without a job's
   // lookup.
@@ -35,7 +35,7 @@ class FileUseMonitor {
   mutable Mutex mutex_;
   std::weak_ptr<const ReleaseTraces> traces_ ABSL_GUARDED_BY(mutex_);
   size_t remaining_file_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  RecentSet<size_t> unused_path_hashes_ ABSL_GUARDED_BY(mutex_){2 * kMaxFileCount};
+  RecentSet<size_t> unused_path_hashes_ ABSL_GUARDED_BY(mutex_){8 * kMaxFileCount};
 };
 
 }  // namespace zenith
