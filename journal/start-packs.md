@@ -112,6 +112,11 @@ publish time stayed at 1.5 times. So the excess is in the stages that run one af
 start packs before the other files are read. No function of those takes over 6% of the CPU time. With traces that name 30% of the files, the
 publish time is 1.32 times.
 
+A third attempt timed the stages. Each directory with a traced file stays open, and each doubling of a threaded process's descriptor table blocks
+for an RCU grace period: four times 25 ms. Sizing the table first took ten publishes from 7.1 to 5.7 s, but the ordinary ones from 4.6 to 3.9 s, so the ratio only
+fell from 1.55 to 1.49. On 16 cores, a publish of 280 ms still gains 25 for the outline, 48 for decoding and mapping the profiles, 20 for choosing fragments,
+32 for compressing them and 40 in the commit. Hashing all files during the mapping would save about 50 ms, which is not enough, and was not built.
+
 ## Real jobs
 
 These are interface counters of single runs, which include about 4% of protocol overhead.
@@ -158,6 +163,18 @@ test would hide what they know of production jobs. The command also passes the r
 
 We expected the third row to win, because the inherited traces keep most chunks whole. But workers load the pages of all traces that fit the
 job's files, and the many small fragments cost more waits than their bytes save.
+
+At a site without the release's ordinary packs, the unseen program waited for them one at a time, because following a trace turned off the guesses.
+
+| No history and the validation run, cold proxy, 100 ms: seconds, WAN MB | The test's program | An unseen program |
+|---|---|---|
+| Before | 6.4, 235 | 17.1, 544 |
+| **An untraced read of a traced file allows guesses of packs** | 6.3, 403 | 10.8, 647 |
+| Instead, 16 such reads hint the packs around all traced pages | 5.7, 495 | 10.1, 683 |
+
+After an ordinary job instead of the validation run, the site has pushed more, and that program takes 4.5 s. It misses about 600 times instead of 1,500, but moves
+340 MB over the LAN instead of 230. Preloading 128 KiB around each exact page did not close that gap. After 16 untraced files it came too late (1,400 misses). After
+16 untraced pages it left 1,000, but the test's own program has that many too, and then took 335 MB instead of 133.
 
 Recording had no read-ahead at all, so a job that reads 3 GB made 750,000 requests. Now it refuses only the windows that do not continue a
 sequential run.

@@ -80,6 +80,29 @@ steps were observed.
 A job checks its files once it matches no trace, and otherwise with a probability of one over its trace's reports. What was preloaded before that stays
 unchecked. So do files whose inodes the kernel already has.
 
+We had guessed 20 µs per file, but it costs about 100, with the preloader's second lookup. Medians of seven on a loaded machine, without and with the check:
+
+| Generated job of small files | Up to 4,096 checked | **Up to 1,024** |
+|---|---|---|
+| 800 files | 0.09 s, 0.17 s | 0.10 s, 0.18 s |
+| 20,000 files | 1.71 s, 2.13 s | 1.54 s, 1.72 s |
+
+So a checking job that takes under two seconds can be over 10% slower. In a larger job, only the first files are checked.
+
+## The week
+
+On an otherwise idle machine, with up to 4,096 checked files. Cells are day 7, and then the clean history.
+
+| | Cold: p99 times local disk | Misses | LAN MB | Long-lived: p99 | Misses |
+|---|---|---|---|---|---|
+| 993cbf0, seed 1 | 14.0, 12.3 | 15.0, 9.7 | 5.8, 5.1 | 10.4, 7.1 | 7.0, 4.4 |
+| Now, seed 1 | 10.9, 10.2 | 8.9, 6.5 | 4.0, 3.0 | 9.1, 9.9 | 4.1, 2.9 |
+| Seed 2 | 16.0, 31.9 | 10.4, 11.4 | 5.5, 4.9 | 11.9, 13.9 | 3.8, 3.1 |
+| Seed 3 | 22.3, 9.8 | 11.2, 7.0 | 3.5, 3.2 | 13.2, 7.2 | 4.9, 2.4 |
+
+The p99 of 30 jobs is their maximum, so one job decides it. The clean history also has a trace for every program that the week has run, whereas 40 programs
+share 32 slots, and the Spack tree still spends about a third of them on partial reports. The worker's replay changed between the first two rows too.
+
 Inferring a chunk from the trace that fits the whole job, instead of its recent files, left fewer holes with 10 programs. With 40 it took 3.6 MB per
 cold job instead of 3.7, and missed 20.7 times instead of 19.6, so it was not kept.
 
