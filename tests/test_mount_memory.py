@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -116,3 +117,15 @@ def test_lookups_of_absent_names_of_every_length(cluster, limited_mount):
         for index in range(60_000):
             assert not os.access(f"{limited_mount.path}/app/{index:0{length}}", os.F_OK)
     assert (limited_mount.path / "app/file").read_text() == "content"
+
+
+def test_lookups_make_the_mount_list_no_directory_ahead(cluster, limited_mount):
+    """The inodes of such a listing would count against the mount's limit."""
+    names = [str(index) for index in range(200)]
+    limited_mount.wait_for_revision(cluster.publish(dict.fromkeys(names, ""), "/app")["revision"])
+    for name in names[:50]:
+        (limited_mount.path / "app" / name).stat()
+    time.sleep(1)
+    metrics = run_zenith("status", limited_mount.path, "--metrics").stdout
+    assert sum_metric(metrics, 'zenith_mount_requests_total{operation="lookup"}') >= 50
+    assert sum_metric(metrics, 'zenith_mount_requests_total{operation="readdirplus"}') == 0
