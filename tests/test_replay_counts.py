@@ -4,6 +4,7 @@ A job that overtakes its replay has more misses. So each job here pauses, and th
 continue without it.
 """
 
+import mmap
 import os
 import random
 import time
@@ -187,8 +188,8 @@ def format_reads(contents, names):
     return [f"0 {len(contents[name])} {len(contents[name])} {name}" for name in names]
 
 
-def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
-    """Runs a job that reads `names`, and checks its LAN bytes against the bound on waste.
+def publish_with_profile(cluster, contents, profile_lines):
+    """Publishes `contents` with the file "bin/job", and returns the result.
 
     A profile is replayed like a learned trace, but no server drops it as implausible. It is
     published after the content, so that it causes no start packs.
@@ -199,7 +200,30 @@ def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
     cluster.publish(contents, "/app/v2")
     cluster.publish({"job": "\n".join(lines) + "\n"}, "/app/v2/.zenith-profiles", "--overlay")
     start_warm_proxy(cluster)
+    return contents
 
+
+def test_direct_reads_of_the_pages_around_checkpoints_are_correct(cluster):
+    sizes = [BLOCK_BYTES, 1, 2 * BLOCK_BYTES + 100, mmap.PAGESIZE + 1] * 40
+    contents = {f"lib/{index:04}": generate_content(index, size)
+                for index, size in enumerate(sizes)}
+    files = publish_with_profile(cluster, contents, format_reads(contents, contents))
+    mount = cluster.start_mount("--no-trace-reports")
+    check_files(mount, files, ["bin/job", "lib/0000"])
+    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * sum(sizes), "the replay")
+    page = mmap.mmap(-1, mmap.PAGESIZE)
+    for name, content in contents.items():
+        descriptor = os.open(mount.path / "app/v2" / name, os.O_RDONLY | os.O_DIRECT)
+        with open(descriptor, "rb", buffering=0):
+            # In reverse, because a checkpoint is its extent's first page and is returned once.
+            for offset in reversed(range(0, len(content), len(page))):
+                byte_count = os.preadv(descriptor, [page], offset)
+                assert page[:byte_count] == content[offset:offset + len(page)]
+
+
+def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
+    """Runs a job that reads `names`, and checks its LAN bytes against the bound on waste."""
+    contents = publish_with_profile(cluster, contents, profile_lines)
     mount = cluster.start_mount("--no-prefetch")
     check_files(mount, contents, ["bin/job", *names])
     needed_bytes = get_metric(mount, LAN_BYTES)
