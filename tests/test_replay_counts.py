@@ -26,6 +26,7 @@ BLOCK_BYTES = 128 * KIB
 PACKAGE_COUNT, DIRECTORY_COUNT, FILE_COUNT, FILE_BYTES = 40, 4, 16, 24 * KIB
 COMPRESSION_RATIO = 3
 INITIAL_WASTE_BYTES = 64_000_000
+CONTENT_BYTES_PER_LAN_BYTE = 9  # These cost the waste budget the same.
 UNUSED_BLOCK_COUNT = 1200
 LAN_BYTES = "zenith_fetch_bytes_total"
 LAN_REQUESTS = "zenith_fetch_requests_total"
@@ -236,7 +237,10 @@ def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
     else:
         mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, contents, ["bin/job", names[0]])
-    wait_until(lambda: get_metric(mount, LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
+    # Stored content spends the budget too, so compressible content can exhaust it with few fetches.
+    wait_until(lambda: max(get_metric(mount, LAN_BYTES),
+                           get_metric(mount, PRELOADED_BYTES) / CONTENT_BYTES_PER_LAN_BYTE)
+               > INITIAL_WASTE_BYTES / 2, "the replay")
     group_size = max(len(names) // 12, 1)
     for index in range(0, len(names), group_size):
         wait_for_final_value(mount, PRELOADED_BYTES)
