@@ -37,7 +37,7 @@ zenith_add_library(replica LAYERS trace fetch)
 zenith_add_library(proxy LAYERS trace fetch)
 zenith_add_library(worker LAYERS trace fetch pin PUBLIC PkgConfig::fuse3
   PARTS privilege client_options content revision prefetch read_health client_status client
-        revision/root_shard_loader fuse inode preload vfs daemon job)
+        fuse inode preload vfs daemon job)
 zenith_add_library(cluster LAYERS http)
 zenith_add_library(origin LAYERS publish replica)
 zenith_add_library(transaction LAYERS publish worker)

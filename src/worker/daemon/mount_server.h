@@ -8,8 +8,8 @@
 #include "worker/content/memory_budget.h"
 #include "worker/daemon/request_dispatcher.h"
 #include "worker/daemon/request_loop.h"
+#include "worker/daemon/root_shard_loader.h"
 #include "worker/daemon/shared_state.h"
-#include "worker/revision/root_shard_loader.h"
 #include "worker/vfs/inode_limit.h"
 
 namespace zenith {

@@ -1,4 +1,4 @@
-#include "worker/revision/root_shard_loader.h"
+#include "worker/daemon/root_shard_loader.h"
 
 #include "worker/content/block_store.h"
 
