@@ -76,7 +76,7 @@ void JobPlanner::ObserveAccess(const Access& access) {
   }
   const uint64_t fetch_cost_bytes =
       access.kind == Access::Kind::kRead
-          ? context_.executor.ConfirmRead(*access.entry, access.offset, access.length)
+          ? context_.executor().ConfirmRead(*access.entry, access.offset, access.length)
           : 0;
   MutexLock lock(mutex_);
   replay_.RecordFetch(fetch_cost_bytes);
@@ -160,7 +160,7 @@ bool JobPlanner::NeedsExactPages(const Access& read) {
   if (!is_running_job_ || exact_page_count_ >= kMaxExactPageCount) return false;
   // The traced pages of a file may lie in a start pack, and the others in packs that no proxy has.
   const auto extents =
-      context_.catalogs.memory_reader().GetExtents(*read.entry, read.offset, read.length);
+      context_.catalogs().memory_reader().GetExtents(*read.entry, read.offset, read.length);
   const std::vector<BlockRef> blocks = ListBlocks(extents.value_or(std::vector<FileExtent>()));
   return std::ranges::adjacent_find(blocks, std::not_equal_to(), &BlockRef::pack) != blocks.end() &&
          replay_.IsSparselyTraced(MakeStep(read));

@@ -80,15 +80,15 @@ std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
 }
 
 void PrefetchPlanner::ScheduleMaintenance() {
-  context_.fetcher.Schedule(kMaintenanceInterval, [this] {
+  context_.fetcher().Schedule(kMaintenanceInterval, [this] {
     MutexLock lock(mutex_);
     is_maintenance_scheduled_ = !jobs_.empty();
     if (!is_maintenance_scheduled_) {
       use_monitor_.Reset();
-      return context_.executor.site().Reset();
+      return context_.executor().site().Reset();
     }
     lock.unlock();
-    context_.pool.TrySubmit([this] { MaintainJobs(false); });
+    context_.TrySubmitTask([this] { MaintainJobs(false); });
     ScheduleMaintenance();
   });
 }
@@ -119,7 +119,7 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
   static Gauge& history_gauge =
       GetGauge("zenith_client_history_bytes", "Memory for the reads that heuristics remember.");
   history_gauge.Set(static_cast<double>(history_bytes));
-  context_.executor.Resume();  // Drops the batches of the jobs that have ended.
+  context_.executor().Resume();  // Drops the batches of the jobs that have ended.
 }
 
 void PrefetchPlanner::SendReport(const TraceReport& report) {
@@ -131,7 +131,7 @@ void PrefetchPlanner::SendReport(const TraceReport& report) {
     return;
   ++unanswered_report_count_;
   lock.unlock();
-  context_.fetcher.SendRequest(
+  context_.fetcher().SendRequest(
       {.method = "POST", .url = std::string(kTracesUrlPath), .body = std::move(bytes)},
       [this](const StatusOr<HttpClientResponse>& response) {
         const Status status = response.ok() ? response->ToStatus() : response.status();

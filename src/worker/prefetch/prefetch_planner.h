@@ -14,8 +14,8 @@ namespace zenith {
 // Assigns each access to a job, and reports a job's trace when it pauses. Thread-safe.
 class PrefetchPlanner final : public AccessObserver {
  public:
-  // Before destruction, stop the fetcher and wait until
-  // context.pool is idle. If `recorder` is set, it observes every access, and none is hidden.
+  // Before destruction, stop the fetcher and wait until the tasks of `context` have ended. If
+  // `recorder` is set, it observes every access, and none is hidden.
   PrefetchPlanner(const PrefetchContext& context, bool should_report, AccessObserver* recorder);
 
   // Starts to fetch the root page of the trace index, so that the first job need not wait for it.

@@ -38,14 +38,14 @@ class HeuristicContext {
   HeuristicContext(const PrefetchContext& context, std::weak_ptr<void> owner)
       : context_(context), owner_(std::move(owner)) {}
 
-  SiteModel& site() const { return context_.executor.site(); }
-  const CatalogStore& catalogs() const { return context_.catalogs; }
+  SiteModel& site() const { return context_.executor().site(); }
+  const CatalogStore& catalogs() const { return context_.catalogs(); }
 
   // Blocks. Returns an empty string after an error.
   std::string ReadRange(const Entry& file, uint64_t offset, uint64_t size) const {
     StatusOr<std::string> bytes;
     RunSynchronously(FetchPriority::kSpeculative, [&](LoadContext& loads) {
-      bytes = context_.files.ReadRange(file, offset, size, loads);
+      bytes = context_.files().ReadRange(file, offset, size, loads);
       return bytes.status();
     }).IgnoreError();
     return bytes.value_or("");
@@ -53,7 +53,7 @@ class HeuristicContext {
 
   // For work that may block. `task` is dropped if the queue is full or the job has ended.
   void RunOnPool(std::function<void()> task) const {
-    context_.pool.TrySubmit([owner = owner_, task = std::move(task)] {
+    context_.TrySubmitTask([owner = owner_, task = std::move(task)] {
       if (const auto locked_owner = owner.lock()) task();
     });
   }
@@ -61,11 +61,11 @@ class HeuristicContext {
   // Calls PrefetchExecutor::SubmitGuess, and then RunOnPool for `next_task` unless a fetch fails.
   void SubmitGuess(const PrefetchStreamPtr& stream, std::span<const BlockRef> blocks,
                    std::function<void()> next_task = nullptr) const {
-    if (!next_task) return context_.executor.SubmitGuess(stream, blocks);
-    context_.executor.SubmitGuess(stream, blocks,
-                                  [context = *this, next_task](const Status& status) {
-                                    if (status.ok()) context.RunOnPool(next_task);
-                                  });
+    if (!next_task) return context_.executor().SubmitGuess(stream, blocks);
+    context_.executor().SubmitGuess(stream, blocks,
+                                    [context = *this, next_task](const Status& status) {
+                                      if (status.ok()) context.RunOnPool(next_task);
+                                    });
   }
 
  private:

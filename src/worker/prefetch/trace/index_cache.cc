@@ -47,12 +47,12 @@ void TraceIndexCache::FetchPage(const std::string& scope, std::function<void()> 
   const HttpClientRequest request{.url = MakePageUrlPath(scope),
                                   .max_response_bytes = kMaxTraceMessageBytes,
                                   .stall_timeout = kStallTimeout};
-  context_.fetcher.SendRequest(request, [this, scope](StatusOr<HttpClientResponse> response) {
+  context_.fetcher().SendRequest(request, [this, scope](StatusOr<HttpClientResponse> response) {
     const bool has_response = response.ok();
     const auto finish = [this, scope, response = std::move(response)] {
       FinishFetch(scope, response);
     };
-    if (!has_response || !context_.pool.TrySubmit(finish)) finish();
+    if (!has_response || !context_.TrySubmitTask(finish)) finish();
   });
 }
 

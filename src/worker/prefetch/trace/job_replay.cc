@@ -100,10 +100,10 @@ bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   const bool is_traced = release != nullptr && ObserveTracedStep(*release, step, inferred_steps);
   if (!is_traced) budget_->RecordMiss({.content_bytes = step.length});
   if (active_releases_.empty()) return is_traced;
-  context_.executor.Resume();
+  context_.executor().Resume();
   Refill();
   if (!is_traced || !predicts_content_) return is_traced;
-  if (context_.executor.site().IsCold()) RequestDistantUnits(*release);
+  if (context_.executor().site().IsCold()) RequestDistantUnits(*release);
   if (release->replay.GetDistantMissCount() >= kDistantMissesBeforeCatalogs)
     FetchCatalogs(*release);
   return true;
@@ -117,7 +117,7 @@ void JobReplay::FetchCatalogs(Release& release) {
     if ((byte_count += catalog.size) > kMaxFetchedCatalogBytes) break;
     blocks.push_back(MakeWholeObjectBlock(catalog));
   }
-  context_.executor.SubmitGuess(catalog_stream_, blocks);
+  context_.executor().SubmitGuess(catalog_stream_, blocks);
 }
 
 bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
@@ -155,7 +155,7 @@ void JobReplay::RequestDistantUnits(Release& release) {
     PrefetchBatch batch{.tree = tree_};
     std::ranges::transform(release.traces->catalogs, std::back_inserter(batch.blocks),
                            MakeWholeObjectBlock);
-    context_.executor.Submit(distant_stream_, std::move(batch));
+    context_.executor().Submit(distant_stream_, std::move(batch));
   }
   SubmitUnits(release.traces, distant_stream_, release.replay.TakeDistantUnits(), nullptr);
 }
@@ -172,7 +172,7 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
   const uint64_t max_queued_bytes =
       queue.stream->is_urgent
           ? 2 * kMaxNearbyChunkBytes
-          : std::min(kMaxQueuedReplayBytes, context_.executor.max_lookahead_bytes() / 4);
+          : std::min(kMaxQueuedReplayBytes, context_.executor().max_lookahead_bytes() / 4);
   const uint64_t reserved_bytes =
       queue.stream->is_urgent
           ? 0
@@ -206,7 +206,8 @@ void JobReplay::SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStream
     std::function<void()> on_started;
   };
   const auto attempt =
-      [&executor = context_.executor, tree = tree_, traces, stream, has_content = predicts_content_,
+      [&executor = context_.executor(), tree = tree_, traces, stream,
+       has_content = predicts_content_,
        remainder = std::make_shared<Remainder>(Remainder{std::move(units), std::move(on_started)})](
           const TreeReader& reader, LoadContext&) {
         StepResolver resolver(tree.revision.root, traces->release);
@@ -224,7 +225,7 @@ void JobReplay::SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStream
         if (is_last || !batch.steps.empty()) executor.Submit(stream, std::move(batch));
         return is_last ? OkStatus() : MakePendingError();
       };
-  context_.pool.TrySubmit([&catalogs = context_.catalogs, attempt] {
+  context_.TrySubmitTask([&catalogs = context_.catalogs(), attempt] {
     catalogs.RunOperation(FetchPriority::kSpeculative, attempt, [](const Status&) {});
   });
 }

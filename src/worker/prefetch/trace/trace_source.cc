@@ -26,15 +26,15 @@ void TraceSource::LoadTraces(size_t key, Builder build, LoadCallback callback) {
   };
   // A job's start waits for this as for a read.
   const auto start = [=, this] {
-    context_.catalogs.RunOperation(FetchPriority::kDemand, attempt, finish);
+    context_.catalogs().RunOperation(FetchPriority::kDemand, attempt, finish);
   };
-  if (!context_.pool.TrySubmit(start)) finish(UnavailableError("the prefetch queue is full"));
+  if (!context_.TrySubmitTask(start)) finish(UnavailableError("the prefetch queue is full"));
 }
 
 void TraceSource::LoadBundle(const std::string& release, const ObjectRef& bundle,
                              LoadCallback callback) {
   const auto build = [this, release, bundle](LoadContext& loads) -> StatusOr<ReleaseTracesPtr> {
-    ZENITH_ASSIGN_OR_RETURN(const SharedBytes bytes, context_.catalogs.LoadObject(bundle, loads));
+    ZENITH_ASSIGN_OR_RETURN(const SharedBytes bytes, context_.catalogs().LoadObject(bundle, loads));
     ZENITH_ASSIGN_OR_RETURN(TraceBundle decoded, DecodeTraceBundle(bytes.view));
     LogInfo("loaded {} learned traces of {}", decoded.set.traces.size(), Quote("/" + release));
     return std::make_shared<ReleaseTraces>(release, std::move(decoded), false);
@@ -50,7 +50,7 @@ StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
   uint64_t total_bytes = 0;
   for (const Entry& file : files) {
     if ((total_bytes += file.size) > 2 * kMaxProfileBytes) break;
-    StatusOr<std::string> text = context_.files.ReadRange(file, 0, file.size, loads);
+    StatusOr<std::string> text = context_.files().ReadRange(file, 0, file.size, loads);
     status.Update(text.status());
     texts.push_back(std::move(text).value_or(""));
   }
@@ -62,7 +62,7 @@ StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
         *JoinStepPath(release, fmt::format("{}/{}", kProfileDirectoryName, files[index].name)));
     StatusOr<Profile> profile = DecodeProfile(std::exchange(texts[index], {}));
     if (!profile.ok()) {
-      context_.errors.AddWarning(
+      context_.errors().AddWarning(
           fmt::format("ignoring profile {}: {}", description, profile.status()));
       continue;
     }
@@ -98,7 +98,7 @@ void TraceSource::LoadProfiles(const ObjectRef& root, const std::string& release
         key, [=, this](LoadContext& loads) { return ReadProfiles(release, *files, loads); },
         callback);
   };
-  context_.catalogs.RunOperation(FetchPriority::kSpeculative, list_files, load_files);
+  context_.catalogs().RunOperation(FetchPriority::kSpeculative, list_files, load_files);
 }
 
 }  // namespace zenith
