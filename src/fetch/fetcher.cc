@@ -142,7 +142,8 @@ void FetcherImpl::RecordDelivery(const Hash& object, const TransferResult& resul
 void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback callback) {
   const std::vector<int> proxies = selector_.RankProxies(manifest_key_);
   const int replica = selector_.RankReplicas().front();
-  // A report would make another site's proxy push this site's releases.
+  // Send no trace report to a backup proxy, which would then push this site's releases to its own
+  // site.
   if (request.method != "GET" && selector_.IsBackupProxy(proxies.front())) {
     return callback(UnavailableError("no primary proxy works"));
   }

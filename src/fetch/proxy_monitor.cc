@@ -19,7 +19,8 @@ void ProxyMonitor::ProbeManifest(int proxy, std::map<int, Status> replica_errors
   std::vector<int> replicas = selector_.RankReplicas();
   for (const auto& [replica, error] : replica_errors) std::erase(replicas, replica);
   const Route route{proxy, replicas.front()};
-  // A primary that reaches any replica must replace the backups.
+  // While backups are in use, probe a primary with each replica in turn: it replaces the backups if
+  // it reaches any.
   const bool tries_next_replica =
       replicas.size() > 1 && !selector_.IsBackupProxy(proxy) && AreBackupsInUse();
   HttpClientRequest request = MakeRouteRequest(selector_, route, kManifestUrlPath);
@@ -27,7 +28,8 @@ void ProxyMonitor::ProbeManifest(int proxy, std::map<int, Status> replica_errors
   request.total_timeout = fetch_tuning::kProbeTimeout;
   ApplyCacheBypass(CacheBypass::kRevalidate, request);
   http_.Start(std::move(request), [=, this](const StatusOr<HttpClientResponse>& response) mutable {
-    // No other proxy does better with a preferred replica that has failed.
+    // Any response passes the probe if `route.replica` is known to have failed, since its error
+    // says nothing about `proxy`.
     if (response.ok() && replica_errors.empty() && !selector_.IsReplicaHealthy(route.replica)) {
       return FinishProbe(proxy, OkStatus());
     }

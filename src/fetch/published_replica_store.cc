@@ -41,7 +41,8 @@ void PublishedReplicaStore::OfferKeyList(std::string_view bytes) {
   if (!list.ok() || list->replicas.serial < replicas_.serial) return;
   key_list_ = bytes;
   std::set<std::string> removed_urls;
-  // A list from a restored origin may omit a URL, which some workers still have as their only one.
+  // Keep each earlier URL that `list` lacks in `removed_urls`. A restored origin may omit a URL
+  // that is the only one of some workers.
   for (const auto& urls :
        {NormalizeValidUrls(list->replicas.removed_urls), replicas_.urls, replicas_.removed_urls}) {
     removed_urls.insert(urls.begin(), urls.end());

@@ -31,7 +31,8 @@ std::vector<int> RoutePlanner::RankProxies() const {
 }
 
 std::vector<int> RoutePlanner::AllowBackupProxies() {
-  // A proxy is judged by the manifest of the replica in use only; see RecordWorkingRoute.
+  // A request for only one replica may use the backups only if that replica is the preferred one;
+  // see RecordWorkingRoute.
   if (!selector_.HasBackupProxies() || request_.IsAuxiliary() ||
       (request_.only_replica && request_.only_replica != selector_.RankReplicas().front())) {
     return {};

@@ -392,7 +392,8 @@ void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
                   [&](int proxy) { return proxy == kDirect || selector_.IsBackupProxy(proxy); });
     while (StartNextAttempt(primaries, replica)) context_.counters().hedged_requests.Add();
   }
-  // A primary that sends reports works, and may need several round trips to another replica.
+  // Wait for an attempt whose `report_time` is recent: its primary works, and may need several
+  // round trips to another replica.
   const auto is_awaited = [&, stall_time = *stall_time_](const AttemptPointer& attempt) {
     return !attempt->is_stalled && attempt->start_time <= stall_time + kCheckInterval &&
            now - attempt->report_time < kStallTime;

@@ -248,8 +248,8 @@ Status Recovery::StoreOnMajorities(const EpochOffer& offer, std::span<const Repl
 }
 
 StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
-  // A later recovery may ask only the new list, so that list must hold the head before a record
-  // names it.
+  // The new replicas must hold `head_revision` before an epoch names them, because a later recovery
+  // may ask only them.
   const std::optional<uint64_t> head_revision = GetHeadRevision();
   const auto holds_head = [&](size_t replica_count, std::span<const NodeResponse> responses) {
     const size_t count = std::ranges::count_if(responses, [&](const NodeResponse& response) {

@@ -188,7 +188,7 @@ void ReplicaMonitor::UpdateQuorums() {
     const uint64_t revision = std::min(*replica.status->revision, head_revision_);
     const auto serves_revision = [&](const NodeStatus& status) {
       mutex_.AssumeHeld();
-      // A revision from ComputeNextRevision() on has never been issued, so it is forged.
+      // A `status.revision` of ComputeNextRevision() or more was never issued, so it is forged.
       return status.is_voter && status.is_serving && status.revision >= revision &&
              status.revision < ComputeNextRevision();
     };

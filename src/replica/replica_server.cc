@@ -65,7 +65,8 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::string url() const override { return server_->url(); }
 
  private:
-  // A replica with an epoch confirms publishes, and its operator chooses its upstreams.
+  // A replica with an epoch confirms publishes, so it keeps its configured upstreams instead of
+  // following the published replicas.
   void UpdateUpstreams() {
     upstreams_.Update(options_.follows_published_replicas && !epochs_.GetEpoch());
     follower_.StartNewUpstreams();

@@ -13,7 +13,8 @@ constexpr size_t kSketchSize = StoredTrace::kSketchSize;
 
 void CandidateTable::AddCandidate(const StoredTrace& trace) {
   if (candidates_.size() == kMaxCandidateCount) {
-    // The newer half is exempt, so that a new program has time to get its second report.
+    // Evict only from the older half of `candidates_`, so that a new program has time to get its
+    // second report.
     const auto older_end = candidates_.begin() + kMaxCandidateCount / 2;
     candidates_.erase(
         std::ranges::min_element(candidates_.begin(), older_end, {}, &Candidate::report_count));

@@ -37,7 +37,7 @@ class CandidateTable {
   std::vector<Candidate> candidates_;  // The most recently reported one is last.
 };
 
-// Keeps the distinction between one report and several.
+// Halves `count`, but a count of at least 2 stays at least 2, so a confirmed trace stays confirmed.
 inline uint32_t HalveReportCount(uint32_t count) {
   return std::max(count / 2, std::min(count, 2U));
 }

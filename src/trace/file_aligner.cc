@@ -24,7 +24,7 @@ StatusOr<std::string> ReadFileRange(const TreeReader& reader, const BlockLoader&
   if (offset >= file.size || size == 0) return "";
   std::string bytes(std::min(size, file.size - offset), '\0');
   ZENITH_ASSIGN_OR_RETURN(auto extents, reader.GetExtents(file, offset, bytes.size()));
-  // Start blocks split a range into many extents of few blocks.
+  // In a start pack, many extents share a block. Sort `extents` by block to decode each block once.
   std::erase_if(extents, [](const FileExtent& item) { return !item.extent.block; });
   std::ranges::sort(extents, {}, [](const FileExtent& item) { return item.extent.block; });
   const BlockRef* decoded_block = nullptr;

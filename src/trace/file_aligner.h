@@ -23,7 +23,7 @@ class FileAligner {
   FileAligner(const TreeReader& reader, BlockLoader load_block)
       : reader_(reader), load_block_(std::move(load_block)) {}
 
-  // Content that cannot be read only contributes no anchors. `old_file` is not empty.
+  // A read error is not reported; that range yields no anchors. `old_file` must not be empty.
   std::shared_ptr<const OffsetMap> AlignFiles(const Entry& old_file, const Entry& new_file);
 
  private:

@@ -46,8 +46,8 @@ size_t MeasureVersion(std::string_view text) {
   return size;
 }
 
-// Counts the versions that are equal, and those with as many components. `name` has `versions`'
-// mask.
+// Returns how many versions in `name` equal their counterpart in `versions`, and how many have its
+// number of components.
 std::pair<int, int> RateVersions(std::string_view name,
                                  const std::vector<std::string_view>& versions) {
   std::vector<std::string_view> own_versions;

@@ -20,8 +20,9 @@ bool IsLaterVersion(const std::string& left, const std::string& right);
 // Caches the names of up to 128 directories. Not thread-safe.
 class NameMatcher {
  public:
-  // Returns the child `name`, or else the only closest one that differs just in versions, or null.
-  // Unless `may_be_symlink`, a symlink to a sibling stands for its target, and another for nothing.
+  // Returns the child `name`. If it is absent, returns the closest child whose name differs only in
+  // versions, or null if there is none or a tie. Unless `may_be_symlink`, a symlink to a sibling is
+  // resolved, and any other symlink yields null.
   StatusOr<EntryPtr> FindChild(const TreeReader& reader, const Entry& directory,
                                std::string_view name, bool may_be_symlink);
 

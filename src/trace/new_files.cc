@@ -127,7 +127,8 @@ class NewFilePredictor {
     return children;
   }
 
-  // A child is new unless the old directory has its name, or has lost one that differs in versions.
+  // A child is new unless the old directory has its name, or has a removed child with the same
+  // masked name.
   Status CompareDirectories(std::string_view old_path, const std::string& path,
                             DirectoryChange& change) {
     const std::string& old_release = context_.predecessor->path;
@@ -168,8 +169,9 @@ class NewFilePredictor {
     return OkStatus();
   }
 
-  // A new file is as probable as the old ones of its kind beside it. Where there are few, or in a
-  // new directory, the rate of that kind in all of the trace's directories decides.
+  // The read probability of a new file is the fraction of the old files with its extension in its
+  // directory that the trace reads. With few such files, or in a new directory, the fraction over
+  // all of the trace's directories dominates.
   void AppendCandidates(const std::map<std::string, DirectoryUse, std::less<>>& uses,
                         const absl::flat_hash_set<std::string>& read_paths,
                         std::vector<Candidate>& candidates) const {

@@ -118,7 +118,8 @@ StatusOr<std::optional<std::string>> PredecessorFinder::SelectPredecessor(
     }
     min_fraction = std::max(min_fraction, rating.matching_fraction - kSamplingError);
   }
-  // An earlier version wins even over other software that happens to match better.
+  // Among the candidates that reach kMinMatchingFraction, `name_rating` ranks first, so an earlier
+  // version wins over other software with a higher `matching_fraction`.
   const auto get_rank = [&](const Rating& rating) {
     return std::tuple(rating.matching_fraction >= kMinMatchingFraction, rating.name_rating,
                       rating.matching_fraction >= min_fraction,

@@ -21,7 +21,7 @@ bool IsContainedIn(const StoredTrace& trace, const StoredTrace& other, double to
          trace.regions.GetFractionIn(other.regions) >= 1 - tolerance;
 }
 
-// A scan reads everything, so it confirms no other kind of trace.
+// True if `trace` covers `job` with few misses and little waste. Only a scan predicts a scan.
 bool IsPredictedBy(const StoredTrace& job, const StoredTrace& trace) {
   return (trace.is_scan || !job.is_scan) && IsContainedIn(job, trace, kMaxMissedFraction) &&
          (IsContainedIn(trace, job, kMaxWastedFraction) ||
@@ -51,7 +51,8 @@ bool IsMoreReliable(const StoredTrace& report, const StoredTrace& trace) {
          (report.record.attributes.is_exact && !trace.record.attributes.is_exact);
 }
 
-// A job in a package tree reads other paths whenever one of its packages is rebuilt.
+// True if `trace` is rarely reported and `other` is a newer, similar trace. That occurs in a
+// package tree, where each rebuilt package changes a job's paths.
 bool IsSupersededBy(const StoredTrace& trace, const StoredTrace& other) {
   return GetReportCount(trace) <= kMaxSupersededReportCount && trace.record.id < other.record.id &&
          trace.record.attributes.last_report_unix_seconds <=
@@ -87,7 +88,7 @@ StoredTrace* ReleaseHistory::FindTrace(uint64_t trace_id) {
 }
 
 uint64_t ReleaseHistory::AllocateId() {
-  // The clock keeps the id of an evicted trace from being used again.
+  // Deriving `last_id_` from the clock prevents reuse of an evicted trace's id.
   return last_id_ = std::max<uint64_t>(last_id_ + 1, GetUnixNanoseconds() / 1000);
 }
 
@@ -140,8 +141,9 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
   }
   if (is_predicted) return vote(*container);
 
-  // A job with a warm page cache does not read the start of its trace. A smaller program does. A
-  // false trace contains many jobs too, so a partial report does not confirm one.
+  // A partial `report` may vote for `trace` only if their first files differ: a warm page cache
+  // hides the first read, while a smaller program makes it. `trace` must be confirmed already,
+  // because a false trace contains many jobs too.
   const auto may_explain = [&](const StoredTrace& trace) {
     return !report.is_scan && !trace.is_scan && IsConfirmed(trace) &&
            trace.first_file != report.first_file;
@@ -158,7 +160,8 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
     }
   }
   if (cold_run != nullptr) return vote(*cold_run);
-  // A job that does not even look up that start may be another program. Its report then recurs.
+  // `report` is no warm run of any trace, so it may be another program. If it is partial, it stays
+  // in `candidates_` until it recurs.
   report.record.attributes.report_count += candidates_.TakeReportCount(report);
   if (may_change_steps && (!is_partial || IsConfirmed(report))) {
     return traces_.emplace_back(std::move(report)).record.id;
@@ -235,8 +238,8 @@ void ReleaseHistory::DemoteTraces(absl::FunctionRef<bool(const StoredTrace&)> is
   });
 }
 
-// Workers predict a scan without a trace, and its trace would make every site fetch all that it
-// reads. So it stays only while it is confirmed and has most of the reports.
+// Demotes each scan that has no more reports than all other traces together, or only one.
+// Heuristics predict a scan anyway, and its trace would make every site fetch all that it reads.
 void ReleaseHistory::DemoteScans(uint64_t new_trace_id, int64_t unix_seconds) {
   uint64_t program_report_count = 0;
   for (const StoredTrace& trace : traces_) {
@@ -259,7 +262,8 @@ void ReleaseHistory::DemoteScans(uint64_t new_trace_id, int64_t unix_seconds) {
   });
 }
 
-// A trace with one report has predicted nothing yet, and may be false. The oldest ones stay.
+// A trace with one report may be false. Keeps such traces, oldest first, while their cost fits
+// `remaining_cost`, and demotes the others.
 void ReleaseHistory::DemoteUnconfirmedTraces() {
   if (std::ranges::all_of(traces_, IsConfirmed)) return;
   std::vector<const StoredTrace*> ordered;
@@ -353,8 +357,8 @@ void ReleaseHistory::AddInheritedTraces(std::vector<Trace> traces) {
     if (!is_known) added.push_back(std::move(inherited));
   }
   for (const StoredTrace& inherited : added) {
-    // A warm worker has reported what changed in the predecessor, which says nothing of this
-    // release.
+    // Skip `inherited` if it is a warm run of another added trace. It then lists only what changed
+    // in the predecessor.
     if (std::ranges::any_of(added, std::bind_front(IsWarmRunOf, std::cref(inherited)))) continue;
     traces_.emplace_back(inherited).record.id = AllocateId();
     if (IsOverCapacity()) traces_.pop_back();
@@ -380,7 +384,8 @@ void ReleaseHistory::UpgradeTraces(std::vector<Trace> traces, int64_t unix_secon
     StoredTrace* const upgraded = FindTrace(old_trace.record.id);
     if (upgraded != nullptr &&
         old_trace.files.GetFractionIn(upgraded->files) >= kMinPredictedFraction) {
-      // Otherwise the next report would replace it, with the holes of a warm page cache.
+      // Mark `upgraded` as reported. The next report would replace an inherited trace, even if a
+      // warm page cache had hidden some of its reads.
       upgraded->record.is_inherited = false;
     } else {
       traces_.emplace_back(std::move(old_trace)).record.id = AllocateId();

@@ -68,7 +68,7 @@ class ReleaseHistory {
   // Returns the id of the trace or the candidate that counts `report`.
   uint64_t CountReport(StoredTrace report, bool may_change_steps);
   StoredTrace* FindTraceToReplace(const StoredTrace& report);
-  // Returns the smallest trace that `report` hardly misses, or null.
+  // Returns the smallest trace that holds all but kMaxMissedFraction of `report`, or null.
   StoredTrace* FindContainingTrace(const StoredTrace& report);
   // True if the traces of up to `max_region_count` regions together hold nearly all of `report`.
   bool IsKnown(const StoredTrace& report, size_t max_region_count) const;

@@ -92,14 +92,15 @@ bool IsRelease(const UsedDirectory& directory) {
   return 2 * entry_count >= directory.entry->listing->counts().entry_count;
 }
 
-// Breadth first, so that the limit cuts off the smallest parts.
+// Breadth first, so that kMaxReleasesPerTrace drops the deepest directories.
 std::set<std::string, std::less<>> SelectReleases(const UsedDirectory& root) {
   std::set<std::string, std::less<>> releases;
   for (std::deque pending = {&root}; !pending.empty() && releases.size() < kMaxReleasesPerTrace;
        pending.pop_front()) {
     const UsedDirectory& directory = *pending.front();
     const bool is_release = IsRelease(directory);
-    // Several setup scripts above the releases have a trace of their own.
+    // A directory above the releases gets a trace too if the job reads several files directly in
+    // it, such as setup scripts.
     if (is_release || directory.direct_file_count > 1) releases.emplace(directory.path);
     if (!is_release) std::ranges::copy(directory.children, std::back_inserter(pending));
   }

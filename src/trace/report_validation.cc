@@ -91,7 +91,8 @@ Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, Trace& trac
   if (valid_count < reported_count) trace.attributes.is_exact = false;
   RemovePrivateSteps(trace.steps);
   if (trace.attributes.is_exact) return OkStatus();
-  // A scan that replays the traces of programs reports their absent names, which would hide it.
+  // Remove the absent names of an exhaustive scan. Its worker inferred them from other traces, and
+  // IsScan would fail with them.
   ZENITH_ASSIGN_OR_RETURN(const bool is_exhaustive, IsExhaustive(lookup, trace.steps));
   std::erase_if(trace.steps, [&](const ProfileStep& step) {
     return is_exhaustive && step.kind == StepKind::kAbsent;

@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kMaxProfilesPerRelease = 16;
 
-// Pages move within a rebuilt file, so only the region of a range carries over. An extent is the
-// least that a read fetches.
+// Scales a range to the size of the rebuilt `file`, and extends it to whole extents. Pages move in
+// a rebuild, and a read fetches a whole extent anyway.
 Status ScaleRange(const TreeReader& reader, const Entry& file, ProfileStep& step) {
   const uint64_t begin = ScaleOffset(step.offset, step.file_size, file.size);
   const uint64_t end = ScaleOffset(step.offset + step.length, step.file_size, file.size);

@@ -14,8 +14,9 @@ namespace {
 
 using namespace trace_tuning;
 
-// A scanner finds its paths in listings. The kernel's cache can hide those, but then the paths
-// still ascend. That order means nothing in an inexact trace, which its worker has partly sorted.
+// A scan's paths lie in directories that it has listed or, if the kernel's cache hid the listings,
+// are in ascending order. The order counts only for an exact `trace`, because a worker partly sorts
+// an inexact one.
 bool IsScan(const Trace& trace) {
   absl::flat_hash_set<std::string_view> listed_directories;
   for (const ProfileStep& step : trace.steps) {

@@ -30,7 +30,7 @@ struct StoredTrace {
   TraceRecord record;
   std::string encoded_steps;
   size_t step_count = 0;
-  Footprint first_file;  // That it reads.
+  Footprint first_file;  // The first file that the trace reads.
   // The job looks these up before `first_file`, and never reads them. They may have been cached.
   Footprint skipped_files;
   Footprint regions;

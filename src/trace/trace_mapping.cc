@@ -107,7 +107,7 @@ class TraceMapper {
       path.kind = resolved->step.kind;
       if (path.kind != StepKind::kRead) continue;
       path.size = resolved->entry->size;
-      // A copy does not keep its listing in memory.
+      // Copy the entry, because `resolved->entry` would keep its whole listing in memory.
       path.entry = std::make_shared<Entry>(*resolved->entry);
       if (!old_resolver) continue;
       resolved = old_resolver->ResolvePath(reader, step).value_or(std::nullopt);

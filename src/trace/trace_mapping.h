@@ -1,7 +1,7 @@
 // Maps traces to the content of another release, for inheritance and for start packs.
 //
-// A replayed job reports the parts of a trace that were preloaded, used or not. Whatever a mapping
-// adds therefore returns in the input of the next one, which must not add to it again.
+// A mapping must be idempotent: a replayed job reports what was preloaded, used or not, so whatever
+// one mapping adds is in the input of the next.
 #pragma once
 
 #include <map>

@@ -10,7 +10,7 @@
 namespace zenith {
 
 struct TreeChanges {
-  // Of each of the last three lists.
+  // The limit on each of `new_directories`, `changed_directories` and `moved_links`.
   static constexpr size_t kMaxListSize = 4096;
 
   struct MovedLink {

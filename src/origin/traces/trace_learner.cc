@@ -142,7 +142,7 @@ Status TraceLearner::FollowHead() {
   }
   is_state_changed_ = true;
   ZENITH_ASSIGN_OR_RETURN(const auto releases, inheritance_.ApplyCommit(old_catalog, old_root));
-  // Reports must correct their mapped traces, like those of a new release.
+  // Reset the rate limit of `releases`, so that reports can correct their mapped traces at once.
   for (const std::string& release : releases) change_tokens_.Erase(release);
   table_.Flush();
   inheritance_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));

@@ -46,7 +46,8 @@ Status TraceIndexFollower::Poll(bool is_retry) {
   last_poll_time_ = GetMonotonicTime();
   const uint64_t old_version = index_.version;
   Status status = FetchChanges(is_current_ && !is_retry ? kIndexPollWait : std::chrono::seconds(0));
-  // An HTTP cache on the way may answer a long poll at once. That is paced like a failure.
+  // An HTTP cache may answer a long poll at once, so `poll_interval_` also grows after a response
+  // without a change.
   const bool has_progress = status.ok() && (!is_current_ || index_.version != old_version);
   poll_interval_ =
       has_progress ? kMinIndexPollInterval

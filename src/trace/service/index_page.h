@@ -15,7 +15,7 @@ inline constexpr size_t kMaxPageReleases = 128;
 struct IndexPage {
   // True if the page has every release at or above `directory`.
   bool CoversDirectory(std::string_view directory) const;
-  // Like the function of that name, for a release of this page.
+  // Like IsPackageTree in release_map.h, for a `release` of this page.
   bool IsPackageTree(const std::string& release) const;
 
   std::string scope;

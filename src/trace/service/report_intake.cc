@@ -14,7 +14,7 @@ using namespace trace_tuning;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// A client may be a proxy or a replica, which speaks for many workers.
+// kClientLimit is high because a proxy or a replica forwards the reports of many workers.
 const TokenBucket kClientLimit(128, milliseconds(200));
 const TokenBucket kSizeClassLimit(32, seconds(1));
 const TokenBucket kGroupLimit(4, seconds(60));
@@ -80,7 +80,8 @@ void ReportIntake::QueueReport(HttpRequest request, const HttpResponder& respond
 }
 
 bool ReportIntake::AdmitReport(const std::string& body, const TraceReport& report) {
-  // This also ends the forwarding between replicas that are each other's upstream.
+  // Drop a repeated `body`. That also ends a forwarding loop between replicas that are each other's
+  // upstream.
   if (!body_hashes_.Insert(absl::HashOf(body))) return false;
   Footprint footprint(report.trace.steps);
   const bool is_exact = report.trace.attributes.is_exact;

@@ -78,7 +78,8 @@ Status Supervisor::StartDaemon() {
     daemon_start_time_ = GetMonotonicTime();
     return OkStatus();
   }
-  // By reading this pipe, the daemon could truncate the checked arguments.
+  // Close `argument_reader_` in the daemon, which could otherwise truncate the checked arguments by
+  // reading them.
   argument_reader_.Reset();
   const Status status =
       daemon_main_(DaemonProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),

@@ -68,7 +68,7 @@ bool JobPlanner::IsRecording() const {
 
 void JobPlanner::ObserveAccess(const Access& access) {
   if (use_monitor_.RecordLookup(access.path) && access.kind == Access::Kind::kLookup) {
-    // Only the report sees this lookup, so that monitoring changes no prediction.
+    // Record this lookup for the report only, so that monitoring changes no prediction.
     const MutexLock lock(mutex_);
     last_access_time_ = GetMonotonicTime();
     if (IsRecording()) recorder_->RecordStep(MakeStep(access));
@@ -121,7 +121,8 @@ void JobPlanner::PlanAccess(const Access& access) {
     ProfileStep step = MakeStep(access);
     is_traced = ReplayStep(step);
     if (!is_traced && search_->IsLoading()) {
-      // The job has entered a release whose traces are late, so the earlier ones say nothing here.
+      // The traces of the release that the job has entered are still loading, so it no longer
+      // counts as following the earlier ones.
       remaining_untraced_files_ = 0;
       untraced_steps_.push_back(std::move(step));
       if (untraced_steps_.size() > kMaxUntracedSteps) untraced_steps_.pop_front();

@@ -65,12 +65,12 @@ class JobPlanner {
   std::atomic<MonotonicTime> last_access_time_ = GetMonotonicTime();
 
   mutable Mutex mutex_;
-  // Until it reads an executable file or a second file, a process is just looking at the tree.
+  // Set once the process reads an executable file or a second file.
   bool is_running_job_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<ProfileStep> first_read_ ABSL_GUARDED_BY(mutex_);  // Until it is replayed.
 
-  // While the first traces are loading, accesses wait here, so that no heuristic guesses what they
-  // know.
+  // Accesses that are held back while the first traces load, so that the heuristics do not guess
+  // what those predict.
   std::vector<DeferredAccess> deferred_accesses_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime deferral_start_time_ ABSL_GUARDED_BY(mutex_);
   // The last steps that the heuristics got during a load. The traces that arrive start from them.

@@ -211,10 +211,12 @@ uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool i
   if (is_guess) return kMaxUrgentSliceBytes;
   const uint64_t max_lookahead_bytes = GetMaxLookaheadBytes(queues_.size());
   const uint64_t available_bytes = stream.GetAvailableBytes();
-  // A job that has left its lookahead reaches none of it, and still needs the urgent predictions.
+  // An urgent stream may have twice the lookahead: a job that diverges from its predictions
+  // consumes none of `lookahead_bytes`, and still needs the urgent ones.
   const uint64_t lookahead_bytes = stream.budget->GetLookaheadBytes() / (stream.is_urgent ? 2 : 1);
   if (available_bytes == 0 || lookahead_bytes > max_lookahead_bytes) return 0;
-  // Slices that only fit what each confirmation frees would be small, and each has a checkpoint.
+  // A slice may overdraw `available_bytes`. Otherwise each confirmation would allow only a small
+  // slice, and each slice costs a checkpoint.
   const uint64_t affordable_bytes =
       std::max(available_bytes, stream.limits.initial_bytes / kInitialBytesPerOverdraft);
   return std::clamp(std::min({max_lookahead_bytes / 4, max_window_bytes / 3, affordable_bytes}),
@@ -269,7 +271,8 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   });
   if (!is_limited) return;
   if (!is_stored) {
-    // The job's read of every such block is visible.
+    // A block that is not stored in the page cache needs no checkpoint: the job's read of it
+    // confirms its charge.
     for (const BlockRef& block : absent_blocks)
       AddCharge({stream, {GetFetchCostBytes(block)}}, block.hash);
     return;

@@ -5,7 +5,7 @@
 namespace zenith {
 namespace {
 
-// Storing content wastes only this worker's CPU time, so it costs this fraction of a fetch.
+// Stored content is charged at 1/kContentDiscount, because it wastes only this worker's CPU time.
 constexpr uint64_t kContentDiscount = 3;
 
 int64_t GetChargedBytes(WasteBudget::Cost cost) {

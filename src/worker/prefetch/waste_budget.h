@@ -19,13 +19,14 @@ class WasteBudget {
 
     uint64_t initial_bytes = kUnlimitedBytes;
     double waste_ratio = 0;
-    // What a used byte counts if it was not predicted. Under 1, it is mainly hits that earn.
+    // The weight of a missed byte in the used bytes. A confirmed byte has weight 1.
     double miss_weight = 1;
   };
   struct Cost {
     uint64_t fetch_bytes = 0;  // The sum of GetFetchCostBytes over the blocks that were absent.
-    // What enters the page cache. It is charged at a discount and earns nothing, because content
-    // that compresses well would otherwise earn more LAN bytes than the job has needed.
+    // Bytes stored in the page cache. They are charged at a discount, and confirming them adds
+    // nothing to the budget: content that compresses well would otherwise allow more LAN bytes than
+    // the job has needed.
     uint64_t content_bytes = 0;
   };
 

@@ -97,7 +97,7 @@ StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(
 PreloadProcess::~PreloadProcess() {
   if (process_id_ != 0) {
     kill(process_id_, SIGKILL);
-    // The signal is refused while the child is still root. It also exits when its sockets close.
+    // kill fails while the child is still root, so also close `sockets_`, which makes it exit.
     for (FileDescriptor& socket : sockets_) socket.Reset();
     WaitForProcess(process_id_).IgnoreError();
   }

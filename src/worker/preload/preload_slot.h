@@ -24,8 +24,9 @@ struct PreloadSlot {
   std::string_view GetBytes() const { return {data.data(), size}; }
 
   std::array<std::atomic<PieceState>, kMaxPieceCount> piece_states;  // Of a store task.
-  uint64_t decoded_bytes;                                            // Its result.
-  // Orders the accesses of successive tasks, which different threads of the process run.
+  uint64_t decoded_bytes;                                            // The result of a store task.
+  // Never read. Incrementing it before and after a task orders the accesses of the threads that use
+  // this slot in turn.
   std::atomic<uint64_t> handover_count;
   size_t size;
   std::array<char, 4 * kMiB> data;

@@ -50,7 +50,7 @@ class Preloader final : public PreloadTarget {
   PreloadOptions options_;
   const TreeReader* reader_ = nullptr;
   std::optional<PageStorer> storer_;
-  std::optional<TaskScheduler> scheduler_;  // Last, because its thread uses the others.
+  std::optional<TaskScheduler> scheduler_;  // Last, because its thread uses the other members.
 };
 
 }  // namespace zenith

@@ -157,8 +157,8 @@ void RunStoreTask(PreloadSlot& slot, std::string_view pool_bytes, int device_des
       parts.push_back(part.value_or(SharedBytes()));
     }
     if (state == PieceState::kQueued && WriteStoreMessage(device_descriptor, store, parts)) {
-      // The kernel activates a page on its second access. Without this store, reclaim would evict
-      // the pages that a job has yet to read, and keep those that it has read.
+      // Store the pages twice, because the kernel activates a page on its second access. Otherwise
+      // reclaim would evict the pages that a job has yet to read, and keep those that it has read.
       if (IsMemoryScarce()) WriteStoreMessage(device_descriptor, store, parts);
       state = PieceState::kStored;
     }

@@ -38,7 +38,7 @@ void TaskScheduler::Submit(PreloadTaskKind kind, PreloadTask task) {
   queue.insert(
       task.is_urgent ? std::ranges::find(queue, false, &PreloadTask::is_urgent) : queue.end(),
       std::move(task));
-  // Only the first queued task needs a wake-up. With more, the scheduler is awake or waits for a
+  // Wake the scheduler only if `queue` was empty. Otherwise it is awake already, or waits for a
   // slot.
   const bool is_first = queue.size() == 1;
   lock.unlock();

@@ -42,7 +42,8 @@ Status RevisionTracker::Start() {
   } else {
     const int configured_count = fetcher_.sources().replica_count();
     ZENITH_RETURN_IF_ERROR(Refresh(/*bypass_cache=*/false));
-    // Before it lost its cache, this mount may have shown a later revision of a published replica.
+    // If the refresh has added published replicas, refresh again: before it lost its cache, this
+    // mount may have shown a later revision from one of them.
     if (fetcher_.sources().replica_count() == configured_count) return OkStatus();
   }
   if (const Status status = Refresh(/*bypass_cache=*/false); !status.ok()) {

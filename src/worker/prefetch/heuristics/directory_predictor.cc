@@ -73,7 +73,8 @@ class BlockCollector {
 
   const DirectoryPredictor::Query& query_;
   absl::flat_hash_set<Hash> hashes_;
-  absl::flat_hash_set<Hash> traced_hashes_;  // Replay fetches them, and hides their reads.
+  // The blocks of traced files, which replay fetches instead.
+  absl::flat_hash_set<Hash> traced_hashes_;
 };
 
 }  // namespace
@@ -117,7 +118,8 @@ std::vector<BlockRef> DirectoryPredictor::PredictEnteredDirectories(const Query&
   for (size_t depth = 1; depth < event.path.size(); ++depth) {
     keys.push_back(absl::HashOf(keys.back(), event.path[depth - 1]));
   }
-  // The job has been in another child of the deepest directory that it knows already.
+  // `known_depth` is the depth of the deepest directory on `event.path` that the job has entered
+  // before.
   std::optional<size_t> known_depth;
   for (size_t depth = 0; depth < keys.size(); ++depth) {
     if (directories_.Insert(keys[depth])) continue;

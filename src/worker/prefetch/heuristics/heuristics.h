@@ -30,7 +30,7 @@ class RecentPaths {
 // time than waking another. Not thread-safe; never blocks.
 class Heuristics {
  public:
-  // What the job's traces know.
+  // The state of the job's replay.
   struct TraceState {
     bool holds_access = false;
     bool is_followed = false;  // The job has read a traced file lately.
@@ -41,7 +41,8 @@ class Heuristics {
 
   void ObserveAccess(const Access& access, const TraceState& traces);
 
-  // The history is what grows with each read. Without it, some guesses are repeated.
+  // Returns the memory that grows with each read. Clearing the history only causes repeated
+  // guesses.
   size_t GetHistoryBytes() const {
     return read_blocks_.GetMemoryBytes() + files_.GetMemoryBytes() + directories_.GetHistoryBytes();
   }
@@ -71,7 +72,7 @@ class Heuristics {
   RecentMap<size_t, FileState> files_{16384};  // By a hash of the root and the path.
   RecentPaths recent_files_;
   RecentPaths recent_directories_;
-  std::optional<ReadEvent> deferred_first_read_;  // Until the process turns out to be a job.
+  std::optional<ReadEvent> deferred_first_read_;  // Held until `is_in_job` is set.
 
   const PrefetchStreamPtr file_stream_ = MakeStream({.limits = kFileLimits});
   // Only a sequential reader uses its blocks before the cache of decompressed ones evicts them.

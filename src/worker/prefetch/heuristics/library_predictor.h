@@ -50,7 +50,8 @@ class LibraryPredictor {
   const PrefetchStreamPtr stream_ =
       MakeStream({.target = PrefetchTarget::kSite, .limits = kLibraryLimits});
   RecentSet<size_t> entered_directories_{8192};
-  // Only a job that runs programs or loads modules earns packages.
+  // How many packages may be predicted. It grows only when the job runs a program or loads a
+  // module.
   std::atomic<int> allowed_package_count_ = 0;
   Mutex mutex_;
   RecentSet<Hash> visited_contents_ ABSL_GUARDED_BY(mutex_){4096};

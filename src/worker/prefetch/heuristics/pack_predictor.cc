@@ -49,8 +49,8 @@ std::vector<BlockRef> ListNeighbours(const TreeReader& reader, const ReadEvent& 
 }  // namespace
 
 std::vector<BlockRef> PredictPacksOfFile(const TreeReader& reader, const ReadEvent& event) {
-  // LibraryPredictor knows better which parts of a program matter, unless it has let this read
-  // miss.
+  // Leave an ELF file to LibraryPredictor, unless this is a later read of it that was not
+  // predicted.
   if (MayBeElfFile(*event.file) && (event.is_first_read || !event.is_unpredicted)) return {};
   std::vector<BlockRef> blocks =
       ListRangeBlocks(reader, *event.file, event.end_offset, kForwardFileBytes);

@@ -7,7 +7,8 @@
 
 namespace zenith {
 
-// On the LAN, it is mainly hits that earn, so that scattered reads waste little.
+// For blocks on the LAN. `miss_weight` is below 1, so that scattered reads add little to the
+// budget.
 inline constexpr WasteBudget::Limits kFileLimits{
     .initial_bytes = 4 * kMiB, .waste_ratio = 0.8, .miss_weight = 0.2};
 inline constexpr WasteBudget::Limits kDirectoryLimits{

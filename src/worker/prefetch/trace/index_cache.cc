@@ -34,7 +34,8 @@ std::shared_ptr<const IndexPage> TraceIndexCache::FindPage(std::string_view dire
 
 std::string TraceIndexCache::SelectScope(std::string_view directory) {
   if (const auto expired = FindPage(directory, MonotonicTime::min())) return expired->scope;
-  // The first response tells whether the server sends pages at all.
+  // Until `has_page_` shows that the server sends pages, request the root, so that all jobs share
+  // one copy of a whole index.
   return std::string(has_page_ ? directory : "");
 }
 

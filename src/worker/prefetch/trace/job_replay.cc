@@ -71,7 +71,8 @@ bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
   if (std::ranges::adjacent_find(units, is_gap) != units.end()) return true;
   const bool lacks_start = units.front().offset > read.offset;
   const bool lacks_end = units.back().offset + units.back().length < read.offset + read.length;
-  // A learned range that is too long to lie inside a read may just be a whole block.
+  // A learned range may be a whole block rather than exact pages, so it counts as sparse only if it
+  // lies strictly inside `read`.
   return release->traces->is_profile ? lacks_start || lacks_end : lacks_start && lacks_end;
 }
 
@@ -167,8 +168,8 @@ void JobReplay::Refill() {
 }
 
 void JobReplay::RefillQueue(const Queue& queue, Release& release) {
-  // A later miss must overtake the predictions for this one, so few urgent ones are queued. Queued
-  // steps keep their catalogs in memory.
+  // An urgent stream queues two chunks only, so that the predictions for a later miss do not wait.
+  // The others are bounded because queued steps keep their catalogs in memory.
   const uint64_t max_queued_bytes =
       queue.stream->is_urgent
           ? 2 * kMaxNearbyChunkBytes
@@ -186,8 +187,8 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
     for (const uint32_t unit : units)
       cost_bytes += release.traces->model.GetCostBytes(unit, unit + 1);
     *queue.queued_bytes += cost_bytes;
-    // A batch that fails or is dropped releases this without a refill, so an outage ends the replay
-    // until the job's next request.
+    // A batch that fails or is dropped releases `reservation` without calling `on_room`, so an
+    // outage pauses the replay until the job's next request.
     std::shared_ptr<void> reservation(nullptr, [queued_bytes = queue.queued_bytes, cost_bytes](
                                                    void*) { *queued_bytes -= cost_bytes; });
     SubmitUnits(release.traces, queue.stream, std::move(units),

@@ -23,7 +23,8 @@ void TraceCache::Insert(size_t key, ReleaseTracesPtr traces) {
 
 uint64_t TraceCache::GetChargedBytes(const UsedTraces& used) const {
   if (used.job_count == 0) return 0;
-  // Traces that exceed the capacity alone must leave room for further jobs of their release.
+  // Cap the charge, so that traces larger than `capacity_bytes_` leave room for further jobs of
+  // their release.
   return std::min(used.traces->memory_bytes, capacity_bytes_ / 2) +
          used.job_count *
              (kReplayOverheadBytes + kReplayBytesPerUnit * used.traces->model.units().size());

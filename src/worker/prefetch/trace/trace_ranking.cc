@@ -8,20 +8,21 @@
 namespace zenith {
 namespace {
 
-// Threads and read-ahead reorder a job that follows a trace by this much.
+// A file is next in order if it skips at most kMaxSkippedFiles or lies at most kMaxReorderedUnits
+// back, since threads and read-ahead reorder reads.
 constexpr uint32_t kMaxSkippedFiles = 16;
 constexpr uint32_t kMaxReorderedUnits = 256;
-// Beyond the logarithm of the number of units.
+// A file that a trace lacks costs log2(unit count) plus this many bits.
 constexpr double kLackedFileBits = 2;
 // The weight that each observation leaves to the earlier ones in `recent_bits`.
 constexpr double kDecay = 0.9;
-// Less than one jump in all but the smallest traces.
+// A trace within this many bits of the leader is a contender. A jump costs at least 8 bits.
 constexpr double kMaxContenderBits = 6;
-// Runs of one program differ by one of this many observed reads.
+// A trace stays consistent with a job while it lacks at most one in this many observed files.
 constexpr uint32_t kReadsPerToleratedMiss = 50;
 // A trace this many times as large as the best one describes another kind of job.
 constexpr size_t kMaxSizeRatio = 4;
-// A jump over less than this fraction of a trace stays within a package.
+// A jump over less than 1/kMaxPackageFraction of a trace stays within a package.
 constexpr double kMaxPackageFraction = 12;
 // A job is unordered after this many jumps, unless they are rarer than one per kMaxFilesPerJump.
 constexpr uint32_t kMinUnorderedJumpCount = 6;
@@ -45,7 +46,7 @@ bool TraceRanking::IsNextInOrder(int trace, uint32_t position,
   uint32_t skipped_count = 0;
   for (const uint32_t unit :
        model_.GetOrder(trace).subspan(last_position, position - last_position)) {
-    // The job's use of a file shows only at its first page.
+    // Count each skipped file once, by its unit at offset 0.
     const TraceUnit& item = model_.units()[unit];
     const bool is_skipped = item.kind == StepKind::kRead && item.offset == 0 && !is_hidden(unit);
     if (is_skipped && ++skipped_count > kMaxSkippedFiles) return false;
@@ -65,14 +66,16 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
       bits = std::log2(static_cast<double>(model_.units().size())) + kLackedFileBits;
     } else {
       const uint32_t position = model_.GetFilePosition(trace, path_index);
-      // A miss behind the last position shows that the job did not come through that part.
+      // A miss before `score.position` is out of order: had the job passed it, it would have been
+      // predicted.
       score.is_in_order =
           IsNextInOrder(trace, position, is_hidden) && !(is_miss && position < score.position);
       const double distance =
           std::abs(static_cast<double>(position) - std::exchange(score.position, position));
       if (!score.is_in_order) {
         bits = std::log2(std::max<double>(distance, kMaxReorderedUnits));
-        // The report of a replayed job has the order of its packages, but not that of their files.
+        // A predicted file counts as a jump only if `is_far`, because the report of a replayed job
+        // keeps the order of packages but not of their files.
         const bool is_far =
             distance > std::max<double>(
                            static_cast<double>(model_.GetOrder(trace).size()) / kMaxPackageFraction,
@@ -125,7 +128,8 @@ void TraceRanking::SelectTraces() {
     return score.lacked_count <= observed_count_ / kReadsPerToleratedMiss;
   });
   leader_ = FindCheapestTrace(consistent_traces & eligible_traces_, &Score::total_bits);
-  // A trace with the job's order and a few holes predicts more than a complete one without it.
+  // Select a union of traces if no trace is consistent, the job is unordered, or `best`, which
+  // lacks some files, has a much closer order than `leader_`.
   if (leader_ < 0 || is_unordered_ ||
       scores_[leader_].total_bits > scores_[best].total_bits + kMaxContenderBits) {
     leader_ = is_unordered_ ? best : FindCheapestTrace(eligible_traces_, &Score::recent_bits);

@@ -60,7 +60,7 @@ class TraceRanking {
     double total_bits = 0;
     double recent_bits = 0;
     uint32_t lacked_count = 0;
-    uint32_t jump_count = 0;  // Of those that the lookahead did not cover.
+    uint32_t jump_count = 0;  // Files out of order that were missed or far away.
     uint32_t distant_miss_count = 0;
     uint32_t position = 0;
     bool is_in_order = false;
@@ -76,7 +76,7 @@ class TraceRanking {
   std::array<Score, kMaxTracesPerSet> scores_{};
   uint32_t observed_count_ = 0;
   TraceMask eligible_traces_ = 0;
-  // Each of these has led, or was the best reader of a file that the earlier ones lacked.
+  // The traces that have led, or were the best reader of a file that all earlier members lacked.
   TraceMask covering_traces_ = 0;
   int leader_ = 0;
   bool is_unordered_ = false;

@@ -8,10 +8,10 @@ namespace zenith {
 namespace {
 
 constexpr size_t kMaxNearbyCursors = 32;
-// A subtree with more than this fraction of the traced bytes is no package.
+// A subtree with more than 1/kMinPackageCount of the traced bytes is no package.
 constexpr uint64_t kMinPackageCount = 4;
-// The job may skip the checkpoint of a chunk that it uses. So many chunks between two that it has
-// read count as used too, which leaves no holes in its report.
+// Up to this many unread chunks between two read ones count as used, because a job may use a chunk
+// without reading its checkpoint.
 constexpr size_t kMaxInferredGap = 2;
 constexpr uint64_t kDistantRefillBytes = kDistantWindowBytes / 8;
 
@@ -37,7 +37,8 @@ void TraceReplay::ObserveFile(uint32_t path_index) {
   const int leader = ranking_.leader();
   const int ordered_trace = ordered_cursor_.trace;
   const bool has_new_selection = ranking_.selection() != old_selection;
-  // The surroundings of a job without order are left to kNearby, which has the shorter queue.
+  // If `is_unordered`, `ordered_cursor_` starts at position 0 and stops following the job. kNearby,
+  // which has the shorter queue, covers its misses.
   const bool is_unordered = ranking_.IsUnordered();
   const bool has_new_mode = std::exchange(was_unordered_, is_unordered) != is_unordered;
   if (has_new_selection || has_new_mode ||
@@ -65,7 +66,7 @@ bool TraceReplay::ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_uni
     return false;
   }
   progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
-  // The selected traces lack this part of the file, so the others may know more of it.
+  // If no selected trace holds `unit`, predict the rest of its file from all eligible traces.
   const bool is_lacked = (model_.units()[unit].traces & ranking_.selection().traces) == 0;
   const Cursor group = FindFileGroup(unit);
   const TraceMask traces = is_lacked ? ranking_.eligible_traces() : ranking_.selection().traces;
@@ -83,7 +84,8 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
       (model_.units()[read_unit].traces & slow_start_.earlier_traces) == 0) {
     slow_start_.max_new_bytes += std::max(slow_start_.new_bytes, kSlowStartBytes);
   }
-  // A chunk of a union also holds the files of other programs, and one trace alone leaves holes.
+  // Infer a unit only if `best_reader` or half of `selected_traces` hold it. A chunk also holds
+  // units of other programs, and `best_reader` alone may lack some of this job's.
   const int best_reader = ranking_.FindBestReader(model_.units()[read_unit].path_index);
   const TraceMask selected_traces = ranking_.selection().traces;
   const auto is_probable = [&](TraceMask traces) {
@@ -216,7 +218,8 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
       group.name_traces = 1U << current.trace;
       continue;
     }
-    // A chunk is reported as a whole, and the job may reach two packages at unrelated times.
+    // For an unordered job, end the chunk at the boundary of `package`: a chunk is reported as a
+    // whole, and the job may use only one of two packages.
     if (model_.units()[unit].kind == StepKind::kRead &&
         (unit < package.index || unit >= package.end_index) && ranking_.IsUnordered()) {
       if (package.end_index > 0 && chunks.back().cost_bytes >= kMinChunkBytes) {
@@ -267,7 +270,7 @@ void TraceReplay::FillOrderedChunk() {
   uint64_t new_bytes = 0;
   for (const uint32_t unit : chunk.units) {
     const TraceUnit& item = model_.units()[unit];
-    // Names cost no bytes, and no read confirms them.
+    // Only reads count towards `new_bytes`. Lookups fetch nothing, and no checkpoint confirms them.
     if (item.kind == StepKind::kRead && (item.traces & slow_start_.earlier_traces) == 0)
       new_bytes += model_.GetCostBytes(unit, unit + 1);
   }

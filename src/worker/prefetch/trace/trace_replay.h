@@ -98,12 +98,13 @@ class TraceReplay {
   std::vector<bool> observed_files_;  // By path.
   Cursor ordered_cursor_;
   bool was_unordered_ = false;
-  // One file can make another trace lead, so what only the new leader predicts starts slowly.
+  // Limits the content that only a new leader predicts, because a single file can change the
+  // leader.
   struct SlowStart {
     TraceMask earlier_traces = UINT32_MAX;
     size_t first_chunk_index = 0;
     uint64_t new_bytes = 0;         // Content that was taken and that `earlier_traces` lack.
-    bool is_last_chunk_new = true;  // Most of it was such content.
+    bool is_last_chunk_new = true;  // Over half of the last chunk counted towards `new_bytes`.
     uint64_t max_new_bytes = UINT64_MAX / 2;
   };
   SlowStart slow_start_{.is_last_chunk_new = false};

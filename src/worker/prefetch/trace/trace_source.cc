@@ -24,7 +24,7 @@ void TraceSource::LoadTraces(size_t key, Builder build, LoadCallback callback) {
     if (!status.ok()) LogDebug("cannot load traces: {}", status);
     callback(std::exchange(*result, nullptr));
   };
-  // A job's start waits for this as for a read.
+  // The priority is kDemand, because a job's start waits for these traces.
   const auto start = [=, this] {
     context_.catalogs().RunOperation(FetchPriority::kDemand, attempt, finish);
   };

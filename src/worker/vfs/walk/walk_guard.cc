@@ -29,7 +29,8 @@ WalkGuard::EntryChanges WalkGuard::FindChanges(const Node& node, std::string_vie
     StatusOr<EntryPtr> old_entry = absl::UnknownError("");
     if (revision) {
       const TreeView tree = GetMemoryTree(*revision);
-      // No walk gets past an added directory, so all that is in a new release may be cached.
+      // Skip `path` if `old_parent` is no directory: no walk in the old revision reaches it, so the
+      // entries of a new release may be cached.
       const StatusOr<EntryPtr> old_parent = tree.FindEntry(parent_path);
       if (old_parent.ok() && !IsDirectory(old_parent->get())) continue;
       old_entry = tree.FindEntry(path);
@@ -101,7 +102,7 @@ bool WalkGuard::PassLinkGate(const Request& request, const Node& parent, const E
   const std::optional<Revision> next = gate_.GetNextRevision();
   if (!next || *next == parent.revision) return true;
   std::string path = JoinPath(parent.path, link.name);
-  // A link whose new version is not in the cache is taken to change.
+  // If `new_entry` is not in memory, assume that the link changes.
   const StatusOr<EntryPtr> new_entry = GetMemoryTree(*next).FindEntry(path);
   return (new_entry.ok() && !IsLinkRedirected(link, *new_entry)) ||
          gate_.TryPass(request, {std::move(path), link.symlink_target});
