@@ -11,7 +11,6 @@ import time
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
-from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -56,10 +55,6 @@ def mount(cluster):
     cluster.origin.send_signal(signal.SIGCONT)
 
 
-def get_metric(mount, name):
-    return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
-
-
 def assert_other_user_is_served(mount, *options):
     path = mount.path / "app/cached"
     assert run_zenith("run", mount.path, *options, "--", "cat", path).stdout == "content" * 5000
@@ -83,11 +78,11 @@ def start_user(mount, first_statement, last_statement=""):
 def test_unknown_names_delay_no_other_user_and_are_dropped_with_their_callers(mount, selector):
     # Answering all of these would take ten minutes.
     with start_user(mount, f"start_threads(lambda index: pin({selector}), 3500)"):
-        wait_until(lambda: get_metric(mount, "zenith_mount_pending_requests") > 2500)
+        wait_until(lambda: mount.get_metric("zenith_mount_pending_requests") > 2500)
         for options in ([], ["--tag=stable"], ["--revision=1"]):
             assert_other_user_is_served(mount, *options)
-        assert 2000 < get_metric(mount, "zenith_mount_pending_requests") < 3400
-    wait_until(lambda: get_metric(mount, "zenith_mount_pending_requests") == 1)
+        assert 2000 < mount.get_metric("zenith_mount_pending_requests") < 3400
+    wait_until(lambda: mount.get_metric("zenith_mount_pending_requests") == 1)
     assert mount.get_status()["problem"] == ""
 
 
@@ -101,7 +96,7 @@ def test_read_ahead_in_an_outage_delays_no_other_user_and_fails_no_read(cluster,
         "    os.posix_fadvise(file.fileno(), offset, size, os.POSIX_FADV_WILLNEED)")
     with start_user(mount, advise, "sys.stdout.write(file.read())") as user:
         assert_other_user_is_served(mount)
-        assert get_metric(mount, "zenith_mount_refused_requests_total") > 0
+        assert mount.get_metric("zenith_mount_refused_requests_total") > 0
         cluster.origin.send_signal(signal.SIGCONT)
         output = user.communicate(timeout=TIMEOUT_SECONDS)[0]
         assert list(map(int, output.split())) == list(range(PAGE_COUNT))
@@ -144,7 +139,7 @@ def test_lookups_in_a_large_root_in_an_outage_delay_no_job_start(cluster):
 
     def has_stopped_fetching():
         time.sleep(1)
-        byte_counts.append(get_metric(mount, "zenith_fetch_bytes_total"))
+        byte_counts.append(mount.get_metric("zenith_fetch_bytes_total"))
         return byte_counts[-4:] == byte_counts[-1:] * 4
 
     wait_until(has_stopped_fetching)

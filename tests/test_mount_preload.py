@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
-from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
 from harness.system_mount import start_reader
 
@@ -46,10 +45,6 @@ def mount(running_cluster, tmp_path):
     return running_cluster.start_mount()
 
 
-def get_metric(mount, name):
-    return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
-
-
 def check_files(release, file_count=FILE_COUNT):
     for name in list(FILES)[:file_count]:
         assert (release / name).read_bytes() == FILES[name]
@@ -72,10 +67,10 @@ def test_preloaded_files_are_not_requested_again(mount, is_pinned):
     tree = mount.path / (f".zenith/revisions/{mount.get_revision()}" if is_pinned else "")
     check_files(tree / "app", 2)
     total_size = FILE_COUNT * FILE_SIZE
-    wait_until(lambda: get_metric(mount, "zenith_mount_preloaded_bytes_total") > 0)
+    wait_until(lambda: mount.get_metric("zenith_mount_preloaded_bytes_total") > 0)
     check_files(tree / "app")
     # The kernel may drop a clean page at any time and request it again.
-    assert get_metric(mount, "zenith_mount_read_bytes_total") < 1.05 * total_size
+    assert mount.get_metric("zenith_mount_read_bytes_total") < 1.05 * total_size
 
 
 @pytest.mark.sanitizers

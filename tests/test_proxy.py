@@ -12,7 +12,6 @@ from harness.peers import start_introduced_mount
 from harness.repositories import get_status
 
 CONTENTS = {f"lib/{index:02}": random.Random(index).randbytes(500_000) for index in range(60)}
-TOTAL_BYTES = sum(map(len, CONTENTS.values()))
 
 
 @pytest.fixture

@@ -3,36 +3,19 @@
 #include <sys/stat.h>
 
 #include <filesystem>
-#include <fstream>
-#include <map>
-#include <random>
 
 #include "base/testing/status_matchers.h"
-#include "base/testing/temporary_directory.h"
 #include "publish/source.h"
-#include "publish/testing/fake_origin.h"
+#include "publish/testing/publish_fixture.h"
 
 namespace zenith {
 namespace {
 
-class PublisherTest : public testing::Test {
+class PublisherTest : public PublishFixture {
  protected:
   PublisherTest() {
     options_.thread_count = 4;
     options_.layout = {.block_bytes = 32 * kKiB, .pack_bytes = 256 * kKiB, .zstd_level = 1};
-  }
-
-  std::string MakeRandomBytes(size_t size) {
-    std::string bytes(size, '\0');
-    for (char& byte : bytes) byte = static_cast<char>(generator_());
-    return bytes;
-  }
-
-  void WriteFile(const std::string& path, const std::string& content) {
-    const std::filesystem::path full_path = source_.GetPath(path);
-    std::filesystem::create_directories(full_path.parent_path());
-    std::ofstream(full_path) << content;
-    files_[path] = content;
   }
 
   void WriteRandomFiles(const std::string& directory, int count, size_t size) {
@@ -55,13 +38,6 @@ class PublisherTest : public testing::Test {
       EXPECT_TRUE(origin_.ReadContent(*entry).value() == content) << path;
     }
   }
-
-  std::mt19937 generator_{1};
-  TemporaryDirectory source_;
-  std::map<std::string, std::string> files_;
-  FakeOrigin origin_;
-  PublishOptions options_;
-  std::unique_ptr<PublishStats> stats_;
 };
 
 TEST_F(PublisherTest, RandomEditsPublishExactlyTheSource) {

@@ -66,6 +66,9 @@ class Mount(Process):
         super().kill()
         subprocess.run(["umount", "--force", "--lazy", self.path], capture_output=True)
 
+    def get_metric(self, name):
+        return sum_metric(run_zenith("status", self.path, "--metrics").stdout, name)
+
     def get_status(self):
         return json.loads(run_zenith("status", self.path, "--json").stdout)
 

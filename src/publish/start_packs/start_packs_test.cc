@@ -1,15 +1,11 @@
 #include <filesystem>
-#include <fstream>
-#include <map>
-#include <random>
 #include <set>
 
 #include "base/testing/status_matchers.h"
-#include "base/testing/temporary_directory.h"
 #include "catalog/tree_editor.h"
 #include "format/trace.h"
 #include "publish/publisher.h"
-#include "publish/testing/fake_origin.h"
+#include "publish/testing/publish_fixture.h"
 
 namespace zenith {
 namespace {
@@ -24,7 +20,7 @@ uint64_t GetReadBytes(const Profile& profile) {
 }
 
 // Content is random, so stored sizes equal content sizes.
-class StartPacksTest : public testing::Test {
+class StartPacksTest : public PublishFixture {
  protected:
   struct Fetched {
     std::set<BlockRef> blocks;
@@ -39,19 +35,6 @@ class StartPacksTest : public testing::Test {
     options_.start_packs.zstd_level = 1;
     WriteFile("lib/a.so.1", MakeRandomBytes(kLibraryBytes));
     WriteFile("lib/b.so", MakeRandomBytes(kLibraryBytes));
-  }
-
-  std::string MakeRandomBytes(size_t size) {
-    std::string bytes(size, '\0');
-    for (char& byte : bytes) byte = static_cast<char>(generator_());
-    return bytes;
-  }
-
-  void WriteFile(const std::string& path, const std::string& content) {
-    const std::filesystem::path full_path = source_.GetPath(path);
-    std::filesystem::create_directories(full_path.parent_path());
-    std::ofstream(full_path) << content;
-    files_[path] = content;
   }
 
   // Reads one page in every `stride`, from the last to the first.
@@ -105,13 +88,7 @@ class StartPacksTest : public testing::Test {
     return fetched;
   }
 
-  std::mt19937 generator_{1};
-  TemporaryDirectory source_;
-  std::map<std::string, std::string> files_;
-  FakeOrigin origin_;
   const TreeReader reader_{origin_.objects().GetLoader()};
-  PublishOptions options_;
-  std::unique_ptr<PublishStats> stats_;
 };
 
 TEST_F(StartPacksTest, GivesEachProfileDensePacks) {
