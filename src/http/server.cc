@@ -256,16 +256,16 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions 
   }
 }
 
-HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count,
-                                size_t max_queued_requests) {
+HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count) {
   struct State {
-    State(BlockingHttpHandler function, int max_threads, size_t max_queued_tasks)
-        : handler(std::move(function)), pool("http-handler", max_threads, max_queued_tasks) {}
+    State(BlockingHttpHandler function, int max_threads)
+        : handler(std::move(function)),
+          pool("http-handler", max_threads, http_tuning::kMaxQueuedRequests) {}
 
     BlockingHttpHandler handler;
     ThreadPool pool;  // Destroyed first, so its tasks may use `handler`.
   };
-  const auto state = std::make_shared<State>(std::move(handler), thread_count, max_queued_requests);
+  const auto state = std::make_shared<State>(std::move(handler), thread_count);
   return [state](HttpRequest request, const HttpResponder& responder) {
     const bool is_queued =
         state->pool.TrySubmit([&handler = state->handler, request = std::move(request), responder] {

@@ -56,9 +56,8 @@ using HttpHandler = std::function<void(HttpRequest request, HttpResponder respon
 using BlockingHttpHandler = std::function<HttpResponse(const HttpRequest& request)>;
 
 // Returns a handler that runs `handler` on `thread_count` threads of its own, and answers 503 while
-// `max_queued_requests` requests wait for one. Destroying its last copy joins the threads.
-HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count,
-                                size_t max_queued_requests = 1024);
+// kMaxQueuedRequests requests wait for one. Destroying its last copy joins the threads.
+HttpHandler MakeBlockingHandler(BlockingHttpHandler handler, int thread_count);
 
 // BBR does not restart slow start on an idle connection, which matters on a WAN. On a LAN its
 // pacing only costs CPU time. See journal/wan-connections.md.

@@ -51,6 +51,8 @@ inline constexpr std::chrono::milliseconds kSweepInterval = 500ms;
 inline constexpr std::chrono::milliseconds kCrowdedIdleTimeout = 1s;
 // The pause in accepting while descriptors or connection slots have run out.
 inline constexpr std::chrono::milliseconds kAcceptRetryInterval = 20ms;
+// Bounds the memory of the requests that wait for a thread of a blocking handler.
+inline constexpr size_t kMaxQueuedRequests = 1024;
 // A connection yields to the others of its loop after sending this much.
 inline constexpr uint64_t kMaxBytesPerTurn = kMiB;
 // How long input is discarded before a close, whose reset could otherwise destroy the response.

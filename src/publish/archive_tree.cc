@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
 constexpr size_t kChildrenPerPage = 64;
 constexpr int kMaxForwardLinkCount = 32;
-constexpr int kMaxSymlinkCount = 40;
 constexpr std::string_view kWhiteoutPrefix = ".wh.";
 constexpr std::string_view kOpaqueWhiteoutName = ".wh..wh..opq";
 constexpr uint64_t kNoDirectoryId = INT64_MAX;  // No record has it as its parent.
@@ -101,9 +101,9 @@ StatusOr<TreePath> ArchiveTree::ResolveSymlinks(std::span<const std::string> pat
       directory_ids.push_back(GetDirectoryId(record));
       continue;
     }
-    if (++symlink_count > kMaxSymlinkCount) {
+    if (++symlink_count > publish_tuning::kMaxSymlinkCount) {
       return InvalidArgumentError("{} passes more than {} symlinks", Quote(FormatTreePath(path)),
-                                  kMaxSymlinkCount);
+                                  publish_tuning::kMaxSymlinkCount);
     }
     if (record->entry.symlink_target.starts_with('/')) resolved.clear();
     const std::vector<std::string_view> names = SplitText(record->entry.symlink_target, '/');

@@ -4,11 +4,10 @@
 
 #include "fetch/latest_manifest.h"
 #include "publish/content_streamer.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
-
-constexpr int kMaxSymlinkCount = 40;
 
 // Adds the components of `path` to `names`, whose last element is the next to look up.
 void PushComponents(std::string_view path, std::vector<std::string>& names) {
@@ -81,8 +80,9 @@ StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::str
     } else if (child->symlink_target.starts_with('/')) {
       return NotFoundError("{} leads out of the repository, to {}", Quote(path),
                            Quote(child->symlink_target));
-    } else if (++symlink_count > kMaxSymlinkCount) {
-      return NotFoundError("{} passes more than {} symlinks", Quote(path), kMaxSymlinkCount);
+    } else if (++symlink_count > publish_tuning::kMaxSymlinkCount) {
+      return NotFoundError("{} passes more than {} symlinks", Quote(path),
+                           publish_tuning::kMaxSymlinkCount);
     } else {
       PushComponents(child->symlink_target, names);
     }

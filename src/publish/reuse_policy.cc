@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "publish/tuning.h"
+
 namespace zenith {
 namespace {
 
@@ -113,9 +115,11 @@ std::vector<int> ReusePolicy::DecideWindow() {
 
   // Spend the rewrite budget first on sparse packs, which cost the fewest bytes to abandon, then on
   // blocks, whose unused bytes every worker downloads, and then on the other packs.
-  AbandonContainers(&StoredCopy::pack, options_.sparse_pack_utilization, true, references);
-  AbandonContainers(&StoredCopy::block, options_.sufficient_block_utilization, false, references);
-  AbandonContainers(&StoredCopy::pack, options_.sufficient_pack_utilization, false, references);
+  AbandonContainers(&StoredCopy::pack, publish_tuning::kSparsePackUtilization, true, references);
+  AbandonContainers(&StoredCopy::block, publish_tuning::kSufficientBlockUtilization, false,
+                    references);
+  AbandonContainers(&StoredCopy::pack, publish_tuning::kSufficientPackUtilization, false,
+                    references);
 
   previous_utilization_.clear();
   for (const Reference& reference : references) {

@@ -11,15 +11,11 @@ namespace zenith {
 
 // See journal/deduplication.md for the measurements behind the defaults.
 struct ReuseOptions {
-  // A block or pack of which the publish uses at least this fraction is always reused.
-  double sufficient_block_utilization = 0.5;
-  double sufficient_pack_utilization = 0.6;
   // Bytes that may be stored again per byte of new content. This bounds the storage overhead.
   double rewrite_ratio = 0.48;
   // Bytes that may be stored again per byte of known content, so that a release with little new
-  // content can still avoid the packs of which it uses less than `sparse_pack_utilization`.
+  // content can still avoid the packs of which it uses less than kSparsePackUtilization.
   double sparse_pack_rewrite_ratio = 0.005;
-  double sparse_pack_utilization = 0.125;
 };
 
 // The part of a container, a block or a pack, that a piece takes up.

@@ -11,6 +11,9 @@ namespace zenith::publish_tuning {
 
 using namespace std::chrono_literals;
 
+// The symlinks that one path may pass, as in Linux.
+inline constexpr int kMaxSymlinkCount = 40;
+
 // Reading the source.
 
 // A publish walks its source more than once. This many entries, about 64 MiB, are read only once.
@@ -44,6 +47,11 @@ inline constexpr int kDownloadThreadCount = 16;
 
 // The content whose reuse is decided together, and which stays in memory until then.
 inline constexpr uint64_t kDeduplicationWindowBytes = 64 * kMiB;
+// A block or pack of which the publish uses at least this fraction is always reused.
+inline constexpr double kSufficientBlockUtilization = 0.5;
+inline constexpr double kSufficientPackUtilization = 0.6;
+// A pack of which it uses less is abandoned first. See ReuseOptions for the budgets.
+inline constexpr double kSparsePackUtilization = 0.125;
 // Converts the stored size of a pack to the size of its content.
 inline constexpr uint64_t kTypicalCompressionRatio = 3;
 // A piece that was written within this many blocks is reused, since a new copy would be as near.

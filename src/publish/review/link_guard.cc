@@ -13,8 +13,6 @@ namespace {
 
 using namespace publish_tuning;
 
-constexpr int kMaxSymlinkCount = 40;  // As in Linux.
-
 enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };
 
 // Follows symlinks in one tree, as a mount would.
