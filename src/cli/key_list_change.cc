@@ -32,8 +32,8 @@ StatusOr<int> TryToChangeKeyList(const CommitOptions& options, const KeyListEdit
   const StatusOr<std::string> next_list =
       SignNextKeyList(options, edit, root_key, manifest, current_list);
   if (!next_list.ok() && options.client.publish_id.empty()) return next_list.status();
-  // A repeated command cannot make its edit again. It sends the current list instead, which the
-  // origin refuses as a conflict unless it has applied that publish id.
+  // If the command is repeated with its `publish_id`, the edit may fail because it was applied.
+  // Then send `current_list`, which the origin refuses as a conflict unless it has applied that id.
   StatusOr<int> exit_code = CommitAndPrint(
       *origin, {Operation::MakeSetKeyList(next_list.value_or(current_list))}, options.json);
   if (!next_list.ok() && absl::IsAborted(exit_code.status())) return next_list.status();

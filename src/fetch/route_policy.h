@@ -117,7 +117,7 @@ class RoutePolicy {
   RoutePlanner planner_{context_, request_};
   std::list<AttemptPointer> attempts_;  // In flight.
   std::optional<Comparison> comparison_;
-  // At a site with backup proxies: since when every primary is asked for a stalled transfer.
+  // When this stalled transfer began to ask every primary proxy. Used only with backup proxies.
   std::optional<MonotonicTime> stall_time_;
   bool is_demand_ = false;
   bool is_running_ = false;           // Neither queued nor suspended.

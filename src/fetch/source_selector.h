@@ -119,7 +119,7 @@ class SourceSelector {
     int failure_count = 0;      // Since the last verified object.
     int max_failure_count = fetch_tuning::kMaxBackoffDoublings;
     bool is_slow = false;
-    // Set while only a manifest failure via this proxy demotes it.
+    // The proxy through which a manifest request failed, if that is the only cause of the demotion.
     std::optional<int> manifest_failure_proxy;
     MonotonicTime backoff_end;
 

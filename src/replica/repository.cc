@@ -151,8 +151,8 @@ void Repository::RecordManifestFingerprint(uint64_t revision) {
   if (file.ok()) (*file)->WriteAt(0, FormatManifestRecord(revision, manifest_path_)).IgnoreError();
 }
 
-// A restore either brings back the record of its manifest, whose inode it cannot reproduce, or
-// leaves the record of a later one. Returns nullopt if the record is absent or lags.
+// True if the recorded fingerprint is of a later revision than the head, or of the head with
+// another inode, as after a restore. Returns nullopt if the record is absent or lags.
 std::optional<bool> Repository::IsManifestRestored() const {
   const std::string record =
       ReadFile(file_system_, state_directory_ + kManifestRecordName, kKiB).value_or("");

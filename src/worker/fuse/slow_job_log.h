@@ -37,7 +37,8 @@ class SlowJobLog {
   // Returns the lines that are due.
   std::vector<std::string> AddSample(std::span<const Wait> waits, Duration interval,
                                      MonotonicTime now);
-  // If false, AddSample must still be called.
+  // True if no job is tracked. Otherwise keep calling AddSample, which logs the jobs that stop
+  // waiting.
   bool IsEmpty() const { return jobs_.empty(); }
 
  private:

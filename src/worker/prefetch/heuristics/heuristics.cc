@@ -47,7 +47,8 @@ void Heuristics::ObserveListing(const Access& access) {
   recent_directories_.Add(path);
   if (recent_directories_.size() < RecentPaths::kCapacity) return;
   const ObjectRef& root = access.tree.revision.root;
-  // The executor sees only reads, so a listing confirms its part of a catalog here.
+  // The executor confirms only reads, so confirm the listed entries' share of the catalog budget
+  // here.
   if (const EntryPtr directory = FindEntry(context_.catalogs().memory_reader(), root, path);
       IsDirectory(directory.get())) {
     const uint64_t name_count = std::min(directory->listing->name_count(), kMaxSubtreeEntries);
