@@ -12,7 +12,6 @@ import time
 import pytest
 
 from harness import run_zenith, wait_until
-from harness.cluster import sum_metric
 from harness.traces import (
     encode_report,
     list_reads,
@@ -40,14 +39,10 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)
                                 reason="preloading needs root and two cores")
 
 
-def get_metric(mount, name):
-    return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
-
-
 def wait_for_final_value(mount, name):
     """Returns the metric once it has stopped growing. On a loaded machine it may be too low."""
     previous_value = None
-    while (value := get_metric(mount, name)) != previous_value:
+    while (value := mount.get_metric(name)) != previous_value:
         previous_value = value
         time.sleep(0.1)
     return value
@@ -119,16 +114,16 @@ def test_a_variant_is_preloaded_while_its_job_pauses(cluster, release, names, fi
     mount = cluster.start_mount("--no-trace-reports")
     content_bytes = len(names) * FILE_BYTES
     check_files(mount, release, first_names)
-    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * content_bytes,
+    wait_until(lambda: mount.get_metric(PRELOADED_BYTES) > 0.9 * content_bytes,
                "the preloading of the job's files")
-    first_miss_count = get_metric(mount, MISSES)
+    first_miss_count = mount.get_metric(MISSES)
     check_files(mount, release, names)
     # The release has about 500 blocks, and the job about 2,400 files.
-    assert get_metric(mount, MISSES) - first_miss_count < 60
-    assert get_metric(mount, LAN_REQUESTS) < 250
-    assert get_metric(mount, LAN_BYTES) < 1.15 * content_bytes / COMPRESSION_RATIO
-    assert get_metric(mount, KERNEL_READS) < len(names) / 5
-    assert get_metric(mount, KERNEL_LOOKUPS) < len(names) / 4
+    assert mount.get_metric(MISSES) - first_miss_count < 60
+    assert mount.get_metric(LAN_REQUESTS) < 250
+    assert mount.get_metric(LAN_BYTES) < 1.15 * content_bytes / COMPRESSION_RATIO
+    assert mount.get_metric(KERNEL_READS) < len(names) / 5
+    assert mount.get_metric(KERNEL_LOOKUPS) < len(names) / 4
 
 
 def test_a_job_does_not_report_the_files_of_an_unconfirmed_trace_that_it_skips(cluster):
@@ -143,7 +138,7 @@ def test_a_job_does_not_report_the_files_of_an_unconfirmed_trace_that_it_skips(c
     mount = cluster.start_mount()
     names = traced_names[::2]
     check_files(mount, contents, names[:5])
-    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * len(traced_names) * FILE_BYTES,
+    wait_until(lambda: mount.get_metric(PRELOADED_BYTES) > 0.9 * len(traced_names) * FILE_BYTES,
                "the preloading of the trace")
     check_files(mount, contents, names)
 
@@ -166,7 +161,7 @@ def test_a_warm_job_has_its_names_preloaded_after_an_unrelated_publish(cluster, 
                   for name in (LAN_BYTES, MISSES, KERNEL_LISTINGS, KERNEL_LOOKUPS)}
 
     def get_increase(name):
-        return get_metric(mount, name) - old_counts[name]
+        return mount.get_metric(name) - old_counts[name]
 
     # A listing hides most lookups of a directory, so replay starts only after several directories.
     check_files(mount, release, SEEN_NAMES[:150], tree)
@@ -211,7 +206,7 @@ def test_direct_reads_of_the_pages_around_checkpoints_are_correct(cluster):
     files = publish_with_profile(cluster, contents, format_reads(contents, contents))
     mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, files, ["bin/job", "lib/0000"])
-    wait_until(lambda: get_metric(mount, PRELOADED_BYTES) > 0.9 * sum(sizes), "the replay")
+    wait_until(lambda: mount.get_metric(PRELOADED_BYTES) > 0.9 * sum(sizes), "the replay")
     page = mmap.mmap(-1, mmap.PAGESIZE)
     for name, content in contents.items():
         descriptor = os.open(mount.path / "app/v2" / name, os.O_RDONLY | os.O_DIRECT)
@@ -227,7 +222,7 @@ def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
     contents = publish_with_profile(cluster, contents, profile_lines)
     mount = cluster.start_mount("--no-prefetch")
     check_files(mount, contents, ["bin/job", *names])
-    needed_bytes = get_metric(mount, LAN_BYTES)
+    needed_bytes = mount.get_metric(LAN_BYTES)
     mount.stop()
 
     if is_cache_warm:
@@ -238,8 +233,8 @@ def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
         mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, contents, ["bin/job", names[0]])
     # Stored content spends the budget too, so compressible content can exhaust it with few fetches.
-    wait_until(lambda: max(get_metric(mount, LAN_BYTES),
-                           get_metric(mount, PRELOADED_BYTES) / CONTENT_BYTES_PER_LAN_BYTE)
+    wait_until(lambda: max(mount.get_metric(LAN_BYTES),
+                           mount.get_metric(PRELOADED_BYTES) / CONTENT_BYTES_PER_LAN_BYTE)
                > INITIAL_WASTE_BYTES / 2, "the replay")
     group_size = max(len(names) // 12, 1)
     for index in range(0, len(names), group_size):
