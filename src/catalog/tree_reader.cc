@@ -141,6 +141,7 @@ StatusOr<std::vector<FileExtent>> TreeReader::GetExtents(const Entry& file, uint
     }
     position += page.length;
   }
+  if (relocator_) ZENITH_RETURN_IF_ERROR(relocator_(*this, extents));
   return extents;
 }
 

@@ -36,9 +36,14 @@ class TreeReader {
  public:
   static constexpr uint64_t kDefaultCacheBytes = 64 * kMiB;
 
-  explicit TreeReader(ObjectLoader loader, std::shared_ptr<CatalogCache> cache =
-                                               std::make_shared<CatalogCache>(kDefaultCacheBytes))
-      : loader_(std::move(loader)), cache_(std::move(cache)) {}
+  // May replace the results of GetExtents by extents with the same bytes.
+  using Relocator = std::function<Status(const TreeReader& reader, std::span<FileExtent> extents)>;
+
+  explicit TreeReader(
+      ObjectLoader loader,
+      std::shared_ptr<CatalogCache> cache = std::make_shared<CatalogCache>(kDefaultCacheBytes),
+      Relocator relocator = nullptr)
+      : loader_(std::move(loader)), cache_(std::move(cache)), relocator_(std::move(relocator)) {}
 
   // Returns the top listing of a catalog.
   StatusOr<ListingPtr> LoadCatalog(const ObjectRef& catalog) const;
@@ -72,6 +77,7 @@ class TreeReader {
 
   ObjectLoader loader_;
   std::shared_ptr<CatalogCache> cache_;
+  Relocator relocator_;
 };
 
 }  // namespace zenith

@@ -127,19 +127,18 @@ class ClientImpl final : public Client {
   CacheWriter writer_{*disk_, *catalog_cache_, *errors_};
   BlockStore blocks_{*fetcher_, *disk_, writer_, *errors_, options_.fetch.timeout};
   ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};
-  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_};
+  RefreshLimiter refresh_limiter_{[this](bool) { return tracker_.Refresh(/*bypass_cache=*/true); }};
+  ExtentRelocator relocator_{
+      blocks_,
+      {[this] { return tracker_.GetManifest(); },
+       [this] { return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait); }}};
+  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_, &relocator_};
   BlockCache block_cache_{[this] {
     const uint64_t catalog_bytes = GetShareBytes(kCatalogMemory);
     return GetShareBytes(kDecodedBlockMemory) + catalog_bytes -
            std::min(catalog_cache_->GetTotalCost(), catalog_bytes);
   }};
-  RefreshLimiter refresh_limiter_{[this](bool) { return tracker_.Refresh(/*bypass_cache=*/true); }};
-  ExtentRelocator relocator_{
-      blocks_,
-      catalogs_,
-      {[this] { return tracker_.GetManifest(); },
-       [this] { return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait); }}};
-  FileReader files_{blocks_, catalogs_, block_cache_, relocator_};
+  FileReader files_{blocks_, catalogs_, block_cache_};
   PrefetchExecutor executor_{*fetcher_, blocks_, block_cache_, catalogs_,
                              std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes())};
   PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, executor_, *errors_, prefetch_pool_},

@@ -11,10 +11,11 @@ StatusOr<std::string> CopyBytes(const StatusOr<SharedBytes>& bytes) {
 }  // namespace
 
 CatalogStore::CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache,
-                           ThreadPool& pool)
+                           ThreadPool& pool, ExtentRelocator* relocator)
     : blocks_(blocks),
       cache_(std::move(cache)),
       pool_(pool),
+      relocator_(relocator),
       blocking_reader_([this](const ObjectRef& object) { return WaitForObject(object); }, cache_),
       local_reader_(
           [this](const ObjectRef& object) -> StatusOr<std::string> {
@@ -64,7 +65,10 @@ void CatalogStore::StartLoad(const ObjectRef& object, FetchPriority priority) {
 TreeReader CatalogStore::MakeReader(LoadContext& loads) {
   return TreeReader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
-      cache_);
+      cache_,
+      [this, &loads](const TreeReader& reader, std::span<FileExtent> extents) {
+        return relocator_ ? relocator_->RelocateExtents(reader, extents, loads) : OkStatus();
+      });
 }
 
 TreeReader CatalogStore::MakeCacheReader(LoadContext& loads) {

@@ -6,6 +6,7 @@
 
 #include "catalog/tree_reader.h"
 #include "worker/content/block_store.h"
+#include "worker/content/extent_relocator.h"
 
 namespace zenith {
 
@@ -13,7 +14,8 @@ namespace zenith {
 class CatalogStore {
  public:
   // Attempts that follow a wait run on `pool`.
-  CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache, ThreadPool& pool);
+  CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache, ThreadPool& pool,
+               ExtentRelocator* relocator = nullptr);
 
   // Returns the verified bytes of any object, or a pending error.
   StatusOr<SharedBytes> LoadObject(const ObjectRef& object, LoadContext& loads);
@@ -23,7 +25,8 @@ class CatalogStore {
   // Starts to load `object` into memory.
   void StartLoad(const ObjectRef& object, FetchPriority priority);
 
-  // Returns a reader that returns pending errors. It must not outlive `loads`.
+  // Returns a reader that returns pending errors and relocated extents. It must not outlive
+  // `loads`.
   TreeReader MakeReader(LoadContext& loads);
   // Like MakeReader, but what is not in memory or in the disk cache is kUnavailable.
   TreeReader MakeCacheReader(LoadContext& loads);
@@ -46,6 +49,7 @@ class CatalogStore {
   BlockStore& blocks_;
   const std::shared_ptr<CatalogCache> cache_;
   ThreadPool& pool_;
+  ExtentRelocator* const relocator_;
   const TreeReader blocking_reader_;
   const TreeReader local_reader_;
   const TreeReader memory_reader_;

@@ -6,7 +6,8 @@
 
 namespace zenith {
 
-Status ExtentRelocator::RelocateExtents(std::span<FileExtent> extents, LoadContext& loads) {
+Status ExtentRelocator::RelocateExtents(const TreeReader& reader, std::span<FileExtent> extents,
+                                        LoadContext& loads) {
   const auto has_failed = [&](const FileExtent& item) {
     const auto outcome = item.extent.block ? loads.FindOutcome(*item.extent.block) : std::nullopt;
     return outcome && !outcome->ok();
@@ -29,7 +30,6 @@ Status ExtentRelocator::RelocateExtents(std::span<FileExtent> extents, LoadConte
   const bool has_adopted_purge = !is_first_read && first_revision != manifest.purge_revision;
   if (manifest.purge_revision == 0 || !(has_adopted_purge || has_failed_load_)) return OkStatus();
 
-  const TreeReader reader = catalogs_.MakeReader(loads);
   for (FileExtent& item : extents) {
     const std::optional<BlockRef>& block = item.extent.block;
     if (!block || (blocks_.Locate(*block) == BlockStore::Location::kLocal && !has_failed(item))) {

@@ -6,8 +6,9 @@
 #include <memory>
 #include <span>
 
+#include "catalog/tree_reader.h"
 #include "format/trust.h"
-#include "worker/content/catalog_store.h"
+#include "worker/content/block_store.h"
 
 namespace zenith {
 
@@ -21,12 +22,13 @@ class ExtentRelocator {
     std::function<Status()> refresh;  // Blocks.
   };
 
-  ExtentRelocator(BlockStore& blocks, CatalogStore& catalogs, ManifestSource source)
-      : blocks_(blocks), catalogs_(catalogs), source_(std::move(source)) {}
+  ExtentRelocator(BlockStore& blocks, ManifestSource source)
+      : blocks_(blocks), source_(std::move(source)) {}
 
   // Changes those of `extents` whose block is neither cached nor available any more. The only error
-  // is a pending one.
-  Status RelocateExtents(std::span<FileExtent> extents, LoadContext& loads);
+  // is a pending one. `reader` loads through `loads`.
+  Status RelocateExtents(const TreeReader& reader, std::span<FileExtent> extents,
+                         LoadContext& loads);
 
   void Stop() { refresh_pool_.WaitUntilIdle(); }
 
@@ -34,7 +36,6 @@ class ExtentRelocator {
   static constexpr uint64_t kUnknownRevision = UINT64_MAX;
 
   BlockStore& blocks_;
-  CatalogStore& catalogs_;
   const ManifestSource source_;
   std::atomic<uint64_t> first_purge_revision_ = kUnknownRevision;  // At the first read.
   std::atomic<bool> has_failed_load_ = false;

@@ -37,7 +37,7 @@ StatusOr<std::string> FileReader::ReadRange(const Entry& file, uint64_t offset, 
 
 Status FileReader::CopyRange(const Entry& file, uint64_t offset, std::span<char> output,
                              LoadContext& loads, bool is_for_kernel) {
-  ZENITH_ASSIGN_OR_RETURN(std::vector<FileExtent> extents,
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
                           catalogs_.MakeReader(loads).GetExtents(file, offset, output.size()));
   if (extents.size() == 1 && extents.front().extent.block) {
     const auto& [file_offset, extent] = extents.front();
@@ -45,7 +45,6 @@ Status FileReader::CopyRange(const Entry& file, uint64_t offset, std::span<char>
                          output.size()};
     if (cache_.TakePart(part, output)) return OkStatus();
   }
-  ZENITH_RETURN_IF_ERROR(relocator_.RelocateExtents(extents, loads));
   // These references keep every block available, whatever the caches evict meanwhile.
   std::vector<StoredBlock> stored_blocks;
   std::vector<DecodedBlockPtr> decoded_blocks;

@@ -7,7 +7,6 @@
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
 #include "worker/content/catalog_store.h"
-#include "worker/content/extent_relocator.h"
 
 namespace zenith {
 
@@ -24,9 +23,8 @@ struct ReadCounters {
 // Both methods return a pending error while `loads` waits. Thread-safe.
 class FileReader {
  public:
-  FileReader(BlockStore& blocks, CatalogStore& catalogs, BlockCache& cache,
-             ExtentRelocator& relocator)
-      : blocks_(blocks), catalogs_(catalogs), cache_(cache), relocator_(relocator) {}
+  FileReader(BlockStore& blocks, CatalogStore& catalogs, BlockCache& cache)
+      : blocks_(blocks), catalogs_(catalogs), cache_(cache) {}
 
   // Fills `output` for the kernel with the bytes of `file` at `offset`, which must all exist.
   Status Read(const Entry& file, uint64_t offset, std::span<char> output, LoadContext& loads);
@@ -45,7 +43,6 @@ class FileReader {
   BlockStore& blocks_;
   CatalogStore& catalogs_;
   BlockCache& cache_;
-  ExtentRelocator& relocator_;
   ReadCounters counters_;
 };
 
