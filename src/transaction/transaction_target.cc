@@ -168,10 +168,11 @@ StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& 
   if (record && record->root.hash.ToHex() == base.root_hash) {
     return store.reader().LoadRoot(record->root);
   }
+  const bool may_be_purged =
+      record && store.origin().base_manifest().purge_revision > base.revision;
   return AbortedError(
-      "conflict: this transaction began at revision {}, which the origin no longer has; resume it "
-      "with --rebase",
-      base.revision);
+      "conflict: this transaction began at revision {}, which {}; resume it with --rebase",
+      base.revision, may_be_purged ? "a purge has changed" : "the origin no longer has");
 }
 
 }  // namespace zenith
