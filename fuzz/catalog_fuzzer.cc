@@ -1,5 +1,6 @@
-// Decodes catalogs and extent pages. Whatever decodes must survive a round trip.
+// Decodes catalogs, extent pages and purge lists. Whatever decodes must survive a round trip.
 #include "base/byte_stream.h"
+#include "catalog/purge_list.h"
 #include "format/catalog_codec.h"
 #include "format/catalog_columns.h"
 #include "format/references.h"
@@ -7,8 +8,21 @@
 namespace zenith {
 namespace {
 
+void ReadPurgeList(std::string_view bytes) {
+  const TreeReader reader([&](const ObjectRef&) { return std::string(bytes); });
+  const Manifest manifest{.purge_list = MakeObjectRef(bytes)};
+  GetInventoryId(reader, manifest).IgnoreError();
+  LoadInventory(reader, manifest).IgnoreError();
+  for (const Hash& pack : ListPurgedPacks(reader, manifest).value_or(std::vector<Hash>())) {
+    // In the golden file, the block has the hash of its pack.
+    const BlockRef block{{pack, 10}, 0, 10, 10, pack};
+    RelocateExtent(reader, manifest, {block, 0, 1}).IgnoreError();
+  }
+}
+
 void CheckObject(std::string_view bytes) {
   if (const auto listing = DecodeCatalog(bytes); listing.ok()) {
+    ReadPurgeList(bytes);
     const auto decoded = DecodeCatalog(EncodeCatalog(**listing));
     ZENITH_CHECK(decoded.ok() && **decoded == **listing);
     ZENITH_CHECK(ListReferences(**decoded) == ListReferences(**listing));

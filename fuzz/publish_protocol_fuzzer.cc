@@ -4,6 +4,7 @@
 
 #include "format/publish_messages.h"
 #include "format/publish_request.h"
+#include "origin/purge/purge_messages.h"
 
 namespace zenith {
 namespace {
@@ -23,6 +24,12 @@ void CheckInput(std::string_view input) {
         std::ranges::count(change_set->operations, Operation::Type::kSetMessage,
                            &Operation::type) == std::ssize(change_set->operations);
     ZENITH_CHECK(DescribeChangeSet(*change_set).empty() == has_only_messages);
+  }
+  DecodePurgeReport(input).IgnoreError();
+  if (const StatusOr<PurgeRequest> request = DecodePurgeRequest(input); request.ok()) {
+    ContainsFingerprint(input, request->fingerprints);
+    ZENITH_CHECK(DecodePurgeRequest(EncodePurgeRequest(*request)).value().fingerprints.hashes() ==
+                 request->fingerprints.hashes());
   }
   CheckMessage(DecodeBeginMessage, input);
   CheckMessage(DecodeBeginReply, input);

@@ -24,11 +24,11 @@ The price is that one revision number has had two roots.
 
 ## Decisions
 
-- **One commit.** New packs and catalogs are only added, and one manifest switches to them. Deletion follows from the manifest's purge list,
-  with no other state. A crash at any step, a server that was down and a restored backup are therefore one case.
+- **One commit.** New packs and catalogs are only added, and one manifest switches to them. Deletion follows from the manifest's purge list.
+  A crash at any step, a server that was down and a restored backup are therefore one case.
 - **The list is made of catalogs in the revision index,** so released replicas copy it for their mirrors and proxies.
 - **A server deletes a listed pack only after marking from its manifest.** That costs a walk of all catalogs for each purge, but no error in the
-  list can lose a file. A proxy only declines to cache a listed pack, so a forged list costs no read either. With `--trust`, it verifies the manifest first.
+  list can lose a file. A proxy only declines to cache a listed pack, so a forged list costs only cache hits. With `--trust`, it verifies the manifest first.
 - **Replaced catalogs stay,** as packs of files in the index. Otherwise the next `gc` would break running jobs.
 - **Packs are deterministic,** so publishing the same file again can produce a listed pack. That commit takes it off the list. Refusing it was
   rejected, because a mistaken purge could then never be repaired.
@@ -37,6 +37,29 @@ The price is that one revision number has had two roots.
 - **Dead copies need a scan.** After `repack` and an expiry, pages of a file remain in packs that no catalog connects with it. The
   deduplication index knows only whole small files, and may be lost. So the origin searches all packs for a rolling hash of each page. Samples
   of 32 bytes were rejected: those of an ELF file would match most packs. A match only drops bytes that no retained file uses.
+
+## Packs that the origin has collected
+
+A model's review ran `rm`, `gc --keep 0 --grace 0` and only then `purge`. The origin found nothing and committed nothing, and the command
+exited with 0 while the replica and the proxy still served the pack. The origin cannot search a pack that it no longer has.
+
+| Option | Why not |
+|---|---|
+| Publish the fingerprints, and let each server scan | The rolling hash is linear, so it reveals a short secret. A proxy with 1 TB would scan for 3.6 core-hours. |
+| List every pack that `gc` has ever deleted | The list grows without bound, and a restored origin has forgotten it. |
+| Empty the proxies, and collect the replicas without a grace period | Every site goes cold at once. |
+| **Publish an inventory of what the origin has searched** | Chosen. 8 bytes per object: an estimated 18 MB at 14 TB, fetched once by each server. |
+
+A server deletes what the inventory omits once, and records that. Repeating it at each start would delete everything newer than the purge
+from a proxy. A cache entry does not name its repository, so a proxy of several repositories loses the others' entries.
+
+The same review found three more faults:
+
+- Only demand reads were relocated. The first slice that touched a purged pack failed, which ended the replay of each job on a tree from before
+  the purge, and a mount with `--tag` keeps such a tree. `TreeReader::GetExtents` now relocates, for reads and prefetches. After a restart of
+  such a mount, one job can still lose its replay, because only a failed read loads the list.
+- Asking again without a path reported the previous purge as complete if the origin had lost the latest. It now takes that purge's number.
+- The scan missed a file's last, partial page if that was stored alone. It now has its own windows from 64 bytes.
 
 ## Measurements
 

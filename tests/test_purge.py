@@ -11,18 +11,24 @@ import sys
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
+from harness.cluster import sum_metric
 from harness.replication import EXIT_UNCONFIRMED, start_group
 from harness.repositories import (
     check_directory, destroy_disk, get_status, list_objects, save_disk, wait_until_ready,
 )
 from harness.static_server import serve_directory
 from harness.stored_copies import list_copies
+from harness.traces import list_reads, post_report, wait_for_release
+from harness.transactions import (
+    EXIT_CONFLICT, get_resume_option, run_transaction, start_transaction,
+)
 
 PAGE_BYTES = 4096
 SECRET = b"LICENCE-" + random.Random(1).randbytes(24).hex().encode()
 # The licence shares a block with its two neighbours, and a pack with `tool`.
 KEPT_FILES = {"etc/a.conf": b"first " * 50, "etc/z.conf": b"last " * 50,
               "bin/tool": random.Random(2).randbytes(100_000)}
+OTHER_CONTENT = random.Random(5).randbytes(64)
 RELEASE = {**KEPT_FILES, "etc/licence": SECRET}
 
 
@@ -127,6 +133,33 @@ def test_running_job_with_cold_cache_loses_only_purged_files(running_cluster, us
             assert read_file(f"app/{name}") == {**KEPT_FILES, **many_files}[name]
         assert read_file("app/etc/licence") == read_file("app/etc/z.conf") == errno.EIO
     assert_no_copies(list_servers(cluster), SECRET, KEPT_FILES["etc/z.conf"])
+
+
+def test_replay_continues_in_a_tree_that_was_mounted_before(cluster):
+    files = {f"lib/{index:03}": random.Random(index).randbytes(30_000) for index in range(600)}
+    files["bin/job"] = b"job"
+    cluster.start_origin()
+    cluster.publish({**files, "lib/000-licence": SECRET}, "app/v1")
+    cluster.publish({"file": "other"}, "other", "--tag", "v1")
+    # The job starts with files outside the purged pack, so only its replay reaches that pack.
+    first_names = [f"lib/{index}" for index in range(300, 600, 30)]
+    names = first_names + random.Random(6).sample(sorted(set(files) - set(first_names)), 590)
+    post_report(cluster.origin, list_reads("app/v1", files, names))
+    wait_for_release(cluster, "/app/v1")
+    cluster.start_proxy()
+    mount = cluster.start_mount("--tag", "v1", "--no-trace-reports")
+    assert read_files(mount.path / "other") == {"file": b"other"}
+    revision = purge(cluster, "app/v1/lib/000-licence")["origin_revision"]
+    wait_until(get_revision_path(mount, revision).exists, "the adoption of the purge")
+
+    def get_metric(name):
+        return sum_metric(run_zenith("status", mount.path, "--metrics").stdout, name)
+
+    for name in first_names:
+        assert (mount.path / "app/v1" / name).read_bytes() == files[name]
+    wait_until(lambda: get_metric("zenith_fetch_bytes_total") > 0.97 * 30_000 * len(files),
+               "the replay of the trace")
+    assert all((mount.path / "app/v1" / name).read_bytes() == files[name] for name in names)
 
 
 def test_worker_that_has_not_polled_since_the_purge_reads_other_files(cluster):
@@ -249,6 +282,92 @@ def test_start_packs_and_dead_copies_are_purged(running_cluster, tmp_path, is_ex
     assert read_files(cluster.start_mount().path / "app") == kept_files
     cluster.run_publisher_command("repack", "app")
     assert read_files(cluster.start_mount().path / "app") == kept_files
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+def test_pack_that_the_origin_has_collected_leaves_the_other_servers(
+        running_cluster, tmp_path, is_down):
+    cluster = running_cluster
+    origin, replica, proxy = list_servers(cluster)
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    cluster.publish({"file": OTHER_CONTENT}, "other")
+    assert read_files(cluster.start_mount().path)["app/etc/licence"] == SECRET
+    restore_origin_disk = save_disk(origin)
+    wait_until_ready(origin)
+    cluster.run_publisher_command("rm", "app")
+    for _ in range(2):
+        cluster.run_publisher_command("gc", "--keep=0", "--grace=0")
+    assert_no_copies([origin], SECRET)
+    assert list_copies(replica.directory, SECRET) and list_copies(proxy.directory, SECRET)
+
+    arguments = ["--content", source / "etc/licence"]
+    if is_down:
+        replica.kill()
+        proxy.kill()
+        report = purge(cluster, *arguments, "--timeout=0", expected_exit_code=EXIT_UNCONFIRMED)
+        replica.start()
+        proxy.start()
+        arguments = ["--revision", report["origin_revision"]]
+    purge(cluster, *arguments, "--timeout=2m")
+    assert_no_copies(list_servers(cluster), SECRET)
+    assert all(list_copies(server.directory, OTHER_CONTENT) for server in list_servers(cluster))
+    run_zenith("gc", replica.url, "--key", cluster.publisher_key)  # Marks from retired manifests.
+
+    restore_origin_disk()
+    wait_until_ready(origin.start())
+    purge(cluster, "--timeout=2m")
+    assert_no_copies([origin], SECRET)
+
+
+def test_restart_deletes_nothing_that_is_newer_than_the_purge(running_cluster):
+    cluster = running_cluster
+    cluster.publish(RELEASE, "app")
+    purge(cluster, "app/etc/licence")
+    cluster.publish({"file": OTHER_CONTENT}, "other")
+    assert read_files(cluster.start_mount().path / "other") == {"file": OTHER_CONTENT}
+    cluster.run_publisher_command("rm", "other")
+    for _ in range(2):
+        cluster.run_publisher_command("gc", "--keep=0")  # The grace period keeps the pack.
+    for server in list_servers(cluster):
+        server.restart()
+    wait_until_ready(cluster.origin)
+    purge(cluster, "--timeout=2m")
+    assert all(list_copies(server.directory, OTHER_CONTENT) for server in list_servers(cluster))
+
+
+def test_purge_that_the_origin_has_lost_is_not_reported_as_complete(running_cluster):
+    cluster = running_cluster
+    origin, replica, _ = list_servers(cluster)
+    cluster.publish(RELEASE, "app")
+    purge(cluster, "app/etc/z.conf")
+    replica.kill()
+    result = cluster.run_publisher_command("purge", "app/etc/licence", "--timeout=0",
+                                           expected_exit_code=EXIT_UNCONFIRMED)
+    assert "--revision 3" in result.stderr
+    destroy_disk(origin)
+    replica.start()
+    wait_until_ready(origin.start())
+    result = cluster.run_publisher_command("purge", "--revision=3", expected_exit_code=1)
+    assert "may have lost the purge" in result.stderr
+    purge(cluster, "app/etc/licence", "--timeout=2m")
+    assert_no_copies(list_servers(cluster), SECRET)
+
+
+def test_transaction_in_progress_resumes_without_the_content(running_cluster, monkeypatch,
+                                                             tmp_path):
+    cluster = running_cluster
+    monkeypatch.setenv("TMPDIR", str(write_tree(tmp_path / "work", {})))
+    cluster.publish(RELEASE, "app")
+    directory = cluster.start_mount().path / "app"
+    with start_transaction(cluster, directory, "mv etc moved; echo new >bin/new") as process:
+        purge(cluster, "app/etc/licence")
+        errors = process.communicate("")[1]
+    assert process.returncode == EXIT_CONFLICT and "a purge has changed" in errors
+    run_transaction(cluster, directory, "true", *get_resume_option(errors), "--rebase")
+    assert_no_copies(list_servers(cluster), SECRET)
+    moved_files = {name.replace("etc/", "moved/"): content for name, content in KEPT_FILES.items()}
+    assert read_files(cluster.start_mount().path / "app") == {**moved_files, "bin/new": b"new\n"}
 
 
 def test_other_file_keeps_the_chunks_that_it_shares(running_cluster):

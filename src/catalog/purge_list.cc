@@ -1,10 +1,13 @@
 #include "catalog/purge_list.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "catalog/listing_builder.h"
 #include "catalog/revision_index.h"
 #include "catalog/tree_editor.h"
+#include "format/catalog_codec.h"
+#include "format/references.h"
 #include "format/wire_fields.h"
 
 namespace zenith {
@@ -12,16 +15,41 @@ namespace {
 
 // Each purge of a pack that an earlier purge has written adds one step.
 constexpr int kMaxRelocationStepCount = 1024;
+constexpr char kInventoryDirectory[] = "inventory";
+constexpr size_t kPrefixesPerLink = kMaxSymlinkTargetBytes / (2 * sizeof(HashPrefix));
 
 std::string GetNamePrefix(const BlockRef& block) {
   return fmt::format("{}-{}-", block.hash.ToHex(), block.content_size);
 }
 
-// Returns the directory of the relocations of `pack`, or null if `pack` is not purged.
-StatusOr<EntryPtr> FindPack(const TreeReader& reader, const Manifest& manifest, const Hash& pack) {
+// Returns null if the purge list has no directory `name`.
+StatusOr<EntryPtr> FindDirectory(const TreeReader& reader, const Manifest& manifest,
+                                 std::string_view name) {
   if (manifest.purge_list.size == 0) return nullptr;
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(manifest.purge_list));
-  return reader.LookUp(*root, pack.ToHex());
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader.LookUp(*root, name));
+  return entry != nullptr && entry->is_directory() ? entry : nullptr;
+}
+
+StatusOr<Entry> MakeLinkDirectory(const ObjectWriter& writer,
+                                  const std::map<std::string, std::string>& bytes_by_name) {
+  ListingBuilder builder(writer);
+  for (const auto& [name, bytes] : bytes_by_name) {
+    ZENITH_RETURN_IF_ERROR(builder.AddEntry(MakeSymlinkEntry(name, EncodeHex(bytes))));
+  }
+  Entry entry = MakeDirectoryEntry("");
+  ZENITH_ASSIGN_OR_RETURN(entry.listing, builder.Finish());
+  return entry;
+}
+
+StatusOr<Entry> MakeInventoryEntry(const ObjectWriter& writer,
+                                   std::span<const HashPrefix> prefixes) {
+  std::map<std::string, std::string> targets;
+  for (size_t index = 0; index < prefixes.size(); ++index) {
+    const auto bytes = std::bit_cast<std::array<char, sizeof(HashPrefix)>>(prefixes[index]);
+    targets[std::to_string(index / kPrefixesPerLink)].append(bytes.data(), bytes.size());
+  }
+  return MakeLinkDirectory(writer, targets);
 }
 
 StatusOr<Entry> MakePackEntry(const ObjectWriter& writer, std::span<const Relocation> relocations) {
@@ -32,15 +60,9 @@ StatusOr<Entry> MakePackEntry(const ObjectWriter& writer, std::span<const Reloca
     target.WriteVarint(extent.block_offset);
     target.WriteVarint(extent.length);
     targets[fmt::format("{}{}-{}", GetNamePrefix(old_block), extent.block_offset, extent.length)] =
-        EncodeHex(target.bytes());
+        target.bytes();
   }
-  ListingBuilder builder(writer);
-  for (const auto& [name, target] : targets) {
-    ZENITH_RETURN_IF_ERROR(builder.AddEntry(MakeSymlinkEntry(name, target)));
-  }
-  Entry entry = MakeDirectoryEntry("");
-  ZENITH_ASSIGN_OR_RETURN(entry.listing, builder.Finish());
-  return entry;
+  return MakeLinkDirectory(writer, targets);
 }
 
 }  // namespace
@@ -57,14 +79,15 @@ StatusOr<std::vector<Hash>> ListPurgedPacks(const TreeReader& reader, const Mani
 }
 
 StatusOr<bool> IsPackPurged(const TreeReader& reader, const Manifest& manifest, const Hash& pack) {
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, FindPack(reader, manifest, pack));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, FindDirectory(reader, manifest, pack.ToHex()));
   return directory != nullptr;
 }
 
 StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manifest, Extent extent) {
   for (int step = 0; step < kMaxRelocationStepCount && extent.block; ++step) {
     const BlockRef old_block = *extent.block;
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr pack, FindPack(reader, manifest, old_block.pack.hash));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr pack,
+                            FindDirectory(reader, manifest, old_block.pack.hash.ToHex()));
     if (pack == nullptr) break;
     const std::string prefix = GetNamePrefix(old_block);
     ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*pack, 0, [&](const Entry& entry) {
@@ -83,9 +106,38 @@ StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manife
   return extent;
 }
 
+StatusOr<std::string> GetInventoryId(const TreeReader& reader, const Manifest& manifest) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
+                          FindDirectory(reader, manifest, kInventoryDirectory));
+  return directory == nullptr ? "" : ComputeHash(EncodeCatalog(*directory->listing)).ToHex();
+}
+
+StatusOr<Inventory> LoadInventory(const TreeReader& reader, const Manifest& manifest) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
+                          FindDirectory(reader, manifest, kInventoryDirectory));
+  if (directory == nullptr) return NotFoundError("revision {} has no inventory", manifest.revision);
+  Inventory inventory;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& entry) {
+    const std::string bytes = DecodeHex(entry.symlink_target).value_or("");
+    HashPrefix prefix = 0;
+    for (size_t offset = 0; offset + sizeof prefix <= bytes.size(); offset += sizeof prefix) {
+      std::memcpy(&prefix, bytes.data() + offset, sizeof prefix);
+      inventory.insert(prefix);
+    }
+    return true;
+  }));
+  return inventory;
+}
+
+bool IsMetadataObject(std::string_view bytes) {
+  return std::ranges::any_of(
+      std::array{ObjectKind::kCatalog, ObjectKind::kExtentPage, ObjectKind::kKeyList},
+      [&](ObjectKind kind) { return ListReferences(kind, bytes).ok(); });
+}
+
 Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,
                      const PurgedPacks& added_packs, std::span<const Hash> removed_packs,
-                     Manifest& manifest) {
+                     std::span<const HashPrefix> inventory, Manifest& manifest) {
   Entry root = MakeDirectoryEntry("");
   if (manifest.purge_list.size != 0) {
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, reader.LoadRoot(manifest.purge_list));
@@ -95,6 +147,10 @@ Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,
   for (const auto& [pack, relocations] : added_packs) {
     ZENITH_ASSIGN_OR_RETURN(Entry entry, MakePackEntry(writer, relocations));
     batch.AddEdit({pack.ToHex()}, std::move(entry));
+  }
+  if (!inventory.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(Entry entry, MakeInventoryEntry(writer, inventory));
+    batch.AddEdit({kInventoryDirectory}, std::move(entry));
   }
   std::vector<std::string> names(removed_packs.size());
   std::ranges::transform(removed_packs, names.begin(), &Hash::ToHex);

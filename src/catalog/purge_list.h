@@ -2,11 +2,14 @@
 // docs/format.md describes the stored form.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <vector>
 
 #include "catalog/tree_reader.h"
 #include "format/manifest.h"
+#include "store/hash_prefix.h"
 
 namespace zenith {
 
@@ -26,11 +29,22 @@ StatusOr<bool> IsPackPurged(const TreeReader& reader, const Manifest& manifest, 
 // purged and its bytes are not.
 StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manifest, Extent extent);
 
+// The objects that the origin stored at the latest purge. It could not search any other, such as a
+// pack that it had collected, so each server deletes those once, unless its manifest reaches them.
+using Inventory = absl::flat_hash_set<HashPrefix>;
+
+// Returns a name that differs for each inventory, or "" if `manifest` has none.
+StatusOr<std::string> GetInventoryId(const TreeReader& reader, const Manifest& manifest);
+StatusOr<Inventory> LoadInventory(const TreeReader& reader, const Manifest& manifest);
+
+// Whether `bytes` are a catalog, an extent page or a key list, none of which holds file content.
+bool IsMetadataObject(std::string_view bytes);
+
 // Adds `added_packs` to the purge list of `manifest`, then removes `removed_packs`, and updates
-// `manifest.revision_index`. The caller sets `manifest.purge_revision`. `reader` must be able to
-// load what `writer` has received.
+// `manifest.revision_index`. Replaces the inventory unless `inventory` is empty. The caller sets
+// `manifest.purge_revision`. `reader` must be able to load what `writer` has received.
 Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,
                      const PurgedPacks& added_packs, std::span<const Hash> removed_packs,
-                     Manifest& manifest);
+                     std::span<const HashPrefix> inventory, Manifest& manifest);
 
 }  // namespace zenith

@@ -56,13 +56,16 @@ StatusOr<PurgeReport> PurgeContent(const PurgeOptions& options) {
   if (prints_text) {
     fmt::print("{} {} packs\n", request.dry_run ? "would purge" : "purged", report.pack_count);
   }
+  if (options.selection.skips_scan) {
+    fmt::print(stderr, "zenith purge: with --quick, copies that no revision uses may remain\n");
+  }
   return report;
 }
 
 // Adds the servers to `result`, and returns whether all have completed the purge.
 StatusOr<bool> ReportServers(const PurgeOptions& options, nlohmann::json& result) {
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
-  if (options.HasContent()) {
+  if (result.contains("origin_revision")) {
     ZENITH_RETURN_IF_ERROR(CheckPurgeIsRetained(*origin, result["origin_revision"]));
   }
   ZENITH_ASSIGN_OR_RETURN(
@@ -89,6 +92,10 @@ StatusOr<int> RunPurge(const PurgeOptions& options) {
   if (options.HasContent()) {
     ZENITH_ASSIGN_OR_RETURN(const PurgeReport report, PurgeContent(options));
     result = nlohmann::json::parse(EncodePurgeReport(report));
+  } else if (const std::optional<std::string>& text = options.selection.revision) {
+    const std::optional<uint64_t> revision = ParseUint64(*text);
+    if (!revision) return InvalidArgumentError("without PATH, --revision must be a number");
+    result["origin_revision"] = *revision;
   }
   result["dry_run"] = is_dry_run;
   const StatusOr<bool> is_complete =
@@ -97,9 +104,14 @@ StatusOr<int> RunPurge(const PurgeOptions& options) {
   if (options.commit.json) fmt::print("{}\n", SerializeJson(result));
   if (is_complete.value_or(false)) return 0;
   std::fflush(stdout);
-  fmt::print(stderr, "zenith purge: {}\n",
-             is_complete.ok() ? "not every server has purged; to ask again, omit PATH and --content"
-                              : fmt::format("{}; repeat the command", is_complete.status()));
+  std::string message = is_complete.ok()
+                            ? "not every server has purged"
+                            : fmt::format("{}; repeat the command", is_complete.status());
+  if (is_complete.ok() && options.HasContent()) {
+    message += fmt::format("; to ask again, replace PATH and --content by --revision {}",
+                           result["origin_revision"].get<uint64_t>());
+  }
+  fmt::print(stderr, "zenith purge: {}\n", message);
   return kExitUnconfirmed;
 }
 
@@ -115,7 +127,8 @@ void DefinePurgeCommand(Command& command) {
       .SetValueName("FILE")
       .SetRequired();
   command.AddCustomOption("--revision", "REVISION",
-                          "Number or tag of the revision that has PATH (default: the current one)",
+                          "Number or tag of the revision that has PATH (default: the current one); "
+                          "without PATH, the number of the purge to report on",
                           [&selection](const std::string& text) {
                             selection.revision = text;
                             return OkStatus();

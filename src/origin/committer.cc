@@ -51,10 +51,7 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
                                        : LoadObject(object);
   };
   const auto build_purge = [&](const Manifest& manifest) {
-    const auto store_object = [&](const ObjectRef& object, const std::string& bytes) {
-      return request.dry_run ? OkStatus() : repository_.objects().Put(object.hash, bytes);
-    };
-    return BuildPurge(load_object, store_object, manifest, request, copies);
+    return BuildPurge(load_object, repository_.objects(), manifest, request, copies);
   };
   const SweepBlocker sweep_blocker(&repository_.leases());
   if (request.dry_run) {
@@ -66,10 +63,10 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
   ZENITH_ASSIGN_OR_RETURN(const Principal principal, AuthenticateSigner(head->key_list, signer));
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
   ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, build_purge(head->manifest));
-  if (draft.report.pack_count == 0 && draft.report.revisions.empty()) return draft.report;
   // ReconcilePurgeList stops at complete catalogs, so none of those may reach a purged pack.
   ZENITH_RETURN_IF_ERROR(repository_.complete_set().RetainOnly(
-      [&](const Reference& member) { return !draft.replaced_objects.contains(member.object); }));
+      [&](const Reference& member) { return draft.unchanged_catalogs.contains(member.object); }));
+  // Commits even if `pack_count` is 0, because other servers may store a collected pack.
   const Operation message = Operation::MakeSetMessage(
       fmt::format("purged {} packs, which changed {} revisions", draft.report.pack_count,
                   draft.report.revisions.size()));

@@ -68,7 +68,7 @@ class SiteProxy final : public Proxy {
         object_client_(std::move(object_client)),
         repositories_(options.cache_directory + "/repositories"),
         traces_(options, cache_, misses_, std::move(trace_client)),
-        purges_(&manifests_, &cache_, client_.get(), options.trusted_roots) {
+        purges_(options, &manifests_, &cache_, client_.get()) {
     for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
     const bool warms_up = options.warms_up_connections;
     for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});

@@ -40,17 +40,23 @@ HttpBody ProxyCache::Store(const Hash& hash, std::string bytes) {
 }
 
 Status ProxyCache::SetPurgedPacks(std::span<const Hash> packs) {
+  absl::flat_hash_set<HashPrefix> prefixes;
+  for (const Hash& hash : packs) prefixes.insert(GetHashPrefix(hash));
   {
     const MutexLock lock(mutex_);
-    purged_packs_ = {packs.begin(), packs.end()};
+    purged_packs_ = prefixes;
   }
-  for (const Hash& hash : packs) memory_.Erase(hash);
-  return disk_->Erase(packs);
+  return EraseIf([&](HashPrefix prefix) { return prefixes.contains(prefix); });
+}
+
+Status ProxyCache::EraseIf(const std::function<bool(HashPrefix)>& should_erase) {
+  memory_.Trim(0);
+  return disk_->EraseIf(should_erase);
 }
 
 bool ProxyCache::IsPurged(const Hash& hash) {
   const MutexLock lock(mutex_);
-  return purged_packs_.contains(hash);
+  return purged_packs_.contains(GetHashPrefix(hash));
 }
 
 Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
@@ -72,7 +78,9 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
   write_pool_.Submit([this, hash, body, size, promise] {
     promise->set_value(disk_->Put(hash, body.bytes()));
     // SetPurgedPacks may have run since Store.
-    if (IsPurged(hash)) disk_->Erase({&hash, 1}).IgnoreError();
+    if (IsPurged(hash)) {
+      EraseIf([&](HashPrefix prefix) { return prefix == GetHashPrefix(hash); }).IgnoreError();
+    }
     const MutexLock lock(mutex_);
     unwritten_bytes_ -= size;
     write_progress_time_ = GetMonotonicTime();

@@ -39,6 +39,8 @@ class ProxyCache {
 
   // Erases `packs`, and stores none of them until the next call. Waits for the disk.
   Status SetPurgedPacks(std::span<const Hash> packs);
+  // Erases the objects that `should_erase` accepts, and all in memory. Waits for the disk.
+  Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
 
   DiskCacheStatistics GetStatistics() const { return disk_->GetStatistics(); }
 
@@ -59,7 +61,7 @@ class ProxyCache {
   Mutex mutex_;
   uint64_t unwritten_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   MonotonicTime write_progress_time_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_set<Hash> purged_packs_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<HashPrefix> purged_packs_ ABSL_GUARDED_BY(mutex_);
   ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};  // Bounded by kMemoryBytes. Destroyed first.
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRetryDelay = std::chrono::seconds(2);
+constexpr uint64_t kMaxRecordBytes = kMiB;
 
 }  // namespace
 
@@ -34,19 +35,35 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
     if (!absl::IsUnauthenticated(trust)) break;
   }
   ZENITH_RETURN_IF_ERROR(trust);
-  ZENITH_ASSIGN_OR_RETURN(packs_by_upstream_[upstream_url],
-                          ListPurgedPacks(TreeReader(loader), manifest));
+  const TreeReader reader(loader);
+  ZENITH_ASSIGN_OR_RETURN(packs_by_upstream_[upstream_url], ListPurgedPacks(reader, manifest));
   std::vector<Hash> all_packs;
   for (const auto& [url, packs] : packs_by_upstream_) {
     all_packs.insert(all_packs.end(), packs.begin(), packs.end());
   }
   ZENITH_RETURN_IF_ERROR(cache_.SetPurgedPacks(all_packs));
+  ZENITH_RETURN_IF_ERROR(ApplyInventory(reader, manifest));
   const MutexLock lock(mutex_);
   completed_revisions_[upstream_url] = manifest.purge_revision;
   return OkStatus();
 }
 
+Status PurgeFollower::ApplyInventory(const TreeReader& reader, const Manifest& manifest) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string id, GetInventoryId(reader, manifest));
+  if (id.empty() || applied_inventory_ids_.find(id) != std::string::npos) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const Inventory inventory, LoadInventory(reader, manifest));
+  ZENITH_RETURN_IF_ERROR(
+      cache_.EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); }));
+  applied_inventory_ids_.insert(0, id + "\n");
+  applied_inventory_ids_.resize(std::min<size_t>(applied_inventory_ids_.size(), kMaxRecordBytes));
+  // Without the record, the next start only repeats the work.
+  WriteFileDurably(GetRealFileSystem(), record_path_, applied_inventory_ids_).IgnoreError();
+  return OkStatus();
+}
+
 void PurgeFollower::Run(const std::stop_token& stop_token) {
+  applied_inventory_ids_ =
+      ReadFile(GetRealFileSystem(), record_path_, kMaxRecordBytes).value_or("");
   LogThrottle log_throttle;
   std::map<std::string, std::string> handled_manifests;  // By upstream.
   for (Duration delay = kPollInterval; SleepUnlessStopped(delay, stop_token);) {

@@ -7,22 +7,27 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "catalog/tree_reader.h"
 #include "proxy/manifest_cache.h"
+#include "proxy/proxy.h"
 #include "proxy/proxy_cache.h"
 
 namespace zenith {
 
-// With `trusted_roots`, only a manifest under one of them counts. Without any, the signer is not
-// checked. A list decides only what is cached, so a forged one cannot make a read fail. No state is
-// stored: after a start, each upstream's manifest names the list again. Thread-safe.
+// With ProxyOptions::trusted_roots, only a manifest under one of them counts. Without any, the
+// signer is not checked. A list decides only what is cached, so a forged one causes no wrong read.
+//
+// Each inventory is applied once, to the whole cache: an entry does not record its repository.
+// Thread-safe.
 class PurgeFollower {
  public:
-  PurgeFollower(const ManifestCache* manifests, ProxyCache* cache, HttpClient* client,
-                std::vector<PublicKey> trusted_roots)
+  PurgeFollower(const ProxyOptions& options, const ManifestCache* manifests, ProxyCache* cache,
+                HttpClient* client)
       : manifests_(*manifests),
         cache_(*cache),
         client_(*client),
-        trusted_roots_(std::move(trusted_roots)) {}
+        trusted_roots_(options.trusted_roots),
+        record_path_(options.cache_directory + "/purge-inventories") {}
 
   void Stop() { thread_ = {}; }
 
@@ -32,15 +37,19 @@ class PurgeFollower {
  private:
   Status ApplyManifest(const std::string& upstream_url, const std::string& manifest_text,
                        const std::stop_token& stop_token);
+  Status ApplyInventory(const TreeReader& reader, const Manifest& manifest);
   void Run(const std::stop_token& stop_token);
 
   const ManifestCache& manifests_;
   ProxyCache& cache_;
   HttpClient& client_;
   const std::vector<PublicKey> trusted_roots_;
+  const std::string record_path_;
   mutable Mutex mutex_;
   std::map<std::string, uint64_t> completed_revisions_ ABSL_GUARDED_BY(mutex_);  // By upstream.
-  std::map<std::string, std::vector<Hash>> packs_by_upstream_;  // Used by `thread_` only.
+  // These two are used by `thread_` only.
+  std::map<std::string, std::vector<Hash>> packs_by_upstream_;
+  std::string applied_inventory_ids_;  // One per line. The content of `record_path_`.
   std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};
 };
 

@@ -1,5 +1,7 @@
 #include "replica/purge_sweeper.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "catalog/purge_list.h"
 #include "replica/object_walker.h"
@@ -15,24 +17,38 @@ TreeReader MakeReader(Repository& repository) {
   return TreeReader(std::bind_front(&ObjectStore::Get, &repository.objects()));
 }
 
-}  // namespace
-
-bool IsPurged(Repository& repository, const Hash& hash) {
-  const auto head = repository.GetHead();
-  return head != nullptr &&
-         IsPackPurged(MakeReader(repository), head->manifest, hash).value_or(false);
+// Returns the stored packs that neither the inventory of `manifest` nor `walker` has.
+StatusOr<std::vector<Hash>> ListUnscannedPacks(Repository& repository, const Manifest& manifest,
+                                               std::span<const Hash> stored_objects,
+                                               const ObjectWalker& walker) {
+  ZENITH_ASSIGN_OR_RETURN(const auto inventory, LoadInventory(MakeReader(repository), manifest));
+  std::vector<Hash> packs;
+  for (const Hash& hash : stored_objects) {
+    if (inventory.contains(GetHashPrefix(hash)) || walker.HasVisited(hash)) continue;
+    // A collection marks from retired manifests, so their catalogs must stay.
+    if (!IsMetadataObject(repository.objects().ReadUnverified(hash).value_or(""))) {
+      packs.push_back(hash);
+    }
+  }
+  return packs;
 }
 
-Status RemovePurgedPacks(Repository& repository, const std::stop_token& stop_token) {
+Status RemovePurgedPacks(Repository& repository, const Manifest& manifest,
+                         const std::stop_token& stop_token) {
   ObjectStore& objects = repository.objects();
-  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> packs,
-                          ListPurgedPacks(MakeReader(repository), repository.GetHead()->manifest));
+  const TreeReader reader = MakeReader(repository);
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> packs, ListPurgedPacks(reader, manifest));
   std::erase_if(packs, [&](const Hash& hash) {
     return !objects.IsCorrupt(hash) && absl::IsNotFound(objects.GetObjectInfo(hash).status());
   });
-  if (packs.empty()) return OkStatus();
-  // Remove does not see an object that is still staged.
-  ZENITH_RETURN_IF_ERROR(objects.Sync(objects.GetLostObjectCount()));
+  const std::string record_path = repository.state_directory() + "/purge-inventory";
+  ZENITH_ASSIGN_OR_RETURN(const std::string inventory_id, GetInventoryId(reader, manifest));
+  const bool is_inventory_new =
+      !inventory_id.empty() &&
+      inventory_id != ReadFile(repository.file_system(), record_path, kKiB).value_or("");
+  if (packs.empty() && !is_inventory_new) return OkStatus();
+  // This also flushes the staged objects, which Remove does not see.
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> stored_objects, objects.ListAllObjects());
 
   ObjectWalker walker(kMarkThreadCount);
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
@@ -45,19 +61,35 @@ Status RemovePurgedPacks(Repository& repository, const std::stop_token& stop_tok
     return walker.Walk(ListReferences(repository.GetHead()->manifest), visit);
   };
   ZENITH_RETURN_IF_ERROR(mark_head());  // Most of this work needs no lock.
-  return repository.leases().RunSweep([&](const ObjectLeases::LeaseCounts&) {
+  std::vector<Hash> unscanned_packs;
+  if (is_inventory_new) {
+    ZENITH_ASSIGN_OR_RETURN(unscanned_packs,
+                            ListUnscannedPacks(repository, manifest, stored_objects, walker));
+  }
+  ZENITH_RETURN_IF_ERROR(repository.leases().RunSweep([&](const ObjectLeases::LeaseCounts& leases) {
     ZENITH_RETURN_IF_ERROR(mark_head());
     ZENITH_RETURN_IF_ERROR(repository.complete_set().RetainOnly(
         [&](const Reference& member) { return walker.HasVisited(member); }));
+    std::ranges::copy_if(unscanned_packs, back_inserter(packs),
+                         [&](const Hash& hash) { return !leases.contains(hash); });
     for (const Hash& hash : packs) {
-      if (walker.HasVisited(hash)) {
-        LogWarning("keeping the purged object {}, because a retained revision needs it", hash);
-      } else if (Status status = objects.Remove(hash); !status.ok() && !absl::IsNotFound(status)) {
-        return status;
-      }
+      const Status status = walker.HasVisited(hash) ? OkStatus() : objects.Remove(hash);
+      if (!absl::IsNotFound(status)) ZENITH_RETURN_IF_ERROR(status);
     }
     return OkStatus();
-  });
+  }));
+  ZENITH_RETURN_IF_ERROR(objects.Sync(objects.GetLostObjectCount()));
+  // Without the record, the next start only repeats the work.
+  WriteFileDurably(repository.file_system(), record_path, inventory_id).IgnoreError();
+  return OkStatus();
+}
+
+}  // namespace
+
+bool IsPurged(Repository& repository, const Hash& hash) {
+  const auto head = repository.GetHead();
+  return head != nullptr &&
+         IsPackPurged(MakeReader(repository), head->manifest, hash).value_or(false);
 }
 
 void PurgeSweeper::Run(const std::stop_token& stop_token) {
@@ -66,7 +98,7 @@ void PurgeSweeper::Run(const std::stop_token& stop_token) {
     const auto head = repository_.GetHead();
     if (head == nullptr || head->manifest.purge_revision == completed_revision_) continue;
     const uint64_t revision = head->manifest.purge_revision;
-    const Status status = RemovePurgedPacks(repository_, stop_token);
+    const Status status = RemovePurgedPacks(repository_, head->manifest, stop_token);
     delay = status.ok() ? kPollInterval : std::min(2 * delay, kMaxRetryDelay);
     if (status.ok()) {
       completed_revision_ = revision;

@@ -12,13 +12,11 @@ namespace zenith {
 // Whether the purge list of the current manifest names `hash`. False if that list is unreadable.
 bool IsPurged(Repository& repository, const Hash& hash);
 
-// Deletes the listed packs without a grace period, and despite leases: a commit checks again that
-// its objects are present. Whatever the list says, an object that the manifest reaches stays. Walks
-// all catalogs, unless none of the packs is stored.
-Status RemovePurgedPacks(Repository& repository, const std::stop_token& stop_token = {});
-
-// Runs RemovePurgedPacks until it succeeds: after a start, and when the purge list changes. It
-// stores no state, so a crash, a power loss or a restored backup only repeats the work.
+// After a start, and when the purge list changes, deletes without a grace period:
+//   - the listed packs, despite leases: a commit checks again that its objects are present;
+//   - once per inventory, the packs that it omits and that have no lease.
+// Whatever the list says, an object that the manifest reaches stays. A crash, a power loss or a
+// restored backup only repeats the work.
 class PurgeSweeper {
  public:
   explicit PurgeSweeper(Repository* repository) : repository_(*repository) {}

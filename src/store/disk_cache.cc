@@ -134,19 +134,26 @@ class SegmentedCache final : public DiskCache {
                        std::move(location->segment)};
   }
 
-  Status Erase(std::span<const Hash> hashes) override {
-    absl::flat_hash_set<CacheKey> keys;
-    for (const Hash& hash : hashes) keys.insert(MakeKey(hash));
-    const MutexLock write_lock(write_mutex_);
+  Status EraseIf(const std::function<bool(HashPrefix)>& should_erase) override {
     std::vector<std::shared_ptr<CacheSegment>> segments;
     {
+      const MutexLock write_lock(write_mutex_);
       const MutexLock lock(index_mutex_);
-      for (const CacheKey& key : keys) index_.erase(key);
+      absl::erase_if(index_, [&](const auto& item) { return should_erase(item.first.front()); });
       for (const auto& [number, slot] : segments_) segments.push_back(slot.segment);
     }
-    // `index_` has only the newest copy of an entry.
+    // `index_` has only the newest copy of an entry. Appends continue between two segments, and may
+    // add to `index_` what is then overwritten.
     Status status;
-    for (const auto& segment : segments) status.Update(segment->Erase(keys));
+    for (const auto& segment : segments) {
+      const MutexLock write_lock(write_mutex_);
+      status.Update(segment->EraseIf([&](const CacheKey& key) {
+        if (!should_erase(key.front())) return false;
+        const MutexLock lock(index_mutex_);
+        index_.erase(key);
+        return true;
+      }));
+    }
     return status;
   }
 

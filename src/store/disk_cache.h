@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,6 +14,7 @@
 #include "base/file_system.h"
 #include "base/hash.h"
 #include "format/object_ref.h"
+#include "store/hash_prefix.h"
 
 namespace zenith {
 
@@ -99,8 +101,9 @@ class DiskCache {
   // to be evicted. Otherwise call Get, which restores those conditions or drops the entry.
   virtual std::optional<CacheExtent> FindVerified(const Hash& hash) = 0;
 
-  // Drops the entries `hashes`, and durably overwrites every copy of them in the segment files.
-  virtual absl::Status Erase(std::span<const Hash> /*hashes*/) {
+  // Drops the entries that `should_erase` accepts, and durably overwrites every copy of them in the
+  // segment files.
+  virtual absl::Status EraseIf(const std::function<bool(HashPrefix)>& /*should_erase*/) {
     return absl::UnimplementedError("this cache cannot erase entries");
   }
 

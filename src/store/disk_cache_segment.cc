@@ -123,23 +123,26 @@ Status CacheSegment::Append(CacheAppend& append) {
   return OkStatus();
 }
 
-Status CacheSegment::Erase(const absl::flat_hash_set<CacheKey>& keys) {
+Status CacheSegment::EraseIf(absl::FunctionRef<bool(const CacheKey&)> should_erase) {
   const std::string index_path = path_prefix_ + kIndexSuffix;
-  const StatusOr<std::string> index = ReadFile(file_system_, index_path, kMaxIndexBytes);
+  StatusOr<std::string> index = ReadFile(file_system_, index_path, kMaxIndexBytes);
   if (!index.ok()) return absl::IsNotFound(index.status()) ? OkStatus() : index.status();
+  bool has_erased = false;
   for (uint64_t offset = GetRecordOffset(0); offset + sizeof(CacheRecord) <= index->size();
        offset += sizeof(CacheRecord)) {
     CacheRecord record;
     std::memcpy(&record, index->data() + offset, sizeof record);
-    if (!keys.contains(record.key) || uint64_t{record.offset} + record.size > data_bytes_) continue;
+    if (uint64_t{record.offset} + record.size > data_bytes_ || !should_erase(record.key)) continue;
     ZENITH_RETURN_IF_ERROR(data_->WriteAt(record.offset, std::string(record.size, '\0')));
-    ZENITH_RETURN_IF_ERROR(data_->Sync());
     // Open skips a record that ends beyond the data file.
-    ZENITH_ASSIGN_OR_RETURN(const auto file,
-                            file_system_.OpenFile(index_path, OpenMode::kReadWrite, 0600));
-    ZENITH_RETURN_IF_ERROR(file->WriteAt(offset, std::string(sizeof record, '\xff')));
+    std::memset(index->data() + offset, 0xff, sizeof record);
+    has_erased = true;
   }
-  return OkStatus();
+  if (!has_erased) return OkStatus();
+  ZENITH_RETURN_IF_ERROR(data_->Sync());
+  ZENITH_ASSIGN_OR_RETURN(const auto file,
+                          file_system_.OpenFile(index_path, OpenMode::kReadWrite, 0600));
+  return file->WriteAt(0, *index);
 }
 
 StatusOr<CacheSegment::DataRange> CacheSegment::WriteBuffered(const CacheAppend& append) {

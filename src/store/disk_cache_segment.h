@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
 #include "base/file_system.h"
 #include "base/status.h"
 
@@ -57,8 +57,8 @@ class CacheSegment {
   // On success, the offsets of `append.records` have become positions in the segment.
   Status Append(CacheAppend& append);
 
-  // Durably overwrites the entries `keys` with zeros, and then their records.
-  Status Erase(const absl::flat_hash_set<CacheKey>& keys);
+  // Durably overwrites the entries that `should_erase` accepts with zeros, and then their records.
+  Status EraseIf(absl::FunctionRef<bool(const CacheKey&)> should_erase);
 
   // Releases the descriptors that only Append needs.
   void Seal() {

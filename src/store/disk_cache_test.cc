@@ -62,7 +62,8 @@ TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
   PutRange(1, 4);
   Reopen();
   PutRange(2, 3);  // An entry that this process has not verified is stored again.
-  ASSERT_OK(cache_->Erase({{MakeHash(2)}}));
+  ASSERT_OK(
+      cache_->EraseIf([&](HashPrefix prefix) { return prefix == GetHashPrefix(MakeHash(2)); }));
   EXPECT_FALSE(cache_->Contains(MakeHash(2)));
   for (const fs::path& path : ListFiles()) {
     EXPECT_EQ(ReadFile(GetRealFileSystem(), path, kMiB)->find(MakeContent(2)), std::string::npos);

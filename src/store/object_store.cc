@@ -321,10 +321,27 @@ StatusOr<int64_t> ObjectStore::GetChangeTimeNs(const Hash& hash) {
   return ReadChangeTimeNs(*file);
 }
 
+StatusOr<std::string> ObjectStore::ReadUnverified(const Hash& hash) {
+  ZENITH_ASSIGN_OR_RETURN(const FileInfo info, GetObjectInfo(hash));
+  return ReadRange(hash, 0, std::min(info.size, kMaxObjectBytes));
+}
+
+StatusOr<std::vector<Hash>> ObjectStore::ListAllObjects() {
+  ZENITH_RETURN_IF_ERROR(Sync(GetLostObjectCount()));
+  std::vector<Hash> all_hashes;
+  for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, ListBucket(bucket));
+    all_hashes.insert(all_hashes.end(), hashes.begin(), hashes.end());
+  }
+  return all_hashes;
+}
+
 Status ObjectStore::Remove(const Hash& hash) {
   Status status =
       watcher_.RunUnreported(hash, [&] { return file_system_.RemoveFile(GetFinalPath(hash)); });
   if (status.ok() || absl::IsNotFound(status)) ClearCorruptionMark(hash);
+  const MutexLock lock(mutex_);
+  dirty_buckets_[hash.bytes[0]] = true;
   return status;
 }
 

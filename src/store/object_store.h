@@ -83,16 +83,19 @@ class ObjectStore {
 
   // These do not verify the content.
   StatusOr<std::string> ReadRange(const Hash& hash, uint64_t offset, uint64_t size);
+  StatusOr<std::string> ReadUnverified(const Hash& hash);
   StatusOr<std::unique_ptr<File>> OpenObject(const Hash& hash);
   StatusOr<FileInfo> GetObjectInfo(const Hash& hash);
 
   // Returns the flushed objects of one bucket. Ignores files whose name is no hash.
   StatusOr<std::vector<Hash>> ListBucket(size_t bucket);
+  // Calls Sync, and lists all buckets.
+  StatusOr<std::vector<Hash>> ListAllObjects();
 
   // Returns the ctime of the file in Unix nanoseconds. Unlike the mtime, no tool can preserve it.
   StatusOr<int64_t> GetChangeTimeNs(const Hash& hash);
 
-  // Not durable: the object may be back after a power loss.
+  // Until the next Sync, the object may be back after a power loss.
   Status Remove(const Hash& hash);
 
  private:

@@ -55,7 +55,7 @@ class Auditor:
         self._trusted_key = read_public_key(trust_key)
         self._area_count, self._log = area_count, log
         self._repository = repository
-        self._recorded: set[tuple[int, Reference]] = set()
+        self._recorded: set[tuple[int, Reference, int]] = set()
         self._visited: set[Reference] = set()
         self._lock = threading.Lock()
         self._full_audit_time = 0.0
@@ -145,8 +145,9 @@ class Auditor:
         roots = list(self._repository.list_revisions(manifest, first_revision).items())
         roots.append((manifest.get_number("revision"), manifest.get_reference("root")))
         for revision, root in roots:
-            if (revision, root) not in self._recorded:
+            later_purge = purge_revision if purge_revision > revision else 0
+            if (revision, root, later_purge) not in self._recorded:
                 areas = _decode_areas(self._repository, root, self._area_count)
-                self._log.append(StoredRevision(self._name, revision, root.hash, *areas,
-                                                purge_revision if purge_revision > revision else 0))
-                self._recorded.add((revision, root))
+                self._log.append(
+                    StoredRevision(self._name, revision, root.hash, *areas, later_purge))
+                self._recorded.add((revision, root, later_purge))

@@ -6,7 +6,6 @@ from typing import Iterator, Optional
 
 from . import model
 from .events import Fault, PurgedFile, ServedManifest, StoredRevision, Update, Upgrade
-from .schedule import DATA_LOSS_FAULTS
 from .timeline import Counts, Timeline, Violation
 
 # While one of these faults lasts, the audited directory may not be the one that was served.
@@ -38,11 +37,10 @@ def check_stored_revisions(timeline: Timeline, counts: Counts) -> Iterator[Viola
 
 
 def check_purges(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
-    """Checks that no server stores a purged file, unless the origin may have lost its pack."""
+    """Checks that no server stores a purged file."""
     for purged in timeline.history.get_events(PurgedFile):
-        faults = timeline.list_faults("origin", purged.publish_start, purged.purge_end)
         counts["purged_files"] += 1
-        if purged.holders and not any(fault.kind in DATA_LOSS_FAULTS for fault in faults):
+        if purged.holders:
             yield Violation("purge", f"servers still store {purged}")
 
 

@@ -131,6 +131,9 @@ PLANTED_VIOLATIONS = {
     "purge that changes an area": ("unique revision", [
         dataclasses.replace(make_stored(2, 2), root_hash="new", names_mtimes_ns=[0],
                             purge_revision=3)]),
+    "two roots after one purge": ("unique revision", [
+        dataclasses.replace(make_stored(2, 2), root_hash=root_hash, purge_revision=3)
+        for root_hash in ("new", "other")]),
     "two trees under one number": ("unique revision", [
         dataclasses.replace(make_stored(3, 3), root_hash="other")]),
     "premature manifest": ("complete replica", [make_served(25, 2, missing_objects=["ab"])]),

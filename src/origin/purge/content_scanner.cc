@@ -5,12 +5,14 @@
 
 #include "base/compression.h"
 #include "base/mutex.h"
-#include "format/references.h"
+#include "catalog/purge_list.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+// Shorter windows of common file formats would match most packs.
+constexpr size_t kMinPartialPageBytes = 64;
 constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
 
 uint64_t AppendByte(uint64_t hash, char byte) {
@@ -39,21 +41,24 @@ bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints) {
   return false;
 }
 
-bool IsMetadata(std::string_view bytes) {
-  return std::ranges::any_of(
-      std::array{ObjectKind::kCatalog, ObjectKind::kExtentPage, ObjectKind::kKeyList},
-      [&](ObjectKind kind) { return ListReferences(kind, bytes).ok(); });
-}
-
-}  // namespace
-
-void AddFingerprints(std::string_view content, Fingerprints& fingerprints) {
+void AddWindows(std::string_view content, Fingerprints& fingerprints) {
   const size_t length = std::bit_floor(std::min(content.size(), kFingerprintBytes));
   for (size_t offset = 0; offset < content.size(); offset += length) {
     const std::string_view window =
         content.substr(std::min(offset, content.size() - length), length);
     if (window.find_first_not_of(window.front()) == std::string_view::npos) continue;
     fingerprints.AddHash(length, HashWindow(window));
+  }
+}
+
+}  // namespace
+
+void AddFingerprints(std::string_view content, Fingerprints& fingerprints) {
+  AddWindows(content, fingerprints);
+  // The last, partial page may be stored without the page before it.
+  const size_t partial_page_bytes = content.size() % kFingerprintBytes;
+  if (partial_page_bytes >= kMinPartialPageBytes) {
+    AddWindows(content.substr(content.size() - partial_page_bytes), fingerprints);
   }
 }
 
@@ -71,25 +76,18 @@ StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, const Fingerpri
   Mutex mutex;
   std::vector<ObjectRef> packs;
   if (fingerprints.hashes().empty()) return packs;
-  const auto scan_bucket = [&](size_t bucket) -> Status {
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, objects.ListBucket(bucket));
-    for (const Hash& hash : hashes) {
-      if (stop_token.stop_requested()) return UnavailableError("the origin is stopping");
-      const StatusOr<FileInfo> info = objects.GetObjectInfo(hash);
-      const StatusOr<std::string> bytes =
-          info.ok() ? objects.ReadRange(hash, 0, std::min(info->size, kMaxObjectBytes))
-                    : info.status();
-      if (absl::IsNotFound(bytes.status())) continue;  // A collection has deleted it.
-      ZENITH_RETURN_IF_ERROR(bytes.status());
-      if (!ContainsFingerprint(*bytes, fingerprints) || IsMetadata(*bytes)) continue;
-      const MutexLock lock(mutex);
-      packs.push_back({hash, bytes->size()});
-    }
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, objects.ListAllObjects());
+  const auto scan_object = [&](size_t index) -> Status {
+    if (stop_token.stop_requested()) return UnavailableError("the origin is stopping");
+    const StatusOr<std::string> bytes = objects.ReadUnverified(hashes[index]);
+    if (absl::IsNotFound(bytes.status())) return OkStatus();  // A collection has deleted it.
+    ZENITH_RETURN_IF_ERROR(bytes.status());
+    if (!ContainsFingerprint(*bytes, fingerprints) || IsMetadataObject(*bytes)) return OkStatus();
+    const MutexLock lock(mutex);
+    packs.push_back({hashes[index], bytes->size()});
     return OkStatus();
   };
-  // ListBucket omits the uploads that are still staged.
-  ZENITH_RETURN_IF_ERROR(objects.Sync(objects.GetLostObjectCount()));
-  ZENITH_RETURN_IF_ERROR(RunInParallel(ObjectStore::kBucketCount, GetCoreCount(), scan_bucket));
+  ZENITH_RETURN_IF_ERROR(RunInParallel(hashes.size(), GetCoreCount(), scan_object));
   return packs;
 }
 

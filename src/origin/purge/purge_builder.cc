@@ -111,12 +111,22 @@ Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, Purge
   return OkStatus();
 }
 
+StatusOr<std::vector<HashPrefix>> TakeInventory(ObjectStore& objects) {
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, objects.ListAllObjects());
+  std::vector<HashPrefix> prefixes(hashes.size());
+  std::ranges::transform(hashes, prefixes.begin(), GetHashPrefix);
+  return prefixes;
+}
+
 }  // namespace
 
-StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, const ObjectWriter& writer,
+StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
                                 const Manifest& manifest, const PurgeRequest& request,
                                 const StoredCopies& copies) {
   const TreeReader reader(loader);
+  const ObjectWriter writer = [&](const ObjectRef& object, const std::string& bytes) {
+    return request.dry_run ? OkStatus() : objects.Put(object.hash, bytes);
+  };
   PurgeDraft draft;
   // A new pack may have the bytes of one that this or an earlier purge has listed.
   std::vector<Hash> new_packs;
@@ -131,7 +141,7 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, const ObjectWriter& 
   TreeRewriter rewriter(reader, writer, request.content_hashes, packs);
   ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader, manifest.revision_index));
   ZENITH_RETURN_IF_ERROR(ReportRevisions(index, rewriter, draft.report));
-  if (request.dry_run || (packs.empty() && draft.report.revisions.empty())) return draft;
+  if (request.dry_run) return draft;
 
   draft.manifest = manifest;
   for (ObjectRef* root : {&draft.manifest.root, &draft.manifest.revision_index}) {
@@ -139,14 +149,16 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, const ObjectWriter& 
     if (!result.shard) return DataLossError("root catalog {} has no directory", root->hash);
     *root = result.shard->catalog;
   }
-  draft.replaced_objects = rewriter.replaced_objects();
+  draft.unchanged_catalogs = rewriter.ListUnchangedCatalogs();
   ZENITH_ASSIGN_OR_RETURN(index, RevisionIndex::Open(reader, draft.manifest.revision_index));
   ZENITH_RETURN_IF_ERROR(
-      index.RetainReplacedObjects(loader, writer, manifest.revision, draft.replaced_objects));
+      index.RetainReplacedObjects(loader, writer, manifest.revision, rewriter.replaced_objects()));
   ZENITH_ASSIGN_OR_RETURN(draft.manifest.revision_index, index.Write(writer));
   std::ranges::sort(new_packs);
   new_packs.erase(std::unique(new_packs.begin(), new_packs.end()), new_packs.end());
-  ZENITH_RETURN_IF_ERROR(EditPurgeList(reader, writer, packs, new_packs, draft.manifest));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<HashPrefix> inventory, TakeInventory(objects));
+  ZENITH_RETURN_IF_ERROR(
+      EditPurgeList(reader, writer, packs, new_packs, inventory, draft.manifest));
   return draft;
 }
 
@@ -186,7 +198,7 @@ Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& reposito
     draft.new_objects.try_emplace(object, std::move(bytes));
     return OkStatus();
   };
-  return EditPurgeList(reader, keep_object, {}, packs, manifest);
+  return EditPurgeList(reader, keep_object, {}, packs, {}, manifest);
 }
 
 }  // namespace zenith

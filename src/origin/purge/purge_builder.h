@@ -1,7 +1,7 @@
 // Takes content out of all retained revisions. journal/purge.md has the reasons for the design.
 #pragma once
 
-#include <set>
+#include <absl/container/flat_hash_set.h>
 
 #include "origin/purge/purge_messages.h"
 #include "origin/revision_builder.h"
@@ -18,14 +18,14 @@ struct PurgeDraft {
   PurgeReport report;
   // The given manifest with a new root, revision index and purge list. Not set by a dry run.
   Manifest manifest;
-  std::set<ObjectRef> replaced_objects;  // See TreeRewriter.
+  // The catalogs of the retained revisions that reach no purged pack.
+  absl::flat_hash_set<ObjectRef> unchanged_catalogs;
 };
 
 // Replaces the packs that hold the content by packs without it, and the catalogs that refer to
-// them. Reads all catalogs three times, and only adds
-// objects: `loader` must be thread-safe, and return what `writer` has received unless this is a dry
-// run.
-StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, const ObjectWriter& writer,
+// them. Reads all catalogs three times, and only adds to `objects`. `loader` reads `objects`, and
+// must be thread-safe.
+StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
                                 const Manifest& manifest, const PurgeRequest& request,
                                 const StoredCopies& copies);
 

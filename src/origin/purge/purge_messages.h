@@ -27,7 +27,7 @@ struct PurgeReport {
   std::set<std::string> paths;  // Of those files; at most kMaxReportedPathCount.
   // The names of other files that use some of the same stored bytes, which therefore stay.
   std::set<std::string> sharing_file_names;
-  uint64_t pack_count = 0;       // If 0, and `revisions` is empty, there is nothing to purge.
+  uint64_t pack_count = 0;
   uint64_t origin_revision = 0;  // The current one afterwards, which need not be confirmed.
 };
 

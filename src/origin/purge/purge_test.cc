@@ -3,7 +3,10 @@
 #include <filesystem>
 #include <random>
 
+#include "base/testing/golden.h"
 #include "base/testing/wait_until.h"
+#include "catalog/revision_index.h"
+#include "catalog/testing/memory_object_store.h"
 #include "origin/purge/pack_rewriter.h"
 #include "origin/purge/purge_messages.h"
 #include "origin/testing/test_origin.h"
@@ -16,8 +19,9 @@ using Files = std::map<std::string, std::string>;
 
 class PurgeTest : public OriginTest {
  protected:
-  // Returns a directory whose files `kept` and `secret` are two blocks of one pack.
-  static ObjectRef AddRelease(TestUpload& upload, const std::string& secret) {
+  // Returns a directory whose files `kept` and `secret` are two blocks of one pack. A high
+  // `link_count` puts them in a nested catalog.
+  static ObjectRef AddRelease(TestUpload& upload, const std::string& secret, int link_count = 0) {
     Entry kept_file = upload.AddFile("kept", {"kept", secret});
     Entry secret_file = kept_file;
     secret_file.name = "secret";
@@ -28,7 +32,11 @@ class PurgeTest : public OriginTest {
       file->size = content.size();
       file->content_hash = ComputeHash(content);
     }
-    return upload.AddDirectory({kept_file, secret_file});
+    std::vector<Entry> children = {kept_file, secret_file};
+    for (int index = 0; index < link_count; ++index) {
+      children.push_back(MakeSymlinkEntry(fmt::format("symlink{:05}", index), "kept"));
+    }
+    return upload.AddDirectory(std::move(children));
   }
 
   Status PublishRelease(const std::string& secret) {
@@ -95,6 +103,93 @@ TEST_F(PurgeTest, AnOverlappingPublishFailsOnlyIfItUsesAPurgedPack) {
               HasError(StatusCode::kAborted, "purged"));
   EXPECT_OK(Publish(*unrelated_client, {"b"}, {{"file", "1"}}));
   EXPECT_EQ(ReadTree().value(), (Files{{"/a/kept", "kept"}, {"/b/file", "1"}}));
+}
+
+TEST_F(PurgeTest, AnOverlappingPublishCannotReuseAnExpiredCatalogOfAPurgedPack) {
+  const std::string first_root_path = GetObjectFilePath(ReadManifest().root.hash);
+  TestUpload upload;
+  const ObjectRef root = AddRelease(upload, "secret", /*link_count=*/5000);
+  ASSERT_OK(Begin()->Commit({Operation::MakePut({"a"}, root)}, upload.objects()));
+  const uint64_t revision = ReadManifest().revision;
+  ASSERT_OK(Begin()->Commit({Operation::MakeRemove({"a"})}, {}));
+  ASSERT_OK(Begin()->Commit({Operation::MakeExpireRevisions({revision})}, {}));
+  const auto stale_client = Begin({.paths = {{"b"}}});
+  ASSERT_OK(Purge("secret"));
+  // The sweeper, which prunes the complete set too, now cannot mark.
+  file_system_.SetFaultHook([first_root_path](std::string_view, const std::string& path) {
+    return path == first_root_path ? ErrnoError(EMFILE, "injected") : OkStatus();
+  });
+  EXPECT_THAT(stale_client->Commit({Operation::MakePut({"b"}, root)}, upload.objects()),
+              HasError(StatusCode::kAborted, "purged"));
+}
+
+TEST_F(PurgeTest, AnUploadSurvivesTheDeletionOfPacksThatTheInventoryOmits) {
+  ASSERT_OK(PublishRelease("secret"));
+  // The sweeper fails, and retries, until the upload is stored.
+  const std::string pack_path = GetObjectFilePath(ComputeHash("keptsecret"));
+  file_system_.SetFaultHook([pack_path](std::string_view operation, const std::string& path) {
+    return operation == "remove" && path == pack_path ? ErrnoError(EIO, "injected") : OkStatus();
+  });
+  ASSERT_OK(Purge("secret"));
+  EXPECT_OK(Publish(*Begin(), {"b"}, {{"file", "committed"}}));
+  const auto client = Begin({.paths = {{"c"}}});
+  TestUpload upload;
+  const ObjectRef root = upload.AddFiles({{"file", "uploaded"}});
+  EXPECT_OK(client->Upload(upload.objects()));
+  file_system_.SetFaultHook(nullptr);
+  EXPECT_TRUE(WaitUntil(
+      [&] { return std::filesystem::exists(options_.directory + "/state/purge-inventory"); }));
+  EXPECT_OK(client->Commit({Operation::MakePut({"c"}, root)}, {}));
+  EXPECT_EQ(ReadTree().value(),
+            (Files{{"/a/kept", "kept"}, {"/b/file", "committed"}, {"/c/file", "uploaded"}}));
+}
+
+TEST(PurgeFormatTest, DecodesGoldenRequest) {
+  PurgeRequest request{{ComputeHash("secret")}, {}, /*dry_run=*/true};
+  AddFingerprints("secret", request.fingerprints);
+  ASSERT_OK_AND_ASSIGN(
+      const PurgeRequest decoded,
+      DecodePurgeRequest(LoadGoldenFile("publish-purge-v1", EncodePurgeRequest(request))));
+  EXPECT_TRUE(decoded.dry_run && decoded.content_hashes == request.content_hashes);
+  EXPECT_TRUE(ContainsFingerprint("a secret", decoded.fingerprints));
+  EXPECT_FALSE(ContainsFingerprint("public", decoded.fingerprints));
+}
+
+TEST(PurgeFormatTest, OpensGoldenManifestAndList) {
+  MemoryObjectStore store;
+  const ObjectWriter writer = store.GetWriter();
+  const TreeReader reader(store.GetLoader());
+  const BlockRef old_block{MakeObjectRef("keptsecret"), 0, 10, 10, ComputeHash("keptsecret")};
+  const BlockRef new_block{MakeObjectRef("kept000000"), 0, 10, 10, ComputeHash("kept000000")};
+  const HashPrefix prefix = GetHashPrefix(new_block.pack.hash);
+  Manifest manifest{.repository_name = "test",
+                    .revision = 2,
+                    .root = MakeObjectRef("root"),
+                    .key_list = MakeObjectRef("key list"),
+                    .revision_index = *RevisionIndex::CreateEmpty(reader).Write(writer),
+                    .purge_revision = 2};
+  ASSERT_OK(EditPurgeList(reader, writer, {{old_block.pack.hash, {{old_block, {new_block, 0, 4}}}}},
+                          {}, {&prefix, 1}, manifest));
+  ASSERT_OK(WriteObject(writer,
+                        LoadGoldenFile("purge_list.v1", *store.GetLoader()(manifest.purge_list))));
+  const PrivateKey key = PrivateKey::FromSeed(std::string(kKeySize, 'n'));
+  ASSERT_OK_AND_ASSIGN(
+      manifest, DecodeManifest(LoadGoldenFile("purge_manifest.v1", EncodeManifest(manifest, key))));
+  EXPECT_EQ(manifest.purge_revision, 2);
+  EXPECT_TRUE(*ListPurgedPacks(reader, manifest) == std::vector{old_block.pack.hash});
+  EXPECT_TRUE(*LoadInventory(reader, manifest) == Inventory{prefix});
+  EXPECT_TRUE(*RelocateExtent(reader, manifest, {old_block, 1, 3}) == (Extent{new_block, 1, 3}));
+  // The new block has other bytes at offset 4.
+  EXPECT_TRUE(*RelocateExtent(reader, manifest, {old_block, 1, 4}) == (Extent{old_block, 1, 4}));
+}
+
+TEST(ContentScannerTest, FindsTheLastPartialPageAlone) {
+  std::mt19937 random(1);
+  std::string content(kFingerprintBytes + 100, '\0');
+  for (char& byte : content) byte = static_cast<char>(random());
+  Fingerprints fingerprints;
+  AddFingerprints(content, fingerprints);
+  EXPECT_TRUE(ContainsFingerprint(content.substr(kFingerprintBytes), fingerprints));
 }
 
 TEST_F(PurgeTest, AMalformedRequestIsRefused) {

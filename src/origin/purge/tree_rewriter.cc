@@ -32,6 +32,14 @@ StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& cat
   return results_[catalog] = std::move(result);
 }
 
+absl::flat_hash_set<ObjectRef> TreeRewriter::ListUnchangedCatalogs() const {
+  absl::flat_hash_set<ObjectRef> catalogs;
+  for (const auto& [catalog, result] : results_) {
+    if (!replaced_objects_.contains(catalog)) catalogs.insert(catalog);
+  }
+  return catalogs;
+}
+
 // Returns `listing` itself if nothing in it changes.
 StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
                                                   const std::string& path,

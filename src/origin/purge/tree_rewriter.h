@@ -26,6 +26,7 @@ class TreeRewriter {
 
   // The catalogs and extent pages that the results no longer reach.
   const std::set<ObjectRef>& replaced_objects() const { return replaced_objects_; }
+  absl::flat_hash_set<ObjectRef> ListUnchangedCatalogs() const;
 
  private:
   StatusOr<ListingPtr> RewriteListing(const ListingPtr& listing, const std::string& path,
