@@ -320,6 +320,18 @@ def test_pack_that_the_origin_has_collected_leaves_the_other_servers(
     assert_no_copies([origin], SECRET)
 
 
+def test_job_on_an_expired_revision_keeps_its_grace_period(running_cluster):
+    cluster = running_cluster
+    cluster.publish({"file": OTHER_CONTENT}, "other")
+    with start_job(cluster.start_mount("--no-prefetch"), 1) as read_file:
+        assert read_file("absent") == errno.ENOENT
+        cluster.run_publisher_command("rm", "other")
+        cluster.publish(RELEASE, "app")
+        cluster.run_publisher_command("gc", "--keep=0")
+        purge(cluster, "app/etc/licence")
+        assert read_file("other/file") == OTHER_CONTENT
+
+
 def test_restart_deletes_nothing_that_is_newer_than_the_purge(running_cluster):
     cluster = running_cluster
     cluster.publish(RELEASE, "app")

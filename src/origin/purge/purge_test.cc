@@ -52,6 +52,22 @@ class PurgeTest : public OriginTest {
     return client->Purge(EncodePurgeRequest(request)).status();
   }
 
+  // The sweeper fails, and retries, until CompleteDeletion.
+  void PurgeWithoutDeletion() {
+    ASSERT_OK(PublishRelease("secret"));
+    const std::string pack_path = GetObjectFilePath(ComputeHash("keptsecret"));
+    file_system_.SetFaultHook([pack_path](std::string_view operation, const std::string& path) {
+      return operation == "remove" && path == pack_path ? ErrnoError(EIO, "injected") : OkStatus();
+    });
+    ASSERT_OK(Purge("secret"));
+  }
+
+  void CompleteDeletion() {
+    file_system_.SetFaultHook(nullptr);
+    ASSERT_TRUE(WaitUntil(
+        [&] { return std::filesystem::exists(options_.directory + "/state/purge-inventory"); }));
+  }
+
   bool IsStored(const std::string& secret) const {
     return std::filesystem::exists(GetObjectFilePath(ComputeHash("kept" + secret)));
   }
@@ -124,24 +140,29 @@ TEST_F(PurgeTest, AnOverlappingPublishCannotReuseAnExpiredCatalogOfAPurgedPack) 
 }
 
 TEST_F(PurgeTest, AnUploadSurvivesTheDeletionOfPacksThatTheInventoryOmits) {
-  ASSERT_OK(PublishRelease("secret"));
-  // The sweeper fails, and retries, until the upload is stored.
-  const std::string pack_path = GetObjectFilePath(ComputeHash("keptsecret"));
-  file_system_.SetFaultHook([pack_path](std::string_view operation, const std::string& path) {
-    return operation == "remove" && path == pack_path ? ErrnoError(EIO, "injected") : OkStatus();
-  });
-  ASSERT_OK(Purge("secret"));
+  PurgeWithoutDeletion();
   EXPECT_OK(Publish(*Begin(), {"b"}, {{"file", "committed"}}));
   const auto client = Begin({.paths = {{"c"}}});
   TestUpload upload;
   const ObjectRef root = upload.AddFiles({{"file", "uploaded"}});
   EXPECT_OK(client->Upload(upload.objects()));
-  file_system_.SetFaultHook(nullptr);
-  EXPECT_TRUE(WaitUntil(
-      [&] { return std::filesystem::exists(options_.directory + "/state/purge-inventory"); }));
+  CompleteDeletion();
   EXPECT_OK(client->Commit({Operation::MakePut({"c"}, root)}, {}));
   EXPECT_EQ(ReadTree().value(),
             (Files{{"/a/kept", "kept"}, {"/b/file", "committed"}, {"/c/file", "uploaded"}}));
+}
+
+TEST_F(PurgeTest, APowerLossDoesNotRestoreAPackThatTheInventoryOmits) {
+  PurgeWithoutDeletion();
+  TestUpload upload;
+  AddRelease(upload, "unscanned");
+  ASSERT_OK(Begin()->Upload(upload.objects()));
+  ASSERT_OK(Publish(*Begin(), {"b"}, {{"file", "1"}}));  // Flushes the upload.
+  ASSERT_OK(RestartOrigin());                            // Ends its lease.
+  CompleteDeletion();
+  server_.reset();
+  file_system_.SimulatePowerLoss();
+  EXPECT_FALSE(IsStored("unscanned"));
 }
 
 TEST(PurgeFormatTest, DecodesGoldenRequest) {
