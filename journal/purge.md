@@ -76,6 +76,9 @@ revisions that each copied `include`.
 By extrapolation, the scan of 14 TB takes 13 core-hours, and the rewrite of 900 million entries most of an hour, during which publishes wait.
 Neither was measured at that size. Walking before the commit lock is taken, and then only the new catalogs, would shorten the wait.
 
+After 30 purges of one pack, a cold mount still needed 3 requests for its first file. A job from before them needed 6 requests and 10 kB more
+for its first read, which followed all 30 relocations.
+
 ## Wrong guesses
 
 - A restarted mount with `--tag` was expected to show the rewritten tree. It keeps its recorded root, and reads through the map. That was left,

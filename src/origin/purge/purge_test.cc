@@ -160,6 +160,8 @@ TEST_F(PurgeTest, APowerLossDoesNotRestoreAPackThatTheInventoryOmits) {
   ASSERT_OK(Publish(*Begin(), {"b"}, {{"file", "1"}}));  // Flushes the upload.
   ASSERT_OK(RestartOrigin());                            // Ends its lease.
   CompleteDeletion();
+  ASSERT_OK(file_system_.SyncDirectory(options_.directory + "/state"));
+  file_system_.FailAfter(0, ErrnoError(EIO, "injected"));
   server_.reset();
   file_system_.SimulatePowerLoss();
   EXPECT_FALSE(IsStored("unscanned"));
