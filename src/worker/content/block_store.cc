@@ -151,8 +151,8 @@ BlockStore::Transfer& BlockStore::FindOrAddTransfer(const BlockRef& block, Fetch
 
 void BlockStore::StartTransfer(const TransferPtr& transfer) {
   MutexLock lock(mutex_);
-  ThreadPool& pool =
-      transfer->priority == FetchPriority::kDemand ? demand_disk_pool_ : prefetch_disk_pool_;
+  const bool is_demand = transfer->priority == FetchPriority::kDemand;
+  ThreadPool& pool = is_demand ? demand_disk_pool_ : prefetch_disk_pool_;
   const bool reads_disk = transfer->is_reading_disk && !is_stopped_ &&
                           pool.TrySubmit([this, transfer] { ReadFromDisk(transfer); });
   transfer->is_reading_disk = reads_disk;
@@ -160,6 +160,7 @@ void BlockStore::StartTransfer(const TransferPtr& transfer) {
   const bool should_schedule_check = reads_disk && !std::exchange(is_disk_check_scheduled_, true);
   const bool should_fetch = !reads_disk || is_disk_unresponsive_;
   lock.unlock();
+  if (reads_disk && is_demand) writer_.RecordDemandRead(transfer->blocks.front().stored_size);
   if (should_schedule_check) fetcher_.Schedule(kDiskCheckInterval, [this] { CheckDiskReads(); });
   if (should_fetch) StartFetch(transfer);
 }

@@ -107,6 +107,18 @@ TEST_F(BlockStoreTest, WritesAreDirectOnlyWhileTheDiskKeepsUp) {
   EXPECT_EQ(disk_->GetStatistics().entry_count, 2);
 }
 
+TEST_F(BlockStoreTest, WritesAreBufferedWhileJobsReadBlocksBack) {
+  OpenStore(60s);
+  ResumeDisk();
+  writer_.RecordDemandRead(kKiB);
+  for (const int expected_direct_write_count : {0, 1}) {
+    const SharedBytes bytes = SharedBytes::FromString(GenerateRandomBytes(kMiB));
+    writer_.QueueObject(MakeObjectRef(bytes.view), bytes);
+    ASSERT_TRUE(WaitUntil([&] { return writer_.GetQueuedBytes() == 0; }));
+    EXPECT_EQ(hung_disk_.direct_write_count, expected_direct_write_count);
+  }
+}
+
 TEST_F(BlockStoreTest, LoadsShareOneRequestAndDoNotWaitForWrites) {
   OpenStore(60s);
   const ObjectRef object = repository_.AddObject("content");

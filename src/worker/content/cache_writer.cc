@@ -16,6 +16,9 @@ constexpr uint64_t kMaxBatchBytes = 4 * kMiB;
 constexpr uint64_t kMinDirectBatchBytes = 256 * kKiB;
 // How long writes stay buffered after the backlog was half full.
 constexpr std::chrono::milliseconds kDirectWritePause{250};
+// Writes stay buffered for this multiple of the bytes that jobs read back, up to a limit.
+constexpr uint64_t kBufferedBytesPerReadByte = 32;
+constexpr uint64_t kMaxRemainingBufferedBytes = 128 * kMiB;
 constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
 // RetainCatalogs runs this often per turnover of the disk cache, because a use renews an entry only
 // during the last eighth of the entry's lifetime.
@@ -48,6 +51,13 @@ void CacheWriter::QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedB
 
 void CacheWriter::QueueObject(const ObjectRef& object, SharedBytes bytes) {
   QueueWrite({{object}, std::move(bytes)}, /*is_urgent=*/true);
+}
+
+void CacheWriter::RecordDemandRead(uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  remaining_buffered_bytes_ =
+      std::min(remaining_buffered_bytes_ + kBufferedBytesPerReadByte * byte_count,
+               kMaxRemainingBufferedBytes);
 }
 
 void CacheWriter::QueueWrite(Write write, bool is_urgent) {
@@ -88,8 +98,13 @@ std::vector<CacheWriter::Write> CacheWriter::TakeBatch() {
 
 CacheWriteMode CacheWriter::ChooseWriteMode(uint64_t batch_bytes) {
   const MonotonicTime now = GetMonotonicTime();
+  const MutexLock lock(mutex_);
+  if (remaining_buffered_bytes_ > 0) {
+    remaining_buffered_bytes_ -= std::min(remaining_buffered_bytes_, batch_bytes);
+    return CacheWriteMode::kBuffered;
+  }
   // The page cache absorbs what a slow disk cannot write at once, so that no write is dropped.
-  if (GetQueuedBytes() > GetShareBytes(kWriteBacklogMemory) / 2) {
+  if (queued_bytes_ > GetShareBytes(kWriteBacklogMemory) / 2) {
     next_direct_write_time_ = now + kDirectWritePause;
   }
   return batch_bytes >= kMinDirectBatchBytes && now >= next_direct_write_time_

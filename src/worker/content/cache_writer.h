@@ -20,7 +20,8 @@ namespace zenith {
 // from disk during an outage. So the catalogs that are in use are protected from eviction.
 //
 // A large batch is part of a bulk download, whose content the kernel caches decompressed. It
-// bypasses the page cache as long as the disk keeps up (journal/cold-start-cpu.md).
+// bypasses the page cache as long as the disk keeps up, and jobs read few blocks back
+// (journal/cold-start-cpu.md).
 class CacheWriter {
  public:
   // `decoded_catalogs` are those in use.
@@ -33,6 +34,8 @@ class CacheWriter {
   // once and may exceed the backlog a little.
   void QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedBytes bytes);
   void QueueObject(const ObjectRef& object, SharedBytes bytes);
+  // A job waits for a block of `byte_count` bytes from the disk cache.
+  void RecordDemandRead(uint64_t byte_count);
   uint64_t GetQueuedBytes() {
     const MutexLock lock(mutex_);
     return queued_bytes_;
@@ -64,6 +67,7 @@ class CacheWriter {
   std::condition_variable batch_changed_;
   std::deque<Write> batch_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Includes the batch that is being written.
+  uint64_t remaining_buffered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_batch_due_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::thread thread_;
