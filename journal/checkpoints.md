@@ -43,6 +43,30 @@ An idle machine, four cores, medians of five in seconds. "Before" is 993cbf0. Th
 Single pages hurt ROOT, because the union of its traces covers modules that each program only maps in part. So one trace must now read the whole
 file. The priorities and the growing window trade one case against another, and gave SciPy and GCC nothing, so both were dropped.
 
+## A job in a new order, in a storm
+
+A starting worker's own link is full, so a miss takes 20 ms in a storm, and we had tuned at 2. At 20 ms the log showed runs of 10 to 20 serial misses:
+the order of a wrong trace had spent the budget that the job's current package needed. An idle machine, medians of three in seconds, with the misses:
+
+| | Unseen variant 2 | Unseen variant 3 | Variant 2 at 2 ms |
+|---|---|---|---|
+| Before | 7.0 (239) | 10.2 (360) | 3.8 (244) |
+| **After** | 5.7 (157) | 7.1 (227) | 3.7 (154) |
+| Without the reserve that each miss in a distant package takes from the order's budget | 7.4 (219) | 9.6 (361) | 3.8 (218) |
+| Without fetching the traces' catalogs | 5.9 (166) | 7.7 (244) | 3.7 (160) |
+| Without the union for a job that has no order | 5.7 (160) | 7.1 (222) | |
+| With a further reserve for the miss's own directory | 6.2 (174) | 7.6 (251) | |
+
+- The union gains nothing here. It stays for a package that the leader lacks, where a simulation missed 11 times instead of once.
+- A reserve for every jump, instead of distant misses only, raised ROOT's misses by about half.
+- Requesting such a package from the best reader, also for a job in order, let one file of another program cost 62 MB.
+- **A job that read a trace backwards missed 88% of its files** in a simulation, because a step just behind the last one counted as in order. It now
+  misses 52 of 19,000. Sorted and interleaved orders miss 19 to 176. A shuffled order misses 4,500, and the bound on waste allows no fewer than 4,000.
+- Groups of 4 MiB of a file, instead of 32, saved ROOT 20 to 37% of its misses and 4% of its bytes. Groups of 1 MiB missed more again.
+
+Without history, ROOT read 780 guessed blocks back from the disk cache, and took 3.55 s with direct writes against 3.27 without. Writes are now
+buffered while jobs read blocks back.
+
 ## Also rejected
 
 | Option | Result |

@@ -50,7 +50,7 @@ trace with the programs' true files showed four other causes. Each row adds to t
 |---|---|---|
 | | | 20.9, 11.9; 5.7, 6.0 |
 | Each publish upgrades the traces in place | They followed only publishes of eight or more of their packages. | 9.8, 6.4; 5.9, 4.1 |
-| Jobs check which files they use (below) | | 8.6, 5.6; 5.1, 2.9 |
+| Jobs check which files they use (below; removed later) | | 8.6, 5.6; 5.1, 2.9 |
 | Reports that a publish overtakes are upgraded too; warm runs without unknown files are not stored; a single inexact report yields to any newer one | Half of the slots held the partial reports of warm workers, and a new program needed three reports to displace one. | 7.3, 6.3; 4.2, 2.9 |
 | A publish refills the release's limit of changes | Replacing the upgraded traces used up its 64 changes by day 3, and the tree froze. | 10.5, 7.7; 3.8, 3.0 |
 
@@ -73,21 +73,23 @@ steps were observed.
 | Access times | FUSE inodes have none. |
 | The pages' referenced bits | Rejected on paper: they need root and a mapping of each file. |
 | More checkpoints | Rejected on paper: each is a read that waits for a block, and tests one file. |
-| **The preloaded name is already expired, so its first use is one LOOKUP** | The week's median trace has 800 files, as its programs do, instead of 880 to 950. |
+| The preloaded name is already expired, so its first use is one LOOKUP | The week's median trace has 800 files, as its programs do, instead of 880 to 950. |
 | The same for all names, and the ranking sees those lookups | ROOT made 7,000 more requests. GCC took 46 MB instead of 30, probably because a `stat` counted as a file that its trace lacks. |
-| **Only for files that a trace reads, and only the report sees them** | 0 to 1,700 more requests for SciPy, GCC and ROOT. |
+| Only for files that a trace reads, and only the report sees them | 0 to 1,700 more requests for SciPy, GCC and ROOT. |
 
-A job checks its files once it matches no trace, and otherwise with a probability of one over its trace's reports. What was preloaded before that stays
-unchecked. So do files whose inodes the kernel already has.
+Commits 178513f and 8d4d9c3 built the last row. A job checked its files once it matched no trace, and otherwise with a probability of one over its
+trace's reports. What was preloaded before that stayed unchecked, and so did files whose inodes the kernel already had.
 
 We had guessed 20 µs per file, but it costs about 100, with the preloader's second lookup. Medians of seven on a loaded machine, without and with the check:
 
-| Generated job of small files | Up to 4,096 checked | **Up to 1,024** |
+| Generated job of small files | Up to 4,096 checked | Up to 1,024 |
 |---|---|---|
 | 800 files | 0.09 s, 0.17 s | 0.10 s, 0.18 s |
 | 20,000 files | 1.71 s, 2.13 s | 1.54 s, 1.72 s |
 
-So a checking job that takes under two seconds can be over 10% slower. In a larger job, only the first files are checked.
+**So we removed the check again.** It saved later jobs one miss and a fifth of their LAN bytes, which is a few milliseconds. But it made a job of under
+two seconds over 10% slower, and nearly every first job on a new release checked, because its inherited trace lacks some file. The rows that follow
+it in the table above, and the week below, were measured with the check.
 
 ## The week
 

@@ -12,13 +12,7 @@ import time
 import pytest
 
 from harness import run_zenith, wait_until
-from harness.traces import (
-    encode_report,
-    list_reads,
-    list_trace_paths,
-    post_report,
-    wait_for_release,
-)
+from harness.traces import list_reads, post_report, wait_for_release
 
 KIB, MIB = 1 << 10, 1 << 20
 BLOCK_BYTES = 128 * KIB
@@ -124,31 +118,6 @@ def test_a_variant_is_preloaded_while_its_job_pauses(cluster, release, names, fi
     assert mount.get_metric(LAN_BYTES) < 1.15 * content_bytes / COMPRESSION_RATIO
     assert mount.get_metric(KERNEL_READS) < len(names) / 5
     assert mount.get_metric(KERNEL_LOOKUPS) < len(names) / 4
-
-
-def test_a_job_does_not_report_the_files_of_an_unconfirmed_trace_that_it_skips(cluster):
-    contents = generate_release(2)
-    cluster.start_origin()
-    cluster.publish(contents, "/app/v2")
-    traced_names = SEEN_NAMES[:1000]
-    steps = list_reads("app/v2", contents, traced_names)
-    post_report(cluster.origin, encode_report(steps, is_exact=False))
-    wait_for_release(cluster, "/app/v2")
-    start_warm_proxy(cluster)
-    mount = cluster.start_mount()
-    names = traced_names[::2]
-    check_files(mount, contents, names[:5])
-    wait_until(lambda: mount.get_metric(PRELOADED_BYTES) > 0.9 * len(traced_names) * FILE_BYTES,
-               "the preloading of the trace")
-    check_files(mount, contents, names)
-
-    def find_reported_files():
-        traces = wait_for_release(cluster, "/app/v2")["traces"]
-        for number, trace in enumerate(traces, 1):
-            if 0.98 * len(names) < trace["files"] < 1.05 * len(names):
-                return set(list_trace_paths(cluster, "/app/v2", number))
-
-    assert len(set(names) - wait_until(find_reported_files, "its trace")) < len(names) / 50
 
 
 def test_a_warm_job_has_its_names_preloaded_after_an_unrelated_publish(cluster, release):

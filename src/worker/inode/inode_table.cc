@@ -146,7 +146,7 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
     // Unless `is_cacheable`, bind the node to `parent.revision` instead of the live revision, since
     // the running switch may not invalidate it.
     graph_.SetRevision(id, is_cacheable ? parent.revision_id : FindOrAddRevision(parent.revision));
-    return {id, is_cacheable, true, graph_.GetInodeNumber(id), record.lookup_count == 1};
+    return {id, is_cacheable, true, graph_.GetInodeNumber(id)};
   }
   if (!is_cacheable) {
     record.is_settling = true;

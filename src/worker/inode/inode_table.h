@@ -60,7 +60,6 @@ struct LookupResult {
   bool may_cache_entry = false;
   bool may_cache_attributes = false;
   uint64_t inode_number = 0;
-  bool is_new_file = false;  // The kernel has no inode for it yet.
 };
 
 // Records what the kernel knows of the mount: every inode, and every name that it caches as absent

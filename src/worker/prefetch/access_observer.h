@@ -41,12 +41,6 @@ class AccessObserver {
   // costs one request per page. The first few such reads of a mount, and all where ReadAheadFilter
   // cannot prove this safe, are answered and observed as usual.
   virtual bool NeedsExactPages(const Access& /*read*/) { return false; }
-  // Called for each regular file that a listing or the preloader's lookup returns. If it returns
-  // true, the kernel keeps the inode, but repeats the lookup when the name is next used.
-  virtual bool ShouldExpireEntry(std::string_view /*directory*/, std::string_view /*name*/,
-                                 bool /*is_new_inode*/) {
-    return false;
-  }
   // Asked once, when the mount starts. If false, the kernel never reads ahead on it.
   virtual bool AllowsKernelReadAhead() const { return true; }
 };

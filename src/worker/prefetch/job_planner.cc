@@ -17,10 +17,8 @@ constexpr size_t kMaxExactPageCount = 4096;
 
 }  // namespace
 
-JobPlanner::JobPlanner(const PrefetchContext& context, FileUseMonitor& use_monitor,
-                       const Options& options)
+JobPlanner::JobPlanner(const PrefetchContext& context, const Options& options)
     : context_(context),
-      use_monitor_(use_monitor),
       options_(options),
       replay_(context, options.tree,
               options.is_profiled ? PrefetchTarget::kWorker : PrefetchTarget::kPageCache) {
@@ -28,9 +26,8 @@ JobPlanner::JobPlanner(const PrefetchContext& context, FileUseMonitor& use_monit
 }
 
 std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, TraceSource& source,
-                                               FileUseMonitor& use_monitor,
                                                const Options& options) {
-  std::shared_ptr<JobPlanner> planner(new JobPlanner(context, use_monitor, options));
+  std::shared_ptr<JobPlanner> planner(new JobPlanner(context, options));
   const std::weak_ptr<JobPlanner> weak = planner;
   planner->search_ = std::make_shared<TraceSearch>(source, options.tree.revision.root,
                                                    [weak](const ReleaseTracesPtr& traces) {
@@ -67,13 +64,6 @@ bool JobPlanner::IsRecording() const {
 }
 
 void JobPlanner::ObserveAccess(const Access& access) {
-  if (use_monitor_.RecordLookup(access.path) && access.kind == Access::Kind::kLookup) {
-    // Record this lookup for the report only, so that monitoring changes no prediction.
-    const MutexLock lock(mutex_);
-    last_access_time_ = GetMonotonicTime();
-    if (IsRecording()) recorder_->RecordStep(MakeStep(access));
-    return RecordInferredSteps(replay_.ListPredictedReads(access.path));
-  }
   const uint64_t fetch_cost_bytes =
       access.kind == Access::Kind::kRead
           ? context_.executor().ConfirmRead(*access.entry, access.offset, access.length)
@@ -138,22 +128,12 @@ void JobPlanner::PlanAccess(const Access& access) {
 bool JobPlanner::ReplayStep(const ProfileStep& step) {
   Profile inferred_steps;
   const bool is_traced = replay_.ObserveStep(step, inferred_steps);
-  RecordInferredSteps(inferred_steps);
-  if (IsRecording() && is_running_job_ && !has_started_monitor_) {
-    if (const ReleaseTracesPtr traces = replay_.SelectTracesToCheck(options_.random_id)) {
-      use_monitor_.Start(traces);
-      has_started_monitor_ = true;
-    }
-  }
-  return is_traced;
-}
-
-void JobPlanner::RecordInferredSteps(const Profile& steps) {
-  for (const ProfileStep& step : steps) {
+  for (const ProfileStep& inferred_step : inferred_steps) {
     if (options_.is_profiled || !IsRecording()) continue;
-    recorder_->RecordStep(step);
+    recorder_->RecordStep(inferred_step);
     is_exact_ = false;
   }
+  return is_traced;
 }
 
 bool JobPlanner::NeedsExactPages(const Access& read) {
@@ -191,10 +171,7 @@ std::optional<TraceReport> JobPlanner::TakeReport(bool is_final) {
   }
   if (is_final) recorder_.reset();
   lock.unlock();
-  if (!report) return report;
-  std::erase_if(report->trace.steps,
-                [this](const ProfileStep& step) { return use_monitor_.IsUnused(step.path); });
-  RemovePrivateSteps(report->trace.steps);
+  if (report) RemovePrivateSteps(report->trace.steps);
   return report;
 }
 

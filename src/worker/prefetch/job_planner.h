@@ -9,7 +9,6 @@
 
 #include "worker/prefetch/access_observer.h"
 #include "worker/prefetch/heuristics/heuristics.h"
-#include "worker/prefetch/trace/file_use_monitor.h"
 #include "worker/prefetch/trace/job_replay.h"
 #include "worker/prefetch/trace/trace_recorder.h"
 #include "worker/prefetch/trace/trace_search.h"
@@ -28,7 +27,7 @@ class JobPlanner {
   };
 
   static std::shared_ptr<JobPlanner> Create(const PrefetchContext& context, TraceSource& source,
-                                            FileUseMonitor& use_monitor, const Options& options);
+                                            const Options& options);
 
   void ObserveAccess(const Access& access);
   bool NeedsExactPages(const Access& read);
@@ -48,18 +47,16 @@ class JobPlanner {
     std::string path;
   };
 
-  JobPlanner(const PrefetchContext& context, FileUseMonitor& use_monitor, const Options& options);
+  JobPlanner(const PrefetchContext& context, const Options& options);
 
   void HandleSearchProgress(const ReleaseTracesPtr& traces);
   void PlanDeferredAccesses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void PlanAccess(const Access& access) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if a trace holds `step`.
   bool ReplayStep(const ProfileStep& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void RecordInferredSteps(const Profile& steps) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsRecording() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const PrefetchContext& context_;
-  FileUseMonitor& use_monitor_;
   const Options options_;
   std::shared_ptr<TraceSearch> search_;  // Constant after Create.
   std::atomic<MonotonicTime> last_access_time_ = GetMonotonicTime();
@@ -82,7 +79,6 @@ class JobPlanner {
 
   std::optional<TraceRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
   bool is_exact_ ABSL_GUARDED_BY(mutex_) = true;
-  bool has_started_monitor_ ABSL_GUARDED_BY(mutex_) = false;
   size_t exact_page_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t reported_step_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };

@@ -67,7 +67,7 @@ std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
         jobs_, {}, [](const auto& item) { return item.second->last_access_time(); }));
   }
 
-  auto planner = JobPlanner::Create(context_, source_, use_monitor_,
+  auto planner = JobPlanner::Create(context_, source_,
                                     {.tree = requester.tree,
                                      .random_id = random_(),
                                      .should_record = should_report_,
@@ -83,10 +83,7 @@ void PrefetchPlanner::ScheduleMaintenance() {
   context_.fetcher().Schedule(kMaintenanceInterval, [this] {
     MutexLock lock(mutex_);
     is_maintenance_scheduled_ = !jobs_.empty();
-    if (!is_maintenance_scheduled_) {
-      use_monitor_.Reset();
-      return context_.executor().site().Reset();
-    }
+    if (!is_maintenance_scheduled_) return context_.executor().site().Reset();
     lock.unlock();
     context_.TrySubmitTask([this] { MaintainJobs(false); });
     ScheduleMaintenance();

@@ -25,10 +25,6 @@ class PrefetchPlanner final : public AccessObserver {
 
   void ObserveAccess(const Access& access) override;
   bool NeedsExactPages(const Access& read) override;
-  bool ShouldExpireEntry(std::string_view directory, std::string_view name,
-                         bool is_new_inode) override {
-    return use_monitor_.ShouldExpireEntry(directory, name, is_new_inode);
-  }
   bool AllowsKernelReadAhead() const override {
     return recorder_ == nullptr || recorder_->AllowsKernelReadAhead();
   }
@@ -54,7 +50,6 @@ class PrefetchPlanner final : public AccessObserver {
   const bool should_report_;
   AccessObserver* const recorder_;
   TraceSource source_{context_};
-  FileUseMonitor use_monitor_;
   Mutex maintenance_mutex_;  // Held during MaintainJobs.
 
   Mutex mutex_;

@@ -76,26 +76,6 @@ bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
   return release->traces->is_profile ? lacks_start || lacks_end : lacks_start && lacks_end;
 }
 
-ReleaseTracesPtr JobReplay::SelectTracesToCheck(uint64_t random_number) const {
-  if (active_releases_.empty()) return nullptr;
-  const Release& release = *active_releases_.front();
-  const TraceRanking& ranking = release.replay.ranking();
-  const TraceAttributes& leader = release.traces->model.GetAttributes(ranking.leader());
-  const bool is_new_program = ranking.selection().agreeing_traces == 0;
-  const bool is_sampled =
-      !leader.is_exact && random_number <= UINT64_MAX / std::max(leader.report_count, 1U);
-  return is_new_program || is_sampled ? release.traces : nullptr;
-}
-
-Profile JobReplay::ListPredictedReads(std::string_view path) {
-  Profile steps;
-  const Release* release = FindRelease(path);
-  if (release == nullptr) return steps;
-  for (const uint32_t unit : release->replay.ListTakenUnits(*release->traces->FindPath(path)))
-    steps.emplace_back(release->traces->model.GetStep(unit)).path = path;
-  return steps;
-}
-
 bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   Release* release = FindRelease(step.path);
   const bool is_traced = release != nullptr && ObserveTracedStep(*release, step, inferred_steps);

@@ -36,11 +36,6 @@ class JobReplay {
   bool IsTraced(std::string_view path) { return FindRelease(path) != nullptr; }
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
-  // Returns the traces whose files the job should check for their use, or null. A new program
-  // always does, and one in N of the jobs that follow an inexact trace with N reports.
-  ReleaseTracesPtr SelectTracesToCheck(uint64_t random_number) const;
-  // Returns the ranges of the file at `path` that were prefetched from the trace that fits best.
-  Profile ListPredictedReads(std::string_view path);
 
  private:
   struct Release {

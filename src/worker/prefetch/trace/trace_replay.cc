@@ -112,16 +112,6 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   }
 }
 
-std::vector<uint32_t> TraceReplay::ListTakenUnits(uint32_t path_index) const {
-  std::vector<uint32_t> units;
-  const int trace = ranking_.FindBestReader(path_index);
-  for (auto [unit, end] = model_.FindPathUnits(path_index); trace >= 0 && unit < end; ++unit) {
-    if (states_[unit].chunk_number != 0 && (model_.units()[unit].traces >> trace & 1) != 0)
-      units.push_back(unit);
-  }
-  return units;
-}
-
 std::string_view TraceReplay::EnterDirectories(std::string_view path) {
   std::string_view outermost;
   for (path = GetDirectory(path); !path.empty() && entered_directories_.insert(path).second;

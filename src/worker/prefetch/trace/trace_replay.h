@@ -31,10 +31,6 @@ class TraceReplay {
   // predicted units is invisible, so a read of one stands for its chunk, whose units are appended
   // to `inferred_units`.
   bool ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
-  // Returns the units of a file that TakeChunk has returned and that its best reader holds.
-  std::vector<uint32_t> ListTakenUnits(uint32_t path_index) const;
-
-  const TraceRanking& ranking() const { return ranking_; }
 
   // See TraceRanking.
   uint32_t GetDistantMissCount() const { return ranking_.GetDistantMissCount(); }

@@ -55,7 +55,7 @@ WalkGuard::EntryChanges WalkGuard::FindChildChanges(const Node& parent, std::str
 }
 
 fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
-                                    const EntryChanges& changes, bool is_speculative) {
+                                    const EntryChanges& changes) {
   const NodeKind kind = entry.is_directory() ? NodeKind::kDirectory : NodeKind::kFile;
   LookupResult result = context_.table().AddLookup(parent, entry.name, kind, key, entry.is_file(),
                                                    ComputeLayoutDigest(entry));
@@ -63,11 +63,6 @@ fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, cons
     result.may_cache_entry &= changes.inode_sequence == 0;
   } else if (changes.attribute_sequence != 0 || tracker_.IsRestartDirectory(result.id)) {
     result.may_cache_attributes = false;
-  }
-  AccessObserver* const observer = context_.client().GetAccessObserver();
-  if (is_speculative && entry.is_file() && observer != nullptr &&
-      observer->ShouldExpireEntry(parent.path, entry.name, result.is_new_file)) {
-    result.may_cache_entry = false;
   }
   return context_.EncodeEntry(entry, key, result);
 }
@@ -140,7 +135,7 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
   const bool is_final = entry == nullptr || entry->is_file();
   fuse_entry_out reply = AttributeEncoder::EncodeAbsence(/*may_cache=*/false);
   if (entry != nullptr) {
-    reply = AddLookup(parent, *entry, key, changes, context_.preloader().IsOwnRequest(request));
+    reply = AddLookup(parent, *entry, key, changes);
     if (reply.nodeid == 0) return ResourceExhaustedError("the inode table is full");
   } else if (changes.inode_sequence == 0) {
     reply = context_.negatives().AddLookup(parent, name, key);

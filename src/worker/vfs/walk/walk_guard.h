@@ -56,8 +56,7 @@ class WalkGuard {
   // Counts a lookup of `entry`, a child of `parent`, and returns its part of a READDIRPLUS reply.
   // The node ID is 0 if the inode table is full.
   fuse_entry_out AddEntryLookup(const Node& parent, const Entry& entry, const NodeKey& key) {
-    return AddLookup(parent, entry, key, FindChildChanges(parent, entry.name, &entry),
-                     /*is_speculative=*/true);
+    return AddLookup(parent, entry, key, FindChildChanges(parent, entry.name, &entry));
   }
 
   // The steps of a switch to `next`, in this order. All but EndSwitch block. Call EndSwitch also
@@ -85,9 +84,8 @@ class WalkGuard {
   EntryChanges FindChanges(const Node& node, std::string_view path, const Entry* entry) const;
   EntryChanges FindChildChanges(const Node& parent, std::string_view name,
                                 const Entry* entry) const;
-  // With `is_speculative`, no job has asked for `entry` by its name.
   fuse_entry_out AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
-                           const EntryChanges& changes, bool is_speculative);
+                           const EntryChanges& changes);
   void RestartWalk(const Request& request);
   void SendRemovedDirectoryError(const Request& request, const EntryPtr& obstacle);
   void SendDirectoryAttributes(const Request& request, const Node& node, const Entry& directory,
