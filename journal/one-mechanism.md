@@ -9,13 +9,13 @@ The aim was one mechanism per job, in no more production code than 514d599 had.
 Production lines are all lines of `src/**/*.{cc,h}`, except `*_test.cc` and `testing/`:
 `git grep -c '' COMMIT -- 'src/*.cc' 'src/*.h' | grep -vE '_test\.cc|/testing/'`, summed.
 
-| | 514d599 | 6f52d16 | What remains |
+| | 514d599 | 29f2602 | What remains |
 |---|---|---|---|
-| Production lines | 68,981 | 82,296 | **The aim is missed.** See below. |
-| Production files | 822 | 931 | |
+| Production lines | 68,981 | 82,815 | **The aim is missed.** See below. |
+| Production files | 822 | 934 | |
 | Hedges | 4 | 3 | `RoutePolicy`, the hedge among peers, and the HTTP client's reconnect ([why](fetch-state-machine.md)) |
 | Timers that time out a read | 5 | 4 | The HTTP call, the transfer, the disk read, and the FUSE request |
-| Tables of transfers in flight | 2 | 2 | `BlockStore` merges by block, also for disk reads; `PendingFetches` by object and range, also for the servers and commands |
+| Tables of transfers in flight | 2 | 2 | `BlockStore` merges by block, also for disk reads; `PendingFetches` by object and range, also for the servers and commands ([why both stay](#the-two-tables-of-transfers)) |
 | Thread pools of the mount daemon | 17 | 12 | Hashing, decompressing, two for the cache disk, two for prefetching, requests, switches, manifests, the revision log, purges, uploads to peers |
 | Mutexes that the analysis sees | 48 of 118 | 132 of 132 | 111 have `ABSL_GUARDED_BY` members. Most others are local, or only serialize an operation. `scripts/lint` refuses a bare mutex. |
 
@@ -32,6 +32,12 @@ The restructuring itself saved nothing, because a class's private declarations a
 | `RouteContext` is a class | +68 |
 | Annotate the mutexes | +118 |
 | Rewrite 149 comments | +87 |
+| Tuning headers for `origin`, `replica`, `proxy`, `publish`, `trace` and `catalog` | +355 |
+| `PrefetchContext` is a class | +23 |
+| Rewrite 102 more comments | +49 |
+| Turn four options that nothing set into constants | +7 |
+
+The constants of purging, `proxy.cc`, `proxy_cache.cc` and `publish_service.cc` are not in the tuning headers yet.
 
 ## The search for code to delete
 
@@ -44,8 +50,29 @@ The guess was that later work had left dead and copied code. It was wrong.
 | Runs of six equal or equally shaped lines | 84 pairs, of which 83 match only in shape. By their locations, they are tests, include blocks, constants, option lists and codecs. |
 | Three resolvers of symlinks in a tree | Kept. They differ in absolute targets, variants and errors, so one would need a policy for each. |
 | `LinkGate`, 250 lines with `link_order` | Kept. Without it, a mount in its own PID namespace would lose automatic switches. |
+| Members that are only written, options that are never set, parameters with one value in all calls | Four options, now constants. Left: the `priority` of `CatalogStore::WaitForObject`, and three parameters that only tests set. |
+| Pairs of functions in different files that share their rare identifiers | The closest 110 pairs were listed, and about 25 of them read. Those are mostly 5 to 15 lines that differ in errors or locking, so a shared version would save almost nothing. `pin` and `launcher` repeat helpers because they link no library. |
+| Walks of a tree | Already one: collection, checks, scrubbing, purging and the usage of tags use `ObjectWalker`. |
+| Signed lists | Workers, proxies and replicas already share `PublishedReplicaStore` and `format/trust.h`. |
+| Retry loops | Six exponential backoffs of one line each, with different conditions for a reset |
+| Code for old programs | A few lines each: `InodeNumbering::kKey`, a field of the handover, a word of the Slurm record, and `--no-core-sharing`. Upgrades need them. |
 
 A smaller program now needs fewer features.
+
+## The two tables of transfers
+
+Merging them was rejected on paper, because they merge different things.
+
+| | `BlockStore` | `PendingFetches` |
+|---|---|---|
+| Key | A block's hash, in whichever pack | An object and a range |
+| Covers | The memory window, the disk cache, peers and proxies | One HTTP transfer, also of a manifest |
+| Runs on | Any thread, under a mutex, so a hit needs no thread switch | The network thread, without a lock |
+| Users | A mount | Also replicas, publishers and commands, which have no `BlockStore` |
+
+With only the lower table, two reads of one block in different ranges or packs would fetch it twice, and a read could not join a disk read.
+With only the upper one, the other users would lose merging, and `PendingFetches` would still need its list for timeouts and cancellation.
+What is written twice is promotion and the retry of a late caller.
 
 ## Core sharing
 
