@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -160,6 +161,36 @@ def test_replay_continues_in_a_tree_that_was_mounted_before(cluster):
     wait_until(lambda: get_metric("zenith_fetch_bytes_total") > 0.97 * 30_000 * len(files),
                "the replay of the trace")
     assert all((mount.path / "app/v1" / name).read_bytes() == files[name] for name in names)
+
+
+@pytest.mark.parametrize("scenario", ["unread_list", "read_list", "reload"])
+def test_relocated_blocks_in_the_cache_serve_an_outage(cluster, scenario):
+    cluster.start_origin()
+    cluster.publish(RELEASE, "app", "--tag", "v1")
+    mount = cluster.start_mount("--tag", "v1", "--no-prefetch", "--timeout=1s")
+    # No adopted revision names the relocated blocks.
+    cluster.run_publisher_command("rm", "app", "--force")
+
+    def purge_and_adopt(path):
+        purge(cluster, path, "--revision", "v1")
+        revision = cluster.origin.get_revision()
+        wait_until(lambda: mount.get_status()["adopted_revision"] == revision)
+
+    def assert_file_is_read(name):
+        with open(mount.path / "app" / name, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            assert file.read() == KEPT_FILES[name]
+
+    # The cache gets the block that the first purge writes, and that the second one replaces.
+    purge_and_adopt("app/etc/licence")
+    assert_file_is_read("etc/a.conf")
+    purge_and_adopt("app/etc/z.conf")
+    if scenario == "read_list":
+        assert_file_is_read("bin/tool")
+    cluster.origin.stop()
+    if scenario == "reload":
+        run_zenith("reload", mount.path)
+    assert_file_is_read("etc/a.conf")
 
 
 def test_worker_that_has_not_polled_since_the_purge_reads_other_files(cluster):

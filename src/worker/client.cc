@@ -131,7 +131,10 @@ class ClientImpl final : public Client {
   ExtentRelocator relocator_{
       blocks_,
       {[this] { return tracker_.GetManifest(); },
-       [this] { return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait); }}};
+       [this] { return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait); },
+       [this] { return tracker_.IsOnline(); },
+       [this] { return tracker_.revision_log().ListPurgeManifests(*tracker_.GetManifest()); },
+       [this](LoadContext& loads) { return catalogs_.MakeCacheReader(loads); }}};
   CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_, &relocator_};
   BlockCache block_cache_{[this] {
     const uint64_t catalog_bytes = GetShareBytes(kCatalogMemory);

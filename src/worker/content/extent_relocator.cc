@@ -28,18 +28,37 @@ Status ExtentRelocator::RelocateExtents(const TreeReader& reader, std::span<File
   const bool is_first_read =
       first_purge_revision_.compare_exchange_strong(first_revision, manifest.purge_revision);
   const bool has_adopted_purge = !is_first_read && first_revision != manifest.purge_revision;
-  if (manifest.purge_revision == 0 || !(has_adopted_purge || has_failed_load_)) return OkStatus();
+  if (manifest.purge_revision == 0) return OkStatus();
+  const bool needs_purge_list = has_adopted_purge || has_failed_load_;
+  const bool is_outage = loads.HasTransientFailure() || !source_.is_online();
+  if (!needs_purge_list && !is_outage) return OkStatus();
 
   for (FileExtent& item : extents) {
     const std::optional<BlockRef>& block = item.extent.block;
     if (!block || (blocks_.Locate(*block) == BlockStore::Location::kLocal && !has_failed(item))) {
       continue;
     }
-    const StatusOr<Extent> relocated = RelocateExtent(reader, manifest, item.extent);
+    StatusOr<Extent> relocated =
+        is_outage ? FindCachedRelocation(item.extent, loads) : Status(StatusCode::kNotFound, {});
+    if (needs_purge_list && absl::IsNotFound(relocated.status()))
+      relocated = RelocateExtent(reader, manifest, item.extent);
     if (IsPending(relocated.status())) return relocated.status();
     if (relocated.ok()) item.extent = *relocated;
   }
   return OkStatus();
+}
+
+StatusOr<Extent> ExtentRelocator::FindCachedRelocation(const Extent& extent,
+                                                       LoadContext& loads) const {
+  const TreeReader cache_reader = source_.make_cache_reader(loads);
+  for (const auto& verified : source_.list_purge_manifests()) {
+    StatusOr<Extent> relocated = RelocateExtent(cache_reader, verified->manifest, extent);
+    if (IsPending(relocated.status())) return relocated;
+    const std::optional<BlockRef> block = relocated.value_or(Extent()).block;
+    if (block && block != extent.block && blocks_.Locate(*block) == BlockStore::Location::kLocal)
+      return relocated;
+  }
+  return NotFoundError("no relocated block is cached");
 }
 
 }  // namespace zenith

@@ -20,6 +20,11 @@ class ExtentRelocator {
   struct ManifestSource {
     std::function<std::shared_ptr<const VerifiedManifest>()> get_manifest;
     std::function<Status()> refresh;  // Blocks.
+    std::function<bool()> is_online;
+    // Returns the recently adopted manifests that have distinct purge lists.
+    std::function<std::vector<std::shared_ptr<const VerifiedManifest>>()> list_purge_manifests;
+    // See CatalogStore::MakeCacheReader.
+    std::function<TreeReader(LoadContext& loads)> make_cache_reader;
   };
 
   ExtentRelocator(BlockStore& blocks, ManifestSource source)
@@ -34,6 +39,10 @@ class ExtentRelocator {
 
  private:
   static constexpr uint64_t kUnknownRevision = UINT64_MAX;
+
+  // An earlier read may have cached the bytes of `extent` in the block that an earlier purge list
+  // names. Returns that extent, or kNotFound. Fetches nothing.
+  StatusOr<Extent> FindCachedRelocation(const Extent& extent, LoadContext& loads) const;
 
   BlockStore& blocks_;
   const ManifestSource source_;

@@ -1,5 +1,7 @@
 #include "worker/revision/revision_log.h"
 
+#include <set>
+
 #include "base/byte_stream.h"
 #include "worker/revision/index_lookup.h"
 
@@ -41,6 +43,20 @@ std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted
       revisions.push_back(record.revision);
   }
   return revisions;
+}
+
+std::vector<std::shared_ptr<const VerifiedManifest>> RevisionLog::ListPurgeManifests(
+    const VerifiedManifest& adopted) const {
+  std::vector<std::shared_ptr<const VerifiedManifest>> manifests;
+  std::set<ObjectRef> purge_lists = {ObjectRef()};
+  const MutexLock lock(mutex_);
+  for (const auto& [slot, record] : records_by_slot_) {
+    if (CompareManifests(adopted, *record.manifest) != ManifestOrder::kVoidsCurrent &&
+        purge_lists.insert(record.manifest->manifest.purge_list).second) {
+      manifests.push_back(record.manifest);
+    }
+  }
+  return manifests;
 }
 
 Status RevisionLog::LoadRecord(const std::string& name) {

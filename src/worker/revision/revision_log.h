@@ -43,6 +43,9 @@ class RevisionLog {
   }
   // Omits the records that the key list of `adopted` voids.
   std::vector<Revision> ListRevisions(const VerifiedManifest& adopted) const;
+  // Returns one manifest for each purge list in those records.
+  std::vector<std::shared_ptr<const VerifiedManifest>> ListPurgeManifests(
+      const VerifiedManifest& adopted) const;
 
  private:
   struct Record {
