@@ -159,9 +159,9 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
 NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
   const MutexLock lock(mutex_);
   // If the revalidation of a root returned another node, the kernel would detach the mounts in it.
+  // So a number keeps its node even if a purge has since given `revision` another root catalog.
   NodeId id = 0;
   for (const NodeId known_id : graph_.revision_ids()) {
-    if (IsResolved(revision)) break;
     if (graph_.GetRecord(known_id).lookup_count > 0 &&
         graph_.GetStoredRevision(known_id).number == revision.number)
       id = known_id;

@@ -65,6 +65,14 @@ TEST_F(InodeTableTest, RootKeepsItsNodeWhetherOrNotALookupIsResolved) {
   EXPECT_EQ(table.ListRevisions().size(), 2);
 }
 
+TEST_F(InodeTableTest, RootKeepsItsNodeAndCatalogWhenItsNumberGetsAnotherCatalog) {
+  InodeTable table = OpenTable();
+  const NodeId id = table.AddRevisionLookup({.number = 5});
+  table.ResolveRevision(MakeRevision(5));
+  EXPECT_EQ(table.AddRevisionLookup({.number = 5, .root = MakeRevision(6).root}), id);
+  EXPECT_EQ(table.GetNode(id).revision, MakeRevision(5));
+}
+
 TEST_F(InodeTableTest, NodeLivesUntilItsLookupsAndChildrenAreForgotten) {
   InodeTable table = OpenTable();
   const NodeId directory_id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;
