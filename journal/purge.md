@@ -81,8 +81,8 @@ for its first read, which followed all 30 relocations.
 
 ## Wrong guesses
 
-- A restarted mount with `--tag` was expected to show the rewritten tree. It keeps its recorded root, and reads through the map. That was left,
-  because its cache stays usable offline.
+- A restarted mount with `--tag` was expected to show the rewritten tree. It kept its recorded root, and read through the map. That was left
+  at first, because its cache stays usable offline. [A later check](third-promise-check.md) made an online start take the rewritten tree.
 - The fault history first leaked files with `--add`, which gives each source its own pack, so its purges moved no other file. The leak is now
   published inside a copy of the checked tree.
 - The servers' reports were taken as proof. But an origin that loses the unconfirmed purge leaves them all up to date with the previous one. The

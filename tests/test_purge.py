@@ -209,11 +209,47 @@ def test_mount_that_follows_an_affected_tag_keeps_working(running_cluster):
     mount = running_cluster.start_mount("--tag", "v1", "--no-prefetch")
     purge(running_cluster, "app/etc/licence")
     assert (mount.path / "app/etc/a.conf").read_bytes() == KEPT_FILES["etc/a.conf"]
-    # The mount keeps the tree that it has recorded, so it still lists the purged file.
-    assert (mount.restart().path / "app/bin/tool").read_bytes() == KEPT_FILES["bin/tool"]
+    # The running mount keeps its tree, so it still lists the purged file.
+    run_zenith("reload", mount.path)
+    assert (mount.path / "app/bin/tool").read_bytes() == KEPT_FILES["bin/tool"]
     with pytest.raises(OSError, match="Input/output error"):
         (mount.path / "app/etc/licence").read_bytes()
     assert read_files(running_cluster.start_mount("--tag", "v1").path / "app") == KEPT_FILES
+    assert read_files(mount.restart().path / "app") == KEPT_FILES
+
+
+def test_job_keeps_its_mounts_when_the_tag_moves_to_its_purged_revision(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": "before"}, "other", "--tag", "production")
+    cluster.publish(RELEASE, "app")
+    cluster.publish({"file": "later"}, "other")
+    mount = cluster.start_mount("--tag", "production")
+    script = "mount -t tmpfs none $0/bin && echo own >$0/bin/file; echo; read _; cat $0/bin/file"
+    command = [ZENITH_BINARY, "run", "--revision=2", mount.path, "--",
+               "sh", "-c", script, mount.path / "app"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "\n"
+        purge(cluster, "app/etc/licence")
+        cluster.run_publisher_command("tag", "production", 2, "--force")
+        mount.wait_for_revision(2)
+        run_zenith("run", mount.path, "--", "true")
+        assert job.communicate("\n")[0] == "own\n"
+
+
+def test_new_tag_mount_leaves_the_tree_of_a_purge_that_the_origin_has_lost(cluster):
+    replicas = start_group(cluster)
+    cluster.publish(RELEASE, "app", "--tag", "v1")
+    restore_disk = save_disk(cluster.origin)
+    for replica in replicas:
+        replica.kill()
+    purge(cluster, "app/etc/licence", "--timeout=0", expected_exit_code=EXIT_UNCONFIRMED)
+    mount = cluster.start_mount("--tag", "v1", "--no-prefetch", sources=[cluster.origin])
+    restore_disk()
+    for server in (*replicas, cluster.origin):
+        server.start()
+    wait_until_ready(cluster.origin)
+    cluster.publish({"file": "later"}, "other")
+    assert read_files(mount.restart().path / "app") == RELEASE
 
 
 def test_servers_that_were_down_purge_when_they_return(cluster):

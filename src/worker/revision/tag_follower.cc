@@ -16,6 +16,7 @@ Status TagFollower::Start() {
   const bool is_offline = !tracker_.GetLastContactTime();
   if (options_.start_from_record || (is_offline && GetRevision().number != 0)) return OkStatus();
   Update(/*may_advance=*/true);
+  if (!NeedsUpdate() && GetRevision().number != 0) UpdateRoot().IgnoreError();
   return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
 }
 
@@ -61,6 +62,15 @@ void TagFollower::Update(bool may_advance) {
   const MutexLock result_lock(mutex_);
   updated_manifest_ = IsConclusive(tagged.status()) ? manifest : nullptr;
   tagged_revision_ = std::move(tagged);
+}
+
+Status TagFollower::UpdateRoot() {
+  const ManifestPtr manifest = tracker_.GetManifest();
+  const Revision followed = GetRevision();
+  ZENITH_ASSIGN_OR_RETURN(
+      const Revision current,
+      LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, followed.number));
+  return current == followed ? OkStatus() : Advance(manifest, current);
 }
 
 Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revision) {

@@ -37,6 +37,9 @@ class TagFollower {
   using ManifestPtr = std::shared_ptr<const VerifiedManifest>;
 
   Status LoadRecord();
+  // A purge, or the origin's loss of one, gives the followed number another root catalog. Takes
+  // that of the adopted manifest. Only for a new mount, because a live tree keeps its root.
+  Status UpdateRoot();
   Status Advance(const ManifestPtr& manifest, const Revision& revision);
   // Returns the revision numbers that have a file in `directory_`.
   StatusOr<std::vector<uint64_t>> ListRecordedNumbers() const;
