@@ -19,6 +19,6 @@ An entry describes the code and the figures of its time, and names at its top an
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md) |
 | Structure | [One mechanism per job](one-mechanism.md) |
 | Checks | [History checker](history-checker.md), [which checks run where](ci-time.md) |
-| Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md), [the caveats](caveat-review.md) |
+| Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md), [the caveats](caveat-review.md), [the promises of 0.3.0](third-promise-check.md) |
 
 [experiments/](experiments) holds code that was measured and not adopted.
