@@ -101,6 +101,24 @@ def test_storm_roles_report_every_worker_and_its_bound(tmp_path):
 
 
 @needs_namespaces
+def test_a_storm_machine_outlasts_the_barriers_that_wait_for_a_missing_one():
+    script = """if True:
+        import argparse, subprocess, threading
+        from zenith_bench.storm import coordination
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        coordination.POLL_TIMEOUT_S = 0.5
+        coordinator = coordination.Coordinator("127.0.0.1", "test", timeout_s=3)
+        def run_barriers():
+            for name in ("workers-ready", "schedule"):
+                coordinator.run_barrier(name, 2)
+        threading.Thread(target=run_barriers).start()
+        arguments = argparse.Namespace(origin_host="127.0.0.1", name="test", barrier_timeout=3)
+        assert "0" in coordination.CoordinatorClient(arguments, "0").wait_for_document("schedule")
+    """
+    run_checked("unshare", "--net", "/usr/bin/python3", "-c", script, cwd=ROOT / "bench")
+
+
+@needs_namespaces
 def test_week_measures_each_day_and_a_clean_history(tmp_path):
     output = run_checked(ROOT / "bench/run", "week", "--days=2", "--publishes-per-day=2",
                          "--jobs-per-publish=2", "--noise=0.25", "--files=100", "--tree-files=600",

@@ -106,6 +106,7 @@ class CoordinatorClient:
         self._timeout_s = arguments.barrier_timeout
 
     def wait_for_document(self, name: str, report: Record | None = None) -> Any:
+        """Times out only if the coordinator does not answer, because that bounds each barrier."""
         body = json.dumps({**(report or {}), **self._identity}).encode()
         deadline = time.monotonic() + self._timeout_s
         while time.monotonic() < deadline:
@@ -113,6 +114,7 @@ class CoordinatorClient:
                 with DIRECT_OPENER.open(f"{self._url}/{name}", body, 2 * POLL_TIMEOUT_S) as reply:
                     if (document := json.loads(gzip.decompress(reply.read()))) is not None:
                         return document
+                deadline = time.monotonic() + self._timeout_s
             except OSError:
                 time.sleep(0.5)
         raise BenchmarkError(f"timed out after {self._timeout_s} s waiting for {self._url}/{name}")

@@ -104,6 +104,8 @@ def measure_bounds(paths: Workspace, client: CoordinatorClient, worker: Worker, 
         report["local_s"] = measure_local_start(paths, worker, job, arguments)
     byte_count = client.wait_for_document("compressed-bytes")[variant]
     hosts = client.wait_for_document("local-runs-ended")
+    if str(worker.index) not in hosts:
+        raise BenchmarkError(f"the downloads have begun without machine {worker.index}")
     indexes = sorted(map(int, hosts))
     position = indexes.index(worker.index)
     addresses = [(hosts[str(index)], FIRST_PORT + index)
@@ -123,7 +125,7 @@ def measure_bounds(paths: Workspace, client: CoordinatorClient, worker: Worker, 
 
 
 def coordinate_measurements(coordinator: Coordinator, worker_count: int) -> list[Record]:
-    coordinator.run_barrier("local-runs-ended", worker_count)
+    worker_count = len(coordinator.run_barrier("local-runs-ended", worker_count))
     for turn in range(TURN_COUNT):
         coordinator.run_barrier(f"download-{turn}", worker_count)
     return coordinator.run_barrier("bounds", worker_count)

@@ -81,7 +81,9 @@ def run_storm(paths: workspace.Workspace, group: ProcessGroup, keys: Path, varia
               "proxies": coordinator.run_barrier("proxy-results", len(proxies)),
               "workers": coordinator.run_barrier("worker-results", worker_count)}
     if arguments.measure_bounds:
+        arguments.output.write_text(json.dumps(result))  # In case the next step is interrupted.
         result["bounds"] = lower_bound.coordinate_measurements(coordinator, worker_count)
+        worker_count = len(result["bounds"])
     coordinator.run_barrier("end", worker_count + len(proxies))
     return result
 
