@@ -105,6 +105,74 @@ Equal runs differ by about 0.3 s in a mean and by 2 s in a maximum.
   fast as the peer, which returns most of those bytes to them. A site with small proxies might do better with B.
 - I did not measure the windows, the early hedge and the polling one by one. The default upload rate stays, since one run's gain was within the noise.
 
+## A review, and three rules deleted
+
+A model that had not written the policy reviewed it. A peer that answered for its inventory but sent no blocks, as with a stalled disk, was asked again every 30 ms. That interval now doubles
+until the peer delivers.
+
+Each row is one storm of 30 machines with 8 cores in 9 s, which is the beginning of 200 in a minute. Rows are in the order of their runs, and **later runs on the same machines are faster** by
+up to 1 s, so compare neighbours. "1G" is `--peer-upload-rate 1G`. The mean is over all workers, the first ten arrivals, and the variant without history.
+
+| Variant | Mean s: all, first ten, unseen | GB from the proxies |
+|---|---|---|
+| The rules of the previous section | 7.6, 9.5, 10.2 | 7.8 |
+| A prefetch window of 96 MiB instead of 24 | 7.4, 9.6, 10.7 | 6.5 |
+| M: the latest 32 MiB are served from memory and listed at once; polls every 15 ms; always a random order | 7.7, 9.6, 10.3 | 6.7 |
+| M, that window, no spare capacity, and proxies only if eight times as fast | 8.1, 10.4, 11.2 | 2.7 |
+| | | |
+| Those rules | 6.9, 8.5, 9.9 | 11.8 |
+| Y: of the starting holders, the one that has the least | 6.7, 7.9, 9.0 | 12.7 |
+| Y, 1G, and a starting peer delays uploads beyond its downloads | 6.4, 7.6, 9.1 | 9.9 |
+| 1G, and windows of 60 ms instead of 25 | 5.9, 6.8, 9.0 | 8.5 |
+| Like Y, 1G, delays beyond 0.7 of the downloads, and proxies only if eight times as fast | **8.7**, 10.1, 12.1 | 6.1 |
+| 1G | 5.7, 6.6, 8.1 | 8.7 |
+| Those rules | 6.3, 7.7, 9.2 | 9.7 |
+| **1G, without spare capacity, the preference for idle peers and the random order** | 5.8, 7.1, 9.0 | 6.0 |
+| 1G | 6.0, 6.9, 8.5 | 8.9 |
+| 1G and `--no-direct-cache-writes` | 5.6, 6.7, 8.0 | 7.2 |
+| Those rules | 5.8, 7.2, 8.5 | 9.0 |
+| | | |
+| Those rules, runs 1 and 5 of this group | 7.4, 9.4, 10.5; 6.9, 8.8, 9.6 | 8.5; 6.8 |
+| **The simpler policy,** runs 2 and 8 | 6.9, 9.0, 10.2; 6.8, 8.9, 9.3 | 6.1; 4.8 |
+| With demand at the proxies unless they are slower, and other fetches only if they are four times as fast; runs 3 and 7 | 7.1, 9.1, 10.0; 7.0, 9.1, 9.3 | 3.5; 3.3 |
+| With read-ahead before `sendfile`, run 4; with two server threads too, run 6 | 6.7, 8.7, 9.7; 6.8, 8.7, 9.1 | 4.1; 4.5 |
+
+- **No rule gained time beyond the noise,** so 9aa65f1 deletes three, and the proxies send about 30% less. Its parent has them.
+- At 256M, peers refused up to 300 requests per worker, and at 1G under ten. The first ten arrivals gain about 0.5 s, so that is the default.
+- The random order was meant for very slow proxies. With two of 300 Mbit/s and twelve workers in 1 s, the mean was 6.3 and 5.9 s with it, and 6.0 and 5.9 s without. Late requests are hedged at peers anyway.
+- **A wrong guess:** that workers in lockstep learn of each other's blocks too late. M served a tenth of the bytes from memory, and changed nothing.
+
+## Against proxies alone
+
+Workers with 4 cores, at 9aa65f1 unless stated. Cells are the mean of each run in seconds.
+
+| Case | Peer exchange | Proxies alone |
+|---|---|---|
+| Twelve jobs that each read their own 1,500 random files; speculation made half of their bytes common | 5.9, 7.0, 6.5 | 6.4, 6.7, 6.4 |
+| Six 3 GB jobs in 6 s, and a peer port that drops packets | 8.6, 9.1 | 8.7, 8.9 |
+| **The same with an open port** | **9.8, 10.2, 9.7** | 8.7, 8.9 |
+| Twelve 3 GB jobs in 4 s, before the rules were deleted | 10.4 | 12.2 |
+| Twelve at a cold site without history, likewise | 35.5 | 39.5 |
+
+**The third row misses the limit of 5%.** Those workers are CPU-bound and the proxies are not saturated, so the mounts' extra 17% of CPU time is a loss. The load signal counts workers that wait,
+also when they are slow themselves. We did not run that case with the deleted rules.
+
+| Attempt | Mean s | Proxies alone |
+|---|---|---|
+| A starting peer only if it is as fast as the proxies | 10.8, 10.5 | 9.3 |
+| That, windows of 60 ms, and none at proxies that are faster than the peers | 9.3 | 8.5 |
+| No window at the proxies | 9.3 | |
+| `--no-direct-cache-writes` | 9.7 | |
+| A starting peer only if it is twice as fast as the proxies, and no window at them until they are twice as slow as the peers | 7.6 | |
+
+The last one is the next thing to try. It was not adopted, because it is one small run, and it lengthens the queue at the proxies, on which a large storm's first arrivals depend.
+
+## 5,000 clients again
+
+5,040 clients on only 30 machines with 8 cores, scaled down as before, with the rules of 993cbf0. Each proxy used 1.3 cores, at most 1.4 in any 5 s, and 84 MB, for about 950 announcements per
+second and 4% of 41 million requests. Jobs paced to 5 s had a p50 of 5.4 s and a p99 of 10.6 s, with the client machines 75% busy. **Sixteen clients did not finish.** All errors were on one machine, whose jobs took up to 27 s: they could
+not connect, or outlasted the benchmark's servers. The proxies' tunnels dropped 65,000 packets each over this run and an earlier one, in which 167 clients per process had exhausted 20,000 descriptors.
+
 ## Not done
 
 The large job makes 7,000 to 9,000 requests of about 150 KB. One request to a peer could carry several fetches. I estimate a gain of 7% of the worker's

@@ -1,6 +1,7 @@
 # The storm at full size: 3 GB on each machine
 
-This entry has three series in order: 400 machines with 58d9ae8, [prototypes on 514d599](#prototypes-on-514d599), and [the prefetch pipeline](#with-the-prefetch-pipeline).
+This entry has four series in order: 400 machines with 58d9ae8, [prototypes on 514d599](#prototypes-on-514d599), [the prefetch pipeline](#with-the-prefetch-pipeline),
+and [the simpler peer policy](#with-the-simpler-peer-policy).
 
 **Problem.** Earlier storms read at most 40 MB per worker. With 3 GB on 100 machines that arrived within 30 s at cold proxies, 0.1.0 had a p99 of
 145 s, and of 41 s with peer exchange. The targets were a p99 within 1.5 times that of the machines' lower bound, and a third of 0.1.0's. **Both are missed.**
@@ -121,3 +122,24 @@ and ran beside the 200. With over 256 machines, the test network also delays the
 **The target of 1.5 times the bound is missed:** 200 new machines had a p99 of 11.6 s, 2.1 times their bound's. The five slowest jobs ran the absent variant and arrived in the first 8 s; that variant's
 mean was 8.4 s and the others' 5.6. The mounts used 30 CPU s. Killing a fifth of 60 workers raised the slowest job on 8 cores by 3.3 s, which misses the limit of 3 s, although that job had 24 s of steal
 time. A paused proxy added 0.3 s. A killed proxy, a paused replica and paused workers were not run again.
+
+## With the simpler peer policy
+
+[performance.md](../docs/performance.md#a-storm) has five alternating runs at 51c636d, and [peer-sets.md](peer-sets.md#a-review-and-three-rules-deleted) the runs that chose the rules.
+The slowest job on 8 cores took 9.7 to 10.9 s, and 16.6 and 18.4 s with 514d599.
+
+**The first arrivals are limited by their own link.** On three of them, the median TCP round trip was 13 to 22 ms instead of 3, to peers and proxies alike, while about half of the cores
+were idle. Each uploaded about twice what it downloaded. The variant without history waits for 200 to 500 demand fetches at that latency, so a
+hundred serial misses cost it about 2 s. It was the tail under every peer rule.
+
+| Check | Code | Result |
+|---|---|---|
+| Twelve SciPy programs by Zipf's law, 12 workers with 4 cores in 3 s | 993cbf0 with the backoff | Slowest 3.1 and 3.9 s; without peers 3.9 and 3.6 s |
+| Every fifth of 30 workers with 8 cores paused in mid-window | Nearly 9aa65f1 | Slowest 10.2 s; 10.6 s in the run before, without a fault |
+
+**Two benchmark failures cost most of the final series.** One of 200 machines had no network links. The origin waited for it for one barrier timeout and then went on, but the proxies had
+the same timeout and had just exited. Later, two of 60 workers needed over 70 s, our timeout, to copy the release and run the job locally; we did not find out why. Each following barrier then waited for them again, and the
+storm's finished results were never written. Now a machine waits as long as the origin answers, the later barriers count only the remaining machines, and results are written before the bounds are measured.
+
+So these were **not measured** with this code: 200 machines, the lower bound, the growth of p99, 19ae344, a third run of 514d599, faults other than paused workers, and the CPU share of running jobs.
+The report now shows steal time beside that share, which may explain the earlier 94%.
