@@ -83,6 +83,8 @@ It was to stay only if it still gained 5% on a real job.
 | scipy with a profile, wall time less its CPU time ([source](page-cache-stores.md)) | 0.26 s | 0.32 s | Idle |
 | ROOT with traces, seen and unseen; "without" has no polling either ([source](prefetch-pipeline.md)) | 1.70, 2.10 s | 1.72, 1.82 s | Idle |
 | ROOT without traces, before the prefetch pipeline ([source](miss-latency.md)) | 8.3 to 9.1 s | 9.4 to 9.8 s | Idle |
+| ROOT without traces, median and range of 9 alternating runs at 74e5cf9 | 3.57 s (3.20 to 4.08) | 3.49 s (3.06 to 3.76) | Idle |
+| SciPy with traces, seen and unseen, medians of 11 | 0.75, 1.53 s | 0.79, 1.52 s | Idle |
 | ROOT without traces, median and range of 6 alternating runs | 4.13 s (3.91 to 4.75) | 4.13 s (3.62 to 4.61) | 17 to 130 runnable threads on 32 cores |
 | The same, 10 runs, before and after all changes to the mount | 5.78 s (4.91 to 6.21) | 5.86 s (4.85 to 6.32) | 15 to 75 |
 | scipy with traces, seen and unseen, 7 runs, likewise | 1.92, 2.07 s | 1.83, 2.10 s | Similar |

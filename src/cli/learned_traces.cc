@@ -35,11 +35,11 @@ struct TraceSelection {
 };
 
 StatusOr<TraceIndex> FetchIndex(Fetcher& fetcher) {
-  std::promise<StatusOr<HttpClientResponse>> result;
+  const auto result = std::make_shared<std::promise<StatusOr<HttpClientResponse>>>();
   fetcher.SendRequest(
       {.url = std::string(kTracesUrlPath), .max_response_bytes = kMaxTraceMessageBytes},
-      [&](StatusOr<HttpClientResponse> response) { result.set_value(std::move(response)); });
-  ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response, result.get_future().get());
+      [result](StatusOr<HttpClientResponse> response) { result->set_value(std::move(response)); });
+  ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response, result->get_future().get());
   ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), "the server offers no traces"));
   return DecodeTraceIndex(response.body);
 }

@@ -138,7 +138,8 @@ void JobReplay::RequestDistantUnits(Release& release) {
                            MakeWholeObjectBlock);
     context_.executor().Submit(distant_stream_, std::move(batch));
   }
-  SubmitUnits(release.traces, distant_stream_, release.replay.TakeDistantUnits(), nullptr);
+  if (std::vector<uint32_t> units = release.replay.TakeDistantUnits(); !units.empty())
+    SubmitChunks(release.traces, distant_stream_, {{std::move(units)}});
 }
 
 void JobReplay::Refill() {
@@ -159,10 +160,11 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
           ? 0
           : std::min(release.replay.GetDistantMissCount() * kReservedBytesPerDistantMiss,
                      kMaxReservedBytes);
+  std::vector<Chunk> chunks;
   while (*queue.queued_bytes < max_queued_bytes &&
          *queue.queued_bytes + reserved_bytes < queue.stream->GetAvailableBytes()) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
-    if (units.empty()) return;
+    if (units.empty()) break;
     uint64_t cost_bytes = 0;
     for (const uint32_t unit : units)
       cost_bytes += release.traces->model.GetCostBytes(unit, unit + 1);
@@ -171,43 +173,45 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
     // outage pauses the replay until the job's next request.
     std::shared_ptr<void> reservation(nullptr, [queued_bytes = queue.queued_bytes, cost_bytes](
                                                    void*) { *queued_bytes -= cost_bytes; });
-    SubmitUnits(release.traces, queue.stream, std::move(units),
-                [reservation = std::move(reservation), on_room = on_room_]() mutable {
-                  reservation.reset();
-                  on_room();
-                });
+    chunks.push_back(
+        {std::move(units), [reservation = std::move(reservation), on_room = on_room_]() mutable {
+           reservation.reset();
+           on_room();
+         }});
   }
+  if (!chunks.empty()) SubmitChunks(release.traces, queue.stream, std::move(chunks));
 }
 
-void JobReplay::SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
-                            std::vector<uint32_t> units, std::function<void()> on_started) const {
-  if (units.empty()) return;
-  struct Remainder {
-    std::vector<uint32_t> units;
-    std::function<void()> on_started;
+void JobReplay::SubmitChunks(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
+                             std::vector<Chunk> chunks) const {
+  const auto submit_resolved_units = [&executor = context_.executor(), tree = tree_, traces, stream,
+                                      has_content = predicts_content_](const TreeReader& reader,
+                                                                       Chunk& chunk) {
+    StepResolver resolver(tree.revision.root, traces->release);
+    PrefetchBatch batch{.tree = tree};
+    std::erase_if(chunk.units, [&](uint32_t unit) {
+      auto resolved = resolver.Resolve(reader, traces->model.GetStep(unit));
+      if (!resolved.ok()) return !IsPending(resolved.status());
+      if (!*resolved) return true;
+      batch.steps.push_back(MakePrefetchStep(**std::move(resolved), has_content));
+      batch.steps.back().is_file_read_whole = IsFileReadWhole(traces->model, unit);
+      return true;
+    });
+    const bool is_last = chunk.units.empty();
+    if (is_last) batch.on_started = std::exchange(chunk.on_started, nullptr);
+    if (is_last || !batch.steps.empty()) executor.Submit(stream, std::move(batch));
+    return is_last ? OkStatus() : MakePendingError();
   };
-  const auto attempt =
-      [&executor = context_.executor(), tree = tree_, traces, stream,
-       has_content = predicts_content_,
-       remainder = std::make_shared<Remainder>(Remainder{std::move(units), std::move(on_started)})](
-          const TreeReader& reader, LoadContext&) {
-        StepResolver resolver(tree.revision.root, traces->release);
-        PrefetchBatch batch{.tree = tree};
-        std::erase_if(remainder->units, [&](uint32_t unit) {
-          auto resolved = resolver.Resolve(reader, traces->model.GetStep(unit));
-          if (!resolved.ok()) return !IsPending(resolved.status());
-          if (!*resolved) return true;
-          batch.steps.push_back(MakePrefetchStep(**std::move(resolved), has_content));
-          batch.steps.back().is_file_read_whole = IsFileReadWhole(traces->model, unit);
-          return true;
-        });
-        const bool is_last = remainder->units.empty();
-        if (is_last) batch.on_started = std::exchange(remainder->on_started, nullptr);
-        if (is_last || !batch.steps.empty()) executor.Submit(stream, std::move(batch));
-        return is_last ? OkStatus() : MakePendingError();
+  context_.TrySubmitTask([&catalogs = context_.catalogs(), submit_resolved_units,
+                          chunks = std::move(chunks)]() mutable {
+    for (Chunk& chunk : chunks) {
+      const auto attempt = [submit_resolved_units,
+                            remainder = std::make_shared<Chunk>(std::exchange(chunk, {}))](
+                               const TreeReader& reader, LoadContext&) {
+        return submit_resolved_units(reader, *remainder);
       };
-  context_.TrySubmitTask([&catalogs = context_.catalogs(), attempt] {
-    catalogs.RunOperation(FetchPriority::kSpeculative, attempt, [](const Status&) {});
+      catalogs.RunOperation(FetchPriority::kSpeculative, attempt, [](const Status&) {});
+    }
   });
 }
 

@@ -52,15 +52,20 @@ class JobReplay {
     std::shared_ptr<std::atomic<uint64_t>> queued_bytes = std::make_shared<std::atomic<uint64_t>>();
   };
 
+  struct Chunk {
+    std::vector<uint32_t> units;       // Those that are not yet submitted.
+    std::function<void()> on_started;  // Optional. For the batch of the last units.
+  };
+
   Release* FindRelease(std::string_view path);
   bool ObserveTracedStep(Release& release, const ProfileStep& step, Profile& inferred_steps);
   void RequestDistantUnits(Release& release);
   void FetchCatalogs(Release& release);
   void RefillQueue(const Queue& queue, Release& release);
-  // Resolves the paths of `units` on the pool, and submits each as soon as its catalogs are loaded.
-  // The last batch gets `on_started`.
-  void SubmitUnits(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
-                   std::vector<uint32_t> units, std::function<void()> on_started) const;
+  // Resolves the paths of `chunks` on the pool, and submits each unit as soon as its catalogs are
+  // loaded. One task takes the chunks in order, so that later ones do not spend the budget first.
+  void SubmitChunks(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
+                    std::vector<Chunk> chunks) const;
 
   const PrefetchContext& context_;
   const MountedTree tree_;
