@@ -92,6 +92,10 @@ both remedies.
 The review also found that a checkpoint could take its offset from a
 compressed block and its size from a raw block with the same hash, which read past a buffer.
 
+A second review by a model found that three distant misses reserved the order's whole initial budget. Only fetches add to that budget, so a job whose
+blocks were all in the disk cache lost its ordered replay permanently, and missed 1,180 of 40,000 files in a simulation. The reserve is now scaled by
+the fraction of the spent budget that paid for fetches, and that job misses fewer than 50. The times above predate this change too.
+
 ## What remains
 
 Without the bound, ROOT moves the same bytes and starts a fifth sooner: it maps a module long before it reads most of it, and a job that exited in

@@ -110,7 +110,9 @@ TEST_F(BlockStoreTest, WritesAreDirectOnlyWhileTheDiskKeepsUp) {
 TEST_F(BlockStoreTest, WritesAreBufferedWhileJobsReadBlocksBack) {
   OpenStore(60s);
   ResumeDisk();
-  writer_.RecordDemandRead(kKiB);
+  const ObjectRef object = repository_.AddObject("content");
+  ASSERT_OK(disk_->PutAll({{{object.hash, "content"}}}, CacheWriteMode::kBuffered));
+  ASSERT_OK(StartLoad(object).get());
   for (const int expected_direct_write_count : {0, 1}) {
     const SharedBytes bytes = SharedBytes::FromString(GenerateRandomBytes(kMiB));
     writer_.QueueObject(MakeObjectRef(bytes.view), bytes);

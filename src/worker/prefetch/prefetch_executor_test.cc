@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "worker/prefetch/trace/job_replay.h"
 #include "worker/prefetch/tuning.h"
 #include "worker/testing/client_fixture.h"
 
@@ -61,6 +62,28 @@ class PrefetchExecutorTest : public ClientFixture {
   std::optional<CatalogStore> catalogs_;
   std::optional<PrefetchExecutor> executor_;
 };
+
+TEST_F(PrefetchExecutorTest, TwoDistantMissesFetchABoundedPrefixOfTheTracedCatalogs) {
+  // The paths are not published, so the replay fetches nothing but `catalogs`.
+  Trace trace;
+  for (int index = 0; index < 20'000; ++index)
+    trace.steps.push_back({fmt::format("absent/{}", index), kMiB, 0, kMiB});
+  const std::vector<ObjectRef> catalogs = {
+      repository_.AddObject("first"),
+      repository_.AddObject(GenerateRandomBytes(kMaxFetchedCatalogBytes))};
+  FileReader files(*blocks_, *catalogs_, block_cache_);
+  const PrefetchContext context(*fetcher_, *catalogs_, files, *executor_, errors_, pool_);
+  JobReplay replay(context, {client_->GetAdoptedRevision()}, PrefetchTarget::kWorker);
+  replay.SetRoomCallback([] {});
+  replay.AddTraces(
+      std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet({{trace}}), catalogs}, false));
+  replay.StartContent();
+  Profile inferred_steps;
+  for (const size_t index : {16'000, 8000}) replay.ObserveStep(trace.steps[index], inferred_steps);
+  EXPECT_TRUE(WaitUntil([&] { return proxy_.CountRequests(catalogs[0].hash) > 0; }));
+  EXPECT_EQ(blocks_->Locate(MakeWholeObjectBlock(catalogs[1])), BlockStore::Location::kAbsent);
+  pool_.WaitUntilIdle();
+}
 
 TEST_F(PrefetchExecutorTest, AdjacentBlocksShareARequestAndAreFetchedOnce) {
   std::vector<PrefetchStep> steps;

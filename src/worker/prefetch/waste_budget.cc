@@ -32,8 +32,16 @@ uint64_t WasteBudget::GetLookaheadBytes() const {
   return end_position_ - reached_position_;
 }
 
+double WasteBudget::GetFetchedFraction() const {
+  const MutexLock lock(mutex_);
+  return static_cast<double>(spent_fetch_bytes_) /
+         static_cast<double>(std::max<uint64_t>(spent_bytes_, 1));
+}
+
 uint64_t WasteBudget::Spend(Cost cost) {
   const MutexLock lock(mutex_);
+  spent_bytes_ += GetChargedBytes(cost);
+  spent_fetch_bytes_ += cost.fetch_bytes;
   unconfirmed_bytes_ += GetChargedBytes(cost);
   return end_position_ += GetDistanceBytes(cost);
 }

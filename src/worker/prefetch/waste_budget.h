@@ -33,6 +33,8 @@ class WasteBudget {
   uint64_t GetAvailableBytes(const Limits& limits) const;
   // Returns the bytes that were predicted after the latest ones that the job has reached.
   uint64_t GetLookaheadBytes() const;
+  // Returns the fraction of all spent bytes that were charged for fetches, or 0 if none were spent.
+  double GetFetchedFraction() const;
 
   // May exceed the available bytes. Returns the position of `cost`, for Confirm.
   uint64_t Spend(Cost cost);
@@ -45,6 +47,8 @@ class WasteBudget {
   mutable Mutex mutex_;
   // Negative if Confirm is called for a cost that was not spent.
   int64_t unconfirmed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t spent_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t spent_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // At most spent_bytes_.
   uint64_t confirmed_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t missed_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t end_position_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -155,11 +155,7 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
       queue.stream->is_urgent
           ? 2 * kMaxNearbyChunkBytes
           : std::min(kMaxQueuedReplayBytes, context_.executor().max_lookahead_bytes() / 4);
-  const uint64_t reserved_bytes =
-      queue.stream->is_urgent
-          ? 0
-          : std::min(release.replay.GetDistantMissCount() * kReservedBytesPerDistantMiss,
-                     kMaxReservedBytes);
+  const uint64_t reserved_bytes = release.replay.GetReservedBytes(queue.kind, *budget_);
   std::vector<Chunk> chunks;
   while (*queue.queued_bytes < max_queued_bytes &&
          *queue.queued_bytes + reserved_bytes < queue.stream->GetAvailableBytes()) {

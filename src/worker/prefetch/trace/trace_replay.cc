@@ -228,6 +228,15 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
   }
 }
 
+uint64_t TraceReplay::GetReservedBytes(Kind kind, const WasteBudget& budget) const {
+  if (kind == Kind::kNearby) return 0;
+  const uint64_t reserved_bytes =
+      std::min(GetDistantMissCount() * kReservedBytesPerDistantMiss, kMaxReservedBytes);
+  // Only fetches add to `budget`, so an unscaled reserve would stop kOrdered permanently for a job
+  // whose blocks are in the disk cache.
+  return static_cast<uint64_t>(static_cast<double>(reserved_bytes) * budget.GetFetchedFraction());
+}
+
 std::vector<uint32_t> TraceReplay::TakeChunk(Kind kind) {
   std::vector<Chunk>& chunks = chunks_[static_cast<size_t>(kind)];
   chunks.emplace_back();

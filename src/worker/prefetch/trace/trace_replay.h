@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "worker/prefetch/trace/trace_ranking.h"
+#include "worker/prefetch/waste_budget.h"
 
 namespace zenith {
 
@@ -34,6 +35,8 @@ class TraceReplay {
 
   // See TraceRanking.
   uint32_t GetDistantMissCount() const { return ranking_.GetDistantMissCount(); }
+  // Returns the available bytes of `budget` that predictions of `kind` must leave unspent.
+  uint64_t GetReservedBytes(Kind kind, const WasteBudget& budget) const;
 
   // Returns the next chunk, or nothing. No unit is returned twice.
   std::vector<uint32_t> TakeChunk(Kind kind);

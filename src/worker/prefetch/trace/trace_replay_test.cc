@@ -61,7 +61,9 @@ struct Outcome {
 // Models an infinitely fast executor, and the kernel, which passes on no read of a stored unit.
 class SimulatedJob {
  public:
-  explicit SimulatedJob(const std::vector<Trace>& traces) : model_(BuildTraceSet(traces)) {}
+  // With `is_cached`, all blocks are in the disk cache.
+  explicit SimulatedJob(const std::vector<Trace>& traces, bool is_cached = false)
+      : model_(BuildTraceSet(traces)), is_cached_(is_cached) {}
 
   Outcome Run(const Trace& job) {
     Outcome outcome;
@@ -77,7 +79,8 @@ class SimulatedJob {
       if (was_prefetched && checkpoint == checkpoint_costs_.end()) continue;
       ++outcome.request_count;
       outcome.miss_count += was_prefetched ? 0 : 1;
-      was_prefetched ? budget_.Confirm({checkpoint->second}, 0) : budget_.RecordMiss({step.length});
+      was_prefetched ? budget_.Confirm(MakeCost(checkpoint->second), 0)
+                     : budget_.RecordMiss(MakeCost(step.length));
       replay_.ObserveFile(*path);
       replay_.ObserveUnit(unit, reported_units);
       reported_units.push_back(unit);
@@ -94,17 +97,22 @@ class SimulatedJob {
   }
 
  private:
+  WasteBudget::Cost MakeCost(uint64_t byte_count) const {
+    return {.fetch_bytes = is_cached_ ? 0 : byte_count, .content_bytes = byte_count};
+  }
+
   void Prefetch(TraceReplay::Kind kind, const WasteBudget::Limits& limits) {
-    while (budget_.GetAvailableBytes(limits) > 0) {
+    while (budget_.GetAvailableBytes(limits) > replay_.GetReservedBytes(kind, budget_)) {
       const std::vector<uint32_t> units = replay_.TakeChunk(kind);
       if (units.empty()) return;
-      budget_.Spend({units.size() * kFileBytes});
+      budget_.Spend(MakeCost(units.size() * kFileBytes));
       unread_units_.insert(units.begin(), units.end());
       checkpoint_costs_[units[random_() % units.size()]] = units.size() * kFileBytes;
     }
   }
 
   const TraceModel model_;
+  const bool is_cached_;
   TraceReplay replay_{model_};
   WasteBudget budget_;
   std::mt19937 random_{1};
@@ -186,6 +194,43 @@ TEST(TraceReplayTest, AnyOrderOfTheSameFilesMissesFewOfThem) {
   }
 }
 
+TEST(TraceReplayTest, TheOrderedReplayContinuesAfterDistantMisses) {
+  const Trace trace = MakeTrace({"a"}, 40'000);
+  Trace job = trace;
+  job.steps.insert(job.steps.begin(), {trace.steps.back(), trace.steps[0], trace.steps[39'000]});
+  job.steps.erase(job.steps.begin() + 3);
+  for (const bool is_cached : {false, true})
+    EXPECT_LT(SimulatedJob({trace}, is_cached).Run(job).miss_count, 50) << is_cached;
+}
+
+TEST(TraceReplayTest, EachDistantMissReservesBudgetUpToALimit) {
+  const TraceModel model(BuildTraceSet({{MakeTrace({"a"}, 20'000)}}));
+  TraceReplay replay(model);
+  WasteBudget budget;
+  budget.Spend({.fetch_bytes = kMiB});
+  for (const auto& [path, expected_mib] : {std::pair("a/0", 0),
+                                           {"a/100", 0},
+                                           {"a/4000", 48},
+                                           {"a/8000", 96},
+                                           {"a/12000", 144},
+                                           {"a/16000", 144}}) {
+    replay.ObserveFile(model.FindPath(path).value());
+    EXPECT_EQ(replay.GetReservedBytes(TraceReplay::Kind::kOrdered, budget), expected_mib * kMiB);
+    EXPECT_EQ(replay.GetReservedBytes(TraceReplay::Kind::kNearby, budget), 0);
+  }
+}
+
+TEST(TraceReplayTest, ThreadsThatReorderAdjacentReadsFollowTheTrace) {
+  for (const size_t thread_count : {2, 8, 128}) {
+    Trace job = MakeVariant(1);
+    std::mt19937 random(1);
+    for (size_t index = 0; index + thread_count <= job.steps.size(); index += thread_count)
+      std::ranges::shuffle(std::span(job.steps).subspan(index, thread_count), random);
+    EXPECT_LE(SimulatedJob({MakeVariant(1), MakeVariant(2)}).Run(job).miss_count, 5)
+        << thread_count;
+  }
+}
+
 TEST(TraceReplayTest, TheReportOfAJobInANewOrderPredictsItsNextRun) {
   std::vector<Trace> traces = {MakeVariant(1), MakeVariant(2)};
   const Trace job = MakeVariant(3);
@@ -210,6 +255,29 @@ TEST(TraceReplayTest, OneFileOfAnotherProgramCostsLittle) {
     job.steps.insert(job.steps.end(), part.steps.begin(), part.steps.end());
   }
   EXPECT_LT(SimulatedJob(kPrograms).Run(job).wasted_count, 200);
+}
+
+TEST(TraceReplayTest, OnlyReadsOfItsOwnFilesExtendTheSlowStartOfANewLeader) {
+  const Trace first = MakeTrace({"shared"});
+  Trace second = MakeTrace({"prologue"}, 100);
+  for (size_t index = 0; index < first.steps.size(); ++index) {
+    second.steps.push_back(first.steps[index]);
+    second.steps.push_back({fmt::format("own/{}", index), kFileBytes, 0, kFileBytes});
+  }
+  const TraceModel model(BuildTraceSet({{first, second}}));
+  TraceReplay replay(model);
+  // Returns the number of ordered chunks that the read of `path` allows.
+  const auto count_chunks_after_read = [&](const char* path) {
+    std::vector<uint32_t> inferred_units;
+    replay.ObserveUnit(model.FindPathUnits(model.FindPath(path).value()).first, inferred_units);
+    size_t chunk_count = 0;
+    while (!replay.TakeChunk(TraceReplay::Kind::kOrdered).empty()) ++chunk_count;
+    return chunk_count;
+  };
+  for (const char* path : {"shared/0", "own/0"}) replay.ObserveFile(model.FindPath(path).value());
+  EXPECT_GT(count_chunks_after_read("own/0"), 0);
+  EXPECT_EQ(count_chunks_after_read("shared/20"), 0);
+  EXPECT_GT(count_chunks_after_read("own/40"), 0);
 }
 
 TEST(TraceReplayTest, AFileThatItsTraceLacksSelectsOnlyOneMoreTrace) {
