@@ -123,3 +123,13 @@ caches at each commit, and returns freed memory. Anonymous memory in MiB, with r
 |---|---|---|---|---|
 | 514d599 | 18 | 73 | 119 | 167 |
 | Now | 11 | 33 | 37 | 42 |
+
+In the week, the origin still grew by 1.3 MB per publish. A model's review continued such publishes, each with up to four reports, and found that its caches
+were filling. Anonymous memory in MiB, in one run with a mean file size of 1 kB:
+
+| Releases | 40 | 120 | 200 | 280 | 320 | 380 |
+|---|---|---|---|---|---|---|
+| Origin | 85 | 110 | 138 | 192 | 178 | 181 |
+
+The histories fill 32 MiB. The committer's catalog cache, which no commit trims, keeps each version of the parent directory, so it grows
+quadratically until it reaches 64 MiB. The replica's growth is freed memory in malloc's arenas: with files of 40 kB, it had 130 MiB after 100 releases, of which 2 were in use.
