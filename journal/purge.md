@@ -61,6 +61,11 @@ The same review found three more faults:
 - Asking again without a path reported the previous purge as complete if the origin had lost the latest. It now takes that purge's number.
 - The scan missed a file's last, partial page if that was stored alone. It now has its own windows from 64 bytes.
 
+A second model's review found that the deletion marked only from the manifest in memory. If a later commit failed to flush the directory
+after its rename, a pending deletion took that publish's packs, and the next start served the revision without them. It now also marks from
+the manifest file. The review left one cost: a replica that returns from a lost purge applies the previous inventory again, which ends the
+grace period of its expired packs.
+
 ## Measurements
 
 Single runs on a loaded machine. The repository had `/usr/share` and `/usr/include`: 88,000 files and 1.4 GB, stored in 354 MB, and 50 more

@@ -86,6 +86,21 @@ def start_job(mount, revision):
         yield read_file
 
 
+@contextlib.contextmanager
+def fail_directory_sync(server):
+    """Makes each fsync of `server.directory` fail, which follows the rename of a manifest."""
+    command = ["strace", "-f", "-o", os.devnull, "-p", str(server.process.pid),
+               "-P", server.directory, "-e", "trace=fsync", "-e", "inject=fsync:error=EIO"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            if "attached" not in (message := tracer.stderr.readline()):
+                pytest.skip(message)
+            yield
+        finally:
+            tracer.terminate()
+            tracer.communicate()
+
+
 def test_content_leaves_every_name_revision_and_server(running_cluster):
     cluster = running_cluster
     cluster.publish({"file": "before"}, "other")
@@ -413,6 +428,45 @@ def test_restart_deletes_nothing_that_is_newer_than_the_purge(running_cluster):
     wait_until_ready(cluster.origin)
     purge(cluster, "--timeout=2m")
     assert all(list_copies(server.directory, OTHER_CONTENT) for server in list_servers(cluster))
+
+
+def test_late_deletion_keeps_the_manifest_of_a_commit_that_failed_after_its_rename(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    [(pack_path, _)] = list_copies(origin.directory, SECRET)
+    purge(cluster, "app/etc/licence")
+    origin.kill()
+    # The deletion starts again, and fails while `pack_path` is a directory.
+    (origin.directory / "state/purge-inventory").unlink()
+    pack_path.mkdir()
+    origin.start()
+    source = write_tree(cluster.directory / "other", {"file": OTHER_CONTENT})
+    with fail_directory_sync(origin):
+        cluster.run_publisher_command("publish", source, "--path=other", "--retry-timeout=0",
+                                      expected_exit_code=1)
+    pack_path.rmdir()
+    wait_until(lambda: get_status(origin)["purge_revision"])
+    assert origin.restart().get_revision() == 3
+    assert check_directory(cluster, origin)["damaged"] == 0
+
+
+def test_pack_that_the_inventory_omitted_is_synced_again(cluster, tmp_path):
+    origin = cluster.start_origin()
+    replica = cluster.start_replica()
+    mirror = cluster.start_replica(upstreams=[replica])
+    # Both publishes of `source` have the same nested catalogs, at which a sync may stop.
+    files = {f"many/{index}": b"%d " % index * 20 for index in range(3000)}
+    source = write_tree(tmp_path / "release", {**files, "many/file": OTHER_CONTENT})
+    cluster.publish(source, "other")
+    cluster.run_publisher_command("rm", "other")
+    cluster.publish(RELEASE, "app")
+    for _ in range(2):
+        cluster.run_publisher_command("gc", "--keep=0", "--grace=0")
+    purge(cluster, "app/etc/licence", "--server", replica.url, "--server", mirror.url)
+    assert_no_copies([origin, replica, mirror], OTHER_CONTENT)
+    cluster.publish(source, "other")
+    for server in (origin, replica, mirror):
+        assert check_directory(cluster, server)["damaged"] == 0
 
 
 def test_purge_that_the_origin_has_lost_is_not_reported_as_complete(running_cluster):
