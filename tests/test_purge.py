@@ -450,6 +450,18 @@ def test_late_deletion_keeps_the_manifest_of_a_commit_that_failed_after_its_rena
     assert check_directory(cluster, origin)["damaged"] == 0
 
 
+def test_gc_keeps_the_manifest_of_a_commit_that_failed_after_its_rename(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    source = write_tree(cluster.directory / "other", {"file": OTHER_CONTENT})
+    with fail_directory_sync(origin):
+        cluster.run_publisher_command("publish", source, "--path=other", "--retry-timeout=0",
+                                      expected_exit_code=1)
+    cluster.run_publisher_command("gc", "--grace=0")
+    assert origin.restart().get_revision() == 2
+    assert check_directory(cluster, origin)["damaged"] == 0
+
+
 def test_pack_that_the_inventory_omitted_is_synced_again(cluster, tmp_path):
     origin = cluster.start_origin()
     replica = cluster.start_replica()

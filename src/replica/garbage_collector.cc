@@ -106,8 +106,11 @@ class GarbageCollector {
     return MarkRecentManifests();
   }
 
-  // Marks from the current manifest, and from those replaced since the grace period began.
+  // Marks from the current and the stored manifest, and from those replaced since the grace period
+  // began.
   Status MarkRecentManifests() {
+    ZENITH_ASSIGN_OR_RETURN(const auto stored_manifest, repository_.ReadStoredManifest());
+    if (stored_manifest) ZENITH_RETURN_IF_ERROR(Mark(ListReferences(*stored_manifest)));
     const auto head = repository_.GetHead();
     if (head == marked_head_) return OkStatus();
     ZENITH_ASSIGN_OR_RETURN(auto manifests,

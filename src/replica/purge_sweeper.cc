@@ -17,19 +17,6 @@ TreeReader MakeReader(Repository& repository) {
   return TreeReader(std::bind_front(&ObjectStore::Get, &repository.objects()));
 }
 
-// Returns the references of the head and of the manifest file. They differ after a commit that
-// failed after its rename, and the next start may find either manifest.
-StatusOr<std::vector<Reference>> ListRoots(const Repository& repository) {
-  std::vector<Reference> roots = ListReferences(repository.GetHead()->manifest);
-  const StatusOr<std::string> text = ReadFile(
-      repository.file_system(), GetManifestPath(repository.directory()), kMaxManifestBytes);
-  if (!absl::IsNotFound(text.status())) ZENITH_RETURN_IF_ERROR(text.status());
-  if (const StatusOr<Manifest> manifest = DecodeManifest(text.value_or("")); manifest.ok()) {
-    std::ranges::copy(ListReferences(*manifest), back_inserter(roots));
-  }
-  return roots;
-}
-
 // Returns the stored packs that neither the inventory of `manifest` nor `walker` has.
 StatusOr<std::vector<Hash>> ListUnscannedPacks(Repository& repository, const Manifest& manifest,
                                                std::span<const Hash> stored_objects,
@@ -71,8 +58,10 @@ Status RemovePurgedPacks(Repository& repository, const Manifest& manifest,
     return ListReferences(reference.kind, bytes);
   };
   const auto mark_head = [&]() -> Status {
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> roots, ListRoots(repository));
-    return walker.Walk(roots, visit);
+    ZENITH_ASSIGN_OR_RETURN(const auto stored_manifest, repository.ReadStoredManifest());
+    if (stored_manifest)
+      ZENITH_RETURN_IF_ERROR(walker.Walk(ListReferences(*stored_manifest), visit));
+    return walker.Walk(ListReferences(repository.GetHead()->manifest), visit);
   };
   ZENITH_RETURN_IF_ERROR(mark_head());  // Most of this work needs no lock.
   std::vector<Hash> unscanned_packs;

@@ -63,6 +63,10 @@ class Repository {
 
   // Null while there is no manifest.
   std::shared_ptr<const RepositoryHead> GetHead() const;
+  // Returns the manifest file, unless it is absent or malformed. It differs from the head after a
+  // commit that failed after its rename. The next start may find either, so both keep their
+  // objects.
+  StatusOr<std::optional<Manifest>> ReadStoredManifest() const;
 
   // Whether the catalog or extent page `object` is known to be durable with all that it reaches.
   // True only for objects that a committed manifest has reached. An in-memory lookup.
