@@ -99,7 +99,6 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
   if (!is_state_changed_) return;
   RunIfDue(next_save_time_, kMinSaveInterval, [&] {
     mutex_.AssumeHeld();
-    mutex_.AssumeHeld();
     LogFailure("store the state of the traces", SaveState());
     malloc_trim(0);  // The expanded steps of a bundle take many times the memory that stays in use.
   });
