@@ -11,6 +11,7 @@ page comes from the linked entry, and from an earlier commit. After 29f2602, two
 | At most 1.1 times the LAN bytes for that job | 0.98 to 1.02 |
 | Without history, no slower than 0.1.0 | 0.92 to 1.08, within the noise |
 | [A new mount beside a paused proxy](new-mounts.md) in 0.2 s | 0.08 to 0.22 s |
+| [Six jobs under a memory limit of 256 MiB](memory-budget.md) in twice the time | 1.7 to 1.8 in three runs; an earlier run on a loaded machine gave 2.5 |
 | [No worker uploads over three times its downloads](peer-sets.md) | Met in every storm |
 
 ## Missed
