@@ -372,10 +372,14 @@ void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
 }
 
 void RoutePolicy::StartHedge(std::span<const int> proxies, std::span<const int> replicas) {
-  if (attempts_.size() < (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts) &&
-      StartNextAttempt(proxies, replicas)) {
-    context_.counters().hedged_requests.Add();
-  }
+  if (attempts_.size() < (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts))
+    StartUnlimitedHedge(proxies, replicas);
+}
+
+bool RoutePolicy::StartUnlimitedHedge(std::span<const int> proxies, std::span<const int> replicas) {
+  if (!StartNextAttempt(proxies, replicas)) return false;
+  context_.counters().hedged_requests.Add();
+  return true;
 }
 
 // A stall first asks all primaries at once, so the takeover time is independent of their number.
@@ -390,7 +394,8 @@ void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
     std::vector<int> primaries = planner_.RankProxies();
     std::erase_if(primaries,
                   [&](int proxy) { return proxy == kDirect || selector_.IsBackupProxy(proxy); });
-    while (StartNextAttempt(primaries, replica)) context_.counters().hedged_requests.Add();
+    while (StartUnlimitedHedge(primaries, replica)) {
+    }
   }
   // Wait for an attempt whose `report_time` is recent: its primary works, and may need several
   // round trips to another replica.
@@ -398,10 +403,8 @@ void RoutePolicy::HedgeAtBackupProxyIfDue(MonotonicTime now) {
     return !attempt->is_stalled && attempt->start_time <= stall_time + kCheckInterval &&
            now - attempt->report_time < kStallTime;
   };
-  if (now - *stall_time_ >= kBackupProxyDelay && std::ranges::none_of(attempts_, is_awaited) &&
-      StartNextAttempt(planner_.AllowBackupProxies(), replica)) {
-    context_.counters().hedged_requests.Add();
-  }
+  if (now - *stall_time_ >= kBackupProxyDelay && std::ranges::none_of(attempts_, is_awaited))
+    StartUnlimitedHedge(planner_.AllowBackupProxies(), replica);
 }
 
 RoutePolicy::Comparison RoutePolicy::MakeComparison(const RouteAttempt& attempt,

@@ -99,6 +99,8 @@ class RoutePolicy {
   bool HasSilentProxy(const RouteAttempt& attempt, MonotonicTime now) const;
   void HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now);
   void StartHedge(std::span<const int> proxies, std::span<const int> replicas);
+  // Ignores the limit on concurrent attempts. Returns false if no route is left.
+  bool StartUnlimitedHedge(std::span<const int> proxies, std::span<const int> replicas);
   void HedgeAtBackupProxyIfDue(MonotonicTime now);
   Comparison MakeComparison(const RouteAttempt& attempt, MonotonicTime now) const;
   void CompareIfSlow(const RouteAttempt& attempt, MonotonicTime now);

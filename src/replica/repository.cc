@@ -291,8 +291,7 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
 }
 
 StatusOr<std::optional<Manifest>> Repository::ReadStoredManifest() const {
-  const StatusOr<std::string> text =
-      ReadFile(file_system(), GetManifestPath(directory()), kMaxManifestBytes);
+  const StatusOr<std::string> text = ReadFile(file_system_, manifest_path_, kMaxManifestBytes);
   if (!absl::IsNotFound(text.status())) ZENITH_RETURN_IF_ERROR(text.status());
   StatusOr<Manifest> manifest = DecodeManifest(text.value_or(""));
   return manifest.ok() ? std::optional(*std::move(manifest)) : std::nullopt;

@@ -17,10 +17,6 @@ size_t CountSteps(const PrefetchBatch& batch) {
   return std::max<size_t>(batch.steps.size() + batch.blocks.size(), 1);
 }
 
-double GetReplayedBytes(WasteBudget::Cost cost) {
-  return static_cast<double>(std::max(cost.fetch_bytes, cost.content_bytes));
-}
-
 }  // namespace
 
 uint64_t GetFetchCostBytes(const BlockRef& block) {
@@ -120,7 +116,7 @@ void PrefetchExecutor::AddCharge(Charge charge, const std::optional<Hash>& check
       "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
   charge.position = charge.stream.lock()->budget->Spend(charge.cost);
   if (!checkpoint) return;
-  if (!charge.is_guess) requested_bytes.Increment(GetReplayedBytes(charge.cost));
+  if (!charge.is_guess) requested_bytes.Increment(static_cast<double>(charge.cost.GetSizeBytes()));
   const MutexLock lock(mutex_);
   charges_.Insert(*checkpoint);
   std::vector<Charge>& charges = *charges_.Find(*checkpoint);
@@ -154,7 +150,7 @@ uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint6
       if (charges == nullptr) continue;
       for (const auto& [key, cost, is_guess, position] : *charges) {
         if (const PrefetchStreamPtr stream = key.lock()) stream->budget->Confirm(cost, position);
-        if (!is_guess) confirmed_bytes.Increment(GetReplayedBytes(cost));
+        if (!is_guess) confirmed_bytes.Increment(static_cast<double>(cost.GetSizeBytes()));
         should_resume |= !is_guess;
       }
       charges_.Erase(checkpoint);

@@ -12,10 +12,6 @@ int64_t GetChargedBytes(WasteBudget::Cost cost) {
   return static_cast<int64_t>(std::max(cost.fetch_bytes, cost.content_bytes / kContentDiscount));
 }
 
-uint64_t GetDistanceBytes(WasteBudget::Cost cost) {
-  return std::max(cost.fetch_bytes, cost.content_bytes);
-}
-
 }  // namespace
 
 uint64_t WasteBudget::GetAvailableBytes(const Limits& limits) const {
@@ -43,7 +39,7 @@ uint64_t WasteBudget::Spend(Cost cost) {
   spent_bytes_ += GetChargedBytes(cost);
   spent_fetch_bytes_ += cost.fetch_bytes;
   unconfirmed_bytes_ += GetChargedBytes(cost);
-  return end_position_ += GetDistanceBytes(cost);
+  return end_position_ += cost.GetSizeBytes();
 }
 
 void WasteBudget::Confirm(Cost cost, uint64_t position) {
@@ -56,7 +52,7 @@ void WasteBudget::Confirm(Cost cost, uint64_t position) {
 void WasteBudget::RecordMiss(Cost cost) {
   const MutexLock lock(mutex_);
   missed_fetch_bytes_ += cost.fetch_bytes;
-  reached_position_ = std::min(reached_position_ + GetDistanceBytes(cost), end_position_);
+  reached_position_ = std::min(reached_position_ + cost.GetSizeBytes(), end_position_);
 }
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/mutex.h"
@@ -23,6 +24,9 @@ class WasteBudget {
     double miss_weight = 1;
   };
   struct Cost {
+    // The size of the prediction, whether its blocks were fetched or cached.
+    uint64_t GetSizeBytes() const { return std::max(fetch_bytes, content_bytes); }
+
     uint64_t fetch_bytes = 0;  // The sum of GetFetchCostBytes over the blocks that were absent.
     // Bytes stored in the page cache. They are charged at a discount, and confirming them adds
     // nothing to the budget: content that compresses well would otherwise allow more LAN bytes than

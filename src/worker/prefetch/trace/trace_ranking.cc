@@ -90,7 +90,7 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
   const TraceMask earlier_traces = covering_traces_ | 1U << leader_;
   const bool is_uncovered =
       observed_count_ > 1 && (model_.GetReaders(path_index) & earlier_traces) == 0;
-  if (const int reader = FindBestReader(path_index); is_uncovered && reader >= 0)
+  if (const int reader = is_uncovered ? FindBestReader(path_index) : -1; reader >= 0)
     covering_traces_ = earlier_traces | 1U << reader;
   SelectTraces();
   const uint32_t jump_count = scores_[leader_].jump_count;
