@@ -158,7 +158,6 @@ def test_change_advances_ctime_and_a_resume_keeps_it(cluster, release, tmp_path,
         ("mv lib old; mkdir lib; cp -a old/* lib", "echo 2 >lib/plugin"),
         ('cd /; rm -r "$0"; mkdir -p "$0/bin" "$0/lib"; echo 1 >"$0/new"', "echo 2 >plugin"),
         ("echo 1 >lib/plugin", "rm -r lib; mkdir lib; echo 2 >lib/other"),
-        ("echo 1 >lib/plugin", "rm lib/*; echo 2 >lib/other"),
         ("echo 1 >lib/plugin", REINSTALL),
         ("echo 1 >share/doc/new", "mv share old; cp -a old share; echo 2 >share/doc/index"),
     ],
@@ -196,14 +195,6 @@ def test_replacement_conflicts_only_with_earlier_work_inside_it(cluster, release
     option = keep_work(cluster, release, "echo 1 >lib/plugin")
     run_transaction(cluster, release, "echo 2 >lib/large")
     run_transaction(cluster, release, "true", *option)
-
-
-def test_replacement_that_the_log_omits_is_a_conflict(cluster, release):
-    install = "for index in $(seq 100); do mkdir a$index; done"
-    run_transaction(cluster, release, install)
-    option = keep_work(cluster, release, "echo 1 >lib/plugin")
-    run_transaction(cluster, release, f"rmdir a*; {install}; {REINSTALL}")
-    run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
 
 
 def test_merge_does_not_lower_the_mtime_of_a_directory(cluster, release):

@@ -14,6 +14,7 @@ constexpr char kTagsDirectory[] = "tags";
 constexpr char kTagOwnersDirectory[] = "tag-owners";
 constexpr char kPurgeListDirectory[] = "purge-list";
 constexpr char kReplacedDirectory[] = "replaced";
+constexpr char kReplacedPathsDirectory[] = "replaced-paths";
 constexpr char kUntaggedLink[] = "untagged";
 
 // Zero-padded, so that names sort as numbers do.
@@ -160,6 +161,33 @@ StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
   };
   ZENITH_RETURN_IF_ERROR(VisitChildren(kRevisionsDirectory, last_revision - revision + 2, visit));
   return owner;
+}
+
+StatusOr<std::optional<std::set<std::string>>> RevisionIndex::FindReplacedPathHashes(
+    uint64_t revision) const {
+  ZENITH_ASSIGN_OR_RETURN(
+      const EntryPtr directory,
+      FindEntry({kRevisionsDirectory, GetRevisionName(revision), kReplacedPathsDirectory}));
+  if (!IsDirectory(directory.get())) return std::nullopt;
+  std::set<std::string> hashes;
+  ZENITH_RETURN_IF_ERROR(reader_->ListDirectory(*directory, 0, [&](const Entry& entry) {
+    hashes.insert(entry.name);
+    return true;
+  }));
+  return hashes;
+}
+
+Status RevisionIndex::SetReplacedPathHashes(const ObjectWriter& writer, uint64_t revision,
+                                            const std::set<std::string>& hashes) {
+  ListingBuilder builder(writer);
+  for (const std::string& hash : hashes) {
+    ZENITH_RETURN_IF_ERROR(builder.AddEntry(MakeDirectoryEntry(hash)));
+  }
+  Entry directory = MakeDirectoryEntry("");
+  ZENITH_ASSIGN_OR_RETURN(directory.listing, builder.Finish());
+  const TreePath path = {kRevisionsDirectory, GetRevisionName(revision), kReplacedPathsDirectory};
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Put(root_, path, directory));
+  return OkStatus();
 }
 
 Status RevisionIndex::AddRevision(const ObjectWriter& writer, const RevisionRecord& record) {

@@ -47,8 +47,13 @@ class RevisionIndex {
   // Returns the publisher that set the existing tag `name` last, or "" if that is unknown. Earlier
   // releases stored no owner, so the records up to `last_revision` stand in for an absent one.
   StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
+  // Returns nullopt unless SetReplacedPathHashes was called for `revision`.
+  StatusOr<std::optional<std::set<std::string>>> FindReplacedPathHashes(uint64_t revision) const;
 
   Status AddRevision(const ObjectWriter& writer, const RevisionRecord& record);
+  // See catalog/directory_history.h. `revision` must be retained.
+  Status SetReplacedPathHashes(const ObjectWriter& writer, uint64_t revision,
+                               const std::set<std::string>& hashes);
   // The caller keeps tagged revisions.
   Status RemoveRevisions(const ObjectWriter& writer, const std::vector<uint64_t>& revisions);
   // Creates or moves a tag. Returns kNotFound if `revision` is not retained.

@@ -33,54 +33,13 @@ StatusOr<Conflict> FindChange(const TreeReader& reader, const Entry* base_top,
 
 // True if merging the directories `head` and `edited` would undo an attribute of one of them.
 bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry& edited) {
-  // Both sides have created the directory. Different owners conflict only if it lacks S_IXOTH.
   if (!IsDirectory(base)) {
-    return head.mode != edited.mode || ((head.mode & S_IXOTH) == 0 && !HaveSameOwner(head, edited));
+    return head.mode != edited.mode || HaveConflictingOwners(head, edited.uid, edited.gid);
   }
   const auto differs = [&](uint32_t Entry::*member) {
     return edited.*member != base->*member && head.*member != base->*member;
   };
   return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid);
-}
-
-// Catalogs do not identify directories, so only the revision log shows that a transaction has
-// removed one and created it again.
-class ReplacedDirectories {
- public:
-  explicit ReplacedDirectories(std::span<const RevisionRecord> records) {
-    for (const RevisionRecord& record : records) {
-      if (!record.description.starts_with("transaction ")) continue;
-      items_ += fmt::format("; {}; ", record.description);
-      is_truncated_ |= record.description.ends_with("...");
-    }
-  }
-
-  bool Contains(const TreePath& path) const {
-    const Operation mark = Operation::MakeCopy(path, path, std::nullopt, /*overwrite=*/true);
-    return items_.find(fmt::format("; {}; ", DescribeChangeSet({.operations = {mark}}))) !=
-           std::string::npos;
-  }
-
-  // True if a description reached its size limit, so that Contains may miss a directory.
-  bool is_truncated() const { return is_truncated_; }
-
- private:
-  std::string items_;
-  bool is_truncated_ = false;
-};
-
-// True if the directories `base` and `current` both have children, but no common name, as after a
-// publish of another release at the same path.
-StatusOr<bool> HaveDisjointChildren(const TreeReader& reader, const Entry& base,
-                                    const Entry& current) {
-  uint64_t lost_count = 0;
-  const auto visit = [&](const TreePath& path, const Entry*, const Entry* child) {
-    lost_count += child == nullptr ? 1 : 0;
-    return path.empty();
-  };
-  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &base, &current, visit));
-  return lost_count > 0 && lost_count == base.listing->name_count() &&
-         current.listing->name_count() > 0;
 }
 
 // An overlay does not depend on what it replaces, so writing the same content twice is no conflict.
@@ -106,8 +65,9 @@ StatusOr<Conflict> FindOverlayConflict(const TreeReader& reader, const EntryPtr&
 
 StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& base_top,
                                      const EntryPtr& head_top, const EntryPtr& edited_top,
-                                     const TreePath& top_path,
-                                     const ReplacedDirectories& replaced) {
+                                     const TreePath& top_path, const DirectoryHistory& history) {
+  // Even a merge that changes nothing needs its directory.
+  if (IsDirectory(base_top.get()) && !IsDirectory(head_top.get())) return TreePath();
   Conflict conflict;
   const auto visit = [&](const TreePath& path, const Entry* base,
                          const Entry* edited) -> StatusOr<bool> {
@@ -115,14 +75,10 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr head, reader.LookUpPath(head_top, path));
     if (AreEntriesEqual(base, head.get())) return false;
     if (IsDirectory(edited) && IsDirectory(head.get())) {
-      if (HaveConflictingAttributes(base, *head, *edited)) conflict = path;
-      if (IsDirectory(base) && !(*base->listing == *edited->listing)) {
-        ZENITH_ASSIGN_OR_RETURN(const bool is_disjoint, HaveDisjointChildren(reader, *base, *head));
-        if (is_disjoint || replaced.Contains(JoinTreePaths(top_path, path)) ||
-            (replaced.is_truncated() && base->mtime != head->mtime)) {
-          conflict = path;
-        }
-      }
+      ZENITH_ASSIGN_OR_RETURN(
+          const bool is_replaced,
+          history.WasReplaced(JoinTreePaths(top_path, path), IsDirectory(base)));
+      if (is_replaced || HaveConflictingAttributes(base, *head, *edited)) conflict = path;
       return true;
     }
     // The edited or renamed entry carries the attributes of `base`, and would restore them.
@@ -131,7 +87,9 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
     if (change) conflict = JoinTreePaths(path, *change);
     return false;
   };
-  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, base_top.get(), edited_top.get(), visit));
+  Entry renamed_top = *edited_top;
+  if (base_top != nullptr) renamed_top.name = base_top->name;
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, base_top.get(), &renamed_top, visit));
   return conflict;
 }
 
@@ -139,19 +97,29 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
 
 StatusOr<Conflict> FindConflict(const TreeReader& reader, const EntryPtr& base_root,
                                 const EntryPtr& head_root, const Operation& operation,
-                                const EntryPtr& content,
-                                std::span<const RevisionRecord> concurrent_records) {
+                                const EntryPtr& content, const DirectoryHistory& history) {
   const bool is_merge = operation.type == Operation::Type::kMerge;
-  const ReplacedDirectories replaced(concurrent_records);
   EntryPtr base = base_root;
   EntryPtr head = head_root;
   TreePath path;
+  TreePath deepest_base_path;
   for (const std::string& name : operation.path) {
+    if (AreEntriesEqual(base.get(), head.get())) return std::nullopt;
     if (IsDirectory(base.get()) && !IsDirectory(head.get())) return path;
-    if (is_merge && replaced.Contains(path)) return path;
+    if (is_merge && IsDirectory(head.get())) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_replaced,
+                              history.WasReplaced(path, IsDirectory(base.get())));
+      if (is_replaced) return path;
+    }
     ZENITH_ASSIGN_OR_RETURN(base, reader.LookUpPath(base, {&name, 1}));
     ZENITH_ASSIGN_OR_RETURN(head, reader.LookUpPath(head, {&name, 1}));
     path.push_back(name);
+    if (IsDirectory(base.get())) deepest_base_path = path;
+  }
+  if (is_merge) {
+    ZENITH_ASSIGN_OR_RETURN(const bool may_be_replaced,
+                            history.HasUnrecordedChange(deepest_base_path));
+    if (may_be_replaced) return deepest_base_path;
   }
   const bool is_overlay = operation.type == Operation::Type::kOverlay;
   Conflict conflict;
@@ -161,10 +129,17 @@ StatusOr<Conflict> FindConflict(const TreeReader& reader, const EntryPtr& base_r
   } else if (content != nullptr) {
     ZENITH_ASSIGN_OR_RETURN(
         conflict, is_overlay ? FindOverlayConflict(reader, base, head, content)
-                             : FindMergeConflict(reader, base, head, content, path, replaced));
+                             : FindMergeConflict(reader, base, head, content, path, history));
   }
   if (!conflict) return std::nullopt;
   return JoinTreePaths(path, *conflict);
+}
+
+bool HaveConflictingOwners(const Entry& directory, uint32_t uid, uint32_t gid) {
+  constexpr uint32_t kPublicBits = S_IROTH | S_IXOTH;
+  const bool is_private = (directory.mode & kPublicBits) != kPublicBits;
+  return (is_private && directory.uid != uid) ||
+         ((is_private || (directory.mode & S_ISGID) != 0) && directory.gid != gid);
 }
 
 bool IsConflict(const Status& status) {

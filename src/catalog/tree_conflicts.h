@@ -4,9 +4,8 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
-#include "catalog/revision_index.h"
+#include "catalog/directory_history.h"
 #include "format/change_set.h"
 
 namespace zenith {
@@ -17,12 +16,15 @@ namespace zenith {
 // An overlay writes the entries of `content`, a merge those in which `content` differs from the
 // base, and any other operation its whole subtree. `content` is the entry of
 // operation.root_catalog. If it is null, an overlay or merge writes nothing. A merge also conflicts
-// with the replacement of a directory that it writes to, which only `concurrent_records`, those of
-// the revisions after the base, can show.
+// with the replacement of a directory at or above what it writes, which only `history` can show.
 StatusOr<std::optional<TreePath>> FindConflict(const TreeReader& reader, const EntryPtr& base_root,
                                                const EntryPtr& head_root,
                                                const Operation& operation, const EntryPtr& content,
-                                               std::span<const RevisionRecord> concurrent_records);
+                                               const DirectoryHistory& history);
+
+// For a directory that two changes have created, one as `directory` and the other with `uid` and
+// `gid`: true if the owners differ and decide who may read it, or which group new entries get.
+bool HaveConflictingOwners(const Entry& directory, uint32_t uid, uint32_t gid);
 
 // True if `status` says that a concurrent change prevented a commit.
 bool IsConflict(const Status& status);

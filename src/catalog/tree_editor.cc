@@ -42,6 +42,13 @@ Status MakeNotDirectoryError(std::span<const std::string> path, const Entry& ent
                                  GetTypeName(entry));
 }
 
+Status MakeRemovedEntryError(const TreePath& path) {
+  return FailedPreconditionError(
+      "the transaction writes to {}, which the same revision removes; nothing was changed; omit "
+      "--remove, and let the command remove what should go",
+      Quote(FormatTreePath(path)));
+}
+
 std::optional<Entry> ReplaceChild(const Entry*, const Entry& change) { return change; }
 
 // The last digits of an mtime tell whether the editor assigned it. A source's mtime that has them
@@ -92,7 +99,8 @@ StatusOr<Entry> TreeEditor::Overlay(const Entry& root, std::span<const std::stri
 StatusOr<Entry> TreeEditor::Merge(const Entry& root, std::span<const std::string> path,
                                   const Entry* base, const Entry& entry) {
   return UpdatePath(root, path, [&](const Entry* old_entry) {
-    return MergeEntry(old_entry, base, entry, path.size());
+    TreePath merged_path(path.begin(), path.end());
+    return MergeEntry(old_entry, base, entry, merged_path);
   });
 }
 
@@ -194,7 +202,11 @@ StatusOr<Entry> TreeEditor::OverlayEntry(const Entry* old_entry, const Entry& en
 }
 
 StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base,
-                                       const Entry& entry, size_t depth) {
+                                       const Entry& entry, TreePath& path) {
+  if (base != nullptr && base->type == entry.type &&
+      (old_entry == nullptr || (base->is_directory() && !old_entry->is_directory()))) {
+    return MakeRemovedEntryError(path);
+  }
   // A file that has only moved to other blocks must not undo a new mtime or owner.
   if (entry.is_file() && base != nullptr && old_entry != nullptr &&
       HaveSameAttributesAndContent(*base, entry) &&
@@ -204,12 +216,12 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
   if (!IsDirectory(old_entry) || !entry.is_directory() || AreEntriesEqual(old_entry, base)) {
     return entry;
   }
-  ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, depth));
+  ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, path.size()));
   std::vector<Entry> changes;
   ZENITH_RETURN_IF_ERROR(
-      DiffTrees(reader_, base, &entry, [&](const TreePath& path, const Entry*, const Entry*) {
-        if (!path.empty()) changes.push_back({.name = path.front()});
-        return path.empty();
+      DiffTrees(reader_, base, &entry, [&](const TreePath& suffix, const Entry*, const Entry*) {
+        if (!suffix.empty()) changes.push_back({.name = suffix.front()});
+        return suffix.empty();
       }));
   const auto combine = [&](const Entry* old_child,
                            const Entry& change) -> StatusOr<std::optional<Entry>> {
@@ -219,7 +231,10 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
     if (base != nullptr) {
       ZENITH_ASSIGN_OR_RETURN(base_child, reader_.LookUp(*base, change.name));
     }
-    return MergeEntry(old_child, base_child.get(), *child, depth + 1);
+    path.push_back(change.name);
+    StatusOr<Entry> merged_child = MergeEntry(old_child, base_child.get(), *child, path);
+    path.pop_back();
+    return merged_child;
   };
   ZENITH_ASSIGN_OR_RETURN(
       Entry merged, EditChildren(*old_entry, Listing::FromEntries(std::move(changes)), combine));

@@ -45,7 +45,8 @@ class TreeEditor {
   // only it has. A directory of `entry` that meets an old symlink or file replaces it.
   StatusOr<Entry> Overlay(const Entry& root, std::span<const std::string> path, const Entry& entry);
   // Applies to `path` the differences between `base`, which may be null, and `entry`. Where `root`
-  // differs from `base` in the same entry, `entry` wins.
+  // differs from `base` in the same entry, `entry` wins. But if `root` has lost an entry that the
+  // differences only modify, the result is kFailedPrecondition, since they would restore it.
   StatusOr<Entry> Merge(const Entry& root, std::span<const std::string> path, const Entry* base,
                         const Entry& entry);
   // Returns kFailedPrecondition if `path` does not exist. Removing the root empties it.
@@ -75,8 +76,9 @@ class TreeEditor {
   StatusOr<Entry> EditDirectory(const Entry* old_entry, EditIterator begin, EditIterator end,
                                 size_t depth);
   StatusOr<Entry> OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth);
+  // `path` is that of the entries. It is extended during the call.
   StatusOr<Entry> MergeEntry(const Entry* old_entry, const Entry* base, const Entry& entry,
-                             size_t depth);
+                             TreePath& path);
   // Returns `directory` with the result of `combine` for each entry of `changes`.
   StatusOr<Entry> EditChildren(Entry directory, const ListingPtr& changes, Combine combine);
   Entry MakeNewDirectory() const {

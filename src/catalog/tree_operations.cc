@@ -1,5 +1,7 @@
 #include "catalog/tree_operations.h"
 
+#include <algorithm>
+
 #include "catalog/revision_index.h"
 #include "catalog/tree_conflicts.h"
 #include "catalog/tree_editor.h"
@@ -14,14 +16,13 @@ class OperationApplier {
   explicit OperationApplier(const TreeOperationContext& context)
       : context_(context),
         reader_(context.reader),
-        editor_(reader_, context.writer, context.edit_time) {}
+        editor_(reader_, context.writer, context.edit_time),
+        history_(reader_) {}
 
   StatusOr<Entry> ApplyOperations(std::span<const Operation> operations) && {
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr head_root, reader_.LoadRoot(context_.head.root));
     ZENITH_ASSIGN_OR_RETURN(base_root_, reader_.LoadRoot(context_.base_root));
-    for (const Operation& operation : operations) {
-      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(CheckForConflict(operation, head_root));
-    }
+    ZENITH_RETURN_IF_ERROR(CheckForConflicts(operations, head_root));
     root_ = *head_root;
     for (const Operation& operation : operations) {
       if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(BatchOrEditTree(operation));
@@ -35,35 +36,32 @@ class OperationApplier {
   }
 
  private:
-  Status CheckForConflict(const Operation& operation, const EntryPtr& head_root) const {
+  Status CheckForConflicts(std::span<const Operation> operations, const EntryPtr& head_root) {
     if (!context_.detects_conflicts || context_.base_root == context_.head.root) return OkStatus();
+    if (std::ranges::count(operations, Type::kMerge, &Operation::type) != 0) {
+      ZENITH_ASSIGN_OR_RETURN(history_,
+                              DirectoryHistory::Load(reader_, context_.head, context_.base_revision,
+                                                     context_.base_root));
+    }
+    for (const Operation& operation : operations) {
+      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(CheckForConflict(operation, head_root));
+    }
+    return OkStatus();
+  }
+
+  Status CheckForConflict(const Operation& operation, const EntryPtr& head_root) const {
     EntryPtr content;
     if (operation.AddsContent() && context_.has_content) {
       ZENITH_ASSIGN_OR_RETURN(content, LoadContent(operation));
     }
-    std::vector<RevisionRecord> records;
-    if (operation.type == Type::kMerge) {
-      ZENITH_ASSIGN_OR_RETURN(records, ListConcurrentRevisions());
-    }
     ZENITH_ASSIGN_OR_RETURN(
         const std::optional<TreePath> conflict,
-        FindConflict(reader_, base_root_, head_root, operation, content, records));
+        FindConflict(reader_, base_root_, head_root, operation, content, history_));
     if (!conflict) return OkStatus();
     return AbortedError(
         "conflict: {} changed between revision {}, at which this change began, and revision {}; "
         "nothing was committed",
         Quote(FormatTreePath(*conflict)), context_.base_revision, context_.head.revision);
-  }
-
-  StatusOr<std::vector<RevisionRecord>> ListConcurrentRevisions() const {
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
-                            RevisionIndex::Open(reader_, context_.head.revision_index));
-    ZENITH_ASSIGN_OR_RETURN(std::vector<RevisionRecord> records,
-                            index.ListRevisions(context_.head.revision - context_.base_revision));
-    std::erase_if(records, [this](const RevisionRecord& record) {
-      return record.revision <= context_.base_revision;
-    });
-    return records;
   }
 
   // Collects puts and removals in `batch_`, so that their common ancestor catalogs are written
@@ -147,6 +145,7 @@ class OperationApplier {
   const TreeOperationContext& context_;
   const TreeReader& reader_;
   TreeEditor editor_;
+  DirectoryHistory history_;  // Empty unless a merge needs it.
   EntryPtr base_root_;
   Entry root_;
   EditBatch batch_;  // Not yet applied to root_.

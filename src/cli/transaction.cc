@@ -21,8 +21,17 @@ struct TransactionOptions : PublishRunOptions {
   Duration background_timeout = std::chrono::seconds(10);
 };
 
-Status RebaseWork(const DraftStore& store, const MountedPath& target, bool force,
-                  WorkDirectory& work) {
+// A rebase overwrites conflicting changes, so a dry run must not store it.
+bool IsRebasePreview(const TransactionOptions& options) {
+  return options.rebase && options.commit.client.dry_run;
+}
+
+bool HasEmptyCommand(const TransactionOptions& options) {
+  return options.command_line == std::vector<std::string>{"true"};
+}
+
+Status RebaseWork(const TransactionOptions& options, const DraftStore& store,
+                  const MountedPath& target, WorkDirectory& work) {
   if (work.state().began_in_format_1) {
     return FailedPreconditionError(
         "{} was left by an earlier version, and cannot be rebased; resume it with --dry-run, and "
@@ -33,8 +42,9 @@ Status RebaseWork(const DraftStore& store, const MountedPath& target, bool force
                           SelectBase(store, target, work.base().writable_paths));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_root, LoadBaseRoot(store, base));
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
-  ZENITH_RETURN_IF_ERROR(RebaseLog(*log, store.reader(), new_root, force));
-  return work.SetBase(std::move(base), *log);
+  ZENITH_RETURN_IF_ERROR(
+      RebaseLog(*log, store.reader(), new_root, options.publish.review.guard.force));
+  return work.SetBase(std::move(base), *log, /*is_persistent=*/!IsRebasePreview(options));
 }
 
 // Sets the publish id in `options`, so that the origin applies the work at most once.
@@ -53,8 +63,7 @@ StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore
     return commit.status();
   std::string& publish_id = options.commit.client.publish_id;
   if (const std::optional<RevisionRecord> record = commit.value_or(std::nullopt)) {
-    if (options.command_line != std::vector<std::string>{"true"} ||
-        !LoadBaseRoot(store, work.base()).ok()) {
+    if (!HasEmptyCommand(options) || !LoadBaseRoot(store, work.base()).ok()) {
       return FailedPreconditionError(
           "{0} is committed already, as revision {1}; make further changes in a new transaction, "
           "and wait for the confirmation with `-- true` or discard the work with rm -r {0}",
@@ -65,7 +74,7 @@ StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore
   }
   const std::vector<std::string>& earlier_ids = work.state().publish_ids;
   if (publish_id.empty() && !earlier_ids.empty()) publish_id = earlier_ids.back();
-  if (options.rebase) ZENITH_RETURN_IF_ERROR(RebaseWork(store, target, force, work));
+  if (options.rebase) ZENITH_RETURN_IF_ERROR(RebaseWork(options, store, target, work));
   ZENITH_RETURN_IF_ERROR(LoadBaseRoot(store, work.base()).status());
   return work;
 }
@@ -147,7 +156,7 @@ StatusOr<int> RunTransaction(TransactionOptions& options) {
   for (TreePath& path : options.publish.review.guard.incomplete_paths)
     path = RemoveMountPoint(target, path);
   ZENITH_ASSIGN_OR_RETURN(WorkDirectory work, PrepareWork(options, target));
-  const Status status = RunCommand(options, target, work);
+  const Status status = IsRebasePreview(options) ? OkStatus() : RunCommand(options, target, work);
   StatusOr<int> exit_code = status.ok() ? PublishWork(options, work) : status;
   const bool is_published = exit_code.ok() && *exit_code == 0 && !options.commit.client.dry_run;
   if (is_published || (absl::IsCancelled(status) && !options.resumed_path)) {
@@ -158,7 +167,7 @@ StatusOr<int> RunTransaction(TransactionOptions& options) {
   }
   const std::string advice =
       exit_code.value_or(0) == 0
-          ? DescribeKeptWork(work, IsConflict(exit_code.status()))
+          ? DescribeKeptWork(work, IsConflict(exit_code.status()) || IsRebasePreview(options))
           : fmt::format(
                 "the work is kept: to wait again, repeat the transaction with --resume {} "
                 "and the command `true`",
@@ -197,6 +206,10 @@ void DefineTransactionCommand(Command& command) {
   command.SetValidator([options] {
     if (options->rebase && !options->resumed_path)
       return InvalidArgumentError("--rebase needs --resume");
+    if (IsRebasePreview(*options) && !HasEmptyCommand(*options)) {
+      return InvalidArgumentError(
+          "--rebase with --dry-run leaves the work as it is, and so needs the command `-- true`");
+    }
     return ValidateModeOptions(*options);
   });
   command.SetActionWithExitCode([options] { return RunTransaction(*options); });

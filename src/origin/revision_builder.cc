@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/directory_history.h"
 #include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
 #include "publish/review/link_guard.h"
@@ -95,7 +96,8 @@ class RevisionBuilder {
     for (const Operation& operation : request_.change_set.operations) {
       if (operation.type == Type::kSetMessage) draft_.record.message = operation.message;
     }
-    return index_.AddRevision(writer_, draft_.record);
+    ZENITH_RETURN_IF_ERROR(index_.AddRevision(writer_, draft_.record));
+    return RecordReplacedPaths(index_, writer_, draft_.record, request_.change_set.operations);
   }
 
   Status EditMetadata(const Operation& operation) {

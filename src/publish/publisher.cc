@@ -105,7 +105,8 @@ class ChangePreparer {
             .key_detector = key_detector_,
             .path = change.path,
             .overlay_base = change.type == PathChange::Type::kOverlay ? base : nullptr,
-            .allows_type_changes = options_.review.guard.force};
+            .allows_type_changes = options_.review.guard.force,
+            .is_staged = change.type != PathChange::Type::kMerge};
   }
 
   StatusOr<std::unique_ptr<Source>> OpenChangeSource(const PathChange& change) const {

@@ -113,6 +113,12 @@ class FilteredSource : public Source {
       relative_path_.resize(levels_.empty() ? 0 : levels_.back().path_size);
       if (!levels_.empty()) relative_path_.append("/").append(item->entry.name);
       if (IsExcluded(*item)) {
+        if (item->holds_moved_entries) {
+          return FailedPreconditionError(
+              "--exclude matches the new directory {}, into which published entries were moved; "
+              "nothing was published; move them out of it or remove them, or change the pattern",
+              Quote(GetPath()));
+        }
         if (item->OpensDirectory()) source_.SkipDirectory();
       } else if (item->special_kind == SpecialKind::kWhiteout) {
         return InvalidArgumentError(
@@ -231,7 +237,8 @@ class FilteredSource : public Source {
     Entry& entry = item.entry;
     const FilterOptions& options = filter_.options;
     // The top directory's mode usually comes from mktemp -d. Only group access shows an intention.
-    const bool is_staging_directory = levels_.empty() && entry.is_directory() &&
+    const bool is_staging_directory = filter_.is_staged && levels_.empty() &&
+                                      entry.is_directory() &&
                                       !(options.keeps_modes && (entry.mode & S_IRWXG) != 0);
     if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
     if (options.keeps_modes || IsWorldReadable(entry) || OmitsPrivateEntries()) return OkStatus();

@@ -33,6 +33,8 @@ struct SourceFilter {
   // For an overlay, the published entry at `path`, if any. Its directories keep their attributes.
   EntryPtr overlay_base;
   bool allows_type_changes = false;  // In an overlay.
+  // False for a transaction, whose top directory is the published one and keeps its mode.
+  bool is_staged = true;
 };
 
 // Receives an item that is published, and its path from the top of the source, such as "/a/b".

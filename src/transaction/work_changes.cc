@@ -1,6 +1,7 @@
 #include "transaction/work_changes.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -14,6 +15,14 @@ namespace {
 
 constexpr size_t kMaxGuardCount = 256;  // For each writable path.
 
+// True if `node` is as the view creates a writable path that is absent.
+bool IsUnusedTarget(const WorkLog& log, const WorkNode& node) {
+  const bool has_inherited_group = (node.mode & S_ISGID) != 0;
+  return !log.HasBaseEntry(node) && node.children.empty() &&
+         (node.mode & ~S_ISGID) == (S_IFDIR | 0755) && node.uid == geteuid() &&
+         (has_inherited_group || node.gid == getegid());
+}
+
 // True if the transaction has logged `path`, other than by creating it as an empty directory.
 bool IsChanged(WorkLog& log, const TreePath& path) {
   const WorkNode* node = &log.root();
@@ -25,7 +34,7 @@ bool IsChanged(WorkLog& log, const TreePath& path) {
     node = child->second;
     if (node == nullptr) return !is_new_name;
   }
-  return !is_new_name || !S_ISDIR(node->mode) || !node->children.empty();
+  return !is_new_name || !IsUnusedTarget(log, *node);
 }
 
 // Returns the paths at which the base has one directory and the view another.

@@ -139,11 +139,13 @@ StatusOr<std::unique_ptr<WorkLog>> WorkDirectory::OpenLog() const {
   return log;
 }
 
-Status WorkDirectory::SetBase(TransactionBase base, const WorkLog& log) {
+Status WorkDirectory::SetBase(TransactionBase base, const WorkLog& log, bool is_persistent) {
   WorkState state = state_;
   state.base = std::move(base);
   ZENITH_RETURN_IF_ERROR(log.WriteSnapshot(GetLogName(++state.rebase_count)));
-  return SaveState(std::move(state));
+  if (is_persistent) return SaveState(std::move(state));
+  state_ = std::move(state);  // The next rebase overwrites the snapshot.
+  return OkStatus();
 }
 
 Status WorkDirectory::SetPublishIds(std::vector<std::string> publish_ids) {

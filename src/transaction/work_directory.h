@@ -47,8 +47,9 @@ class WorkDirectory {
 
   // The result must not outlive this object.
   StatusOr<std::unique_ptr<WorkLog>> OpenLog() const;
-  // Replaces the base and the log, or neither.
-  Status SetBase(TransactionBase base, const WorkLog& log);
+  // Replaces the base and the log, or neither. Unless `is_persistent`, that holds only for this
+  // object, which must not be changed afterwards.
+  Status SetBase(TransactionBase base, const WorkLog& log, bool is_persistent);
   Status SetPublishIds(std::vector<std::string> publish_ids);
   Status Remove() const;
 

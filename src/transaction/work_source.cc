@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <set>
+
 #include "catalog/listing_cursor.h"
 
 namespace zenith {
@@ -31,10 +33,40 @@ SourceItem MakePublishedItem(const Entry& entry) {
   return {.has_published_mode = true, .is_published = true, .is_excludable = false, .entry = entry};
 }
 
+// True if `node` is a published entry that has left its name. Another link of it is a new entry.
+bool IsMovedEntry(const WorkNode& node) {
+  if (node.base_parent == nullptr) return false;
+  const auto original = node.base_parent->children.find(node.base_name);
+  return original == node.base_parent->children.end() || original->second != &node;
+}
+
+// Returns the new directories into which published entries were moved, at any depth.
+std::set<const WorkNode*> FindNewParentsOfMovedEntries(WorkLog& log) {
+  std::map<const WorkNode*, const WorkNode*> new_parents;
+  std::vector<const WorkNode*> pending_nodes;
+  for (const auto& [id, node] : log.nodes()) {
+    if (log.HasBaseEntry(node)) continue;
+    for (const auto& [name, child] : node.children) {
+      if (child == nullptr) continue;
+      new_parents[child] = &node;
+      if (IsMovedEntry(*child)) pending_nodes.push_back(&node);
+    }
+  }
+  std::set<const WorkNode*> directories;
+  for (const WorkNode* node : pending_nodes) {
+    while (node != nullptr && directories.insert(node).second) node = new_parents[node];
+  }
+  return directories;
+}
+
 class WorkSource : public Source {
  public:
   WorkSource(WorkLog& log, const TreeReader& reader, EntryPtr base_root, TreePath path)
-      : log_(log), reader_(reader), base_root_(std::move(base_root)), path_(std::move(path)) {}
+      : log_(log),
+        reader_(reader),
+        base_root_(std::move(base_root)),
+        path_(std::move(path)),
+        new_parents_of_moved_entries_(FindNewParentsOfMovedEntries(log)) {}
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
     if (!std::exchange(has_started_, true)) return ReadTopItem();
@@ -57,8 +89,9 @@ class WorkSource : public Source {
       if (child == nullptr) continue;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
       item.entry.name = name;
-      // Excluding an existing name would remove its published entry.
-      item.is_excludable = is_new_name;
+      // Excluding an existing name or a moved entry would remove a published entry.
+      item.is_excludable = is_new_name && !IsMovedEntry(*child);
+      item.holds_moved_entries = new_parents_of_moved_entries_.contains(child);
       return item;
     }
     return std::nullopt;
@@ -147,6 +180,7 @@ class WorkSource : public Source {
   const TreeReader& reader_;
   const EntryPtr base_root_;
   const TreePath path_;
+  const std::set<const WorkNode*> new_parents_of_moved_entries_;
   bool has_started_ = false;
   std::vector<Level> levels_;
 };

@@ -1,0 +1,179 @@
+"""A transaction's revision holds exactly its own change, and never mixes two builds."""
+
+import os
+
+import pytest
+
+from harness import run_zenith
+from harness.browsing import describe_published_tree, run_reader_command
+from harness.transactions import (  # noqa: F401 (fixtures)
+    EXIT_CONFLICT, RELEASE, create_work_parent, get_resume_option, keep_work, make_command,
+    make_transaction, mount_release, read_published, run_command, run_transaction)
+from harness.trees import write_tree
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change owners")
+NEXT_BUILD = {**RELEASE, "lib/large": "next\n"}
+REINSTALL = "rm -r lib; mkdir lib; echo next >lib/large"
+# The description of a revision with these options has no room for later operations.
+MANY_LINKS = [f"--symlink=links/{index:040}=/dev/null" for index in range(20)]
+MANY_DIRECTORIES = "mkdir -p $(seq -f a%g 100)"
+
+
+def list_published(cluster, path):
+    return run_reader_command(cluster, "ls", path).stdout.split()
+
+
+def replace_release(cluster, release, next_build, method):
+    run_edit = cluster.run_publisher_command
+    if method == "publish":
+        cluster.publish(NEXT_BUILD, "sw/v1")
+    elif method == "publish parent":
+        cluster.publish({f"v1/{name}": content for name, content in NEXT_BUILD.items()}, "sw")
+    elif method == "rm, overlay":
+        run_edit("rm", "sw/v1")
+        cluster.publish(NEXT_BUILD, "sw/v1", "--overlay")
+    elif method == "cp":
+        cluster.publish(NEXT_BUILD, "staging")
+        run_edit("cp", "staging", "sw/v1", "--force")
+    elif method == "rollback":
+        run_edit("rollback", "2", "--path=sw/v1")
+    elif method == "transaction with --remove":
+        cluster.publish({"file": "1"}, "obsolete")
+        run_transaction(cluster, release, REINSTALL, "--remove=obsolete")
+    elif method == "two transactions":
+        run_transaction(cluster, release, "rm -r lib")
+        run_transaction(cluster, release, "mkdir lib; echo next >lib/large")
+    elif method == "long transaction":
+        run_transaction(cluster, release, MANY_DIRECTORIES)
+        run_transaction(cluster, release, f"rmdir a*; {MANY_DIRECTORIES}; {REINSTALL}")
+    elif method == "long publish":
+        run_edit("publish", *MANY_LINKS, f"--add=sw/v1={next_build}")
+    else:
+        assert method == "expired publish"
+        cluster.publish(NEXT_BUILD, "sw/v1")
+        for name in ("first", "second"):
+            cluster.publish({"file": "1"}, name)
+        run_edit("gc", "--keep=0")
+        assert "publish /sw/v1\n" not in run_reader_command(cluster, "log").stdout
+
+
+@pytest.mark.parametrize(
+    "method",
+    ["publish", "publish parent", "rm, overlay", "cp", "rollback", "transaction with --remove",
+     "two transactions", "long transaction", "long publish", "expired publish"],
+)
+def test_work_in_a_replaced_release_is_a_conflict(cluster, release, tmp_path, method):
+    cluster.publish(NEXT_BUILD, "sw/v1")
+    cluster.publish(RELEASE, "sw/v1", "--tag=base")
+    option = keep_work(cluster, release, "cp lib/large lib/plugin")
+    replace_release(cluster, release, write_tree(tmp_path / "next", NEXT_BUILD), method)
+    run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
+    assert "plugin" not in list_published(cluster, "sw/v1/lib")
+
+
+def test_new_release_is_not_merged_into_a_published_one(cluster, release):
+    option = keep_work(cluster, release.parent / "v2", "echo 1 >ours")
+    cluster.publish({"theirs": "2"}, "sw/v2")
+    run_transaction(cluster, release.parent / "v2", "true", *option,
+                    expected_exit_code=EXIT_CONFLICT)
+
+
+@pytest.mark.parametrize(
+    "theirs, expected_names",
+    [
+        ("rm lib/*; echo 2 >lib/other", ["other", "plugin"]),
+        (f"rmdir a*; {MANY_DIRECTORIES}; echo 2 >lib/other", ["large", "link", "other", "plugin"]),
+    ],
+)
+def test_changes_of_other_names_are_merged(cluster, release, theirs, expected_names):
+    run_transaction(cluster, release, MANY_DIRECTORIES)
+    option = keep_work(cluster, release, "echo 1 >lib/plugin")
+    run_transaction(cluster, release, theirs)
+    cluster.publish(NEXT_BUILD, "sw/v10", *MANY_LINKS)
+    run_transaction(cluster, release, "true", *option)
+    assert list_published(cluster, "sw/v1/lib") == expected_names
+
+
+@pytest.mark.parametrize(
+    "change", [["rm", "sw/root"], ["publish", "--symlink=sw/root=v1", "--force"]])
+def test_merge_without_changes_does_not_restore_its_directory(cluster, release, change):
+    """The top entry of every uploaded tree is named `root` too."""
+    cluster.publish(RELEASE, "sw/root")
+    option = keep_work(cluster, release.parent / "root", "true")
+    cluster.run_publisher_command(*change)
+    run_transaction(cluster, release.parent / "root", "true", *option,
+                    expected_exit_code=EXIT_CONFLICT)
+
+
+@pytest.mark.parametrize(
+    "script, removed_path",
+    [("echo 1 >lib/cache", "sw/v1/lib"), ("echo 1 >new", "sw/v1"), ("echo 1 >new", "sw"),
+     ("chmod +x etc/config", "sw/v1/etc/config")],
+)
+def test_removal_of_what_the_command_modifies_is_refused(cluster, release, script, removed_path):
+    errors = run_transaction(cluster, release, script, f"--remove={removed_path}", "--force",
+                             expected_exit_code=1).stderr
+    assert "the same revision removes" in errors and cluster.origin.get_revision() == 1
+    run_transaction(cluster, release, "true", *get_resume_option(errors))
+
+
+def test_removal_beside_the_changes_is_applied(cluster, release):
+    run_transaction(cluster, release, "echo 1 >lib/new; rm -r etc", "--remove=sw/v1/lib/link",
+                    "--remove=sw/v1/etc")
+    assert list_published(cluster, "sw/v1/lib") == ["large", "new"]
+
+
+def test_dry_run_does_not_store_its_rebase(cluster, release):
+    option = keep_work(cluster, release, "echo 1 >bin/tool")
+    cluster.publish({"bin/tool": "hotfix\n"}, "sw/v1", "--overlay")
+    preview = make_transaction(cluster, release, *option, "--rebase", "--dry-run", "--")
+    assert "0 added, 1 modified" in run_command([*preview, "true"]).stdout
+    assert "-- true" in run_command([*preview, "make"], expected_exit_code=2).stderr
+    run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
+    assert read_published(cluster, "bin/tool") == "hotfix\n"
+    run_transaction(cluster, release, "true", *option, "--rebase")
+    assert read_published(cluster, "bin/tool") == "1\n"
+
+
+@pytest.mark.parametrize(
+    "script, expected_mode, expected_names",
+    [("mv -T sw/v1/share/doc modules/team", 0o755, ["index"]),
+     ("touch sw/v1/share/new; chmod 775 modules/team", 0o775, [])],
+)
+def test_change_of_a_new_prefix_is_published(
+    cluster, release, tmp_path, script, expected_mode, expected_names
+):
+    run_transaction(cluster, release, "echo 1 >share/kept")
+    run_zenith("key", "generate", tmp_path / "team.key")
+    run_zenith("key", "add", cluster.origin.url, tmp_path / "team.pub", "--publisher=team",
+               "--prefix=/sw/v1/share", "--prefix=/modules/team", "--key",
+               cluster.publisher_key.with_name("root.key"))
+    root = cluster.mounts[0].path
+    run_zenith("transaction", cluster.origin.url, root, "--key", tmp_path / "team.key", "--",
+               *make_command(root, script))
+    assert list_published(cluster, "modules/team") == expected_names
+    assert describe_published_tree(cluster, "modules")[b"./team"][0] & 0o7777 == expected_mode
+
+
+def test_exclude_omits_no_moved_entry(cluster, release):
+    script = "mkdir new; mv lib/large new/moved.o; ln bin/tool new/link.o; echo 1 >new/built.o"
+    run_transaction(cluster, release, script, "--exclude=*.o")
+    assert list_published(cluster, "sw/v1/new") == ["moved.o"]
+    errors = run_transaction(cluster, release, "mkdir -p build/a; mv etc/config build/a",
+                             "--exclude=build", expected_exit_code=1).stderr
+    assert '"/sw/v1/build", into which published entries were moved' in errors
+
+
+@pytest.mark.parametrize(
+    "script, expected_mode",
+    [("chmod 700 .", 0o700), ("chmod g+s .", 0o2750),
+     ('cd /; rm -r "$0"; mkdir -m 750 "$0"; echo 2 >"$0/solver"', 0o750)],
+)
+def test_private_directory_stays_private(cluster, release, script, expected_mode):
+    private = release.parent / "private"
+    run_transaction(cluster, release.parent, "mkdir -m 750 private; echo 1 >private/solver",
+                    "--keep-modes")
+    errors = run_transaction(cluster, private, script, expected_exit_code=1).stderr
+    assert 'other users cannot read "/sw/private"' in errors
+    run_transaction(cluster, private, "true", *get_resume_option(errors), "--keep-modes")
+    assert describe_published_tree(cluster, "sw")[b"./private"][0] & 0o7777 == expected_mode
