@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/buffer_pool.h"
+#include "http/framing_limit.h"
 
 namespace zenith {
 namespace {
@@ -16,6 +17,10 @@ namespace http = beast::http;
 
 constexpr size_t kInitialInputBytes = 2 << 10;
 constexpr size_t kMaxInputBytes = 64 << 10;  // Also the limit of a header.
+// Each interim response restarts the stall timeout. The second limit is for a request that expects
+// them: a proxy's progress reports reach it after 27 minutes.
+constexpr int kMaxUnexpectedInterimCount = 16;
+constexpr int kMaxInterimCount = 4096;
 constexpr size_t kMaxErrorBodyBytes = 4 << 10;
 // An error body up to this size is read to its end, which keeps the connection usable.
 constexpr uint64_t kMaxDiscardedBytes = 64 << 10;
@@ -52,7 +57,8 @@ std::string FormatRequestHeader(const HttpClientRequest& request,
 
 class ResponseParser::Implementation final : public http::basic_parser<false> {
  public:
-  explicit Implementation(HttpClientResponse& response) : response_(response) {}
+  explicit Implementation(HttpClientResponse& response)
+      : framing(kMaxInputBytes, response.headers, response.body), response_(response) {}
 
   // Returns the number of bytes of `input` that were consumed. Unlike `put`, it accepts a status
   // line without the space after the status code, as some servers send it.
@@ -65,6 +71,8 @@ class ResponseParser::Implementation final : public http::basic_parser<false> {
     const size_t byte_count = put(boost::asio::buffer(padded_input), error);
     return byte_count > kCodeEnd ? byte_count - 1 : byte_count;
   }
+
+  FramingLimit framing;
 
  private:
   void on_response_impl(int status, beast::string_view /*reason*/, int /*version*/,
@@ -154,8 +162,8 @@ Status ResponseParser::ParseInput() {
   // The parser is not eager, so each call stops after the header or a chunk.
   while (!input.empty() && !is_in_place_ && !is_done_ && !implementation_->is_done()) {
     beast::error_code error;
-    input.remove_prefix(implementation_->ParseBytes(input, error));
-    if (error == http::error::need_more && input.size() < kMaxInputBytes) break;
+    input.remove_prefix(implementation_->framing.ParseBytes(*implementation_, input, error));
+    if (error == http::error::need_more) break;
     if (error) return UnavailableError("malformed HTTP response: {}", error.message());
     if (!has_header_ && implementation_->is_header_done()) ZENITH_RETURN_IF_ERROR(HandleHeader());
     ZENITH_RETURN_IF_ERROR(CheckBodySize(response_.body.size()));
@@ -173,6 +181,8 @@ Status ResponseParser::ParseInput() {
 
 Status ResponseParser::HandleHeader() {
   if (response_.status / 100 == 1) {
+    const int limit = request_.on_interim_response ? kMaxInterimCount : kMaxUnexpectedInterimCount;
+    if (++interim_count_ > limit) return UnavailableError("more than {} interim responses", limit);
     if (request_.on_interim_response) request_.on_interim_response(response_.headers);
     BeginMessage();
     return OkStatus();

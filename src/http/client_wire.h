@@ -52,6 +52,7 @@ class ResponseParser {
   std::optional<uint64_t> content_length_;
   std::shared_ptr<char[]> pooled_body_;  // If set, it replaces `response_.body`.
   uint64_t in_place_bytes_ = 0;
+  int interim_count_ = 0;
   bool has_header_ = false;
   bool is_in_place_ = false;
   bool is_done_ = false;

@@ -1,5 +1,7 @@
 #include "http/client_wire.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/testing/status_matchers.h"
 
 namespace zenith {
@@ -38,6 +40,32 @@ TEST(ResponseParserTest, RefusesAMalformedStatusCode) {
     const std::string input = fmt::format("HTTP/1.1 {}\r\nContent-Length: 0\r\n\r\n", code);
     EXPECT_THAT(ParseResponse(input, input.size()),
                 HasError(StatusCode::kUnavailable, "malformed"));
+  }
+}
+
+TEST(ResponseParserTest, LimitsEverythingBesidesTheBodyAtAnyReadSize) {
+  const auto repeat = [](const std::string& text, size_t count) {
+    return absl::StrJoin(std::vector(count, text), "");
+  };
+  const std::string status_line = "HTTP/1.1 200 OK\r\n";
+  const std::string chunked = status_line + "Transfer-Encoding: chunked\r\n\r\n";
+  const std::string end = "Content-Length: 0\r\n\r\n";
+  const std::string long_field = "a:" + std::string(996, 'a') + "\r\n";
+  // With 1,000 bytes, each read of `long_field` ends two bytes into a field.
+  const std::string aligned_start = status_line + "b:" + std::string(977, 'b') + "\r\n";
+  for (const size_t read_bytes : {1, 7, 1000, 1 << 20}) {
+    SCOPED_TRACE(read_bytes);
+    EXPECT_OK(ParseResponse(aligned_start + repeat(long_field, 60) + end, read_bytes));
+    EXPECT_OK(ParseResponse(chunked + repeat("00000001\r\na\r\n", 50'000) + "0\r\na: b\r\n\r\n",
+                            read_bytes));
+    for (const std::string& input :
+         {aligned_start + repeat(long_field, 70) + end, status_line + repeat("a:\r\n", 300) + end,
+          chunked + repeat("1;" + std::string(1000, 'a') + "\r\na\r\n", 200) + "0\r\n\r\n",
+          chunked + "0\r\n" + repeat(long_field, 70) + "\r\n"}) {
+      EXPECT_THAT(ParseResponse(input, read_bytes), HasError(StatusCode::kUnavailable, "limit"));
+    }
+    EXPECT_THAT(ParseResponse(repeat("HTTP/1.1 102 \r\n\r\n", 17) + status_line + end, read_bytes),
+                HasError(StatusCode::kUnavailable, "interim"));
   }
 }
 

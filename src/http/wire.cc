@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "absl/strings/str_cat.h"
+#include "http/framing_limit.h"
 
 namespace zenith {
 namespace {
@@ -45,7 +46,15 @@ std::string_view GetCurrentDate() {
 
 class RequestParser::Implementation final : public http::basic_parser<true> {
  public:
+  explicit Implementation(uint32_t max_header_bytes)
+      : framing(max_header_bytes, request.headers, request.body) {}
+
+  size_t ParseBytes(std::string_view input, beast::error_code& error) {
+    return put(boost::asio::buffer(input), error);
+  }
+
   HttpRequest request;
+  FramingLimit framing;
 
  private:
   void on_request_impl(http::verb /*verb*/, beast::string_view method, beast::string_view target,
@@ -90,7 +99,7 @@ RequestParser::RequestParser(uint32_t max_header_bytes, uint64_t max_body_bytes)
 RequestParser::~RequestParser() = default;
 
 void RequestParser::ResetImplementation() {
-  implementation_ = std::make_unique<Implementation>();
+  implementation_ = std::make_unique<Implementation>(max_header_bytes_);
   implementation_->header_limit(max_header_bytes_);
   implementation_->body_limit(max_body_bytes_);
 }
@@ -100,21 +109,21 @@ size_t RequestParser::Parse(std::string_view input) {
   beast::error_code error;
   size_t consumed_size = 0;
   while (!error && consumed_size < input.size() && !IsDone()) {
-    consumed_size += implementation_->put(
-        boost::asio::buffer(input.data() + consumed_size, input.size() - consumed_size), error);
+    consumed_size +=
+        implementation_->framing.ParseBytes(*implementation_, input.substr(consumed_size), error);
   }
-  const bool needs_more = error == http::error::need_more;
-  if (error == http::error::header_limit ||
-      (needs_more && input.size() - consumed_size >= max_header_bytes_)) {
+  if (error == http::error::header_limit) {
     error_status_ = 431;
-    error_message_ = absl::StrCat("the request header exceeds ", max_header_bytes_, " bytes");
+    error_message_ =
+        absl::StrCat("the request header, chunk extensions or trailer exceed ", max_header_bytes_,
+                     " bytes or ", FramingLimit::kMaxFieldCount, " fields");
   } else if (error == http::error::body_limit) {
     error_status_ = 413;
     error_message_ = absl::StrCat("the request body exceeds ", max_body_bytes_, " bytes");
   } else if (GetRequest().method == "CONNECT") {
     error_status_ = 403;
     error_message_ = "CONNECT tunnels are not allowed";
-  } else if (error && !needs_more) {
+  } else if (error && error != http::error::need_more) {
     error_status_ = 400;
     error_message_ = "malformed HTTP request: " + error.message();
   }
