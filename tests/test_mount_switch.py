@@ -189,3 +189,13 @@ def test_mount_again_while_a_job_holds_the_unmounted_one(running_cluster):
         assert job.run(f"cat {mount.path}/tree/file") == "one"
     assert old_process.wait(60) == 0
     assert (mount.path / "tree/file").read_text() == "one"
+
+
+@pytest.mark.parametrize("number", [2**64 - 2, 10839530715563148753])
+def test_revision_number_with_the_key_of_another_node_is_absent(running_cluster, number):
+    mount = running_cluster.start_mount()
+    for version in "123":
+        with pytest.raises(FileNotFoundError):
+            os.stat(mount.path / f".zenith/revisions/{number}")
+        publish_and_wait(running_cluster, mount, {"file": version})
+        assert (mount.path / "tree/file").read_text() == version

@@ -26,6 +26,10 @@ NodeKey ComputeRevisionKey(const Revision& revision) {
   return {MixBits(revision.number + 1), revision.root.hash.GetPrefix()};
 }
 
+NodeKey ComputeVariableKey(uint32_t variable_id) {
+  return {MixBits(~uint64_t{variable_id}), variable_id};
+}
+
 }  // namespace
 
 InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision,
@@ -75,7 +79,7 @@ Node InodeTable::MakeNode(NodeId id) const {
 
 Revision InodeTable::GetLiveRevision() const {
   const MutexLock lock(mutex_);
-  return GetHistoryEntry(storage_.sequence);
+  return storage_.GetLiveRevision();
 }
 
 uint32_t InodeTable::GetSequence() const {
@@ -154,6 +158,11 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
     if (is_caching_suspended_ && !record.is_cached) MarkDirectoryChanged(id);
   }
   return {id, is_cacheable, !record.is_settling, graph_.GetInodeNumber(id)};
+}
+
+bool InodeTable::HasRevisionKey(const Revision& revision) {
+  const NodeKey key = ComputeRevisionKey(revision);
+  return key != kRootNodeKey && key != ComputeVariableKey(static_cast<uint32_t>(key[1]));
 }
 
 NodeId InodeTable::AddRevisionLookup(const Revision& revision) {
@@ -304,7 +313,7 @@ void InodeTable::SetVariable(uint32_t variable_id, uint64_t value) {
   const MutexLock lock(mutex_);
   NodeRecord initial = {};
   initial.kind = NodeKind::kVariable;
-  initial.key = {MixBits(~uint64_t{variable_id}), variable_id};
+  initial.key = ComputeVariableKey(variable_id);
   const NodeId id = graph_.FindOrAddNode(initial, "");
   if (id == 0) return;
   std::atomic_ref(graph_.GetRecord(id).lookup_count).store(value, std::memory_order_release);
@@ -397,7 +406,8 @@ const Revision& InodeTable::GetHistoryEntry(uint32_t sequence) const {
 
 NodeId InodeTable::ResolveNumberedRoot(const Revision& revision) {
   const NodeId id = graph_.FindNode(ComputeRevisionKey({.number = revision.number}));
-  if (id == 0 || !IsResolved(revision)) return id;
+  if (id == 0 || graph_.GetRecord(id).kind != NodeKind::kRevision) return 0;
+  if (!IsResolved(revision)) return id;
   if (!IsResolved(graph_.GetStoredRevision(id))) graph_.StoreRevision(id, revision);
   return graph_.GetStoredRevision(id) == revision ? id : 0;
 }

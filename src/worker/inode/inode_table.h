@@ -96,7 +96,10 @@ class InodeTable {
   LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
                          const NodeKey& key, bool is_regular_file = false,
                          uint32_t layout_digest = 0);
-  // Counts one lookup of the root of a pinned tree. `revision` may be unresolved.
+  // False for two unresolved numbers above 2^63, whose keys are those of the root and a variable.
+  static bool HasRevisionKey(const Revision& revision);
+  // Counts one lookup of the root of a pinned tree. `revision` may be unresolved, and must satisfy
+  // HasRevisionKey.
   NodeId AddRevisionLookup(const Revision& revision);
   // Stores `revision` in the unresolved root that has its number, if there is one.
   void ResolveRevision(const Revision& revision);

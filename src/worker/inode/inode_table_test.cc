@@ -73,6 +73,20 @@ TEST_F(InodeTableTest, RootKeepsItsNodeAndCatalogWhenItsNumberGetsAnotherCatalog
   EXPECT_EQ(table.GetNode(id).revision, MakeRevision(5));
 }
 
+TEST_F(InodeTableTest, RevisionNeverSharesTheNodeOfTheRootOrOfAVariable) {
+  InodeTable table = OpenTable();
+  table.SetVariable(0, 7);
+  for (const uint64_t number : {UINT64_MAX - 1, uint64_t{10839530715563148753U}}) {
+    EXPECT_FALSE(InodeTable::HasRevisionKey({.number = number}));
+    EXPECT_EQ(table.AddRevisionLookup({.number = number}), 0);
+    ASSERT_TRUE(InodeTable::HasRevisionKey(MakeRevision(number)));
+    const Node root = table.GetNode(table.AddRevisionLookup(MakeRevision(number)));
+    EXPECT_EQ(root.kind, NodeKind::kRevision);
+    EXPECT_EQ(root.revision, MakeRevision(number));
+  }
+  EXPECT_THAT(table.ListVariables(), testing::ElementsAre(testing::Pair(0, 7)));
+}
+
 TEST_F(InodeTableTest, NodeLivesUntilItsLookupsAndChildrenAreForgotten) {
   InodeTable table = OpenTable();
   const NodeId directory_id = AddChild(table, kRootNodeId, "d", NodeKind::kDirectory).id;

@@ -14,7 +14,7 @@ NodeGraph::NodeGraph(NodeStorage* storage)
     NodeRecord root = {};
     root.kind = NodeKind::kDirectory;
     root.lookup_count = 1;
-    root.key = {kRootNodeId, 0};
+    root.key = kRootNodeKey;
     allocator_.AllocateRecord(root, "");
   }
   const std::vector<NodeId> ids = allocator_.ListRecords();
@@ -69,7 +69,7 @@ NodeId NodeGraph::FindNode(const NodeKey& key) const {
 }
 
 NodeId NodeGraph::FindOrAddNode(NodeRecord record, std::string_view name) {
-  if (const NodeId id = FindNode(record.key)) return id;
+  if (const NodeId id = FindNode(record.key)) return GetRecord(id).kind == record.kind ? id : 0;
   const bool is_collision = ids_by_key_.contains(HashedInodeNumber{ComputeInodeNumber(record.key)});
   record.numbering = is_collision ? InodeNumbering::kNodeId : InodeNumbering::kHashed;
   const NodeId id = allocator_.AllocateRecord(record, name);

@@ -12,6 +12,8 @@
 
 namespace zenith {
 
+inline constexpr NodeKey kRootNodeKey = {kRootNodeId, 0};
+
 // The records of a NodeStorage, indexed by key and by parent. A record lives while the kernel or
 // another record refers to it. Costs about 90 bytes per node. Not thread-safe.
 class NodeGraph {
@@ -30,7 +32,7 @@ class NodeGraph {
   // Returns 0 if there is no such node.
   NodeId FindNode(const NodeKey& key) const;
   // Returns the node with the key of `record`, which is added if there is none. Returns 0 if the
-  // storage is full.
+  // storage is full, or a node of another kind has that key.
   NodeId FindOrAddNode(NodeRecord record, std::string_view name);
   void SetParent(NodeId id, NodeId parent_id);
   void SetRevision(NodeId id, NodeId revision_id);

@@ -83,6 +83,9 @@ struct NodeStorage {
   size_t GetWordLimit() const { return words[0] == 0 ? kMaxWordCount : words[0]; }
   void SetWordLimit(size_t word_count) { words[0] = word_count; }
 
+  // Has number 0 until a daemon has served the mount.
+  const Revision& GetLiveRevision() const { return history[sequence % kHistorySize]; }
+
   // Counts the switches; storing it is the switch. Indexes `history` modulo kHistorySize.
   uint32_t sequence;
   uint32_t end_id;

@@ -15,14 +15,15 @@ bool IsPinningRequest(const Request& request) {
 
 Status PinnedTrees::LookUpRoot(const Request& request, const Node& parent) {
   const std::optional<uint64_t> number = ParseUint64(request.GetName());
+  Revision revision = {.number = number.value_or(0)};
+  for (const Revision& known : {context_.client().GetAdoptedRevision(), parent.revision}) {
+    if (known.number == number) revision = known;
+  }
   // A directory cannot have two names, so "07" is not revision 7.
-  if (!number || std::to_string(*number) != request.GetName()) {
+  if (!number || std::to_string(*number) != request.GetName() ||
+      !InodeTable::HasRevisionKey(revision)) {
     context_.channel().SendError(request, ENOENT);
     return OkStatus();
-  }
-  Revision revision = {.number = *number};
-  for (const Revision& known : {context_.client().GetAdoptedRevision(), parent.revision}) {
-    if (known.number == *number) revision = known;
   }
   const NodeId id = context_.table().AddRevisionLookup(revision);
   if (id == 0) return ResourceExhaustedError("the inode table is full");
