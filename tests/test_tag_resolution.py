@@ -1,9 +1,11 @@
 """`zenith run --tag` gets the current revision, works offline, and costs few requests."""
 
+import threading
 import time
 
-from harness import find_free_port, run_zenith
+from harness import find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
+from harness.processes import TIMEOUT_SECONDS
 from harness.third_party import run_squid
 
 
@@ -67,3 +69,50 @@ def test_new_revision_and_tag_resolve_behind_squid_after_mistyped_numbers(cluste
             selector = template.format(**cluster.publish({"file": tag}, "app", "--tag", tag))
             job = run_zenith("run", mount.path, selector, "--", "cat", mount.path / "app/file")
             assert job.stdout == tag
+
+
+def test_moved_tag_resolves_or_warns_behind_a_zenith_proxy_whose_long_poll_is_late(cluster):
+    with FaultRelay(cluster.start_origin().port) as relay:
+        publish_tagged(cluster, "old")
+        cluster.start_proxy(allowed=[relay])
+        mount = cluster.start_mount(sources=[relay])
+        assert run_tagged_job(mount).stdout == "old"
+        is_released = threading.Event()
+
+        def hold_long_polls(path, status, body):
+            if "?" in path:
+                is_released.wait(TIMEOUT_SECONDS)
+            return status, body
+
+        relay.rewrite = hold_long_polls
+        try:
+            publish_tagged(cluster, "new")
+            result = run_tagged_job(mount)
+            assert (result.stdout, result.stderr) == ("new", "")
+            relay.is_cut = True
+            publish_tagged(cluster, "unreachable")
+            result = run_tagged_job(mount)
+            assert result.stdout == "new" and "may have moved" in result.stderr
+        finally:
+            is_released.set()
+
+
+def test_tag_from_a_mirror_has_a_warning_while_the_current_source_is_silent(cluster):
+    with FaultRelay(cluster.start_origin().port) as relay:
+        publish_tagged(cluster, "old")
+        mirror = cluster.start_replica(upstreams=[relay])
+        mirror.wait_for_revision(cluster.origin.get_revision())
+        mount = cluster.start_mount(sources=[relay, mirror])
+        assert run_tagged_job(mount).stderr == ""
+        relay.is_cut = True
+        cluster.publish({"file": "new"}, "app", "--tag", "stable", "--move-tag", wait=False)
+        result = run_tagged_job(mount)
+        assert result.stdout == "old" and "may have moved" in result.stderr
+
+
+def test_tag_has_no_warning_while_a_quorum_of_replicas_answers(cluster):
+    cluster.start_origin(replica_count=3)
+    cluster.publish({"file": "tagged"}, "app", "--tag", "stable")
+    mount = cluster.start_mount()
+    cluster.replicas[0].kill()
+    wait_until(lambda: run_tagged_job(mount).stderr == "")

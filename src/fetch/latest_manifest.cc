@@ -16,6 +16,8 @@ constexpr std::chrono::milliseconds kWaitForQuorum{3000};
 constexpr std::chrono::milliseconds kWaitAfterQuorum{250};
 // One HTTP cache of a site may hold an older manifest than another has already delivered.
 constexpr std::chrono::seconds kMaxAgeAmongProxies{1};
+// Age has whole seconds, and each cache on the route may round it up.
+constexpr std::chrono::seconds kMaxAgeAfterBypass{2};
 constexpr std::chrono::milliseconds kFirstRetryDelay{100};
 constexpr int kMaxRetryDoublings = 4;
 
@@ -49,7 +51,8 @@ class ManifestSearch {
   void SendRequest(const ManifestRequest& request, int retry_count);
   std::optional<Reply> WaitForReply(MonotonicTime deadline);
   void HandleReply(Reply reply);
-  bool HasQuorum(const ManifestEvidence& evidence) const;
+  bool HasQuorum() const;
+  Status CheckCompleteness() const;
   Status VerifyReply(int replica, const std::string& text);
 
   Fetcher& fetcher_;
@@ -62,8 +65,10 @@ class ManifestSearch {
   int pending_request_count_ = 0;
   std::multimap<MonotonicTime, Reply> retries_;
   std::set<int> verified_replicas_;
+  std::set<int> current_replicas_;  // Omits those for which a cache has ignored the bypass.
   std::set<int> failed_replicas_;
   std::set<std::string> quorum_instances_;
+  bool has_announced_quorum_ = false;  // The answers include every confirmed publish.
   std::optional<VerifiedManifest> newest_;
   Status error_;
 };
@@ -94,7 +99,11 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
     };
     if (newest_ && std::ranges::none_of(replicas_, is_awaited)) break;
   }
-  if (newest_) return *std::move(newest_);
+  if (newest_) {
+    if (const Status status = CheckCompleteness(); !status.ok() && options_.on_incomplete)
+      options_.on_incomplete(status);
+    return *std::move(newest_);
+  }
   if (!error_.ok()) return error_;
   return DeadlineExceededError("{}{}: no response within {:g} s", sources.replica_url(0),
                                kManifestUrlPath, ToSeconds(options_.timeout));
@@ -140,9 +149,14 @@ void ManifestSearch::HandleReply(Reply reply) {
     failed_replicas_.erase(replica);
     const ManifestEvidence& evidence = reply.manifest->evidence;
     if (options_.on_timestamp) options_.on_timestamp(evidence.timestamp);
-    if (evidence.quorum_size > 0) quorum_instances_.insert(evidence.instance);
-    deadline_ = std::min(deadline_,
-                         arrival_time + (HasQuorum(evidence) ? kWaitAfterQuorum : kWaitForQuorum));
+    if (!options_.bypass_cache || reply.manifest->age <= kMaxAgeAfterBypass) {
+      current_replicas_.insert(replica);
+      if (evidence.quorum_size > 0) quorum_instances_.insert(evidence.instance);
+    }
+    has_announced_quorum_ |=
+        evidence.quorum_size > 0 && quorum_instances_.size() >= evidence.quorum_size;
+    deadline_ =
+        std::min(deadline_, arrival_time + (HasQuorum() ? kWaitAfterQuorum : kWaitForQuorum));
     return;
   }
   // A refusal to trust explains more than the outage of another replica.
@@ -159,12 +173,22 @@ void ManifestSearch::HandleReply(Reply reply) {
 }
 
 // Also true if no quorum can be expected, because every other replica has failed before.
-bool ManifestSearch::HasQuorum(const ManifestEvidence& evidence) const {
-  if (evidence.quorum_size > 0 && quorum_instances_.size() >= evidence.quorum_size) return true;
+bool ManifestSearch::HasQuorum() const {
+  if (has_announced_quorum_) return true;
   return std::ranges::none_of(replicas_, [&](int replica) {
     const SourceStatus& status = initial_statuses_[replica];
     return status.is_healthy && !status.is_removed && !verified_replicas_.contains(replica);
   });
+}
+
+Status ManifestSearch::CheckCompleteness() const {
+  if (has_announced_quorum_) return OkStatus();
+  for (const int replica : replicas_) {
+    if (initial_statuses_[replica].is_removed || current_replicas_.contains(replica)) continue;
+    return UnavailableError("no current manifest arrived from {}",
+                            fetcher_.sources().replica_url(replica));
+  }
+  return OkStatus();
 }
 
 Status ManifestSearch::VerifyReply(int replica, const std::string& text) {

@@ -19,6 +19,9 @@ struct LatestManifestOptions {
   std::function<void(const Manifest&)> on_unverified_manifest;
   // Called with the unverified timestamp of each trusted manifest. It may be empty.
   std::function<void(const std::string&)> on_timestamp;
+  // Called with the cause if the search succeeds although a replica has not answered, and the
+  // answers need not include every confirmed publish.
+  std::function<void(const Status&)> on_incomplete;
 };
 
 // Asks every replica at once, using every proxy, and returns the newest manifest that verifies. Any

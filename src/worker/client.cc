@@ -51,8 +51,12 @@ class ClientImpl final : public Client {
   void SetAdoptionCallback(std::function<void(const Revision&)> callback) override {
     tracker_.SetAdoptionCallback(std::move(callback));
   }
-  bool IsRevisionVoided(const Revision& revision) const override {
-    return tracker_.IsVoided(revision) || tag_follower_.IsVoided(revision);
+  Status CheckRevocations() const override {
+    std::optional<uint64_t> number = tag_follower_.FindVoidedRevision();
+    if (!number) number = tracker_.FindVoidedRevision();
+    if (!number) return OkStatus();
+    return FailedPreconditionError(
+        "a key revocation has voided revision {}; unmount and mount again", *number);
   }
   StatusOr<Revision> Refresh() override {
     ZENITH_RETURN_IF_ERROR(tracker_.Refresh(/*bypass_cache=*/true));
@@ -127,7 +131,7 @@ class ClientImpl final : public Client {
   CacheWriter writer_{*disk_, *catalog_cache_, *errors_};
   BlockStore blocks_{*fetcher_, *disk_, writer_, *errors_, options_.fetch.timeout};
   ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};
-  RefreshLimiter refresh_limiter_{[this](bool) { return tracker_.Refresh(/*bypass_cache=*/true); }};
+  RefreshLimiter refresh_limiter_{[this] { return tracker_.Refresh(/*bypass_cache=*/true); }};
   ExtentRelocator relocator_{
       blocks_,
       {[this] { return tracker_.GetManifest(); },
@@ -148,7 +152,7 @@ class ClientImpl final : public Client {
                            options_.report_traces,
                            options_.recorder};
   RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};
-  RevisionFinder finder_{options_, fetcher_->sources(), tracker_, catalogs_};
+  RevisionFinder finder_{options_, tracker_, catalogs_};
   TagFollower tag_follower_{options_, tracker_, catalogs_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };

@@ -39,9 +39,9 @@ class Client {
   // waits for a running call.
   virtual void SetAdoptionCallback(std::function<void(const Revision&)> callback) = 0;
 
-  // True if this client adopted `revision` and a key revocation has since voided it. A mount that
-  // shows it must not switch, and has to be mounted again.
-  virtual bool IsRevisionVoided(const Revision& revision) const = 0;
+  // An error if a key revocation has voided a manifest that this mount has relied on. It must then
+  // not switch, and has to be mounted again.
+  virtual Status CheckRevocations() const = 0;
 
   // Asks the replicas now, bypassing caches, and returns the adopted revision. Fails if none
   // answers.

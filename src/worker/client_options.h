@@ -7,10 +7,12 @@
 #include "base/text.h"
 #include "fetch/fetcher_options.h"
 #include "fetch/peer_options.h"
+#include "format/object_ref.h"
 
 namespace zenith {
 
 class AccessObserver;
+class SignerHistory;
 
 struct ClientOptions {
   FetcherOptions fetch;
@@ -27,6 +29,11 @@ struct ClientOptions {
   // If the cache directory records a revision, start from it without asking any replica first. For
   // the restart of a daemon whose readers are waiting.
   bool start_from_record = false;
+  // For a restart, the revision that the live tree shows.
+  uint64_t live_revision_number = 0;
+  ObjectRef live_root;
+  // If set, it holds the signers of the mount's earlier daemons. It must outlive the client.
+  SignerHistory* signers = nullptr;
   // If set, it is told of every access. It must outlive the client.
   AccessObserver* recorder = nullptr;
 };

@@ -157,18 +157,18 @@ TEST_F(ClientRevisionTest, RevocationVoidsAForgedHighRevision) {
   const Revision genuine = client_->GetAdoptedRevision();
   const std::string forged_manifest = repository_.SignManifest(1'000'000, genuine.root);
   replica_.SetManifest(forged_manifest);
-  const Revision forged = client_->Refresh().value();
-  EXPECT_FALSE(client_->IsRevisionVoided(forged));
+  ASSERT_EQ(client_->Refresh().value().number, 1'000'000);
+  EXPECT_OK(client_->CheckRevocations());
 
   repository_.RevokeSigningKey(1);
   Publish({{"file", "recovered"}});
   ASSERT_TRUE(WaitForRevision(2));
-  EXPECT_TRUE(client_->IsRevisionVoided(forged));
-  EXPECT_FALSE(client_->IsRevisionVoided(genuine));
+  EXPECT_THAT(client_->CheckRevocations(), HasError(StatusCode::kFailedPrecondition, "1000000"));
 
   replica_.SetManifest(forged_manifest);
   ASSERT_OK(OpenClient());
   EXPECT_EQ(ReadFile("file").value(), "recovered");
+  EXPECT_OK(client_->CheckRevocations());
 }
 
 TEST_F(ClientRevisionTest, LaterClientListsNoVoidedOrModifiedLogRecord) {

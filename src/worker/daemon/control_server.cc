@@ -74,11 +74,7 @@ ControlServer::ControlServer(MountContext* context, RevisionSwitcher* switcher,
 
 Status ControlServer::CheckHealth() const {
   static Gauge& is_healthy = GetGauge("zenith_mount_healthy", "1 if /health reports no problem.");
-  Status status;
-  if (const Revision live = context_.table().GetLiveRevision();
-      context_.client().IsRevisionVoided(live)) {
-    status = FailedPreconditionError("a key revocation has voided revision {}", live.number);
-  }
+  Status status = context_.client().CheckRevocations();
   status.Update(context_.client().CheckHealth());
   status.Update(switcher_.GetLastOutcome());
   status.Update(policy_.CheckTag());
@@ -152,7 +148,7 @@ nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& 
   status["job_revision"] = policy_.GetJobRevision().number;
   status["publish_time"] = FormatUnixTime(node.revision.publish_unix_seconds);
   status["pinned"] = !node.is_live();
-  status["voided"] = context_.client().IsRevisionVoided(node.revision);
+  status["voided"] = !context_.client().CheckRevocations().ok();
   status["switch_count"] = node.sequence;
   status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
   status["inode_count"] = context_.table().GetNodeCount();
@@ -166,9 +162,11 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
                                                     uint32_t user_id) {
   Revision revision = node.revision;
   std::string warning;
+  bool has_number = false;
   const std::string tag = GetStringField(command, "tag");
   if (const auto number = command.find("revision");
       number != command.end() && number->is_number_unsigned()) {
+    has_number = true;
     if (*number != revision.number) {
       ZENITH_ASSIGN_OR_RETURN(
           revision, context_.client().FindRevisionForJob(number->get<uint64_t>(), user_id));
@@ -181,11 +179,20 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
     revision = policy_.GetJobRevision();
     warning = GetMessage(policy_.CheckTag());
   }
-  if (context_.client().IsRevisionVoided(revision)) {
-    return FailedPreconditionError(
-        "a key revocation has voided revision {}; unmount and mount again", revision.number);
-  }
+  // The further steps of a running job name its revision.
+  const Status revocation = context_.client().CheckRevocations();
+  if (!revocation.ok() && !(has_number && IsTreeGenuine(revision.number, user_id)))
+    return revocation;
   return nlohmann::json{{"revision", revision.number}, {"warning", warning}};
+}
+
+bool ControlServer::IsTreeGenuine(uint64_t number, uint32_t user_id) const {
+  const StatusOr<Revision> genuine = context_.client().FindRevisionForJob(number, user_id);
+  std::vector<Revision> revisions = context_.table().ListRevisions();
+  revisions.push_back(context_.table().GetLiveRevision());
+  return genuine.ok() && std::ranges::all_of(revisions, [&](const Revision& revision) {
+           return revision.number != number || revision == *genuine;
+         });
 }
 
 StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {

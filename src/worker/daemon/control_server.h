@@ -27,7 +27,7 @@ class ControlServer {
   ControlServer(MountContext* context, RevisionSwitcher* switcher, SwitchPolicy* policy,
                 PinnedTrees* pinned_trees, ControlHooks hooks);
 
-  // An error while the live revision is voided, reads fail, the tag cannot be followed, or a newer
+  // An error while the mount is voided, reads fail, the tag cannot be followed, or a newer
   // revision cannot be adopted or switched to. Also updates the metric. Never blocks.
   Status CheckHealth() const;
 
@@ -46,6 +46,8 @@ class ControlServer {
   nlohmann::json GetStatus(const Node& node, const fuse_in_header& caller) const;
   StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node,
                                        uint32_t user_id);
+  // True if the adopted manifest names every tree that the mount has for revision `number`.
+  bool IsTreeGenuine(uint64_t number, uint32_t user_id) const;
   StatusOr<nlohmann::json> SwitchRevision(const Node& node);
 
   MountContext& context_;

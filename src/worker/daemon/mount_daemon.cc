@@ -130,6 +130,9 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   // A LAN round trip takes several times as long as a job takes between two requests.
   options.client.fetch.max_poll_time = 4 * options.server.max_poll_time;
   options.client.start_from_record = is_restart;
+  options.client.live_revision_number = process.state().nodes.GetLiveRevision().number;
+  options.client.live_root = process.state().nodes.GetLiveRevision().root;
+  options.client.signers = &process.state().signers;
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                           Client::Open(std::move(options.client)));
   HealthEndpoint health;
@@ -147,9 +150,9 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   MountServer server(client.get(), GetTargetRevision(*client), process.device_descriptor(),
                      &process.state(), std::move(options.server));
   health.SetCheck([&] { return server.CheckHealth(); });
-  const ReattachmentServer reattachment_server(
-      std::move(reattachment_socket), process.device_descriptor(),
-      [&] { return !client->IsRevisionVoided(server.table().GetLiveRevision()); });
+  const ReattachmentServer reattachment_server(std::move(reattachment_socket),
+                                               process.device_descriptor(),
+                                               [&] { return client->CheckRevocations().ok(); });
   LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
           Quote(process.mount_point()));
   process.WaitForUnmount([&] {

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "worker/fuse/request_journal.h"
 #include "worker/inode/node_storage.h"
+#include "worker/revision/signer_history.h"
 
 namespace zenith {
 
@@ -24,6 +25,7 @@ struct SharedState {
   bool has_started;                    // A daemon has served the mount.
   std::array<char, 2048> start_error;  // Why the last daemon did not start; NUL-terminated.
   uint32_t variant_digest;             // Of the VariantLinks that the kernel has cached.
+  SignerHistory signers;               // Version 0.3.0 and older leave it unchanged.
   JournalStorage journal;
   NodeStorage nodes;
 };

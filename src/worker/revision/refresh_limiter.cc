@@ -33,7 +33,7 @@ std::optional<Status> RefreshLimiter::TryRefresh(const std::function<bool()>& is
   if (needs_budget && !has_budget) return std::nullopt;
   std::this_thread::sleep_until(last_start_time_ + kMinRefreshInterval);
   last_start_time_ = GetMonotonicTime();
-  last_result_ = refresh_(is_name_absent());
+  last_result_ = refresh_();
   // Charge the budget only if the name is still absent, whether the refresh or the poller would
   // have found it.
   if (is_name_absent()) {

@@ -20,7 +20,7 @@ enum class ThrottlePolicy {
 class RefreshLimiter {
  public:
   // Asks the replicas.
-  using RefreshFunction = std::function<Status(bool is_name_absent)>;
+  using RefreshFunction = std::function<Status()>;
 
   explicit RefreshLimiter(RefreshFunction refresh) : refresh_(std::move(refresh)) {}
 

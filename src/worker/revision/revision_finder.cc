@@ -9,6 +9,10 @@ namespace {
 // A site's proxy may still hold the index while no replica answers.
 constexpr std::chrono::milliseconds kOfflineIndexTimeout{1000};
 
+bool HasAnswer(const Status& refresh_status) {
+  return refresh_status.ok() || absl::IsAborted(refresh_status);
+}
+
 ResolvedTag MakeUncertainTag(std::string_view name, const Revision& revision,
                              std::string_view cause) {
   return {revision, fmt::format("tag {} named revision {}, but may have moved: {}", Quote(name),
@@ -17,14 +21,16 @@ ResolvedTag MakeUncertainTag(std::string_view name, const Revision& revision,
 
 }  // namespace
 
-RevisionFinder::RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
-                               RevisionTracker& tracker, CatalogStore& catalogs)
-    : options_(options), sources_(sources), tracker_(tracker), catalogs_(catalogs) {}
+RevisionFinder::RevisionFinder(const ClientOptions& options, RevisionTracker& tracker,
+                               CatalogStore& catalogs)
+    : options_(options), tracker_(tracker), catalogs_(catalogs) {}
 
 StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number,
                                                 std::optional<uint32_t> job_user_id) {
   const auto is_absent = [&] { return number > tracker_.GetRevision().number; };
-  if (is_absent()) ZENITH_RETURN_IF_ERROR(RefreshWithinLimit(is_absent, job_user_id));
+  const Status refresh_status =
+      is_absent() ? RefreshWithinLimit(is_absent, job_user_id) : OkStatus();
+  if (!HasAnswer(refresh_status)) return refresh_status;
   const Revision adopted = tracker_.GetRevision();
   if (number == adopted.number) return adopted;
   if (number > adopted.number) {
@@ -48,7 +54,7 @@ StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name, uint32_t jo
         LookUpTag(catalogs_.prefetching_reader(), tracker_.GetManifest()->manifest, name).status());
   };
   const Status refresh_status = RefreshWithinLimit(is_absent, job_user_id);
-  const StatusOr<Revision> revision = refresh_status.ok()
+  const StatusOr<Revision> revision = HasAnswer(refresh_status)
                                           ? FindAndRecordTag(catalogs_.blocking_reader(), name)
                                           : UnavailableError("{}", refresh_status);
   if (!IsConclusive(revision.status())) {
@@ -57,6 +63,7 @@ StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name, uint32_t jo
     return AddContext(revision.status(), "cannot resolve tag " + Quote(name));
   }
   ZENITH_RETURN_IF_ERROR(revision.status());
+  if (!refresh_status.ok()) return MakeUncertainTag(name, *revision, GetMessage(refresh_status));
   const Freshness freshness = tracker_.freshness().GetFreshness();
   if (freshness.IsWithin(kDefaultMaxAge)) return ResolvedTag{*revision};
   return MakeUncertainTag(
@@ -78,13 +85,13 @@ Status RevisionFinder::RefreshWithinLimit(const std::function<bool()>& is_name_a
                           job_user_id ? ThrottlePolicy::kWait : ThrottlePolicy::kUseLastResult);
 }
 
-Status RevisionFinder::RefreshManifest(bool is_name_absent) {
-  // A Zenith proxy long-polls its upstreams, so its copies are current without a WAN round trip.
-  bool bypass_cache = is_name_absent;
-  for (int proxy = 0; proxy < sources_.proxy_count(); ++proxy) {
-    bypass_cache |= !sources_.IsZenithProxy(proxy);
-  }
-  return tracker_.Refresh(bypass_cache || sources_.proxy_count() == 0);
+Status RevisionFinder::RefreshManifest() {
+  // Even a proxy that long-polls is one WAN trip behind, and takes seconds to notice a partition.
+  Status completeness;
+  ZENITH_RETURN_IF_ERROR(tracker_.Refresh(/*bypass_cache=*/true, [&](const Status& cause) {
+    completeness = AbortedError("{}", cause);
+  }));
+  return completeness;
 }
 
 StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,

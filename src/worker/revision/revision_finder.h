@@ -17,8 +17,7 @@ namespace zenith {
 // cached, and serves during an outage.
 class RevisionFinder {
  public:
-  RevisionFinder(const ClientOptions& options, const SourceSelector& sources,
-                 RevisionTracker& tracker, CatalogStore& catalogs);
+  RevisionFinder(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs);
 
   // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
   StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
@@ -27,13 +26,13 @@ class RevisionFinder {
  private:
   Status RefreshWithinLimit(const std::function<bool()>& is_name_absent,
                             std::optional<uint32_t> job_user_id);
-  Status RefreshManifest(bool is_name_absent);
+  // Returns kAborted if a replica has answered, but one that has not may have a newer revision.
+  Status RefreshManifest();
   StatusOr<Revision> FindAndRecordTag(const TreeReader& reader, std::string_view name);
   StatusOr<Revision> FindTagOffline(std::string_view name);
   TrustStore OpenTagRecord(std::string_view name) const;
 
   const ClientOptions& options_;
-  const SourceSelector& sources_;
   RevisionTracker& tracker_;
   CatalogStore& catalogs_;
 

@@ -11,7 +11,6 @@
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxRecordedAdoptions = 4096;
 constexpr std::chrono::seconds kTimeoutWithRecord{4};
 constexpr std::chrono::seconds kTimeoutWithoutRecord{10};
 
@@ -30,6 +29,25 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       replica_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
 
 Status RevisionTracker::Start() {
+  ZENITH_RETURN_IF_ERROR(AdoptFirstRevision());
+  const MutexLock lock(mutex_);
+  signers_ = options_.signers != nullptr ? options_.signers : &own_signers_;
+  // A daemon that keeps no history may have put a voided revision in the live tree. The adopted
+  // revision is then no successor of that.
+  const Manifest& adopted = manifest_->manifest;
+  const uint64_t live_number = options_.live_revision_number;
+  if (live_number > signers_->GetHighestRevision() && live_number >= adopted.revision &&
+      (live_number != adopted.revision || options_.live_root != adopted.root) &&
+      std::ranges::any_of(manifest_->key_list.revoked_signing_keys, [&](const auto& revoked) {
+        return live_number > revoked.last_valid_revision;
+      })) {
+    signers_->AddUnknownSigner(live_number);
+  }
+  signers_->AddManifest(adopted.signing_key, adopted.revision);
+  return OkStatus();
+}
+
+Status RevisionTracker::AdoptFirstRevision() {
   revision_log_.StartLoad();
   MutexLock lock(adoption_mutex_);
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, trust_store_.Load());
@@ -53,7 +71,8 @@ Status RevisionTracker::Start() {
   return OkStatus();
 }
 
-Status RevisionTracker::Refresh(bool bypass_cache) {
+Status RevisionTracker::Refresh(bool bypass_cache,
+                                std::function<void(const Status&)> on_incomplete) {
   const auto current = GetManifest();
   std::vector<std::string> timestamps;
   const LatestManifestOptions search{
@@ -67,7 +86,8 @@ Status RevisionTracker::Refresh(bool bypass_cache) {
               catalogs_.StartLoad(manifest.root, FetchPriority::kDemand);
             }
           },
-      .on_timestamp = [&](const std::string& bytes) { timestamps.push_back(bytes); }};
+      .on_timestamp = [&](const std::string& bytes) { timestamps.push_back(bytes); },
+      .on_incomplete = std::move(on_incomplete)};
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest latest,
                           FetchLatestManifest(fetcher_, options_.trusted_root, search));
   ZENITH_RETURN_IF_ERROR(Adopt(std::move(latest)));
@@ -192,11 +212,11 @@ void RevisionTracker::Install(VerifiedManifest verified) {
   static Gauge& revision = GetGauge("zenith_client_adopted_revision", "The adopted revision.");
   revision.Set(static_cast<double>(verified.manifest.revision));
   const MutexLock lock(mutex_);
-  adoptions_.push_back({MakeRevision(verified.manifest), verified.manifest.signing_key});
-  if (adoptions_.size() > kMaxRecordedAdoptions) adoptions_.pop_front();
+  if (signers_ != nullptr)
+    signers_->AddManifest(verified.manifest.signing_key, verified.manifest.revision);
   manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
   freshness_.SetManifest(manifest_);
-  revision_log_.AddRevision(adoptions_.back().revision, manifest_);
+  revision_log_.AddRevision(MakeRevision(manifest_->manifest), manifest_);
   last_match_time_ = GetMonotonicTime();
   adoption_failure_ = verification_failure_ = {};
 }
@@ -219,15 +239,9 @@ bool RevisionTracker::IsOnline() const {
   return last_contact_time_ && GetMonotonicTime() - *last_contact_time_ <= max_age;
 }
 
-bool RevisionTracker::IsVoided(const Revision& revision) const {
+std::optional<uint64_t> RevisionTracker::FindVoidedRevision() const {
   const MutexLock lock(mutex_);
-  const auto found =
-      std::ranges::find(adoptions_.rbegin(), adoptions_.rend(), revision, &Adoption::revision);
-  if (found == adoptions_.rend()) return false;
-  return std::ranges::any_of(
-      manifest_->key_list.revoked_signing_keys, [&](const RevokedSigningKey& revoked) {
-        return revoked.key == found->signing_key && revision.number > revoked.last_valid_revision;
-      });
+  return signers_->FindVoidedRevision(manifest_->key_list);
 }
 
 void RevisionTracker::SetAdoptionCallback(std::function<void(const Revision&)> callback) {

@@ -1,7 +1,6 @@
 // Adopts revisions: verifies manifests, records them, and never goes backwards.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 
@@ -12,6 +11,7 @@
 #include "worker/revision/freshness.h"
 #include "worker/revision/revision.h"
 #include "worker/revision/revision_log.h"
+#include "worker/revision/signer_history.h"
 #include "worker/revision/trust_store.h"
 
 namespace zenith {
@@ -26,8 +26,9 @@ class RevisionTracker {
   // Adopts the first revision. Call once, before the other methods.
   Status Start();
 
-  // Asks every replica now.
-  Status Refresh(bool bypass_cache);
+  // Asks every replica now. If it succeeds, but a replica that did not answer may have a newer
+  // revision, it calls `on_incomplete` with the cause.
+  Status Refresh(bool bypass_cache, std::function<void(const Status&)> on_incomplete = nullptr);
 
   // Adopts the manifest `text` that `replica` sent, if it is trusted and newer. May block.
   Status OfferManifest(int replica, const FetchedManifest& fetched);
@@ -38,7 +39,8 @@ class RevisionTracker {
   std::optional<MonotonicTime> GetLastContactTime() const;
   // True if that was within the manifest lifetime.
   bool IsOnline() const;
-  bool IsVoided(const Revision& revision) const;
+  // Returns a revision that the mount has adopted since its start, and that is now void.
+  std::optional<uint64_t> FindVoidedRevision() const;
   void SetAdoptionCallback(std::function<void(const Revision&)> callback);
 
   // An error while replicas offer a newer revision that cannot be adopted.
@@ -56,11 +58,7 @@ class RevisionTracker {
     MonotonicTime time = GetMonotonicTime();
   };
 
-  struct Adoption {
-    Revision revision;
-    PublicKey signing_key;
-  };
-
+  Status AdoptFirstRevision();
   Status Adopt(VerifiedManifest candidate);
   Status CacheAndInstall(VerifiedManifest candidate);
   Status SaveManifest(const VerifiedManifest& manifest)
@@ -92,7 +90,8 @@ class RevisionTracker {
   // Applies if the running write of a manifest outlasts the timeout.
   Failure pending_write_failure_ ABSL_GUARDED_BY(mutex_);
   Failure verification_failure_ ABSL_GUARDED_BY(mutex_);
-  std::deque<Adoption> adoptions_ ABSL_GUARDED_BY(mutex_);  // The latest, oldest first.
+  SignerHistory own_signers_ = {};  // Used without ClientOptions::signers.
+  SignerHistory* signers_ ABSL_GUARDED_BY(mutex_) = nullptr;  // Set at the end of Start.
 };
 
 }  // namespace zenith

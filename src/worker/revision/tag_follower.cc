@@ -22,7 +22,7 @@ Status TagFollower::Start() {
 
 Status TagFollower::LoadRecord() {
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, OpenTrustStore().Load());
-  // A running mount keeps a voided record, so that IsVoided still reports its revision.
+  // A running mount keeps a voided record, so that FindVoidedRevision still reports it.
   if (!record ||
       (!options_.start_from_record &&
        CompareManifests(*tracker_.GetManifest(), *record) == ManifestOrder::kVoidsCurrent)) {
@@ -54,8 +54,7 @@ void TagFollower::Update(bool may_advance) {
       tagged.value_or(Revision()).number < recorded_number) {
     next = LookUpRevision(reader, manifest->manifest, recorded_number);
   }
-  if (may_advance && next.ok() && next->number > followed_number &&
-      !IsVoided({.number = recorded_number})) {
+  if (may_advance && next.ok() && next->number > followed_number && !FindVoidedRevision()) {
     if (const Status status = Advance(manifest, *next); !status.ok())
       tagged = UnavailableError("{}", status);
   }
@@ -114,11 +113,13 @@ Status TagFollower::CheckTag(uint64_t live_number) const {
   return AddContext(status, "cannot follow tag " + Quote(options_.tag));
 }
 
-bool TagFollower::IsVoided(const Revision& revision) const {
+std::optional<uint64_t> TagFollower::FindVoidedRevision() const {
   const ManifestPtr manifest = tracker_.GetManifest();
   const MutexLock lock(mutex_);
-  return recorded_manifest_ != nullptr && revision.number == recorded_number_ &&
-         CompareManifests(*manifest, *recorded_manifest_) == ManifestOrder::kVoidsCurrent;
+  const bool is_voided =
+      recorded_manifest_ != nullptr &&
+      CompareManifests(*manifest, *recorded_manifest_) == ManifestOrder::kVoidsCurrent;
+  return is_voided ? std::optional(recorded_number_) : std::nullopt;
 }
 
 StatusOr<std::vector<uint64_t>> TagFollower::ListRecordedNumbers() const {

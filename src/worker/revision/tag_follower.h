@@ -30,8 +30,8 @@ class TagFollower {
   // An error if the last Update failed, or found the tag absent, below the followed revision or
   // below `live_number`.
   Status CheckTag(uint64_t live_number) const;
-  // True if `revision` is the followed one, and a key revocation has voided its manifest.
-  bool IsVoided(const Revision& revision) const;
+  // Returns the followed number if a key revocation has voided its manifest.
+  std::optional<uint64_t> FindVoidedRevision() const;
 
  private:
   using ManifestPtr = std::shared_ptr<const VerifiedManifest>;

@@ -69,11 +69,6 @@ void FakeClient::ExpireRevision(uint64_t number) {
   blocking_reader_.cache()->Erase(root);
 }
 
-void FakeClient::VoidRevision(uint64_t number) {
-  const MutexLock lock(mutex_);
-  voided_numbers_.insert(number);
-}
-
 void FakeClient::SetFetchHook(FetchHook hook) {
   const MutexLock lock(mutex_);
   fetch_hook_ = std::move(hook);
@@ -89,9 +84,9 @@ Revision FakeClient::GetAdoptedRevision() const {
   return revisions_.rbegin()->second;
 }
 
-bool FakeClient::IsRevisionVoided(const Revision& revision) const {
-  const MutexLock lock(mutex_);
-  return voided_numbers_.contains(revision.number);
+Status FakeClient::CheckRevocations() const {
+  const uint64_t number = voided_number_;
+  return number == 0 ? OkStatus() : FailedPreconditionError("revision {} is voided", number);
 }
 
 StatusOr<Revision> FakeClient::FindRevision(uint64_t number) {

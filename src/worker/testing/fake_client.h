@@ -28,7 +28,7 @@ class FakeClient : public Client {
   Revision Publish(const FakeTree& tree, int64_t directory_mtime_seconds = 0);
   // Makes the catalogs and content of a revision unavailable, as garbage collection does.
   void ExpireRevision(uint64_t number);
-  void VoidRevision(uint64_t number);
+  void VoidRevision(uint64_t number) { voided_number_ = number; }
   void SetFetchHook(FetchHook hook);
   // A fetch may outlast the request that started it.
   void WaitForFetches() { fetch_pool_.WaitUntilIdle(); }
@@ -38,7 +38,7 @@ class FakeClient : public Client {
 
   Revision GetAdoptedRevision() const override;
   void SetAdoptionCallback(std::function<void(const Revision&)> /*callback*/) override {}
-  bool IsRevisionVoided(const Revision& revision) const override;
+  Status CheckRevocations() const override;
   StatusOr<Revision> Refresh() override { return GetAdoptedRevision(); }
   StatusOr<Revision> FindRevision(uint64_t number) override;
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t /*user_id*/) override {
@@ -69,11 +69,11 @@ class FakeClient : public Client {
                                  blocking_reader_.cache()};
   std::atomic<AccessObserver*> observer_ = nullptr;
   std::atomic<PreloadTarget*> preload_target_ = nullptr;
+  std::atomic<uint64_t> voided_number_ = 0;
 
   mutable Mutex mutex_;
   std::map<uint64_t, Revision> revisions_ ABSL_GUARDED_BY(mutex_);
   std::set<ObjectRef> expired_roots_ ABSL_GUARDED_BY(mutex_);
-  std::set<uint64_t> voided_numbers_ ABSL_GUARDED_BY(mutex_);
   std::map<Hash, std::string> contents_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> io_errors_ ABSL_GUARDED_BY(mutex_);
   FetchHook fetch_hook_ ABSL_GUARDED_BY(mutex_);

@@ -12,10 +12,8 @@ Status RevisionSwitcher::SwitchTo(const Revision& next,
   Status status;
   RunExclusively([&] {
     const Revision live = context_.table().GetLiveRevision();
-    if (context_.client().IsRevisionVoided(live)) {
-      status = FailedPreconditionError(
-          "a key revocation has voided revision {}; unmount and mount again", live.number);
-    } else if (next.number > live.number) {
+    status = context_.client().CheckRevocations();
+    if (status.ok() && next.number > live.number) {
       status =
           AddContext(RunSwitch(live, next, on_invalidated),
                      fmt::format("cannot switch from revision {} to {}", live.number, next.number));
