@@ -91,3 +91,11 @@ def test_command_line_overrides_file_saved_on_windows(cluster, tmp_path):
     proxy = Process(arguments, tmp_path / "log", f"listening on http://{address}").start()
     assert proxy.stop() == 0
     assert (tmp_path / "cache").is_dir()
+
+
+def test_job_gets_its_arguments_unchanged(cluster):
+    cluster.start_origin()
+    arguments = ["[0-9]", "[1,2]", "[]", "[[a]]", "]", "++", "--", "--name=", "{}", "%%", ""]
+    job = ["printf", "%s\\n", *arguments]
+    output = run_zenith("run", cluster.start_mount().path, "--", *job).stdout
+    assert output.splitlines() == arguments

@@ -29,6 +29,18 @@ class HelpFormatter : public CLI::Formatter {
   const std::string usage_;
 };
 
+// CLI11 splits "[a,b]" into a list, drops "++", and gives "--name=" the next argument as its value.
+// A trailing NUL, which no argument can contain, makes each of them an ordinary value.
+void EscapeArgument(std::string& argument) {
+  const bool has_empty_value =
+      argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+  if (argument.ends_with(']') || argument == "++" || has_empty_value) argument += '\0';
+}
+
+std::string UnescapeArgument(const std::string& argument) {
+  return argument.substr(0, argument.find('\0'));
+}
+
 // Prints the error, and returns the exit code.
 int ReportUsageError(const std::string& invocation, const Command& command,
                      std::string_view message) {
@@ -50,6 +62,7 @@ class CommandLineParser {
       arguments.erase(arguments.begin());
       arguments.emplace_back("--help");
     }
+    std::ranges::for_each(arguments, EscapeArgument);
     std::ranges::reverse(arguments);  // The order that CLI11 expects.
     std::string parse_error;
     try {
@@ -67,7 +80,8 @@ class CommandLineParser {
     }
     const Command& command = *commands_.at(app);
     if (!command.action() && !app->remaining().empty()) {
-      parse_error = fmt::format("{} is not a command", Quote(app->remaining().front()));
+      parse_error =
+          fmt::format("{} is not a command", Quote(UnescapeArgument(app->remaining().front())));
     }
     if (!parse_error.empty()) return ReportUsageError(name, command, parse_error);
     if (!command.action()) {
@@ -119,12 +133,14 @@ class CommandLineParser {
     std::set<const Option*> given_options;
     ArgumentMap arguments;
     for (const Option& option : command.options()) {
-      for (const std::string& value : options_.at(&option)->results()) {
+      for (const std::string& result : options_.at(&option)->results()) {
+        const std::string value = UnescapeArgument(result);
         ZENITH_RETURN_IF_ERROR(AddContext(option.store(value), option.names));
         given_options.insert(&option);
         arguments[option.names].push_back(value);
       }
     }
+    config_path_ = UnescapeArgument(config_path_);
     if (!config_path_.empty()) {
       ZENITH_RETURN_IF_ERROR(ApplyConfigFile(config_path_, command, given_options));
       arguments["--config"] = {config_path_};
