@@ -3,22 +3,23 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/logging.h"
+#include "format/references.h"
 
 namespace zenith {
 namespace {
 
-IndexEntry MakeCatalogMarker(const ObjectRef& catalog) {
-  return {ComputeHash(fmt::format("indexed catalog {}", catalog.hash)), Extent(), catalog};
-}
-
-bool IsCatalogIndexed(const ContentIndex& index, const ObjectRef& catalog) {
-  return index.HasMarker(MakeCatalogMarker(catalog).hash);
+IndexEntry MakeCommittedMarker(const ObjectRef& object) {
+  return {ComputeHash(fmt::format("committed object {}", object.hash)), Extent(), object};
 }
 
 // Indexes the files of one catalog, and returns its shards.
 StatusOr<std::vector<Shard>> IndexCatalog(const ContentStorage& storage, const ObjectRef& catalog,
                                           const std::stop_token& stop_token) {
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, storage.reader.LoadCatalog(catalog));
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::vector<ObjectRef> packs,
+      ListPacks(storage.objects, *listing, [](const ObjectRef&) { return OkStatus(); }));
+  MarkCommitted(storage.index, packs);
   FileVerifier verifier(storage, stop_token);
   for (const Entry* file : ListFiles(*listing)) {
     ZENITH_RETURN_IF_ERROR(verifier.IndexCommittedFile(*file));
@@ -28,12 +29,42 @@ StatusOr<std::vector<Shard>> IndexCatalog(const ContentStorage& storage, const O
 
 }  // namespace
 
-void MarkCatalogsIndexed(ContentIndex& index, std::span<const ObjectRef> catalogs) {
+StatusOr<std::vector<ObjectRef>> ListPacks(ObjectStore& objects, const Listing& listing,
+                                           absl::FunctionRef<Status(const ObjectRef&)> require) {
+  std::vector<ObjectRef> packs;
+  std::vector<Reference> references = ListReferences(listing);
+  // Start with the last reference, which is uploaded last. Once it is present, the earlier ones
+  // usually are too, so a catalog that is being verified waits only once.
+  while (!references.empty()) {
+    const Reference reference = references.back();
+    references.pop_back();
+    if (reference.kind == ObjectKind::kCatalog) continue;
+    ZENITH_RETURN_IF_ERROR(require(reference.object));
+    if (reference.kind == ObjectKind::kPack) {
+      packs.push_back(reference.object);
+      continue;
+    }
+    ZENITH_ASSIGN_OR_RETURN(const std::string page, objects.Get(reference.object));
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> page_packs,
+                            ListReferences(reference.kind, page));
+    references.insert(references.end(), page_packs.begin(), page_packs.end());
+  }
+  return packs;
+}
+
+void MarkCommitted(ContentIndex& index, std::span<const ObjectRef> objects) {
   std::vector<IndexEntry> markers;
-  for (const ObjectRef& catalog : catalogs) {
-    if (!IsCatalogIndexed(index, catalog)) markers.push_back(MakeCatalogMarker(catalog));
+  absl::flat_hash_set<ObjectRef> seen;
+  for (const ObjectRef& object : objects) {
+    if (seen.insert(object).second && !IsMarkedCommitted(index, object)) {
+      markers.push_back(MakeCommittedMarker(object));
+    }
   }
   index.AddEntries(markers);
+}
+
+bool IsMarkedCommitted(const ContentIndex& index, const ObjectRef& object) {
+  return index.HasMarker(MakeCommittedMarker(object).hash);
 }
 
 uint64_t RebuildIndex(const ContentStorage& storage, const ObjectRef& root_catalog,
@@ -48,7 +79,7 @@ uint64_t RebuildIndex(const ContentStorage& storage, const ObjectRef& root_catal
   absl::flat_hash_set<ObjectRef> failed_catalogs;
   uint64_t catalog_count = 0;
   const auto enter_catalog = [&](const ObjectRef catalog) {
-    if (IsCatalogIndexed(storage.index, catalog)) return;
+    if (IsMarkedCommitted(storage.index, catalog)) return;
     if (failed_catalogs.contains(catalog)) return stack.push_back({catalog, {}, 0, true});
     ++catalog_count;
     StatusOr<std::vector<Shard>> shards = IndexCatalog(storage, catalog, stop_token);
@@ -68,9 +99,9 @@ uint64_t RebuildIndex(const ContentStorage& storage, const ObjectRef& root_catal
     const Frame finished = std::move(stack.back());
     stack.pop_back();
     if (!finished.failed) {
-      MarkCatalogsIndexed(storage.index, {&finished.catalog, 1});
+      MarkCommitted(storage.index, {&finished.catalog, 1});
       // If the index cannot be written, shared subtrees would be walked once per path to them.
-      if (!IsCatalogIndexed(storage.index, finished.catalog)) break;
+      if (!IsMarkedCommitted(storage.index, finished.catalog)) break;
       continue;
     }
     failed_catalogs.insert(finished.catalog);

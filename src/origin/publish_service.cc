@@ -123,9 +123,9 @@ StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
       ZENITH_CHECK(extent.block.has_value());
       // A purged pack may not be deleted yet.
       if (IsPackPurged(reader_, head->manifest, extent.block->pack.hash).value_or(true)) continue;
-      ZENITH_ASSIGN_OR_RETURN(const bool is_present,
-                              session.verifier->LeaseObject(extent.block->pack));
-      if (is_present) copies.push_back(extent);
+      ZENITH_ASSIGN_OR_RETURN(const bool is_reusable,
+                              session.verifier->LeaseReusablePack(extent.block->pack));
+      if (is_reusable) copies.push_back(extent);
       if (copies.size() == kMaxCopyCount) break;
     }
     (copies.empty() ? misses : hits).Increment();
@@ -192,6 +192,7 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
         session.verifier->WaitUntilVerified(root_catalogs, GetMonotonicTime() + kMaxRequestWait));
     if (!is_verified) return CommitReply{State::kPending};
     ZENITH_ASSIGN_OR_RETURN(reply, dependencies_.committer.Commit(commit));
+    if (!reply->already_applied) session.verifier->MarkTreesCommitted(root_catalogs);
   }
   if (reply->state == State::kCommitted &&
       dependencies_.replication.WaitForConfirmation(reply->revision, kMaxRequestWait)) {

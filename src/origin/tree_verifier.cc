@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <future>
 
-#include "format/references.h"
 #include "origin/index_rebuilder.h"
 #include "origin/tuning.h"
 
@@ -51,6 +50,14 @@ StatusOr<bool> TreeVerifier::LeaseObject(const ObjectRef& object) {
   return is_present;
 }
 
+StatusOr<bool> TreeVerifier::LeaseReusablePack(const ObjectRef& pack) {
+  if (const MutexLock lock(mutex_); reusable_objects_.contains(pack)) return true;
+  if (!IsMarkedCommitted(storage_.index, pack)) return false;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_present, LeaseObject(pack));
+  if (const MutexLock lock(mutex_); is_present) reusable_objects_.insert(pack);
+  return is_present;
+}
+
 Status TreeVerifier::StoreObject(const ObjectRef& object, std::string_view bytes, bool is_catalog) {
   if (const Status status = VerifyObject(object, bytes); !status.ok()) {
     return UnavailableError("an upload was corrupted in transit: {}", status);
@@ -60,6 +67,7 @@ Status TreeVerifier::StoreObject(const ObjectRef& object, std::string_view bytes
 
   const MutexLock lock(mutex_);
   present_objects_.insert(object);
+  reusable_objects_.insert(object);
   if (const auto waiting = waiting_catalogs_.extract(object)) {
     for (const ObjectRef& catalog : waiting.mapped()) {
       ZENITH_RETURN_IF_ERROR(ScheduleCatalog(catalog));
@@ -83,10 +91,23 @@ StatusOr<bool> TreeVerifier::WaitUntilVerified(std::span<const ObjectRef> root_c
       })) {
     return false;
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<ObjectRef> catalogs, CheckTrees(root_catalogs));
-  lock.unlock();
-  MarkCatalogsIndexed(storage_.index, catalogs);
+  ZENITH_RETURN_IF_ERROR(CheckTrees(root_catalogs).status());
   return true;
+}
+
+void TreeVerifier::MarkTreesCommitted(std::span<const ObjectRef> root_catalogs) {
+  std::vector<ObjectRef> packs;
+  std::vector<ObjectRef> new_catalogs;
+  {
+    const MutexLock lock(mutex_);
+    for (const ObjectRef& catalog : CheckTrees(root_catalogs).value_or(std::vector<ObjectRef>())) {
+      const CatalogState& state = catalogs_.at(catalog);
+      packs.insert(packs.end(), state.packs.begin(), state.packs.end());
+      if (!state.is_committed) new_catalogs.push_back(catalog);
+    }
+  }
+  MarkCommitted(storage_.index, packs);
+  MarkCommitted(storage_.index, new_catalogs);
 }
 
 Status TreeVerifier::ScheduleCatalog(const ObjectRef& catalog) {
@@ -151,8 +172,12 @@ StatusOr<TreeVerifier::CatalogState> TreeVerifier::VerifyCatalog(
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, storage_.reader.LoadCatalog(catalog));
   CatalogState state;
   state.summary = MakeShard(catalog, *listing);
-  if (repository_.IsComplete(catalog)) return state;
-  ZENITH_RETURN_IF_ERROR(RequireContent(*listing, absent_object));
+  state.is_committed = repository_.IsComplete(catalog);
+  if (state.is_committed) return state;
+  const auto require = [&](const ObjectRef& object) {
+    return RequireObject(object, absent_object);
+  };
+  ZENITH_ASSIGN_OR_RETURN(state.packs, ListPacks(storage_.objects, *listing, require));
   ZENITH_RETURN_IF_ERROR(VerifyFiles(ListFiles(*listing)));
   state.shards = ListShards(*listing);
   return state;
@@ -167,26 +192,6 @@ Status TreeVerifier::RequireObject(const ObjectRef& object,
       "object {} of {} bytes is missing: it was not uploaded, or the origin has lost it; "
       "publish again",
       object.hash, object.size);
-}
-
-// Requires the packs and extent pages of `listing`, and the packs of those pages.
-Status TreeVerifier::RequireContent(const Listing& listing,
-                                    std::optional<ObjectRef>& absent_object) {
-  std::vector<Reference> references = ListReferences(listing);
-  // Start with the last reference, which is uploaded last. Once it is present, the earlier ones
-  // usually are too, so the catalog waits only once.
-  while (!references.empty()) {
-    const Reference reference = references.back();
-    references.pop_back();
-    if (reference.kind == ObjectKind::kCatalog) continue;
-    ZENITH_RETURN_IF_ERROR(RequireObject(reference.object, absent_object));
-    if (reference.kind != ObjectKind::kExtentPage) continue;
-    ZENITH_ASSIGN_OR_RETURN(const std::string page, storage_.objects.Get(reference.object));
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> packs,
-                            ListReferences(reference.kind, page));
-    references.insert(references.end(), packs.begin(), packs.end());
-  }
-  return OkStatus();
 }
 
 Status TreeVerifier::VerifyFiles(std::span<const Entry* const> files) {

@@ -23,7 +23,7 @@ namespace zenith {
 // new instance verifies the objects that a lost one received.
 //
 // It holds the lease on every object that passes through it. Memory: about 500 bytes per catalog
-// and 150 per pack. Thread-safe.
+// and 250 per pack. Thread-safe.
 class TreeVerifier {
  public:
   // Files are verified on `file_threads`, which all publishes share. Every argument must outlive
@@ -35,6 +35,10 @@ class TreeVerifier {
   // Leases `object`, and returns whether it is present and intact.
   StatusOr<bool> LeaseObject(const ObjectRef& object);
 
+  // Like LeaseObject, but returns false unless this publish has uploaded `pack` or a committed
+  // revision has reached it. Any other pack may also hold files that were never meant to be served.
+  StatusOr<bool> LeaseReusablePack(const ObjectRef& pack);
+
   // Checks `bytes` against `object`, leases and stores them, and starts what they make verifiable.
   Status StoreObject(const ObjectRef& object, std::string_view bytes, bool is_catalog);
 
@@ -43,13 +47,18 @@ class TreeVerifier {
   StatusOr<bool> WaitUntilVerified(std::span<const ObjectRef> root_catalogs,
                                    MonotonicTime deadline);
 
+  // Call once the verified `root_catalogs` are committed: lets other publishes reuse their packs.
+  void MarkTreesCommitted(std::span<const ObjectRef> root_catalogs);
+
  private:
   struct CatalogState {
     bool is_running = false;
     Status status;
     // Set if `status` is OK and it is not running.
     Shard summary;              // The only shard that may reference this catalog.
-    std::vector<Shard> shards;  // Empty if the catalog is already committed.
+    bool is_committed = false;  // Then `shards` and `packs` are empty.
+    std::vector<Shard> shards;
+    std::vector<ObjectRef> packs;
   };
 
   // Ignores a catalog that is running or verified.
@@ -62,7 +71,6 @@ class TreeVerifier {
   StatusOr<CatalogState> VerifyCatalog(const ObjectRef& catalog,
                                        std::optional<ObjectRef>& absent_object);
   Status RequireObject(const ObjectRef& object, std::optional<ObjectRef>& absent_object);
-  Status RequireContent(const Listing& listing, std::optional<ObjectRef>& absent_object);
   Status VerifyFiles(std::span<const Entry* const> files);
 
   Repository& repository_;
@@ -75,6 +83,7 @@ class TreeVerifier {
   std::condition_variable became_idle_;
   size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::flat_hash_set<ObjectRef> present_objects_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<ObjectRef> reusable_objects_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<ObjectRef, CatalogState> catalogs_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<ObjectRef, std::vector<ObjectRef>> waiting_catalogs_
       ABSL_GUARDED_BY(mutex_);  // By absent object.
