@@ -17,6 +17,7 @@ from harness import Cluster, find_free_port, run_zenith, wait_until
 from harness.cluster import repeat_option
 from harness.counting_server import CountingServer
 from harness.replication import publish_unconfirmed
+from harness.repositories import copy_live_directory
 from harness.third_party import run_squid
 
 
@@ -178,7 +179,7 @@ def test_mirrors_keep_a_removed_upstream_while_they_reach_only_mirrors(cluster, 
 
 def test_proxy_leaves_a_removed_replica_that_is_frozen(cluster, replicas, tmp_path):
     old, new = replicas
-    shutil.copytree(cluster.origin.directory, tmp_path / "copy")
+    copy_live_directory(cluster.origin.directory, tmp_path / "copy")
     with CountingServer(tmp_path / "copy") as frozen:
         proxy = cluster.start_proxy("--trust", cluster.trust_key, allowed=[frozen])
         pinned = cluster.start_mount("--pin-replicas", sources=[frozen], proxies=[proxy])
@@ -188,7 +189,7 @@ def test_proxy_leaves_a_removed_replica_that_is_frozen(cluster, replicas, tmp_pa
 
 
 def test_mount_without_a_cache_asks_the_published_replicas(cluster, replicas, tmp_path):
-    shutil.copytree(cluster.origin.directory, tmp_path / "copy")
+    copy_live_directory(cluster.origin.directory, tmp_path / "copy")
     revision = cluster.publish({"file": b"a"}, "/new")["revision"]
     with CountingServer(tmp_path / "copy") as frozen:
         mount = cluster.start_mount("--switch", "manual", sources=[frozen])
