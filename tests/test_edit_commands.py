@@ -1,11 +1,15 @@
 """`zenith rm`, `cp`, `tag` and `rollback`."""
 
 import json
+import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness.browsing import run_reader_command
+from harness.keys import generate_key
+from harness.processes import ZENITH_BINARY
 from harness.repositories import list_objects
 
 
@@ -125,3 +129,57 @@ def test_recursive_option_is_accepted(repository):
     repository.run_publisher_command("cp", "-r", "/app", "/copy")
     repository.run_publisher_command("rm", "-rf", "/app")
     assert run_reader(repository, "ls") == "copy\n"
+
+
+@pytest.mark.parametrize("name", ["[old]", "[old,new]", "[]", "++"])
+def test_rm_removes_exactly_the_named_entry(cluster, name):
+    cluster.start_origin()
+    cluster.publish({"old": "", "new": "", "other": "", name: ""}, "/")
+    cluster.run_publisher_command("rm", "other", name)
+    assert run_reader(cluster, "ls").split() == ["new", "old"]
+
+
+def test_empty_option_value_does_not_take_the_next_argument(repository):
+    repository.run_publisher_command("rm", "--message=", "/app/link", "/app/file")
+    assert run_reader(repository, "ls", "/app") == ""
+
+
+def open_unwritable_output(kind):
+    if kind == "full disk":
+        return open("/dev/full", "wb")
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    return open(write_descriptor, "wb")
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("kind", ["full disk", "closed pipe"])
+def test_unwritable_output_does_not_hide_a_change(repository, kind):
+    url, key = repository.origin.url, ["--key", repository.publisher_key]
+    root_key = ["--key", repository.keys / "root.key"]
+
+    def get_exit_code(*arguments, has_writable_stderr=False):
+        with open_unwritable_output(kind) as output:
+            stderr = subprocess.PIPE if has_writable_stderr else output
+            result = subprocess.run([ZENITH_BINARY, *arguments], stdout=output, stderr=stderr)
+        assert not has_writable_stderr or b"cannot write to standard output" in result.stderr
+        return result.returncode
+
+    # This result is larger than the buffer of standard output.
+    tags = [f"--tag=v{index:0200}" for index in range(100)]
+    commands = [
+        ["publish", url, "--symlink", "latest=app", "--json", *tags, *key],
+        ["cp", url, "/app", "/copy", *key],
+        ["rm", url, "/copy", *key],
+        ["tag", url, "stable", *key],
+        ["rollback", url, "1", "--path", "/app", *key],
+        ["key", "add", url, generate_key(repository, "new")[1], "--signing", *root_key],
+        ["gc", url, "--keep", "0", *key],
+        ["purge", url, "/app/file", *key],
+    ]
+    for index, command in enumerate(commands):
+        assert get_exit_code(*command, has_writable_stderr=index % 2 == 1) == 0, command
+        assert repository.origin.get_revision() == index + 3
+    # The output is the only result of these.
+    assert get_exit_code("rm", url, "/latest", "--dry-run", *key) != 0
+    assert get_exit_code("tag", url, "--trust", repository.trust_key) != 0

@@ -43,6 +43,7 @@ void AddReviewOptions(Command& command, ReviewOptions& options, std::string forc
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
                                                      std::vector<TreePath> paths) {
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
+  if (!options.client.dry_run) IgnoreOutputErrors();
   OriginClientOptions client_options = options.client;
   client_options.paths = std::move(paths);
   return OriginClient::Begin(std::move(client_options), key);

@@ -26,7 +26,8 @@ Option& AddCommitOptions(Command& command, CommitOptions& options,
 // Adds --force and --message, for a command that changes the tree.
 void AddReviewOptions(Command& command, ReviewOptions& options, std::string force_description);
 
-// Loads the key and begins a session that will write `paths`.
+// Loads the key and begins a session that will write `paths`. Calls IgnoreOutputErrors, except for
+// a dry run.
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
                                                      std::vector<TreePath> paths = {});
 

@@ -5,6 +5,7 @@
 
 #include "base/json.h"
 #include "cli/command.h"
+#include "cli/record_output.h"
 #include "cli/repository_options.h"
 #include "origin/gc_client.h"
 
@@ -60,6 +61,7 @@ StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
 }
 
 StatusOr<int> RunGc(const GcCommandOptions& options) {
+  if (!options.gc.client.dry_run) IgnoreOutputErrors();
   ZENITH_ASSIGN_OR_RETURN(const GcResult result, CollectTarget(options));
   (options.json ? PrintJson : PrintText)(result, options.gc.client.dry_run);
   if (!result.clock_warning.empty()) fmt::print(stderr, "zenith gc: {}\n", result.clock_warning);

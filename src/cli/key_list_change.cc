@@ -1,5 +1,7 @@
 #include "cli/key_list_change.h"
 
+#include <algorithm>
+
 #include "origin/key_list_edits.h"
 
 namespace zenith {
@@ -24,9 +26,62 @@ StatusOr<std::string> SignNextKeyList(const CommitOptions& options, const KeyLis
                              : EncodeKeyList(change.list, root_key);
 }
 
+// Returns `list` without what differs between two runs of the same edit.
+KeyList NormalizeKeyList(KeyList list) {
+  list = MakeNextKeyList(std::move(list), {});
+  list.number = 0;
+  list.replicas.serial = 0;
+  std::ranges::sort(list.publisher_keys, {}, &PublisherKey::key);
+  std::ranges::sort(list.replicas.removed_urls);
+  return list;
+}
+
+// Returns whether `edit` turns `list` into `successor`, or nullopt if what it adds is already in
+// `list`, or what it removes is absent.
+std::optional<bool> DoesEditProduce(const KeyListEdit& edit, const KeyList& list,
+                                    const KeyList& successor) {
+  KeyListChange change{list};
+  if (!successor.revoked_signing_keys.empty()) {
+    change.revision = successor.revoked_signing_keys.back().last_valid_revision;
+  }
+  const Status status = edit(change);
+  if (absl::IsNotFound(status) || absl::IsAlreadyExists(status)) return std::nullopt;
+  return status.ok() && NormalizeKeyList(std::move(change.list)) == NormalizeKeyList(successor);
+}
+
+// Returns whether `edit` has produced one of the repository's key lists, and is still in effect.
+// The origin cannot tell: it describes all key changes alike, and a repeated one sends another
+// list.
+StatusOr<bool> IsEditInEffect(OriginClient& origin, const KeyListEdit& edit) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, origin.FetchCurrentManifest());
+  std::optional<KeyList> successor;
+  bool is_in_effect = false;
+  const auto visit = [&](const KeyList& list) {
+    if (!successor && DoesEditProduce(edit, list, list) == false) return false;
+    is_in_effect = successor && DoesEditProduce(edit, list, *successor) == true;
+    successor = list;
+    return !is_in_effect;
+  };
+  ZENITH_RETURN_IF_ERROR(
+      VisitKeyLists(std::bind_front(&OriginClient::GetObject, &origin), manifest.key_list, visit));
+  return is_in_effect;
+}
+
+Status CompareWithAppliedChange(OriginClient& origin, const KeyListEdit& edit,
+                                const CommitReply& reply) {
+  const StatusOr<bool> is_in_effect = IsEditInEffect(origin, edit);
+  if (!is_in_effect.ok())
+    return MakeUnknownOutcomeError(is_in_effect.status(), origin.publish_id());
+  if (*is_in_effect) return OkStatus();
+  return AlreadyExistsError(
+      "publish id {} already names revision {}, but the key list does not have this change; "
+      "nothing was changed; use a new --publish-id",
+      origin.publish_id(), reply.revision);
+}
+
 StatusOr<int> TryToChangeKeyList(const CommitOptions& options, const KeyListEdit& edit) {
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey root_key, PrivateKey::Load(options.key_path));
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, OriginClient::Begin(options.client, root_key));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options));
   const Manifest& manifest = origin->base_manifest();
   ZENITH_ASSIGN_OR_RETURN(const std::string current_list, origin->GetObject(manifest.key_list));
   const StatusOr<std::string> next_list =
@@ -34,10 +89,14 @@ StatusOr<int> TryToChangeKeyList(const CommitOptions& options, const KeyListEdit
   if (!next_list.ok() && options.client.publish_id.empty()) return next_list.status();
   // If the command is repeated with its `publish_id`, the edit may fail because it was applied.
   // Then send `current_list`, which the origin refuses as a conflict unless it has applied that id.
-  StatusOr<int> exit_code = CommitAndPrint(
-      *origin, {Operation::MakeSetKeyList(next_list.value_or(current_list))}, options.json);
-  if (!next_list.ok() && absl::IsAborted(exit_code.status())) return next_list.status();
-  return exit_code;
+  const StatusOr<CommitReply> reply =
+      origin->Commit({Operation::MakeSetKeyList(next_list.value_or(current_list))});
+  if (!next_list.ok() && absl::IsAborted(reply.status())) return next_list.status();
+  ZENITH_RETURN_IF_ERROR(reply.status());
+  if (reply->needs_comparison) {
+    ZENITH_RETURN_IF_ERROR(CompareWithAppliedChange(*origin, edit, *reply));
+  }
+  return PrintCommitResult(*reply, origin->publish_id(), options.json);
 }
 
 }  // namespace

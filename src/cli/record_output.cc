@@ -1,9 +1,13 @@
 #include "cli/record_output.h"
 
+#include <unistd.h>
+
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
+#include <mutex>
 
+#include "base/logging.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -19,7 +23,33 @@ Status HandleOutputError() {
   return ErrnoError(error_number, "cannot write to standard output");
 }
 
+// Writes to the stream `cookie`, and reports success.
+ssize_t ForwardOutput(void* cookie, const char* bytes, size_t size) {
+  FILE* stream = static_cast<FILE*>(cookie);
+  const bool has_failed_before = std::ferror(stream) != 0;
+  const bool is_written = std::fwrite(bytes, 1, size, stream) == size && std::fflush(stream) == 0;
+  if (!is_written && !has_failed_before && fileno(stream) == STDOUT_FILENO) {
+    fmt::print(stderr, "warning: {}\n", ErrnoError(errno, "cannot write to standard output"));
+  }
+  return static_cast<ssize_t>(size);
+}
+
+void ReplaceStream(FILE*& stream, int buffering_mode) {
+  FILE* replacement = fopencookie(stream, "w", {.write = ForwardOutput});
+  ZENITH_CHECK(replacement != nullptr);
+  std::setvbuf(replacement, nullptr, buffering_mode, 0);
+  stream = replacement;
+}
+
 }  // namespace
+
+void IgnoreOutputErrors() {
+  static std::once_flag flag;
+  std::call_once(flag, [] {
+    ReplaceStream(stderr, _IONBF);
+    ReplaceStream(stdout, _IOLBF);
+  });
+}
 
 std::string QuoteIfNeeded(std::string_view text) {
   std::string quoted = Quote(text);

@@ -24,6 +24,11 @@ nlohmann::json DescribeEntry(const Entry& entry);
 Status WriteOutput(std::string_view bytes);
 Status FlushOutput();
 
+// From now on, a failed write to `stdout` or `stderr` is no error, and fmt::print does not throw.
+// A command calls this before it changes a repository, so that its exit code reports only the
+// change. The first failure of `stdout` prints a warning. No other thread may be printing.
+void IgnoreOutputErrors();
+
 // Prints records as lines of text, or as the elements of one JSON array, without holding them.
 class RecordPrinter {
  public:

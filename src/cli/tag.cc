@@ -48,16 +48,28 @@ Status ValidateOptions(const TagOptions& options) {
   return OkStatus();
 }
 
+// Returns the current revision or, if the command is repeated with its publish id, the revision
+// that it tagged the first time.
+StatusOr<uint64_t> SelectDefaultRevision(const TagOptions& options, OriginClient& origin) {
+  const uint64_t current_revision = origin.base_manifest().revision;
+  if (options.commit.client.publish_id.empty()) return current_revision;
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<RevisionRecord> record, FindAppliedRecord(origin));
+  if (!record) return current_revision;
+  // The description is "tag revision N as NAME". The origin refuses the id if it is any other.
+  const auto words = SplitText(record->description, ' ');
+  return words.size() > 2 ? ParseUint64(words[2]).value_or(current_revision) : current_revision;
+}
+
 StatusOr<int> RunTag(const TagOptions& options) {
   if (options.name.empty()) {
     ZENITH_RETURN_IF_ERROR(ListTags(options));
     return 0;
   }
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
-  uint64_t revision = origin->base_manifest().revision;
-  if (!options.revision.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(revision, ResolveRevisionName(*origin, options.revision));
-  }
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
+                          options.revision.empty()
+                              ? SelectDefaultRevision(options, *origin)
+                              : ResolveRevisionName(*origin, options.revision));
   return CommitAndPrint(
       *origin,
       {options.remove ? Operation::MakeRemoveTag(options.name)

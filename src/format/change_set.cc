@@ -161,18 +161,16 @@ Operation Operation::MakeSetMessage(std::string message) {
 }
 
 std::string DescribeChangeSet(const ChangeSet& change_set) {
-  constexpr std::string_view kEllipsis = "...";
   std::string description;
   for (const Operation& operation : change_set.operations) {
     if (operation.type == Type::kSetMessage) continue;
     if (!description.empty()) description += "; ";
     description += DescribeOperation(operation);
-    if (description.size() > kMaxDescriptionBytes) {
-      description.resize(kMaxDescriptionBytes - kEllipsis.size());
-      return description += kEllipsis;
-    }
   }
-  return description;
+  if (description.size() <= kMaxDescriptionBytes) return description;
+  const std::string suffix = fmt::format(" #{:.32}...", ComputeHash(description).ToHex());
+  description.resize(kMaxDescriptionBytes - suffix.size());
+  return description + suffix;
 }
 
 std::string EncodeChangeSet(const ChangeSet& change_set) {

@@ -88,6 +88,7 @@ struct ChangeSet {
 };
 
 // Returns a line for the revision log, such as "publish /a/b; tag v1", of at most 800 bytes.
+// A truncated line ends in a digest of the whole and "...", so that it still identifies the change.
 std::string DescribeChangeSet(const ChangeSet& change_set);
 
 std::string EncodeChangeSet(const ChangeSet& change_set);

@@ -124,17 +124,43 @@ Status ValidateKeyListSuccession(const KeyList& previous, const KeyList& list) {
   return OkStatus();
 }
 
-StatusOr<std::set<PublicKey>> ListCurrentAndFormerKeys(const ObjectLoader& loader,
-                                                       const ObjectRef& key_list) {
-  std::set<PublicKey> keys;
+Status VisitKeyLists(const ObjectLoader& loader, const ObjectRef& key_list,
+                     absl::FunctionRef<bool(const KeyList&)> visit) {
   for (std::optional<ObjectRef> next = key_list; next;) {
     ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadVerifiedObject(loader, *next));
     ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+    next = visit(list) ? list.previous : std::nullopt;
+  }
+  return OkStatus();
+}
+
+StatusOr<std::set<std::string>> ListPublisherNames(const ObjectLoader& loader,
+                                                   const ObjectRef& key_list,
+                                                   const PublicKey& key) {
+  std::set<std::string> names;
+  std::set<PublicKey> keys = {key};
+  // A list changes a publisher's name or one of its keys, never both.
+  ZENITH_RETURN_IF_ERROR(VisitKeyLists(loader, key_list, [&](const KeyList& list) {
+    for (const PublisherKey& publisher : list.publisher_keys) {
+      if (keys.contains(publisher.key)) names.insert(publisher.name);
+    }
+    for (const PublisherKey& publisher : list.publisher_keys) {
+      if (names.contains(publisher.name)) keys.insert(publisher.key);
+    }
+    return true;
+  }));
+  return names;
+}
+
+StatusOr<std::set<PublicKey>> ListCurrentAndFormerKeys(const ObjectLoader& loader,
+                                                       const ObjectRef& key_list) {
+  std::set<PublicKey> keys;
+  ZENITH_RETURN_IF_ERROR(VisitKeyLists(loader, key_list, [&](const KeyList& list) {
     keys.insert(list.root_key);
     keys.insert(list.signing_keys.begin(), list.signing_keys.end());
     for (const PublisherKey& publisher : list.publisher_keys) keys.insert(publisher.key);
-    next = list.previous;
-  }
+    return true;
+  }));
   return keys;
 }
 

@@ -2,6 +2,8 @@
 // which replicas serve the repository.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <set>
 #include <string>
@@ -74,6 +76,15 @@ StatusOr<KeyList> DecodeKeyList(std::string_view bytes);
 
 // Returns kUnauthenticated unless `list` may directly follow `previous`.
 Status ValidateKeyListSuccession(const KeyList& previous, const KeyList& list);
+
+// Calls `visit` for `key_list` and its predecessors, the newest first, while it returns true.
+Status VisitKeyLists(const ObjectLoader& loader, const ObjectRef& key_list,
+                     absl::FunctionRef<bool(const KeyList&)> visit);
+
+// Returns every name that the publisher with `key` has had up to `key_list`, also under the keys
+// that it has used before.
+StatusOr<std::set<std::string>> ListPublisherNames(const ObjectLoader& loader,
+                                                   const ObjectRef& key_list, const PublicKey& key);
 
 // Returns every root, signing and publisher key of `key_list` and of its predecessors.
 StatusOr<std::set<PublicKey>> ListCurrentAndFormerKeys(const ObjectLoader& loader,

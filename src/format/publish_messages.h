@@ -65,6 +65,9 @@ struct CommitReply {
   uint64_t revision = 0;
   bool tree_changed = false;     // Whether the tree differs from that of the preceding revision.
   bool already_applied = false;  // An earlier session committed this publish id.
+  // Not on the wire: OriginClient sets it if `revision` may be another command's, with the same
+  // publish id and description. The caller must then compare its content or key list.
+  bool needs_comparison = false;
 
   bool operator==(const CommitReply&) const = default;
 };

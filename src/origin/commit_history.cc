@@ -23,15 +23,17 @@ Status CommitHistory::Synchronize(const Manifest& manifest) {
 }
 
 void CommitHistory::AddCommit(const RevisionRecord& record, bool tree_changed) {
-  publishes_->Insert({record.publisher, record.publish_id},
-                     {record.revision, record.description, tree_changed}, 1);
+  std::vector<AppliedPublish> publishes = FindPublishes(record.publish_id);
+  std::erase_if(publishes,
+                [&](const AppliedPublish& other) { return other.publisher == record.publisher; });
+  publishes.push_back({record.revision, record.publisher, record.description, tree_changed});
+  publishes_->Insert(record.publish_id, publishes, publishes.size());
   roots_->Insert(record.revision, record.root, 1);
   last_revision_ = record.revision;
 }
 
-std::optional<AppliedPublish> CommitHistory::FindPublish(const std::string& publisher,
-                                                         const std::string& publish_id) {
-  return publishes_->Find({publisher, publish_id});
+std::vector<AppliedPublish> CommitHistory::FindPublishes(const std::string& publish_id) {
+  return publishes_->Find(publish_id).value_or(std::vector<AppliedPublish>());
 }
 
 StatusOr<ObjectRef> CommitHistory::FindBaseRoot(const ChangeSet& change_set, const Manifest& head) {

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "base/lru_cache.h"
@@ -16,6 +15,7 @@ namespace zenith {
 
 struct AppliedPublish {
   uint64_t revision = 0;
+  std::string publisher;
   std::string description;
   bool tree_changed = false;
 };
@@ -32,16 +32,16 @@ class CommitHistory {
 
   void AddCommit(const RevisionRecord& record, bool tree_changed);
 
-  std::optional<AppliedPublish> FindPublish(const std::string& publisher,
-                                            const std::string& publish_id);
+  // Returns the commits with `publish_id`, of all publishers.
+  std::vector<AppliedPublish> FindPublishes(const std::string& publish_id);
 
   // Returns the root catalog that `change_set` is compared with to find conflicts, or kAborted if
   // its base revision is unknown. `head` is the current manifest.
   StatusOr<ObjectRef> FindBaseRoot(const ChangeSet& change_set, const Manifest& head);
 
  private:
-  // By publisher and publish id.
-  using PublishCache = LruCache<std::pair<std::string, std::string>, AppliedPublish>;
+  // By publish id.
+  using PublishCache = LruCache<std::string, std::vector<AppliedPublish>>;
   // By revision. It includes expired ones, which the sessions that began at them have leased.
   using RootCache = LruCache<uint64_t, ObjectRef>;
 

@@ -89,7 +89,7 @@ TEST_F(CommitTest, AppliesAPublishIdOnceAlsoAfterARestart) {
   ASSERT_OK(Publish(*Begin(), {"a"}, {{"file", "2"}}));
   for (int round = 0; round < 2; ++round) {
     EXPECT_EQ(Publish(*Begin({.publish_id = "id"}), {"a"}, {{"file", "1"}}).value(),
-              (CommitReply{CommitReply::State::kConfirmed, 1, true, true}));
+              (CommitReply{CommitReply::State::kConfirmed, 1, true, true, true}));
     EXPECT_THAT(Publish(*Begin({.publish_id = "id"}), {"b"}, {{"file", "1"}}),
                 HasError(StatusCode::kAlreadyExists, "another change"));
     ASSERT_OK(RestartOrigin());

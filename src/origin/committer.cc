@@ -1,5 +1,7 @@
 #include "origin/committer.h"
 
+#include <algorithm>
+
 #include "base/clock.h"
 #include "base/logging.h"
 #include "base/metrics.h"
@@ -83,11 +85,28 @@ StatusOr<std::string> Committer::LoadObject(const ObjectRef& object) {
   return repository_.objects().Get(object);
 }
 
+StatusOr<std::optional<AppliedPublish>> Committer::FindAppliedPublish(const CommitRequest& request,
+                                                                      const Principal& principal) {
+  const std::vector<AppliedPublish> publishes = history_.FindPublishes(request.publish_id);
+  if (publishes.empty()) return std::nullopt;
+  auto found = std::ranges::find(publishes, principal.name, &AppliedPublish::publisher);
+  if (found != publishes.end()) return *found;
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::set<std::string> names,
+      ListPublisherNames(std::bind_front(&Committer::LoadObject, this),
+                         repository_.GetHead()->manifest.key_list, request.signer));
+  found = std::ranges::find_if(
+      publishes, [&](const AppliedPublish& publish) { return names.contains(publish.publisher); });
+  if (found == publishes.end()) return std::nullopt;
+  return *found;
+}
+
 StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitRequest& request,
                                                                  const Principal& principal) {
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
-  if (const auto applied = history_.FindPublish(principal.name, request.publish_id)) {
+  ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedPublish(request, principal));
+  if (applied) {
     if (applied->description != DescribeChangeSet(request.change_set)) {
       return AlreadyExistsError("publish id {} already names another change, revision {}: {}",
                                 request.publish_id, applied->revision, Quote(applied->description));

@@ -52,6 +52,10 @@ class Committer {
   // Fetches a committed object from the replicas if it is absent or corrupt here.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
 
+  // Returns the commit of the request's publish id by `principal`, also under a former name.
+  StatusOr<std::optional<AppliedPublish>> FindAppliedPublish(const CommitRequest& request,
+                                                             const Principal& principal)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   StatusOr<std::optional<CommitReply>> CheckAgainstHead(const CommitRequest& request,
                                                         const Principal& principal)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

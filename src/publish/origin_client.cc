@@ -43,22 +43,28 @@ size_t CountObjectsThatFit(std::span<const UploadObject> objects) {
 class HttpOriginClient final : public OriginClient {
  public:
   HttpOriginClient(OriginClientOptions options, PrivateKey key, std::unique_ptr<HttpClient> http)
-      : options_(std::move(options)), key_(std::move(key)), http_(std::move(http)) {}
+      : options_(std::move(options)),
+        publish_id_(options_.publish_id.empty() ? EncodeHex(GenerateRandomBytes(16))
+                                                : options_.publish_id),
+        key_(std::move(key)),
+        http_(std::move(http)) {}
 
-  ~HttpOriginClient() override {
-    if (session_id_.empty()) return;
-    HttpClientRequest request = MakeHttpRequest(RequestType::kAbort, session_id_, "", {});
-    request.total_timeout = kAbortTimeout;
-    http_->Send(std::move(request)).IgnoreError();  // The session also expires by itself.
-  }
+  ~HttpOriginClient() override { EndSession(); }
 
   Status Connect() {
     return Retry(options_.retry_timeout, [this] { return EnsureSession().status(); });
   }
 
-  const std::string& publish_id() const override { return options_.publish_id; }
+  const std::string& publish_id() const override { return publish_id_; }
   PublicKey GetSigner() const override { return key_.public_key(); }
   const Manifest& base_manifest() const override { return base_manifest_; }
+
+  StatusOr<Manifest> FetchCurrentManifest() override {
+    EndSession();
+    ZENITH_RETURN_IF_ERROR(Connect());
+    const MutexLock lock(mutex_);
+    return session_manifest_;
+  }
 
   StatusOr<std::string> GetObject(const ObjectRef& object) override {
     HttpClientRequest request;
@@ -138,7 +144,9 @@ class HttpOriginClient final : public OriginClient {
     if (GetMessage(status).starts_with("the change set is malformed")) {
       return AddContext(status, "the origin needs an upgrade for transactions and --message");
     }
-    if (!status.ok()) return progress.may_be_applied ? MakeUnknownOutcomeError(status) : status;
+    if (!status.ok()) {
+      return progress.may_be_applied ? MakeUnknownOutcomeError(status, publish_id_) : status;
+    }
     WaitForConfirmation(progress);
     return progress.reply;
   }
@@ -256,7 +264,7 @@ class HttpOriginClient final : public OriginClient {
   StatusOr<std::string> EnsureSession() {
     const MutexLock lock(mutex_);
     if (!session_id_.empty()) return session_id_;
-    const BeginMessage message{options_.publish_id, options_.dry_run, options_.paths};
+    const BeginMessage message{publish_id_, options_.dry_run, options_.paths};
     ZENITH_ASSIGN_OR_RETURN(
         const std::string bytes,
         Send(MakeHttpRequest(RequestType::kBegin, GenerateRandomBytes(kSessionIdBytes),
@@ -268,7 +276,17 @@ class HttpOriginClient final : public OriginClient {
       return FailedPreconditionError("{} now serves repository {} instead of {}", options_.url,
                                      manifest.repository_name, base_manifest_.repository_name);
     }
+    session_manifest_ = std::move(manifest);
     return session_id_ = std::move(reply.session_id);
+  }
+
+  void EndSession() {
+    const MutexLock lock(mutex_);
+    if (session_id_.empty()) return;
+    HttpClientRequest request =
+        MakeHttpRequest(RequestType::kAbort, std::exchange(session_id_, ""), "", {});
+    request.total_timeout = kAbortTimeout;
+    http_->Send(std::move(request)).IgnoreError();  // The session also expires by itself.
   }
 
   void InvalidateSession(const std::string& session_id) {
@@ -317,13 +335,21 @@ class HttpOriginClient final : public OriginClient {
     }
     progress.session_with_objects = session_id;
     if (reply->state == State::kPending) return OkStatus();
-    // `already_applied` refers to an earlier run of the publisher, not to an earlier attempt of
-    // this run.
-    const bool already_applied = progress.reply.state == State::kPending
-                                     ? reply->already_applied && !progress.may_be_applied
-                                     : progress.reply.already_applied;
-    progress.reply = *reply;
-    progress.reply.already_applied = already_applied;
+    if (progress.reply.state == State::kPending) {
+      progress.reply = *reply;
+      // `already_applied` refers to an earlier run of the publisher, not to an earlier attempt of
+      // this run.
+      progress.reply.already_applied &= !progress.may_be_applied;
+      // No other command has a random id.
+      progress.reply.needs_comparison = reply->already_applied && !options_.publish_id.empty();
+    } else {
+      // An origin that has lost the revision may since have applied the id for another command.
+      progress.reply.needs_comparison |= reply->already_applied && !options_.publish_id.empty() &&
+                                         reply->revision != progress.reply.revision;
+      progress.reply.state = reply->state;
+      progress.reply.revision = reply->revision;
+      progress.reply.tree_changed = reply->tree_changed;
+    }
     if (reply->state == State::kConfirmed) InvalidateSession(session_id);  // It needs no abort.
     return OkStatus();
   }
@@ -343,17 +369,8 @@ class HttpOriginClient final : public OriginClient {
     }
   }
 
-  Status MakeUnknownOutcomeError(const Status& error) const {
-    // The origin's statement holds only for the last attempt.
-    const std::string_view message = GetMessage(error);
-    const std::string_view cause = message.substr(0, message.rfind("; nothing was committed"));
-    return {StatusCode::kUnknown,
-            fmt::format("{}; the change may or may not be committed: repeat the command with "
-                        "--publish-id {} to apply it at most once",
-                        cause, options_.publish_id)};
-  }
-
   const OriginClientOptions options_;
+  const std::string publish_id_;
   const PrivateKey key_;
   const std::unique_ptr<HttpClient> http_;
   const MonotonicTime begin_time_ = GetMonotonicTime();
@@ -363,15 +380,24 @@ class HttpOriginClient final : public OriginClient {
 
   Mutex mutex_;  // Guards session_id_, and is held while a session begins.
   std::string session_id_ ABSL_GUARDED_BY(mutex_);  // Empty if there is no session.
+  Manifest session_manifest_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace
 
+Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id) {
+  // The origin's statement holds only for the last attempt.
+  const std::string_view message = GetMessage(cause);
+  return {StatusCode::kUnknown,
+          fmt::format("{}; the change may or may not be committed: repeat the command with "
+                      "--publish-id {} to apply it at most once",
+                      message.substr(0, message.rfind("; nothing was committed")), publish_id)};
+}
+
 StatusOr<std::unique_ptr<OriginClient>> OriginClient::Begin(OriginClientOptions options,
                                                             const PrivateKey& key) {
   ZENITH_ASSIGN_OR_RETURN(options.url, NormalizeUrl(options.url));
-  if (options.publish_id.empty()) options.publish_id = EncodeHex(GenerateRandomBytes(16));
-  ZENITH_RETURN_IF_ERROR(ValidatePublishId(options.publish_id));
+  if (!options.publish_id.empty()) ZENITH_RETURN_IF_ERROR(ValidatePublishId(options.publish_id));
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::Create());
   auto client = std::make_unique<HttpOriginClient>(std::move(options), key, std::move(http));
   ZENITH_RETURN_IF_ERROR(client->Connect());

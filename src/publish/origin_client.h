@@ -55,6 +55,9 @@ class OriginClient {
   // The origin's manifest at the time of Begin. A publisher has no root key to verify it with.
   virtual const Manifest& base_manifest() const = 0;
 
+  // Replaces the session by a new one, and returns the origin's manifest at that time.
+  virtual StatusOr<Manifest> FetchCurrentManifest() = 0;
+
   // Downloads an object, such as a catalog of the base revision, and verifies it.
   virtual StatusOr<std::string> GetObject(const ObjectRef& object) = 0;
 
@@ -92,5 +95,8 @@ class OriginClient {
   // Deletes learned traces, and returns their number. Needs a key that may write `message.path`.
   virtual StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) = 0;
 };
+
+// Returns the kUnknown error of a commit with `publish_id` whose outcome `cause` has hidden.
+Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id);
 
 }  // namespace zenith

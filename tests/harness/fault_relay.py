@@ -13,11 +13,15 @@ class RelayHandler(BaseHTTPRequestHandler):
         relay.paths.append(path)
         request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         connection = http.client.HTTPConnection("127.0.0.1", relay.target_port, timeout=120)
+
+        def forward():
+            connection.request(self.command, self.path, request_body, dict(self.headers))
+            return connection.getresponse()
+
         try:
             if relay.is_cut:
                 return
-            connection.request(self.command, self.path, request_body, dict(self.headers))
-            response = connection.getresponse()
+            response = relay.intercept(request_body, forward)
             status, body = relay.rewrite(path, response.status, response.read())
             if relay.is_cut:
                 return
@@ -45,6 +49,7 @@ class FaultRelay(ThreadingHTTPServer):
     """Set is_cut to drop everything, or rewrite(path, status, body) -> (status, body).
 
     A body that is shorter than the server's is sent as a truncated response.
+    intercept(request_body, forward) returns the response of forward(), or raises OSError.
     """
 
     request_queue_size = 256
@@ -58,6 +63,7 @@ class FaultRelay(ThreadingHTTPServer):
         self.is_cut = False
         self.drops_zenith_headers = False
         self.rewrite = lambda path, status, body: (status, body)
+        self.intercept = lambda request_body, forward: forward()
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def __exit__(self, *_):

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "catalog/revision_index.h"
 #include "catalog/tree_diff.h"
 #include "catalog/tree_operations.h"
 #include "format/key_list.h"
@@ -21,13 +20,13 @@ class ChangeReviewer {
         operations_(operations),
         base_{head_.revision, head_.root} {}
 
-  uint64_t head_revision() const { return head_.revision; }
   uint64_t base_revision() const { return base_.revision; }
 
   Status SelectBaseRevision(const std::string& name) {
     ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
                             ResolveRevisionName(reader_, head_.revision_index, name));
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex());
+    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                            RevisionIndex::Open(reader_, head_.revision_index));
     ZENITH_ASSIGN_OR_RETURN(base_, index.GetRevision(revision));
     return OkStatus();
   }
@@ -45,34 +44,18 @@ class ChangeReviewer {
     return *change.before != *change.after;
   }
 
-  StatusOr<bool> IsPublishIdApplied() const {
-    OriginClient& origin = draft_.origin();
-    ZENITH_ASSIGN_OR_RETURN(const std::string key_list_bytes, origin.GetObject(head_.key_list));
-    ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(key_list_bytes));
-    const PublisherKey* publisher = key_list.FindPublisher(origin.GetSigner());
-    if (publisher == nullptr) return false;
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex());
-    ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions(kRememberedPublishIdCount));
-    return std::ranges::any_of(records, [&](const RevisionRecord& record) {
-      return record.publisher == publisher->name && record.publish_id == origin.publish_id();
-    });
-  }
-
-  // Fails if applying the operations to `revision` would change its tree. The origin compares only
-  // their types and paths with those of the earlier commit.
-  Status CheckSameContent(uint64_t revision) const {
-    const std::string& publish_id = draft_.origin().publish_id();
-    if (revision > head_.revision) {
-      if (std::ranges::none_of(operations_, &Operation::AddsContent)) return OkStatus();
-      return NotFoundError(
-          "a concurrent command applied publish id {} as revision {}; repeat this one to compare "
-          "their content",
-          publish_id, revision);
+  // Returns a path at which applying the operations to the revision of `reply` would change its
+  // tree. The origin compares only their types and paths with those of the earlier commit.
+  StatusOr<std::optional<TreePath>> FindDifference(const CommitReply& reply) const {
+    Manifest applied = head_;
+    if (reply.revision > head_.revision) {
+      if (std::ranges::none_of(operations_, &Operation::AddsContent)) return std::nullopt;
+      ZENITH_ASSIGN_OR_RETURN(applied, draft_.origin().FetchCurrentManifest());
     }
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex());
-    ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(revision));
-    Manifest applied = head_;  // The current tree stands in for an expired one.
-    if (record) applied.root = record->root;
+    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                            RevisionIndex::Open(reader_, applied.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(reply.revision));
+    if (record) applied.root = record->root;  // The current tree stands in for an expired one.
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader_.LoadRoot(applied.root));
     std::vector<Operation> repeated;
     for (const Operation& operation : operations_) {
@@ -85,18 +68,14 @@ class ChangeReviewer {
                             PreviewChange(applied, repeated, /*detects_conflicts=*/false));
     ZENITH_ASSIGN_OR_RETURN(const auto difference,
                             FindContentDifference(reader_, root.get(), change.after.get()));
-    if (!difference) return OkStatus();
-    return AlreadyExistsError(
-        "publish id {} already names revision {}, which has other content at {}; nothing was "
-        "changed; use a new --publish-id",
-        publish_id, revision, Quote(FormatTreePath(*difference)));
+    const bool is_original_tree = record && applied.purge_revision < reply.revision;
+    if (!difference || is_original_tree || reply.already_applied) return difference;
+    // An attempt of this run may have made the revision, so a difference proves nothing.
+    return FailedPreconditionError("revision {} has expired, or a purge may have changed it",
+                                   reply.revision);
   }
 
  private:
-  StatusOr<RevisionIndex> OpenIndex() const {
-    return RevisionIndex::Open(reader_, head_.revision_index);
-  }
-
   Status CheckLinks(const TreeChange& change) const {
     ZENITH_ASSIGN_OR_RETURN(const auto broken_link,
                             FindBrokenLink(change, operations_, LinkSearch::kWholeChange));
@@ -130,6 +109,25 @@ class ChangeReviewer {
 
 }  // namespace
 
+StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin) {
+  const ObjectLoader loader = std::bind_front(&OriginClient::GetObject, &origin);
+  const Manifest& head = origin.base_manifest();
+  const TreeReader reader(loader);
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(auto records, index.ListRevisions(kRememberedPublishIdCount));
+  std::erase_if(records, [&](const RevisionRecord& record) {
+    return record.publish_id != origin.publish_id();
+  });
+  if (records.empty()) return std::nullopt;
+  ZENITH_ASSIGN_OR_RETURN(const std::set<std::string> names,
+                          ListPublisherNames(loader, head.key_list, origin.GetSigner()));
+  for (const RevisionRecord& record : records) {
+    if (names.contains(record.publisher)) return record;
+  }
+  return std::nullopt;
+}
+
 StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Operation> operations,
                                       std::span<const UploadObject> last_objects,
                                       const ReviewOptions& options, ChangeSummary* summary) {
@@ -143,7 +141,7 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
   if (summary != nullptr || !options.guard.force) {
     if (const StatusOr<bool> review = reviewer.ReviewChange(options.guard, summary); review.ok()) {
       changes_tree = *review;
-    } else if (!reviewer.IsPublishIdApplied().value_or(false)) {
+    } else if (!FindAppliedRecord(draft.origin()).value_or(std::nullopt)) {
       // A repeated command is not applied again, so it need not fit the current tree.
       return review.status();
     }
@@ -153,8 +151,16 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
   if (reply.state == CommitReply::State::kDryRun) {
     // The origin lacks the content of a dry run.
     reply.tree_changed = changes_tree.value_or(reply.tree_changed);
-  } else if (reply.already_applied || reply.revision <= reviewer.head_revision()) {
-    ZENITH_RETURN_IF_ERROR(reviewer.CheckSameContent(reply.revision));
+  } else if (reply.needs_comparison) {
+    const std::string& publish_id = draft.origin().publish_id();
+    const StatusOr<std::optional<TreePath>> difference = reviewer.FindDifference(reply);
+    if (!difference.ok()) return MakeUnknownOutcomeError(difference.status(), publish_id);
+    if (*difference) {
+      return AlreadyExistsError(
+          "publish id {} already names revision {}, which has other content at {}; nothing was "
+          "changed; use a new --publish-id",
+          publish_id, reply.revision, Quote(FormatTreePath(**difference)));
+    }
   }
   return reply;
 }

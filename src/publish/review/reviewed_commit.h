@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/revision_index.h"
 #include "publish/review/draft_store.h"
 #include "publish/review/loss_guard.h"
 
@@ -19,10 +20,13 @@ struct ReviewOptions {
   std::string message;  // For the revision log; may be empty.
 };
 
+// Returns the record of the base revision's history in which this publisher applied the publish id.
+StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin);
+
 // Computes the tree that `operations` give, refuses it if CheckForLoss or FindBrokenLink does, and
 // commits with the errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills
 // `summary` unless it is null. Returns kAlreadyExists if the publish id was applied earlier with
-// other content.
+// other content, and kUnknown if that cannot be decided.
 StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Operation> operations,
                                       std::span<const UploadObject> last_objects,
                                       const ReviewOptions& options, ChangeSummary* summary);

@@ -19,6 +19,7 @@ class FakeOrigin : public OriginClient {
   const std::string& publish_id() const override { return publish_id_; }
   PublicKey GetSigner() const override { return root_key_.public_key(); }
   const Manifest& base_manifest() const override { return manifest_; }
+  StatusOr<Manifest> FetchCurrentManifest() override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
   StatusOr<std::string> GetTraceIndex() override { return trace_index_; }
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override;

@@ -1,0 +1,172 @@
+"""With a reused --publish-id, exit code 0 still means that this very change is applied."""
+
+import json
+import shutil
+
+import pytest
+
+from harness import run_zenith, write_tree
+from harness.browsing import run_reader_command
+from harness.fault_relay import FaultRelay
+from harness.keys import change_keys, generate_key, list_keys
+
+REUSED_ID = ["--publish-id", "ticket-4711"]
+# In the envelope of docs/publish-protocol.md, the type follows the version and the signer's key.
+REQUEST_TYPE_OFFSET = len(b"zenith-publish\n") + 1 + 32
+COMMIT_REQUEST_TYPE = 4
+
+
+@pytest.fixture
+def cluster(cluster):
+    cluster.start_origin()
+    return cluster
+
+
+def add_publisher(cluster, public_key, name, *options, **run_options):
+    arguments = [public_key, "--publisher", name, "--prefix", "/app", *options]
+    return change_keys(cluster, "add", *arguments, **run_options)
+
+
+def read_file(cluster, path):
+    return run_reader_command(cluster, "cat", path).stdout
+
+
+def list_tags(cluster):
+    tags = json.loads(run_reader_command(cluster, "tag", "--json").stdout)
+    return {tag["name"]: tag["revision"] for tag in tags}
+
+
+def test_id_of_another_key_change_is_refused(cluster):
+    add_publisher(cluster, generate_key(cluster, "alice")[1], "alice")
+    bob_key = generate_key(cluster, "bob")[1]
+    add_publisher(cluster, bob_key, "bob", *REUSED_ID)
+    new_key, new_public_key = generate_key(cluster, "new")
+    keys = list_keys(cluster)
+    for arguments in (
+        ["revoke", "alice"],
+        ["revoke", "absent"],
+        ["add", bob_key, "--publisher", "bob", "--prefix", "/other"],
+        ["add", new_public_key, "--signing"],
+        ["rotate", "alice", new_public_key],
+        ["rotate", cluster.keys / "signing.pub", new_public_key],
+        ["rotate", cluster.trust_key, new_key],
+    ):
+        result = change_keys(cluster, *arguments, *REUSED_ID, expected_exit_code=1)
+        assert "nothing was changed" in result.stderr, arguments
+    replica_change = ["replicas", "change", cluster.origin.url, "--add", "http://127.0.0.1:1"]
+    root_option = ["--key", cluster.keys / "root.key"]
+    run_zenith(*replica_change, *root_option, *REUSED_ID, expected_exit_code=1)
+    assert list_keys(cluster) == keys
+
+
+def test_key_changes_can_be_repeated_while_they_are_in_effect(cluster):
+    alice_key, bob_key = (generate_key(cluster, name)[1] for name in ("alice", "bob"))
+    signing_key, signing_public_key = generate_key(cluster, "next")
+    shutil.copy(signing_key, cluster.keys / "signing.key")
+    add_publisher(cluster, alice_key, "alice")
+    url = cluster.origin.url
+    commands = [
+        ["key", "add", url, bob_key, "--publisher", "bob", "--prefix", "/app"],
+        ["key", "add", url, generate_key(cluster, "spare")[1], "--signing"],
+        ["key", "revoke", url, "alice"],
+        ["key", "rotate", url, cluster.keys / "signing.pub", signing_public_key],
+        ["replicas", "change", url, "--add", url, "--add", "http://127.0.0.1:1"],
+    ]
+
+    def run_command(index, **options):
+        arguments = ["--key", cluster.keys / "root.key", "--publish-id", f"id{index}", "--json"]
+        return run_zenith(*commands[index], *arguments, **options)
+
+    for is_repeated in (False, True):
+        for index in range(len(commands)):
+            result = json.loads(run_command(index).stdout)
+            assert (result["revision"], result["already_applied"]) == (index + 2, is_repeated)
+    add_publisher(cluster, alice_key, "alice")
+    assert "does not have this change" in run_command(2, expected_exit_code=1).stderr
+
+
+def publish_with_failed_commit(cluster, source, handle_commit, **options):
+    """Publishes through a relay that calls handle_commit(forward) instead of its first commit."""
+    with FaultRelay(cluster.origin.port) as relay:
+        handlers = [handle_commit]
+
+        def intercept(body, forward):
+            if body[REQUEST_TYPE_OFFSET:][:1] != bytes([COMMIT_REQUEST_TYPE]) or not handlers:
+                return forward()
+            handlers.pop()(forward)
+            raise ConnectionResetError()
+
+        relay.intercept = intercept
+        arguments = [source, "--path", "app", "--key", cluster.publisher_key, *REUSED_ID]
+        result = run_zenith("publish", relay.url, *arguments, **options)
+        assert not handlers
+        return result
+
+
+def test_retry_does_not_confirm_the_content_of_a_concurrent_command(cluster, tmp_path):
+    result = publish_with_failed_commit(
+        cluster,
+        write_tree(tmp_path / "second", {"tool": "second build"}),
+        lambda _: cluster.publish({"tool": "first build"}, "app", *REUSED_ID),
+        expected_exit_code=1,
+    )
+    assert 'other content at "/app/tool"' in result.stderr
+    assert read_file(cluster, "app/tool") == "first build"
+
+
+def test_retry_confirms_its_own_commit(cluster, tmp_path):
+    def commit_and_overwrite(forward):
+        forward().read()
+        cluster.publish({"tool": "hotfix"}, "app")
+
+    source = write_tree(tmp_path / "source", {"tool": "build"})
+    result = publish_with_failed_commit(cluster, source, commit_and_overwrite)
+    assert "revision 1 confirmed\n" in result.stdout
+    assert read_file(cluster, "app/tool") == "hotfix"
+
+
+def test_retry_after_a_purge_of_its_commit_reports_an_unknown_outcome(cluster, tmp_path):
+    def commit_and_purge(forward):
+        forward().read()
+        cluster.run_publisher_command("purge", "app/secret")
+
+    source = write_tree(tmp_path / "source", {"tool": "build", "secret": "password" * 20})
+    result = publish_with_failed_commit(cluster, source, commit_and_purge, expected_exit_code=1)
+    assert "may or may not be committed" in result.stderr
+
+
+def test_id_is_refused_for_a_change_that_differs_beyond_the_logged_description(cluster):
+    links = [f"--symlink=packages/x86_64-el9/package{index:02}=/usr" for index in range(40)]
+
+    def publish_links(tag, **options):
+        cluster.run_publisher_command("publish", *links, "--tag", tag, *REUSED_ID, **options)
+
+    publish_links("v1")
+    publish_links("v2", expected_exit_code=1)
+    publish_links("v1")
+    assert list_tags(cluster) == {"v1": 1}
+
+
+@pytest.mark.parametrize("rotates_key", [False, True])
+def test_id_is_applied_once_across_a_new_publisher_name(cluster, tmp_path, rotates_key):
+    key, public_key = generate_key(cluster, "alice")
+    add_publisher(cluster, public_key, "alice")
+    source = write_tree(tmp_path / "source", {"tool": "build"})
+    publish = ["publish", cluster.origin.url, source, "--path", "app", "--json", *REUSED_ID]
+    run_zenith(*publish, "--key", key)
+    # Another publisher has its own ids.
+    cluster.publish({"tool": "hotfix"}, "app", *REUSED_ID)
+    add_publisher(cluster, public_key, "alice.smith")
+    if rotates_key:
+        key, public_key = generate_key(cluster, "next")
+        change_keys(cluster, "rotate", "alice.smith", public_key)
+    assert json.loads(run_zenith(*publish, "--key", key).stdout)["already_applied"]
+    assert read_file(cluster, "app/tool") == "hotfix"
+
+
+def test_tag_of_the_current_revision_can_be_repeated(cluster):
+    cluster.publish({"tool": "build"}, "app")
+    for _ in range(2):
+        cluster.run_publisher_command("tag", "stable", *REUSED_ID)
+    cluster.run_publisher_command("tag", "other", *REUSED_ID, expected_exit_code=1)
+    assert list_tags(cluster) == {"stable": 1}
