@@ -1,6 +1,7 @@
 """Damage that no reader has met yet must not end up in a confirmed change."""
 
 import os
+import shutil
 
 import pytest
 
@@ -12,6 +13,7 @@ from harness.repositories import (
     find_largest_object,
     generate_release,
     get_status,
+    list_objects,
     list_root,
 )
 
@@ -161,3 +163,62 @@ def test_origin_repairs_content_before_it_copies_it(cluster, upstream_relay, dam
     damage_file(find_largest_object(cluster.origin))
     cluster.run_publisher_command("cp", "first", "copy")
     assert check_directory(cluster, cluster.origin)["damaged"] == 0
+
+
+@pytest.mark.parametrize("is_manifest_newer", [False, True])
+def test_resumed_sync_replaces_a_pack_that_was_corrupted_meanwhile(
+    cluster, upstream_relay, is_manifest_newer
+):
+    (replica,) = cluster.replicas
+    replica.stop()
+    publish_unconfirmed(cluster, "second")
+    name = max(
+        (path.relative_to(cluster.origin.directory)
+         for path in list_objects(cluster.origin.directory)),
+        key=lambda name: (not (replica.directory / name).exists(),
+                          (cluster.origin.directory / name).stat().st_size),
+    )
+    (replica.directory / name).parent.mkdir(exist_ok=True)
+    corrupt_file(shutil.copy(cluster.origin.directory / name, replica.directory / name))
+    if is_manifest_newer:
+        # The pack's ctime then precedes that of the manifest, as after a commit without it.
+        os.utime(replica.directory / "manifest")
+    replica.start()
+    publish(cluster, "second")
+    assert check_directory(cluster, replica)["damaged"] == 0
+
+
+@DAMAGE_FUNCTIONS
+def test_replica_fetches_a_pack_of_an_expired_release_that_is_published_again(cluster, damage_file):
+    (replica,) = start_group(cluster, 1)
+    files = {f"lib/{index}": os.urandom(100) for index in range(3000)}
+    source = write_tree(cluster.directory / "release", files)
+    cluster.publish(source, "first")
+    cluster.run_publisher_command("rm", "first")
+    cluster.run_publisher_command("gc", "--keep", "0")
+    replica.stop()
+    damage_file(find_largest_object(replica))
+    replica.start()
+    cluster.publish(source, "again")
+    assert check_directory(cluster, replica)["damaged"] == 0
+
+
+def test_replica_confirms_nothing_until_its_check_at_start_has_finished(cluster, upstream_relay):
+    (replica,) = cluster.replicas
+    cluster.publish({"file": "Later commits do not read the catalogs of `first`."}, "second")
+    replica.stop()
+    *_, catalog, pack = sorted(list_objects(replica.directory), key=lambda p: p.stat().st_size)
+    pack.unlink()
+    # Opening a FIFO blocks the check, like a tree that takes minutes to walk.
+    saved_catalog, fifo = catalog.rename(cluster.directory / "catalog"), cluster.directory / "fifo"
+    os.mkfifo(fifo)
+    os.link(fifo, catalog)
+    try:
+        replica.start().wait_for_revision(2)
+        publish_unconfirmed(cluster, "third")
+    finally:
+        saved_catalog.replace(catalog)
+        descriptor = os.open(fifo, os.O_RDWR)
+    publish(cluster, "third")
+    os.close(descriptor)
+    assert check_directory(cluster, replica)["damaged"] == 0

@@ -8,6 +8,8 @@ import pytest
 from harness import run_zenith, write_tree
 from harness.browsing import run_reader_command
 from harness.keys import change_keys, generate_key, list_keys
+from harness.replication import start_group
+from harness.repositories import wait_for_voters
 
 
 def expect_publish_reaches_mount(cluster, mount, content):
@@ -126,3 +128,26 @@ def test_a_lost_signing_key_is_replaced_with_the_root_key(cluster):
     cluster.publish({"file": "new"}, "/a")
     result = run_reader_command(cluster, "cat", "/a/file")
     assert result.stdout == "new"
+
+
+def add_large_publisher_keys(cluster, root):
+    """Adds key lists of 600 kB, which together exceed the size of a request."""
+    _, public_key = generate_key(cluster, "large")
+    prefixes = [f"--prefix=/{index}/{'/'.join(['x' * 200] * 10)}" for index in range(300)]
+    for index in range(8):
+        change_keys(cluster, "add", public_key, "--publisher", f"n{index}", *prefixes, root=root)
+
+
+@pytest.mark.parametrize("root", ["root", "root2"])
+def test_servers_restart_after_a_long_history_of_key_lists(cluster, root, old_binary):
+    old_replica, *_ = start_group(cluster, 2)
+    if root == "root2":
+        change_keys(cluster, "rotate", cluster.trust_key, generate_key(cluster, root)[0])
+    add_large_publisher_keys(cluster, root)
+    # A replica of an earlier release loads no key list of an offer from its own disk.
+    if root == "root":
+        old_replica.binary = old_binary
+    for server in (*cluster.replicas, cluster.origin):
+        server.restart()
+    cluster.publish({"file": "confirmed"}, "/app")
+    wait_for_voters(cluster.replicas)

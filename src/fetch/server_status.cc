@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/bounded_json.h"
 #include "base/thread_pool.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
@@ -14,7 +15,6 @@ namespace zenith {
 namespace {
 
 constexpr int kMaxConcurrentRequests = 32;
-constexpr int kMaxJsonDepth = 32;
 constexpr uint64_t kMaxKeyListSteps = 1024;
 
 StatusOr<std::string> FetchResource(HttpClient& client, const Url& base_url, std::string_view path,
@@ -31,12 +31,8 @@ StatusOr<nlohmann::json> FetchStatus(HttpClient& client, const std::string& text
   ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(text));
   const StatusOr<std::string> body = FetchResource(client, url, kStatusUrlPath, timeout);
   if (body.ok()) {
-    // Printing a value recurses, so deep nesting is dropped.
-    const auto is_shallow = [](int depth, auto /*event*/, auto& /*value*/) {
-      return depth < kMaxJsonDepth;
-    };
-    nlohmann::json status = nlohmann::json::parse(*body, is_shallow, /*allow_exceptions=*/false);
-    if (status.is_object()) return status;
+    StatusOr<nlohmann::json> status = ParseBoundedJson(*body);
+    if (status.ok() && status->is_object()) return status;
     return DataLossError("the status is not a JSON object");
   }
   if (!absl::IsNotFound(body.status())) return body.status();

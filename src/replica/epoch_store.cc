@@ -1,22 +1,35 @@
 #include "replica/epoch_store.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
-#include "format/trust.h"
 #include "replica/json_decoding.h"
 #include "replica/signed_message.h"
+#include "replica/verified_head.h"
 
 namespace zenith {
 namespace {
 
 constexpr std::string_view kOfferType = "zenith-epoch 1";
 constexpr std::string_view kFileType = "zenith-epoch-record 1";
+// In hexadecimal, these fit into the 8 MiB that every release accepts as a request body.
+constexpr uint64_t kMaxIncludedKeyListBytes = 3840 * kKiB;
+constexpr size_t kMaxIncludedKeyListCount = 1024;
+// An origin of 0.3.0 includes all its key lists.
+constexpr size_t kMaxOfferValueCount = 65'536;
 
 nlohmann::json EncodeRecord(const EpochOffer& offer) {
-  return {{"epoch", EncodeEpoch(offer.epoch)}, {"replica_urls", offer.replica_urls}};
+  nlohmann::json value = {{"epoch", EncodeEpoch(offer.epoch)},
+                          {"replica_urls", offer.replica_urls}};
+  if (offer.key_list) value["key_list"] = offer.key_list->ToHex();
+  return value;
 }
 
-EpochOffer DecodeRecord(const nlohmann::json& value) {
-  return {DecodeEpoch(value.at("epoch")), value.at("replica_urls").get<std::vector<std::string>>()};
+StatusOr<EpochOffer> DecodeRecord(const nlohmann::json& value) {
+  EpochOffer offer{DecodeEpoch(value.at("epoch")),
+                   value.at("replica_urls").get<std::vector<std::string>>()};
+  ZENITH_ASSIGN_OR_RETURN(offer.key_list, DecodeOptionalHash(value, "key_list"));
+  return offer;
 }
 
 std::string MakeFileHeader(std::string_view body) {
@@ -29,21 +42,87 @@ StatusOr<EpochOffer> DecodeFile(std::string_view text) {
   return DecodeJson<EpochOffer>("epoch record", body, DecodeRecord);
 }
 
-// Returns the key list of the manifest that an offer includes.
-StatusOr<KeyList> VerifyIncludedManifest(const nlohmann::json& payload,
-                                         const PublicKey& trusted_root) {
-  const auto load_key_list = [&](const ObjectRef& object) -> StatusOr<std::string> {
-    const nlohmann::json& key_lists = payload.at("key_lists");
-    const auto found = key_lists.find(object.hash.ToHex());
-    if (found == key_lists.end() || !found->is_string()) {
-      return InvalidArgumentError("the epoch offer lacks key list {}", object.hash);
+// Returns the list `newest`, and its predecessors back to the last list of the oldest root key
+// within the limits. Verification stops at a list with the trusted root key, so it needs no others.
+StatusOr<nlohmann::json> EncodeKeyLists(ObjectStore& objects, const ObjectRef& newest) {
+  std::vector<std::pair<Hash, std::string>> lists;
+  size_t needed_count = 1;
+  uint64_t byte_count = 0;
+  bool follows_rotation = false;
+  for (std::optional<ObjectRef> next = newest; next && lists.size() < kMaxIncludedKeyListCount;) {
+    byte_count += next->size;
+    if (byte_count > kMaxIncludedKeyListBytes) break;
+    ZENITH_ASSIGN_OR_RETURN(std::string bytes, objects.Get(*next));
+    ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(bytes));
+    lists.emplace_back(next->hash, std::move(bytes));
+    if (follows_rotation) needed_count = lists.size();
+    follows_rotation = key_list.previous_root_key.has_value();
+    next = key_list.previous;
+  }
+  lists.resize(needed_count);
+  nlohmann::json encoded;
+  for (const auto& [hash, bytes] : lists) encoded[hash.ToHex()] = EncodeHex(bytes);
+  return encoded;
+}
+
+// Returns a loader of the lists in `key_lists`, and otherwise of those in `objects`.
+ObjectLoader MakeKeyListLoader(const nlohmann::json& key_lists, ObjectStore& objects) {
+  return [&](const ObjectRef& object) -> StatusOr<std::string> {
+    if (object.size > kMaxKeyListBytes) {
+      return DataLossError("key list {} is too large", object.hash);
     }
-    return DecodeHex(found->get<std::string>()).value_or("");
+    const auto found = key_lists.find(object.hash.ToHex());
+    if (found != key_lists.end() && found->is_string()) {
+      return DecodeHex(found->get_ref<const std::string&>()).value_or("");
+    }
+    if (StatusOr<std::string> bytes = objects.Get(object); bytes.ok()) return bytes;
+    return InvalidArgumentError("the epoch offer lacks key list {}", object.hash);
   };
-  ZENITH_ASSIGN_OR_RETURN(VerifiedManifest verified,
-                          VerifyManifest(payload.at("manifest").get<std::string>(), trusted_root,
-                                         nullptr, load_key_list));
-  return std::move(verified.key_list);
+}
+
+Status MakeUnlistedKeyError(const PublicKey& signer, const KeyList& list) {
+  return UnauthenticatedError("key {} is not a signing key of key list {}", signer.ToHex(),
+                              list.number);
+}
+
+// Fails unless the key list of `offered` may authorize `signer`, which that of `current` omits.
+Status VerifyNewSigner(const PublicKey& signer, const VerifiedManifest& offered,
+                       const VerifiedManifest& current, const ObjectLoader& loader) {
+  const KeyList& list = current.key_list;
+  if (std::ranges::count(list.revoked_signing_keys, signer, &RevokedSigningKey::key) > 0) {
+    return UnauthenticatedError(
+        "{}, which revokes it; if the origin has lost that key change, repeat it",
+        MakeUnlistedKeyError(signer, list));
+  }
+  if (offered.key_list.number < list.number) return MakeUnlistedKeyError(signer, list);
+  PublicKey newest_root = list.root_key;
+  if (!current.lost_rotation_chain.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(const KeyList lost, DecodeKeyList(current.lost_rotation_chain.front()));
+    newest_root = lost.root_key;
+  }
+  const Status status = VerifyManifest(offered.bytes, newest_root, nullptr, loader).status();
+  return AddContext(status, fmt::format("key list {} may be signed by a retired root key",
+                                        offered.key_list.number));
+}
+
+Status VerifySigner(const PublicKey& signer, std::string_view manifest_text,
+                    const Repository& repository, const PublicKey& trusted_root,
+                    const ObjectLoader& loader) {
+  const StatusOr<VerifiedManifest> offered =
+      VerifyManifest(manifest_text, trusted_root, nullptr, loader);
+  const auto head = repository.GetHead();
+  if (head == nullptr || absl::IsUnauthenticated(offered.status())) {
+    ZENITH_RETURN_IF_ERROR(offered.status());
+  } else {
+    ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest current,
+                            VerifyHeadManifest(repository, *head, trusted_root, loader));
+    // The origin may be behind, or ahead by more key lists than an offer includes.
+    if (current.key_list.HasSigningKey(signer)) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(offered.status());
+    ZENITH_RETURN_IF_ERROR(VerifyNewSigner(signer, *offered, current, loader));
+  }
+  const KeyList& list = offered->key_list;
+  return list.HasSigningKey(signer) ? OkStatus() : MakeUnlistedKeyError(signer, list);
 }
 
 }  // namespace
@@ -54,12 +133,8 @@ StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repo
   nlohmann::json payload = EncodeRecord(offer);
   payload["admitted_instance"] = offer.admitted_instance;
   payload["manifest"] = head->text;
-  for (std::optional<ObjectRef> next = head->manifest.key_list; next;) {
-    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, repository.objects().Get(*next));
-    ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(bytes));
-    payload["key_lists"][next->hash.ToHex()] = EncodeHex(bytes);
-    next = key_list.previous;
-  }
+  ZENITH_ASSIGN_OR_RETURN(payload["key_lists"],
+                          EncodeKeyLists(repository.objects(), head->manifest.key_list));
   return EncodeSignedMessage(kOfferType, SerializeJson(payload), signing_key);
 }
 
@@ -67,31 +142,31 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
                                       const PublicKey& trusted_root) {
   ZENITH_ASSIGN_OR_RETURN(const SignedMessage envelope, DecodeSignedMessage(kOfferType, message));
   const auto verify = [&](const nlohmann::json& payload) -> StatusOr<EpochOffer> {
-    ZENITH_ASSIGN_OR_RETURN(KeyList key_list, VerifyIncludedManifest(payload, trusted_root));
-    if (const std::shared_ptr<const RepositoryHead> head = repository.GetHead()) {
-      if (head->key_list.repository_name != key_list.repository_name) {
-        return FailedPreconditionError("this replica holds repository {}, not {}",
-                                       head->key_list.repository_name, key_list.repository_name);
-      }
-      if (head->key_list.number > key_list.number) key_list = head->key_list;
+    const auto& text = payload.at("manifest").get_ref<const std::string&>();
+    ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
+    const std::shared_ptr<const RepositoryHead> head = repository.GetHead();
+    if (head != nullptr && head->manifest.repository_name != manifest.repository_name) {
+      return FailedPreconditionError("this replica holds repository {}, not {}",
+                                     head->manifest.repository_name, manifest.repository_name);
     }
-    if (!key_list.HasSigningKey(envelope.signer)) {
-      return UnauthenticatedError("key {} is not a signing key of key list {}",
-                                  envelope.signer.ToHex(), key_list.number);
-    }
-    EpochOffer offer = DecodeRecord(payload);
+    ZENITH_RETURN_IF_ERROR(
+        VerifySigner(envelope.signer, text, repository, trusted_root,
+                     MakeKeyListLoader(payload.at("key_lists"), repository.objects())));
+    ZENITH_ASSIGN_OR_RETURN(EpochOffer offer, DecodeRecord(payload));
+    offer.key_list = manifest.key_list.hash;
     offer.admitted_instance = payload.at("admitted_instance").get<std::string>();
     return offer;
   };
-  return DecodeJson<EpochOffer>("epoch offer", envelope.payload, verify);
+  return DecodeJson<EpochOffer>("epoch offer", envelope.payload, verify, kMaxOfferValueCount);
 }
 
 EpochStore::EpochStore(Repository* repository)
-    : file_system_(repository->file_system()), path_(repository->state_directory() + "/epoch") {
-  const StatusOr<std::string> text = ReadFile(file_system_, path_, kMiB);
+    : repository_(*repository), path_(repository->state_directory() + "/epoch") {
+  const StatusOr<std::string> text = ReadFile(repository_.file_system(), path_, kMiB);
   const StatusOr<EpochOffer> record = text.ok() ? DecodeFile(*text) : text.status();
   if (record.ok()) {
     epoch_ = record->epoch;
+    key_list_ = record->key_list;
     replica_urls_ = record->replica_urls;
   } else if (!absl::IsNotFound(record.status())) {
     was_corrupt_ = true;
@@ -104,6 +179,12 @@ std::optional<Epoch> EpochStore::GetEpoch() const {
   return epoch_;
 }
 
+std::optional<EpochHistory> EpochStore::GetHistory() const {
+  const MutexLock lock(mutex_);
+  if (!epoch_ || !key_list_) return std::nullopt;
+  return EpochHistory{*epoch_, *key_list_};
+}
+
 std::vector<std::string> EpochStore::GetReplicaUrls() const {
   const MutexLock lock(mutex_);
   return replica_urls_;
@@ -111,16 +192,20 @@ std::vector<std::string> EpochStore::GetReplicaUrls() const {
 
 Status EpochStore::WriteRecord(const EpochOffer& offer) {
   const std::string body = SerializeJson(EncodeRecord(offer)) + "\n";
-  ZENITH_RETURN_IF_ERROR(WriteFileDurably(file_system_, path_, MakeFileHeader(body) + body));
+  ZENITH_RETURN_IF_ERROR(
+      WriteFileDurably(repository_.file_system(), path_, MakeFileHeader(body) + body));
   const MutexLock lock(mutex_);
   epoch_ = offer.epoch;
+  key_list_ = offer.key_list;
   replica_urls_ = offer.replica_urls;
   return OkStatus();
 }
 
 Status EpochStore::Store(const EpochOffer& offer) {
   const MutexLock write_lock(write_mutex_);
-  return WriteRecord(offer);
+  EpochOffer record = offer;
+  if (const auto head = repository_.GetHead()) record.key_list = head->manifest.key_list.hash;
+  return WriteRecord(record);
 }
 
 StatusOr<bool> EpochStore::Accept(const EpochOffer& offer) {

@@ -8,7 +8,7 @@
 
 #include "base/mutex.h"
 #include "base/signing.h"
-#include "replica/epoch.h"
+#include "replica/epoch_history.h"
 #include "replica/repository.h"
 
 namespace zenith {
@@ -25,13 +25,16 @@ struct EpochOffer {
   Epoch epoch;
   std::vector<std::string> replica_urls;  // The origin's --replica options.
   std::string admitted_instance;          // The replica process that may vote from now on, if any.
+  std::optional<Hash> key_list;           // See EpochHistory. VerifyEpochOffer and Store set it.
 };
 
-// Includes the manifest and key lists of `repository`, so that an empty replica can verify it.
+// Includes the manifest and key list of `repository`, so that an empty replica can verify it, and
+// earlier lists back to a rotation of the root key, as far as they fit into a request.
 StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repository,
                                        const PrivateKey& signing_key);
 
-// Accepts a message only from a signing key of the newest key list that either side has.
+// Accepts a message only from a signing key of the repository's key list, or of a list that is at
+// least as new and that no retired root key has signed.
 StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repository,
                                       const PublicKey& trusted_root);
 
@@ -42,6 +45,7 @@ class EpochStore {
   explicit EpochStore(Repository* repository);
 
   std::optional<Epoch> GetEpoch() const;
+  std::optional<EpochHistory> GetHistory() const;
   std::vector<std::string> GetReplicaUrls() const;
   bool was_corrupt() const { return was_corrupt_; }
 
@@ -53,12 +57,13 @@ class EpochStore {
  private:
   Status WriteRecord(const EpochOffer& offer);
 
-  FileSystem& file_system_;
+  const Repository& repository_;
   const std::string path_;
   bool was_corrupt_ = false;
   Mutex write_mutex_;
   mutable Mutex mutex_;
   std::optional<Epoch> epoch_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Hash> key_list_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> replica_urls_ ABSL_GUARDED_BY(mutex_);
 };
 

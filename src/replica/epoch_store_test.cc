@@ -5,7 +5,9 @@
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
 #include "replica/node_status.h"
+#include "replica/signed_message.h"
 #include "replica/testing/test_publisher.h"
+#include "replica/verified_head.h"
 
 namespace zenith {
 namespace {
@@ -14,6 +16,30 @@ class EpochStoreTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK(origin_->Commit(publisher_.Publish({}), publisher_.GetSyncOptions()));
+  }
+
+  // Commits a successor of the key list of `repository` that names only the given keys.
+  void ChangeKeys(Repository& repository, const PrivateKey& root_key, const PrivateKey& signing_key,
+                  const PrivateKey* previous_root_key = nullptr) {
+    Manifest manifest = repository.GetHead()->manifest;
+    KeyList list{.repository_name = manifest.repository_name,
+                 .number = ++manifest.key_list_number,
+                 .previous = manifest.key_list,
+                 .root_key = root_key.public_key(),
+                 .signing_keys = {signing_key.public_key()}};
+    if (previous_root_key != nullptr) list.previous_root_key = previous_root_key->public_key();
+    manifest.key_list = WriteObject(publisher_.objects().GetWriter(),
+                                    EncodeKeyList(list, root_key, previous_root_key))
+                            .value();
+    ++manifest.revision;
+    ASSERT_OK(
+        repository.Commit(EncodeManifest(manifest, signing_key), publisher_.GetSyncOptions()));
+  }
+
+  Status VerifyOfferOf(const PrivateKey& signing_key) {
+    return VerifyEpochOffer(EncodeEpochOffer(offer_, *origin_, signing_key).value(), *replica_,
+                            publisher_.root_key().public_key())
+        .status();
   }
 
   TemporaryDirectory directory_;
@@ -69,6 +95,61 @@ TEST_F(EpochStoreTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
     corrupt[index] ^= 1;
     EXPECT_FALSE(VerifyEpochOffer(corrupt, *replica_, root).ok()) << index;
   }
+}
+
+TEST_F(EpochStoreTest, RetiredRootKeyAuthorizesNoOffer) {
+  const PrivateKey& old_root = publisher_.root_key();
+  const PrivateKey new_root = PrivateKey::Generate();
+  const std::string first_manifest = origin_->GetHead()->text;
+  ASSERT_OK(replica_->Commit(first_manifest, publisher_.GetSyncOptions()));
+  ChangeKeys(*replica_, new_root, publisher_.signing_key(), &old_root);
+  EXPECT_OK(VerifyOfferOf(publisher_.signing_key())) << "an origin that is behind";
+
+  const PrivateKey other_key = PrivateKey::Generate();
+  for (int count = 0; count < 2; ++count) {
+    ChangeKeys(*origin_, old_root, other_key);
+    EXPECT_THAT(GetMessage(VerifyOfferOf(other_key)), testing::HasSubstr("retired root"));
+  }
+
+  // The replica follows an origin that has lost the rotation.
+  const ObjectLoader loader = publisher_.objects().GetLoader();
+  VerifiedManifest reverted =
+      VerifyManifest(first_manifest, old_root.public_key(), nullptr, loader).value();
+  reverted.lost_rotation_chain =
+      VerifyManifest(replica_->GetHead()->text, old_root.public_key(), nullptr, loader)
+          ->key_list_chain;
+  ASSERT_OK(RecordLostRotation(*replica_, reverted));
+  ASSERT_OK(replica_->Commit(first_manifest));
+  EXPECT_THAT(GetMessage(VerifyOfferOf(other_key)), testing::HasSubstr("retired root"));
+
+  ASSERT_OK(origin_->Commit(first_manifest));
+  ChangeKeys(*origin_, new_root, other_key, &old_root);
+  EXPECT_OK(VerifyOfferOf(other_key)) << "the repeated rotation";
+}
+
+TEST_F(EpochStoreTest, EmptyReplicaFollowsRotationsOfTheRootKey) {
+  const PrivateKey second_root = PrivateKey::Generate();
+  const PrivateKey third_root = PrivateKey::Generate();
+  const PrivateKey key = PrivateKey::Generate();
+  ChangeKeys(*origin_, second_root, key, &publisher_.root_key());
+  ChangeKeys(*origin_, third_root, key, &second_root);
+  ChangeKeys(*origin_, third_root, key);
+  EXPECT_OK(VerifyOfferOf(key));
+}
+
+TEST_F(EpochStoreTest, RefusesOfferWithTooManyValuesBeforeParsingIt) {
+  std::string payload = "[{}";
+  for (int index = 0; index < 100'000; ++index) payload += ",{}";
+  const std::string message =
+      EncodeSignedMessage("zenith-epoch 1", payload + "]", PrivateKey::Generate());
+  EXPECT_THAT(VerifyEpochOffer(message, *replica_, publisher_.root_key().public_key()),
+              HasError(StatusCode::kDataLoss, "more than 65536 values"));
+}
+
+TEST_F(EpochStoreTest, RecordKeepsTheKeyListOfItsOrigin) {
+  ASSERT_OK(EpochStore(origin_.get()).Store(offer_));
+  EXPECT_EQ(EpochStore(origin_.get()).GetHistory().value().key_list,
+            origin_->GetHead()->manifest.key_list.hash);
 }
 
 TEST_F(EpochStoreTest, StatusIsRefusedIfCorruptOrReplayed) {

@@ -5,7 +5,8 @@
 #include <optional>
 #include <string_view>
 
-#include "base/json.h"
+#include "base/bounded_json.h"
+#include "base/hash.h"
 #include "base/status.h"
 #include "replica/epoch.h"
 
@@ -13,12 +14,12 @@ namespace zenith {
 
 // Parses `text` and returns what `decode` makes of it. A missing or mistyped field is kDataLoss.
 template <typename T, typename Function>
-StatusOr<T> DecodeJson(std::string_view description, std::string_view text,
-                       const Function& decode) {
-  // Serializing and copying recurse, so the depth is limited.
-  const auto limit_depth = [](int depth, auto /*event*/, auto& /*value*/) { return depth < 8; };
+StatusOr<T> DecodeJson(std::string_view description, std::string_view text, const Function& decode,
+                       size_t max_value_count = kUnlimitedJsonValues) {
+  StatusOr<nlohmann::json> value = ParseBoundedJson(text, max_value_count);
+  if (!value.ok()) return DataLossError("malformed {}: {}", description, value.status());
   try {
-    return decode(nlohmann::json::parse(text, limit_depth));
+    return decode(*std::move(value));
   } catch (const nlohmann::json::exception& error) {
     return DataLossError("malformed {}: {}", description, error.what());
   }
@@ -35,6 +36,12 @@ inline uint64_t DecodeNumber(const nlohmann::json& value) {
 
 inline std::optional<uint64_t> DecodeOptionalNumber(const nlohmann::json& value) {
   return value.is_null() ? std::nullopt : std::optional(DecodeNumber(value));
+}
+
+inline StatusOr<std::optional<Hash>> DecodeOptionalHash(const nlohmann::json& object,
+                                                        const char* key) {
+  if (!object.contains(key)) return std::nullopt;
+  return Hash::FromHex(object.at(key).get<std::string>());
 }
 
 inline nlohmann::json EncodeEpoch(const Epoch& epoch) {

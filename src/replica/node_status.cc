@@ -31,10 +31,8 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
                        status.epoch->last_revision.value_or(0) > status.epoch->limit)) {
     return DataLossError("the status has an epoch with invalid limit {}", status.epoch->limit);
   }
-  if (value.contains("missing_object")) {
-    ZENITH_ASSIGN_OR_RETURN(status.missing_object,
-                            Hash::FromHex(value.at("missing_object").get<std::string>()));
-  }
+  ZENITH_ASSIGN_OR_RETURN(status.epoch_key_list, DecodeOptionalHash(value, "epoch_key_list"));
+  ZENITH_ASSIGN_OR_RETURN(status.missing_object, DecodeOptionalHash(value, "missing_object"));
   for (const nlohmann::json& peer : value.at(GetPeersKey(status))) {
     status.peers.push_back({peer.at("url").get<std::string>(),
                             DecodeOptionalNumber(peer.at("revision")),
@@ -70,6 +68,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
     value["repository"] = manifest->repository_name;
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;
   }
+  if (status.epoch_key_list) value["epoch_key_list"] = status.epoch_key_list->ToHex();
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
   nlohmann::json& peers = value[GetPeersKey(status)];
   peers = nlohmann::json::array();

@@ -31,6 +31,7 @@ struct NodeStatus {
   std::optional<uint64_t> revision;
   std::string manifest;
   std::optional<Epoch> epoch;
+  std::optional<Hash> epoch_key_list;     // Of a replica. See EpochHistory.
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
 
   bool is_serving = false;             // It answers requests for the manifest.

@@ -9,6 +9,8 @@
 namespace zenith {
 namespace {
 
+constexpr ModelBounds kLostRotation{
+    .start_count = 3, .disk_loss_count = 2, .reserved_count = 1, .has_rotation = true};
 constexpr ModelBounds kThreeReplicas{.replica_count = 3, .start_count = 3, .disk_loss_count = 2};
 constexpr ModelBounds kTwoOrigins{.replica_count = 3, .origin_count = 2, .start_count = 2};
 
@@ -90,6 +92,12 @@ TEST(ProtocolModelTest, FailsIfRecoveryAcceptsMinority) {
 
 TEST(ProtocolModelTest, FailsIfRestartedReplicasCountAsVoters) {
   EXPECT_NE(FindViolation(kThreeReplicas, Weakening::kRestartedReplicasVote), Violation::kNone);
+}
+
+TEST(ProtocolModelTest, IsSafeIfRotationIsLost) { ExpectSafe(kLostRotation); }
+
+TEST(ProtocolModelTest, LosesPublishIfLostRotationVoidsLaterEpoch) {
+  EXPECT_EQ(FindViolation(kLostRotation, Weakening::kLostRotationVoids), Violation::kLostPublish);
 }
 
 TEST(ProtocolModelTest, FailsBeyondFaultAssumption) {

@@ -57,6 +57,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     });
     catch_up_thread_ = std::jthread([this] {
       CatchUpAndServe();
+      WaitForStoreCheck();
       ReportLag();
     });
     return OkStatus();
@@ -102,9 +103,11 @@ class ReplicaServerImpl final : public ReplicaServer {
   }
 
   void AddStatus(NodeStatus& status) const {
-    status.is_voter = is_admitted_ && status.is_serving;
+    status.is_voter = is_admitted_ && status.is_serving && is_store_checked_;
     status.missing_object = synchronizer_.GetMissingObject();
-    status.epoch = epochs_.GetEpoch();
+    const std::optional<EpochHistory> history = epochs_.GetHistory();
+    status.epoch = history ? history->epoch : epochs_.GetEpoch();
+    if (history) status.epoch_key_list = history->key_list;
     status.replica_urls = status.epoch ? epochs_.GetReplicaUrls() : catch_up_.GetDiscoveredUrls();
     status.error = GetMessage(GetCatchUpStatus());
     FollowerProgress progress = follower_.GetProgress();
@@ -147,11 +150,19 @@ class ReplicaServerImpl final : public ReplicaServer {
       ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
     }
     ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(upstreams_.ListUrls()));
+    return RepairHead();
+  }
+
+  Status RepairHead() {
+    const bool is_check_finished = scrubber_.HasCheckedHead();
     const SweepBlocker sweep_blocker(&repository_->leases());
     const Status repair = RepairObjects(repository_->GetHead()->manifest);
     // Serve despite kNotFound: no source has that object, so waiting would only keep the other
     // objects offline.
-    if (repair.ok() || absl::IsNotFound(repair)) return OkStatus();
+    if (repair.ok() || absl::IsNotFound(repair)) {
+      is_store_checked_ = is_check_finished;
+      return OkStatus();
+    }
     return UnavailableError("waiting for a source of {} absent or corrupt objects: {}",
                             repository_->objects().GetCorruptCount(), repair);
   }
@@ -179,6 +190,14 @@ class ReplicaServerImpl final : public ReplicaServer {
     }
   }
 
+  // A large tree is served before its check at start has finished, but confirms only afterwards.
+  void WaitForStoreCheck() {
+    while (!is_store_checked_ &&
+           SleepUnlessStopped(replica_tuning::kCatchUpRetryDelay, stop_token_)) {
+      if (scrubber_.HasCheckedHead()) RepairHead().IgnoreError();
+    }
+  }
+
   void ReportLag() const {
     Gauge& lag = GetGauge("zenith_replica_lag_seconds",
                           "For how long an upstream has offered a revision that is not stored.");
@@ -193,6 +212,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::atomic<bool> is_admitted_ = false;
+  std::atomic<bool> is_store_checked_ = false;
 
   mutable Mutex mutex_;
   Status catch_up_status_ ABSL_GUARDED_BY(mutex_) = UnavailableError("syncing with the upstreams");

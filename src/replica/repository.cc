@@ -227,7 +227,10 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
   StatusOr<std::string> bytes = NotFoundError("object {} is absent", object.hash);
   if (reference.kind == ObjectKind::kPack) {
     ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects_->Contains(object));
-    if (is_present) return std::vector<Reference>();
+    const Status verification = is_present ? objects_->Verify(object.hash) : bytes.status();
+    if (verification.ok()) return std::vector<Reference>();
+    // An unreadable file has a corruption mark too, and is replaced like a corrupt one.
+    if (is_present && !objects_->IsCorrupt(object.hash)) return verification;
   } else {
     bytes = objects_->Get(object);
   }
@@ -245,15 +248,16 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
   }
   ZENITH_RETURN_IF_ERROR(bytes.status());
   ZENITH_ASSIGN_OR_RETURN(std::vector<Reference> children, ListReferences(reference.kind, *bytes));
-  // The walker starts a thread per child, which costs far more than finding that a pack is present.
+  // The walker starts a thread per child, which costs far more than finding a verified pack.
   std::erase_if(children, [this](const Reference& child) {
-    return child.kind == ObjectKind::kPack && objects_->Contains(child.object).value_or(false);
+    return child.kind == ObjectKind::kPack && objects_->IsVerified(child.object);
   });
   return children;
 }
 
 Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+  if (const auto head = GetHead(); head && head->text != manifest_text) WaitForStartupCheck();
   const MutexLock commit_lock(commit_mutex_);
   const SweepBlocker sweep_blocker(&leases_);
   const uint64_t lost_object_count = objects_->GetLostObjectCount();
@@ -289,6 +293,20 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
   head_ = std::move(head);
   return OkStatus();
 }
+
+void Repository::SetStartupCheck(std::shared_future<void> check, MonotonicTime deadline) {
+  const MutexLock lock(head_mutex_);
+  startup_check_ = {std::move(check), deadline};
+}
+
+void Repository::WaitForStartupCheck() const {
+  MutexLock lock(head_mutex_);
+  const auto [check, deadline] = startup_check_;
+  lock.unlock();
+  if (check.valid()) check.wait_until(deadline);
+}
+
+void Repository::WaitForRunningCommit() { const MutexLock lock(commit_mutex_); }
 
 StatusOr<std::optional<Manifest>> Repository::ReadStoredManifest() const {
   const StatusOr<std::string> text = ReadFile(file_system_, manifest_path_, kMaxManifestBytes);

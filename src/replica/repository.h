@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -75,7 +76,15 @@ class Repository {
   // Walks from the manifest down to the complete catalogs, makes every object durable, and then
   // replaces the manifest atomically. The caller has verified its signature and revision. Fails
   // with kNotFound, naming the object, if one is absent. Objects fetched before a failure stay.
+  // Each pack that the walk reaches is hashed, unless this process has recently written or hashed
+  // it.
   Status Commit(std::string_view manifest_text, const RepositoryCommitOptions& options = {});
+  void WaitForRunningCommit();
+
+  // The complete set of an earlier process is unchecked until `check` is ready. A commit of another
+  // manifest waits for that, but only until `deadline`.
+  void SetStartupCheck(std::shared_future<void> check, MonotonicTime deadline);
+  void WaitForStartupCheck() const;
 
   // Whether the directory is a copy, such as a restored backup, that has not caught up since. A
   // rollback of the block device goes unnoticed, so no durability guarantee depends on this.
@@ -113,6 +122,7 @@ class Repository {
   Mutex commit_mutex_;
   mutable Mutex head_mutex_;
   std::shared_ptr<const RepositoryHead> head_ ABSL_GUARDED_BY(head_mutex_);
+  std::pair<std::shared_future<void>, MonotonicTime> startup_check_ ABSL_GUARDED_BY(head_mutex_);
 };
 
 // Whether `status` says that an object is absent or corrupt, as opposed to unreadable right now.

@@ -30,12 +30,14 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
     LogWarning("corruption by other processes will be found only by requests and scrubs: {}",
                status);
   }
+  repository_.SetStartupCheck(startup_check_done_.get_future(), startup_deadline_);
   thread_ = std::jthread([this] { Run(); });
 }
 
-void Scrubber::WaitForStartupCheck() const { startup_check_.wait_until(startup_deadline_); }
+void Scrubber::WaitForStartupCheck() const { repository_.WaitForStartupCheck(); }
 
-StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& hash_to_verify) {
+StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& hash_to_verify,
+                                                const std::function<void(const Hash&)>& on_loaded) {
   const auto head = repository_.GetHead();
   if (head == nullptr) return UnavailableError("no manifest is stored");
   ObjectStore& objects = repository_.objects();
@@ -44,7 +46,11 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
   for (const Reference& root : ListReferences(head->manifest)) lease.Add(root.object.hash);
 
   CheckOptions options;
-  options.load_object = [&](const ObjectRef& object) { return objects.Get(object); };
+  options.load_object = [&](const ObjectRef& object) {
+    StatusOr<std::string> bytes = objects.Get(object);
+    if (bytes.ok() && on_loaded) on_loaded(object.hash);
+    return bytes;
+  };
   const auto check_pack = [&](const ObjectRef& pack) -> Status {
     if (verify_packs || pack.hash == hash_to_verify) return objects.Get(pack).status();
     ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
@@ -176,14 +182,44 @@ bool Scrubber::RetryRepairs() {
   return true;
 }
 
+void Scrubber::RunStartupCheck() {
+  LoadCorruptionMarks();
+  const auto first_head = repository_.GetHead();
+  Mutex mutex;
+  absl::flat_hash_set<Hash> checked_hashes;
+  const auto record_hash = [&](const Hash& hash) {
+    const MutexLock lock(mutex);
+    checked_hashes.insert(hash);
+  };
+  const bool is_checked =
+      first_head != nullptr && CheckRepository(/*verify_packs=*/false, Hash(), record_hash).ok();
+  // Any other catalog may have lost objects while no process watched, and may be published again.
+  const auto forget_unchecked_catalogs = [&] {
+    if (!is_checked) return;
+    const Status status = repository_.complete_set().RetainOnly(
+        [&](const Reference& member) { return checked_hashes.contains(member.object.hash); });
+    if (!status.ok()) LogWarning("cannot save the set of complete catalogs: {}", status);
+  };
+  forget_unchecked_catalogs();
+  ClassifyCorruption();
+  repairer_.FinishStartupCheck();
+  has_checked_head_ = !is_checked || GetMonotonicTime() < startup_deadline_;
+  startup_check_done_.set_value();
+  if (has_checked_head_) return;
+
+  // A commit that has not waited for the check may rely on the forgotten catalogs.
+  repository_.WaitForRunningCommit();
+  if (repository_.GetHead()->text != first_head->text) {
+    forget_unchecked_catalogs();
+    CheckRepository(/*verify_packs=*/false).IgnoreError();
+  }
+  has_checked_head_ = true;
+}
+
 void Scrubber::Run() {
   static Gauge& corrupt_objects =
       GetGauge("zenith_damaged_objects", "Stored objects that are known to need repair.");
-  LoadCorruptionMarks();
-  CheckRepository(/*verify_packs=*/false).IgnoreError();
-  ClassifyCorruption();
-  repairer_.FinishStartupCheck();
-  startup_check_done_.set_value();
+  RunStartupCheck();
 
   Duration retry_delay = kScrubTickInterval;
   MonotonicTime next_retry_time = GetMonotonicTime();

@@ -1,6 +1,7 @@
 // Finds and repairs corruption in a running node's repository before a reader meets it.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <span>
 #include <stop_token>
@@ -31,6 +32,8 @@ class Scrubber {
   // Waits for the check at start, but only a few seconds: on a large tree it takes far longer than
   // a restart may. Thread-safe.
   void WaitForStartupCheck() const;
+  // Whether every object that the manifest reaches has been checked since the start. Thread-safe.
+  bool HasCheckedHead() const { return has_checked_head_; }
 
   enum class IrreparablePolicy { kIgnore, kFail };
 
@@ -45,6 +48,7 @@ class Scrubber {
 
  private:
   void Run();
+  void RunStartupCheck();
   // Marks and tries to repair the corruption among the files that have changed since the last call.
   void DetectCorruption();
   void VerifyHeldObject(const Hash& hash);
@@ -56,8 +60,10 @@ class Scrubber {
   bool RetryRepairs();
   void LoadCorruptionMarks();
   void SaveCorruptionMarks();
-  // Fails if it was stopped, or there is nothing to check yet.
-  StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& hash_to_verify = Hash());
+  // Fails if it was stopped, or there is nothing to check yet. Calls `on_loaded`, concurrently, for
+  // each intact object that is no pack.
+  StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& hash_to_verify = Hash(),
+                                        const std::function<void(const Hash&)>& on_loaded = {});
 
   Repository& repository_;
   ObjectRepairer& repairer_;
@@ -70,7 +76,7 @@ class Scrubber {
   std::string saved_marks_ ABSL_GUARDED_BY(marks_mutex_);  // The content of marks_path_.
   PeriodicTask scrub_task_;
   std::promise<void> startup_check_done_;
-  const std::shared_future<void> startup_check_ = startup_check_done_.get_future();
+  std::atomic<bool> has_checked_head_ = false;
   std::jthread thread_;
 };
 

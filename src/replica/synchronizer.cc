@@ -7,7 +7,9 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "replica/epoch_store.h"
 #include "replica/tuning.h"
+#include "replica/verified_head.h"
 
 namespace zenith {
 namespace {
@@ -38,26 +40,28 @@ class ByteBudget {
   uint64_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
-constexpr uint64_t kMaxTrustRecordBytes = 256 * kMiB;
-
-// The file holds a trust record while the manifest's chain omits a rotation of the root key.
-std::string GetLostRotationPath(const Repository& repository) {
-  return repository.state_directory() + "/lost-rotation";
+std::vector<EpochHistory> ListHistories(std::span<const NodeResponse> responses) {
+  std::vector<EpochHistory> histories;
+  for (const NodeResponse& response : responses) {
+    const NodeStatus& status = response.status;
+    if (status.epoch && status.epoch_key_list) {
+      histories.push_back({*status.epoch, *status.epoch_key_list});
+    }
+  }
+  return histories;
 }
 
-// Returns the recorded VerifiedManifest::lost_rotation_chain. A record that is corrupt, or that
-// was written under another `trusted_root`, counts as none.
-StatusOr<std::vector<std::string>> LoadLostRotation(const Repository& repository,
-                                                    const PublicKey& trusted_root) {
-  const std::string path = GetLostRotationPath(repository);
-  const StatusOr<std::string> bytes =
-      ReadFile(repository.file_system(), path, kMaxTrustRecordBytes);
-  if (absl::IsNotFound(bytes.status())) return std::vector<std::string>();
-  ZENITH_RETURN_IF_ERROR(bytes.status());
-  const StatusOr<VerifiedManifest> record = DecodeTrustRecord(*bytes, trusted_root);
-  if (record.ok()) return record->lost_rotation_chain;
-  LogWarning("ignoring {}: {}", path, record.status());
-  return std::vector<std::string>();
+StatusOr<bool> HasLostKeyList(const Manifest& manifest, Repository& repository,
+                              std::span<const EpochHistory> peer_histories) {
+  std::vector<EpochHistory> histories(peer_histories.begin(), peer_histories.end());
+  const EpochStore epochs(&repository);
+  if (const auto own_history = epochs.GetHistory()) histories.push_back(*own_history);
+  if (histories.empty() && epochs.was_corrupt()) {
+    return UnavailableError(
+        "revision {} would void the stored revision, and the epoch record is unreadable",
+        manifest.revision);
+  }
+  return IsSuperseded(histories, manifest.revision, manifest.key_list.hash);
 }
 
 }  // namespace
@@ -108,7 +112,8 @@ StatusOr<PublicKey> Synchronizer::GetTrustedRoot(const Manifest& candidate) {
 }
 
 StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
-    std::string_view manifest_text, const Manifest& manifest) {
+    std::string_view manifest_text, const Manifest& manifest,
+    std::span<const EpochHistory> peer_histories) {
   const auto head = repository_.GetHead();
   const ObjectLoader loader = [this](const ObjectRef& object) { return LoadKeyList(object); };
   if (head != nullptr) {
@@ -122,8 +127,8 @@ StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
   }
   ZENITH_ASSIGN_OR_RETURN(const PublicKey root, GetTrustedRoot(manifest));
   if (head == nullptr) return VerifyManifest(manifest_text, root, nullptr, loader);
-  ZENITH_ASSIGN_OR_RETURN(auto current, VerifyManifest(head->text, root, nullptr, loader));
-  ZENITH_ASSIGN_OR_RETURN(current.lost_rotation_chain, LoadLostRotation(repository_, root));
+  ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest current,
+                          VerifyHeadManifest(repository_, *head, root, loader));
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest candidate,
                           VerifyNextManifest(manifest_text, root, &current, loader));
   const ManifestOrder order = CompareManifests(candidate, current);
@@ -132,7 +137,17 @@ StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
                                    manifest.revision, head->manifest.revision);
   }
   if (order != ManifestOrder::kNewer && order != ManifestOrder::kVoidsCurrent) return std::nullopt;
-  return candidate;
+  if (manifest.revision > head->manifest.revision) return candidate;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_lost,
+                          HasLostKeyList(manifest, repository_, peer_histories));
+  if (!is_lost) return candidate;
+  if (std::exchange(reported_key_list_, manifest.key_list) != manifest.key_list) {
+    LogWarning(
+        "ignoring revision {}: the origin has lost its unconfirmed revocation of key {}; repeat "
+        "that key change",
+        manifest.revision, head->manifest.signing_key.ToHex());
+  }
+  return std::nullopt;
 }
 
 Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
@@ -176,7 +191,8 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
 }
 
 Status Synchronizer::SyncTo(std::string_view manifest_text,
-                            const std::vector<std::string>& source_urls, size_t source_index) {
+                            const std::vector<std::string>& source_urls, size_t source_index,
+                            std::span<const EpochHistory> peer_histories) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
   if (const auto head = repository_.GetHead(); head && head->text == manifest_text) {
     return OkStatus();
@@ -184,21 +200,16 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
-  ZENITH_ASSIGN_OR_RETURN(const auto candidate, VerifyCandidate(manifest_text, manifest));
+  ZENITH_ASSIGN_OR_RETURN(const auto candidate,
+                          VerifyCandidate(manifest_text, manifest, peer_histories));
   if (!candidate) return OkStatus();
   // The record is written before the commit and removed after it, so a crash loses no rotation.
-  const std::string record_path = GetLostRotationPath(repository_);
   const bool is_rotation_lost = !candidate->lost_rotation_chain.empty();
-  if (is_rotation_lost) {
-    ZENITH_RETURN_IF_ERROR(
-        WriteFileDurably(repository_.file_system(), record_path, EncodeTrustRecord(*candidate)));
-  }
+  if (is_rotation_lost) ZENITH_RETURN_IF_ERROR(RecordLostRotation(repository_, *candidate));
   fetcher_->sources().ReportReplicaRevision(static_cast<int>(source_index), manifest.revision);
   ZENITH_RETURN_IF_ERROR(AddContext(FetchAndCommit(manifest_text),
                                     fmt::format("cannot sync to revision {}", manifest.revision)));
-  if (is_rotation_lost) return OkStatus();
-  const Status status = repository_.file_system().RemoveFile(record_path);
-  return absl::IsNotFound(status) ? OkStatus() : status;
+  return is_rotation_lost ? OkStatus() : RecordLostRotation(repository_, *candidate);
 }
 
 void Synchronizer::SyncToResponses(StatusQueryResult& query) {
@@ -207,9 +218,26 @@ void Synchronizer::SyncToResponses(StatusQueryResult& query) {
                     [](const NodeResponse& response) { return response.status.revision; });
   std::vector<std::string> urls;
   for (const NodeResponse& response : responses) urls.push_back(response.url);
+  const std::vector<EpochHistory> histories = ListHistories(responses);
+  std::optional<Manifest> failed_manifest;  // The newest.
+  const auto sync = [&](size_t index) -> Status {
+    const std::string& text = responses[index].status.manifest;
+    if (text.empty()) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
+    // Under a lost key list, this node might refuse `failed_manifest` in every later attempt.
+    if (failed_manifest && manifest.revision < failed_manifest->revision &&
+        manifest.key_list != failed_manifest->key_list &&
+        manifest.key_list_number >= failed_manifest->key_list_number &&
+        IsSuperseded(histories, manifest.revision, manifest.key_list.hash)) {
+      return UnavailableError("revision {} has a lost key change, and waits for revision {}",
+                              manifest.revision, failed_manifest->revision);
+    }
+    Status status = SyncTo(text, urls, index, histories);
+    if (!status.ok() && !failed_manifest) failed_manifest = manifest;
+    return status;
+  };
   for (size_t index = 0; index < responses.size(); ++index) {
-    const std::string& manifest = responses[index].status.manifest;
-    const Status status = manifest.empty() ? OkStatus() : SyncTo(manifest, urls, index);
+    const Status status = sync(index);
     if (status.ok()) {
       query.responses.push_back(std::move(responses[index]));
     } else {

@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
+#include "replica/epoch_history.h"
 #include "replica/repository.h"
 #include "replica/status_query.h"
 
@@ -44,8 +45,11 @@ class Synchronizer {
   // Returns OK once the repository holds `manifest_text` or something newer. Objects come from
   // `source_urls`, preferably from the one at `source_index`, which offered the manifest. A sync
   // that fails keeps what it has fetched, so the next one resumes.
+  //
+  // A manifest that voids the stored one counts as older if a later epoch supersedes it: that in
+  // the repository's own record, or one of `peer_histories`.
   Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
-                size_t source_index);
+                size_t source_index, std::span<const EpochHistory> peer_histories = {});
 
   // Syncs to the manifests of `query`, and sorts its responses newest first. Moves each response
   // that the repository cannot catch up with to the query's errors, so that it does not count
@@ -70,8 +74,9 @@ class Synchronizer {
   StatusOr<std::string> LoadKeyList(const ObjectRef& object);
   StatusOr<PublicKey> GetTrustedRoot(const Manifest& candidate);
   // Returns nullopt if the repository holds `manifest` or a newer one.
-  StatusOr<std::optional<VerifiedManifest>> VerifyCandidate(std::string_view manifest_text,
-                                                            const Manifest& manifest);
+  StatusOr<std::optional<VerifiedManifest>> VerifyCandidate(
+      std::string_view manifest_text, const Manifest& manifest,
+      std::span<const EpochHistory> peer_histories) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status FetchAndCommit(std::string_view manifest_text);
 
   Repository& repository_;
@@ -79,6 +84,7 @@ class Synchronizer {
 
   Mutex mutex_;
   std::vector<std::string> source_urls_ ABSL_GUARDED_BY(mutex_);
+  ObjectRef reported_key_list_ ABSL_GUARDED_BY(mutex_);  // The last that was logged as lost.
   // Kept between syncs, with its open connections. The holder of mutex_ may replace it, and shares
   // it with the threads of its sync.
   std::unique_ptr<Fetcher> fetcher_;

@@ -199,14 +199,24 @@ StatusOr<FileInfo> ObjectStore::GetObjectInfo(const Hash& hash) {
                       [&](const std::string& path) { return file_system_.GetFileInfo(path); });
 }
 
+bool ObjectStore::HasVerification(const Hash& hash, int64_t change_time_ns,
+                                  MonotonicTime min_time) {
+  const std::optional<Verification> last = verifications_.Find(hash);
+  return last && last->change_time_ns == change_time_ns && last->time > min_time;
+}
+
+bool ObjectStore::IsVerified(const ObjectRef& object) {
+  if (!Contains(object).value_or(false)) return false;
+  const StatusOr<int64_t> change_time_ns = GetChangeTimeNs(object.hash);
+  return change_time_ns.ok() &&
+         HasVerification(object.hash, *change_time_ns, GetMonotonicTime() - kVerificationLifetime);
+}
+
 Status ObjectStore::Verify(const Hash& hash, Duration max_age) {
   const auto verify_file = [&](File& file) -> Status {
     ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, ReadChangeTimeNs(file));
     const MonotonicTime now = GetMonotonicTime();
-    const auto is_verified = [&] {
-      const std::optional<Verification> last = verifications_.Find(hash);
-      return last && last->change_time_ns == change_time_ns && now - last->time < max_age;
-    };
+    const auto is_verified = [&] { return HasVerification(hash, change_time_ns, now - max_age); };
     if (is_verified()) return OkStatus();
     const MutexLock lock(verification_mutexes_[hash.bytes[0]]);
     if (is_verified()) return OkStatus();

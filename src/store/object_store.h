@@ -58,6 +58,8 @@ class ObjectStore {
   // Hashes the file, unless it was written or hashed within `max_age` and its inode is unchanged.
   // Sets or clears its corruption mark. An absent object gets one only if its removal was observed.
   Status Verify(const Hash& hash, Duration max_age = kVerificationLifetime);
+  // Whether Contains is true and Verify would succeed without reading the file.
+  bool IsVerified(const ObjectRef& object);
 
   // A corruption mark says that the store has held an object, and that its file is now absent,
   // corrupt or unreadable. Marks are in memory; Put and Remove clear them. A marked file stays,
@@ -121,6 +123,7 @@ class ObjectStore {
   template <typename Function>
   auto AccessObject(const Hash& hash, const Function& access);
 
+  bool HasVerification(const Hash& hash, int64_t change_time_ns, MonotonicTime min_time);
   Status MoveToBucket(const Hash& hash, const std::string& staging_path);
   void Flush(const Hash& hash, uint64_t sequence_number, std::shared_ptr<File> file);
   Status SyncDirectories();

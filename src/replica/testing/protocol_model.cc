@@ -12,17 +12,19 @@
 #include <type_traits>
 
 #include "base/status.h"
-#include "replica/epoch.h"
+#include "replica/epoch_history.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint8_t kOpen = 0xff;
 constexpr int kMaxRevisionCount = 16;
+constexpr uint8_t kFirstPublishBit = 2;
 
 // An Epoch in few bytes. Record 0 has limit 0 and stands for "none".
 struct Record {
   uint8_t id = 0, first_revision = 0, limit = 0, replaceable_limit = 0, last_revision = kOpen;
+  uint8_t is_rotated = 0;  // Its key list.
 
   Epoch ToEpoch() const {
     Epoch epoch{id, first_revision, limit, replaceable_limit, std::nullopt};
@@ -120,16 +122,44 @@ class Explorer {
     for (Replica& replica : state.replicas) replica.flags[id] &= ~flags;
   }
 
-  static void AddRecord(State& state, int id, const Record& record) {
+  bool IsRotated(const State& state, uint8_t revision) const {
+    return bounds_.has_rotation && (state.contents[revision] & kFirstPublishBit) != 0;
+  }
+
+  // Whether a node at revision `stored`, which knows the records in the bit set `records`, moves to
+  // `offered`. The rotation voids every higher revision under the old key, and stays in effect.
+  bool CanAdopt(const State& state, uint8_t stored, uint8_t offered, uint8_t records) const {
+    if (IsRotated(state, stored) == IsRotated(state, offered)) return offered > stored;
+    if (IsRotated(state, stored)) return false;
+    const auto make_key_list = [](uint8_t is_rotated) { return Hash{{is_rotated}}; };
+    std::vector<EpochHistory> histories;
+    for (int index = 1; index < state.record_count; ++index) {
+      const Record& record = state.records[index];
+      if (records & GetRecordBit(index)) {
+        histories.push_back({record.ToEpoch(), make_key_list(record.is_rotated)});
+      }
+    }
+    return offered > stored || Has(Weakening::kLostRotationVoids) ||
+           !IsSuperseded(histories, offered, make_key_list(1));
+  }
+
+  static uint8_t GetRecordBit(int record) { return record == 0 ? 0 : 1 << (record - 1); }
+
+  void AddRecord(State& state, int id, Record record) const {
+    record.is_rotated = IsRotated(state, state.origins[id].disk.revision);
     ZENITH_CHECK(state.record_count < state.records.size() && record.limit < kMaxRevisionCount);
     state.origins[id].disk.record = state.record_count;
     state.records[state.record_count++] = record;
   }
 
-  static void ObserveNode(Origin& origin, const Node& node) {
-    origin.disk.revision = std::max(origin.disk.revision, node.revision);
-    if (origin.phase == kQuerying && node.record != 0)
-      origin.seen_records |= 1 << (node.record - 1);
+  // Returns false if the origin refuses the node's manifest, so that its answer does not count.
+  bool ObserveNode(const State& state, Origin& origin, const Node& node) const {
+    uint8_t& revision = origin.disk.revision;
+    if (origin.phase == kQuerying) origin.seen_records |= GetRecordBit(node.record);
+    const uint8_t records =
+        origin.seen_records | GetRecordBit(node.record) | GetRecordBit(origin.disk.record);
+    if (CanAdopt(state, revision, node.revision, records)) revision = node.revision;
+    return node.revision <= revision;
   }
 
   static EpochList ListSeenEpochs(const State& state, const Origin& origin) {
@@ -141,6 +171,7 @@ class Explorer {
   }
 
   bool CanAccept(const State& state, const Replica& replica, uint8_t record) const {
+    if (IsRotated(state, replica.disk.revision) && !state.records[record].is_rotated) return false;
     const Epoch stored = state.records[replica.disk.record].ToEpoch();
     const Epoch offered = state.records[record].ToEpoch();
     if (Has(Weakening::kAcceptAnyHigherLimit)) return stored.limit <= offered.limit;
@@ -172,11 +203,18 @@ class Explorer {
       Replica& replica = next.replicas[index];
       const Node disk = replica.disk;
       for (uint8_t record = 0; record < next.record_count; ++record) {
-        replica.disk.record = disk.record;
+        replica.disk = disk;
         if (record != disk.record && (record == 0 || !CanAccept(next, replica, record))) continue;
-        for (uint8_t revision = disk.revision; revision < kMaxRevisionCount; ++revision) {
+        for (uint8_t revision = 0; revision < kMaxRevisionCount; ++revision) {
+          if (next.contents[revision] == 0) continue;
           replica.disk = {revision, record, disk.is_stale};
-          if (next.contents[revision] != 0) Exchange(next, id, index);
+          // The sync follows the offer, or precedes it.
+          if (revision == disk.revision ||
+              CanAdopt(next, disk.revision, revision, GetRecordBit(record)) ||
+              (next.records[record].is_rotated &&
+               CanAdopt(next, disk.revision, revision, GetRecordBit(disk.record)))) {
+            Exchange(next, id, index);
+          }
         }
       }
     };
@@ -198,7 +236,7 @@ class Explorer {
       if (flags & kAnswered) return;
       flags |= kAnswered;
       if (replica.is_voter || Has(Weakening::kRestartedReplicasVote)) flags |= kAnsweredAsVoter;
-      ObserveNode(origin, replica.disk);
+      if (!ObserveNode(state, origin, replica.disk)) return;
       return Visit(state, "a replica reports its status");
     }
     const bool holds_epoch = replica.disk.record == origin.disk.record;
@@ -206,7 +244,7 @@ class Explorer {
         (origin.phase == kProposing ||
          !state.records[origin.disk.record].ToEpoch().IsEstablished())) {
       flags |= kStoredEpoch;
-      if (origin.phase == kProposing) ObserveNode(origin, replica.disk);
+      if (origin.phase == kProposing && !ObserveNode(state, origin, replica.disk)) return;
       return Visit(state, "a replica acknowledges the epoch");
     }
     if (origin.phase != kReady) return;
@@ -251,7 +289,7 @@ class Explorer {
       ++next.start_count;
       next.loss_count += loss_count;
       next.origins[id] = {.disk = disk, .phase = kQuerying};
-      ObserveNode(next.origins[id], disk);
+      ObserveNode(next, next.origins[id], disk);
       Visit(next, step);
     };
     start(state.origins[id].disk, 0, "an origin starts");
@@ -297,6 +335,7 @@ class Explorer {
             : GetFirstConfirmableRevision(record.ToEpoch(), ListSeenEpochs(state, origin),
                                           origin.disk.revision);
     record.replaceable_limit = record.limit;
+    record.is_rotated = IsRotated(state, origin.disk.revision);
     ClearFlags(state, id, kStoredEpoch);
     origin.seen_records = 0;
     origin.disk.is_stale = 0;

@@ -19,7 +19,8 @@ struct ModelBounds {
   int publish_count = 2;
   int disk_loss_count = 0;
   int extension_count = 0;
-  int reserved_count = 2;  // Revision numbers per epoch or extension.
+  int reserved_count = 2;     // Revision numbers per epoch or extension.
+  bool has_rotation = false;  // The first publish replaces the signing key.
 };
 
 // Each value removes one rule or assumption of the protocol.
@@ -36,6 +37,7 @@ enum class Weakening {
   kSmallQueryQuorum,
   kRestartedReplicasVote,
   kOneMoreStaleNode,
+  kLostRotationVoids,
 };
 
 enum class Violation {
