@@ -1,26 +1,37 @@
 """An origin whose objects are damaged or lost, with and without a copy on a replica."""
 
 import concurrent.futures
+import contextlib
+import time
 
 import pytest
 
-from harness import run_zenith, wait_until
+from harness import find_free_port, run_zenith, wait_until, write_tree
+from harness.fault_relay import FaultRelay
 from harness.replication import (
     EXIT_UNCONFIRMED,
     assert_converges,
+    assert_releases_are_readable,
+    create_origin,
     publish,
     publish_unconfirmed,
     start_group,
 )
 from harness.repositories import (
     check_directory,
+    destroy_disk,
     find_largest_object,
     generate_release,
     get_status,
     list_objects,
     list_root,
     save_disk,
+    wait_for_problem,
+    wait_until_ready,
 )
+
+# The origin polls its replicas, and examines their statuses, once per second each.
+LOSS_DETECTION_SECONDS = 3
 
 
 def test_origin_repairs_its_objects_from_replica(cluster):
@@ -97,3 +108,155 @@ def test_path_whose_object_is_lost_everywhere_is_removed(cluster):
     cluster.run_publisher_command("rm", "first")
     cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
     assert check_directory(cluster, cluster.origin)["damaged"] == 0
+
+
+def publish_large_release(cluster, name, *options, **run_options):
+    """Returns the path of the release's pack, relative to a server's directory."""
+    source = write_tree(cluster.directory / f"source-{name}", generate_release(name, 500_000))
+    cluster.run_publisher_command("publish", source, "--path", name, *options, **run_options)
+    return find_largest_object(cluster.origin).relative_to(cluster.origin.directory)
+
+
+def remove_lost_path(cluster, path, expected_names, expected_exit_code=0):
+    """Follows docs/recovery.md, and reads `expected_names` and a new release through a mount."""
+    timeout = "1s" if expected_exit_code else "60s"
+    cluster.run_publisher_command("rm", path, "--confirm-timeout", timeout,
+                                  expected_exit_code=expected_exit_code)
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    publish(cluster, "later")
+    assert_releases_are_readable(cluster, [*expected_names, "later"])
+    assert "abandoned" not in cluster.origin.read_log()
+
+
+@contextlib.contextmanager
+def make_unreadable(path):
+    """Lets `path` be opened, but makes every read of it fail."""
+    saved = path.rename(path.parents[2] / "saved-object")
+    path.symlink_to("/")
+    yield
+    saved.replace(path)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_forced_recovery_loses_only_the_object_that_no_replica_has(cluster, disk):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    restore_disk = save_disk(cluster.origin)
+    pack = publish_large_release(cluster, "lost")
+    publish(cluster, "second")
+    restore_disk() if disk == "old" else destroy_disk(cluster.origin)
+    (replica.directory / pack).unlink()
+    wait_for_problem(cluster.origin.start(), pack.name)
+    cluster.origin.arguments.append("--force-recovery")
+    wait_until_ready(cluster.origin.restart())
+    assert get_status(cluster.origin)["damaged_objects"] == 1
+    remove_lost_path(cluster, "lost", ["first", "second"])
+
+
+def test_forced_recovery_waits_for_an_object_that_a_replica_cannot_read(cluster):
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        cluster.origin = create_origin(cluster, [relay.url]).start()
+        replica = cluster.start_replica(port=port)
+        pack = publish_large_release(cluster, "first")
+        destroy_disk(cluster.origin)
+        cluster.origin.arguments.append("--force-recovery")
+        # The sync gives up at once, which leaves the decision to the requests that follow it.
+        relay.rewrite = lambda path, status, body: (403 if status == 500 else status, body)
+        with make_unreadable(replica.directory / pack):
+            wait_for_problem(cluster.origin.start(), "a replica may still have")
+        publish(cluster, "second")
+        assert check_directory(cluster, cluster.origin)["damaged"] == 0
+
+
+@pytest.mark.parametrize("replica_disk", ["old", "intact"])
+def test_read_error_is_no_loss(cluster, replica_disk):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    restore_disk = save_disk(replica)
+    if replica_disk == "old":
+        pack = publish_large_release(cluster, "second")
+        restore_disk()
+        cluster.origin.restart()
+    else:
+        replica.stop()
+        pack = publish_large_release(cluster, "second", "--confirm-timeout", "100ms",
+                                     expected_exit_code=EXIT_UNCONFIRMED)
+    with make_unreadable(cluster.origin.directory / pack), \
+            FaultRelay(cluster.origin.port) as relay:
+        relay.rewrite = lambda path, status, body: (404 if pack.name in path else status, body)
+        replica.arguments[-1] = relay.url
+        replica.start()
+        wait_until(lambda: "missing_object" in get_status(replica))
+        time.sleep(LOSS_DETECTION_SECONDS)
+        assert (cluster.origin.directory / pack).is_symlink()
+        replica.stop()
+    replica.arguments[-1] = cluster.origin.url
+    replica.start()
+    publish(cluster, "third")
+    assert_converges(cluster, ["first", "second", "third"])
+
+
+def test_origin_keeps_the_corrupt_copy_of_a_confirmed_pack(cluster):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    restore_disk = save_disk(replica)
+    pack = cluster.origin.directory / publish_large_release(cluster, "lost")
+    publish(cluster, "second")
+    cluster.origin.kill()
+    restore_disk()
+    pack.write_bytes(bytes(pack.stat().st_size))
+    cluster.origin.start()
+    replica.start()
+    wait_until(lambda: "missing_object" in get_status(replica))
+    time.sleep(LOSS_DETECTION_SECONDS)
+    assert pack.exists()
+    remove_lost_path(cluster, "lost", ["first", "second"], EXIT_UNCONFIRMED)
+
+
+def test_first_replica_causes_no_abandonment_of_earlier_publishes(cluster):
+    origin = cluster.start_origin()
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(publish(cluster, "first"))
+    mirror.stop()
+    (origin.directory / publish_large_release(cluster, "lost")).unlink()
+    publish(cluster, "second")
+    origin.arguments += ["--replica", mirror.url]
+    mirror.start()
+    for _ in range(2):
+        wait_until_ready(origin.restart())
+        wait_until(lambda: "missing_object" in get_status(mirror))
+        time.sleep(LOSS_DETECTION_SECONDS)
+    remove_lost_path(cluster, "lost", ["first", "second"], EXIT_UNCONFIRMED)
+
+
+def test_lost_object_of_a_confirmed_revision_causes_no_abandonment(cluster):
+    (replica,) = start_group(cluster, 1)
+    pack = publish_large_release(cluster, "lost")
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.rewrite = lambda path, *reply: (503, b"") if "manifest" in path else reply
+        replica.arguments[-1] = relay.url
+        replica.stop()
+        for server in (replica, cluster.origin):
+            (server.directory / pack).unlink()
+        replica.start()
+        publish_unconfirmed(cluster, "first")
+        time.sleep(LOSS_DETECTION_SECONDS)
+        relay.rewrite = lambda path, *reply: reply
+        remove_lost_path(cluster, "lost", ["first"])
+
+
+def test_origin_abandons_a_revision_although_its_replica_follows_a_mirror(cluster):
+    port = find_free_port()
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}"]).start()
+    mirror = cluster.start_replica()
+    cluster.start_replica(upstreams=[mirror], port=port)
+    publish(cluster, "first")
+    mirror.stop()
+    pack = publish_large_release(cluster, "lost", "--confirm-timeout", "100ms",
+                                 expected_exit_code=EXIT_UNCONFIRMED)
+    (cluster.origin.directory / pack).unlink()
+    mirror.start()
+    wait_until(lambda: "abandoned" in cluster.origin.read_log())
+    publish(cluster, "second")
+    assert_converges(cluster, ["first", "second"])

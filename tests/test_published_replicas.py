@@ -267,7 +267,7 @@ def test_list_survives_key_rotations_and_a_restored_origin(cluster, replicas, tm
     assert list_replicas(cluster) == [old.url]
     change_replicas(cluster, add=[new], key="root.key", expected_exit_code=1)
     origin.stop()
-    shutil.copytree(origin.directory, tmp_path / "backup")
+    copy_live_directory(origin.directory, tmp_path / "backup")
     origin.start()
     change_replicas(cluster, add=[new], remove=[old], key="root2.key")
     lost_change_time = time.time()

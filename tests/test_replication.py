@@ -1,15 +1,17 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
 
-from harness import find_free_port, run_zenith, wait_until
+from harness import Server, find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
 from harness.replication import (
     assert_converges,
     assert_publish_is_refused,
+    assert_releases_are_readable,
     create_origin,
     pause,
     publish,
@@ -20,6 +22,7 @@ from harness.repositories import (
     copy_live_directory,
     destroy_disk,
     get_status,
+    list_objects,
     save_disk,
     wait_for_problem,
     wait_for_voters,
@@ -244,6 +247,32 @@ def test_forced_recovery_without_quorum_skips_unknown_revision_numbers(cluster):
     assert_converges(cluster, ["first", "second"])
 
 
+def test_forced_recovery_waits_for_a_revision_that_it_has_seen(cluster):
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        cluster.origin = origin = create_origin(cluster, [relay.url]).start()
+        cluster.start_replica(port=port)
+        publish(cluster, "first")
+        restore_disk = save_disk(origin)
+        publish(cluster, "second")
+        restore_disk()
+        relay.is_cut = True
+        origin.arguments.append("--force-recovery")
+        wait_for_problem(origin.start(), "no replica has answered")
+        relay.rewrite = lambda path, status, body: (403 if "objects" in path else status, body)
+        relay.is_cut = False
+        wait_for_problem(origin, "a replica has revision 2")
+        relay.is_cut = True
+        path_count = len(relay.paths)
+        wait_until(lambda: sum("status" in path for path in relay.paths[path_count:]) > 3)
+        assert_publish_is_refused(cluster)
+        assert origin.get_revision() is None
+        relay.rewrite = lambda path, *reply: reply
+        relay.is_cut = False
+        publish(cluster, "third")
+        assert_releases_are_readable(cluster, ["first", "second", "third"])
+
+
 def test_dead_replica_is_replaced(cluster):
     first, second, third = start_group(cluster)
     destroy_disk(third)
@@ -308,6 +337,80 @@ def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
     origin.restart()
     assert publish(cluster, "replicated") > 202
     assert_converges(cluster, ["first", "fourth", "second", "third", "replicated"])
+
+
+@pytest.mark.parametrize("source", ["backup", "first backup", "mirror", "mirror's directory"])
+def test_origin_that_had_no_replicas_needs_the_next_revision_with_any_source(cluster, source):
+    shutil.copytree(cluster.directory / "origin", cluster.directory / "first backup")
+    origin = cluster.start_origin()
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(publish(cluster, "first"))
+    copy_live_directory(origin.directory, cluster.directory / "backup")
+    mirror.stop()
+    publish(cluster, "lost")
+    destroy_disk(origin)
+    if source == "mirror's directory":
+        mirror.directory.rename(origin.directory)
+    else:
+        origin.arguments += ["--replica", mirror.url]
+        if source != "mirror":
+            shutil.copytree(cluster.directory / source, origin.directory)
+    mirror.start()
+    for _ in range(2):
+        wait_for_problem(origin.restart(), "--next-revision")
+        assert_publish_is_refused(cluster)
+    start_with_next_revision(origin, 100)
+    assert publish(cluster, "second") >= 100
+    assert_releases_are_readable(cluster, ["first", "second"])
+
+
+def test_directory_that_found_no_repository_to_recover_is_initialized(cluster):
+    shutil.rmtree(cluster.directory / "origin")
+    shutil.rmtree(cluster.keys)
+    run_zenith("key", "generate", cluster.directory / "unused.key")
+    options = ["--key", cluster.directory / "unused.key",
+               "--replica", f"http://127.0.0.1:{find_free_port()}"]
+    origin = Server("origin", cluster.directory / "origin", options).start()
+    origin.stop()
+    run_zenith("init", origin.directory, "--name", "test", "--keys", cluster.keys)
+    start_group(cluster, 1)
+    assert publish(cluster, "first") == 1
+
+
+def test_backup_whose_manifest_is_newer_than_its_objects_is_refused(cluster):
+    origin = cluster.start_origin()
+    publish(cluster, "first")
+    saved_objects = set(list_objects(origin.directory))
+    publish(cluster, "lost")
+    save_disk(origin)()
+    for path in set(list_objects(origin.directory)) - saved_objects:
+        path.unlink()
+    for options in ([], ["--force-recovery"]):
+        result = run_zenith(*origin.arguments, *options, "--next-revision", 100,
+                            expected_exit_code=1)
+        assert "revision 2 is incomplete" in result.stderr
+    origin.start()
+    assert_next_revision_is_demanded(cluster)
+    origin.stop()
+    (retired,) = (path for path in (origin.directory / "state/retired").iterdir()
+                  if "\nrevision 1\n" in path.read_text())
+    shutil.copy(retired, origin.directory / "manifest")
+    start_with_next_revision(origin, 100)
+    assert publish(cluster, "second") >= 100
+    assert_releases_are_readable(cluster, ["first", "second"])
+
+
+def test_restored_origin_without_replicas_supersedes_the_lost_revisions(cluster):
+    origin = cluster.start_origin()
+    publish(cluster, "first")
+    restore_disk = save_disk(origin)
+    publish(cluster, "lost")
+    mount = cluster.start_mount()
+    restore_disk()
+    start_with_next_revision(origin, 100)
+    mount.wait_for_revision(100)
+    assert not (mount.path / "lost").exists()
+    assert (mount.path / "first/name").read_text() == "release first"
 
 
 def test_changed_metadata_is_no_restore_but_a_return_to_hard_links_is(cluster, tmp_path):

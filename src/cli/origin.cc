@@ -57,9 +57,9 @@ void DefineOriginCommand(Command& command) {
                  "Declare the revisions recovered from the replicas genuine, up to this one")
       .SetValueName("REVISION");
   command
-      .AddOption(
-          "--next-revision", options->next_revision,
-          "After a restore without --replica: store a number that no revision has had, and exit")
+      .AddOption("--next-revision", options->next_revision,
+                 "If the restored origin had no --replica: store a number that no revision has "
+                 "had, and exit")
       .SetValueName("REVISION");
   command.AddFlag("--allow-unlisted-key", server.allow_unlisted_key,
                   "Start with a key that the key list does not name yet, to replace a lost one");

@@ -1,46 +1,82 @@
 #include "origin/loss_detector.h"
 
 #include "base/logging.h"
+#include "replica/tuning.h"
 
 namespace zenith {
 
-LossDetector::LossDetector(Repository* repository, Scrubber* scrubber)
-    : repository_(*repository),
-      scrubber_(*scrubber),
-      path_(repository->state_directory() + "/confirmed") {
-  const std::string text = ReadFile(repository_.file_system(), path_, kKiB).value_or("");
-  confirmed_revision_ = ParseUint64(text).value_or(0);
+bool IsStoredCopyLost(ObjectStore& objects, const Hash& hash) {
+  return IsAbsentOrCorrupt(objects.Verify(hash, Duration(0)));
 }
 
-void LossDetector::RecordConfirmedRevision(uint64_t revision) {
-  if (revision <= confirmed_revision_) return;
-  confirmed_revision_ = revision;
-  WriteFileDurably(repository_.file_system(), path_, std::to_string(revision)).IgnoreError();
-}
-
-bool LossDetector::IsLost(const Hash& hash) {
-  const uint64_t head_revision = repository_.GetHead()->manifest.revision;
-  if (unneeded_objects_.Find(hash) == head_revision) return false;
-  const auto file = repository_.objects().OpenObject(hash);
-  if (file.ok() ? VerifyObjectFile(**file, hash).ok() : !absl::IsNotFound(file.status())) {
-    return false;
+StatusOr<std::string> LoadOrProveLoss(ObjectStore& objects, ObjectRepairer& repairer,
+                                      const ObjectRef& object) {
+  const Status verification = objects.Verify(object.hash, Duration(0));
+  if (verification.ok()) return objects.Get(object);
+  if (!IsAbsentOrCorrupt(verification)) return verification;
+  const Status repair = repairer.Repair(object.hash);
+  if (repair.ok()) return objects.Get(object);
+  if (!absl::IsNotFound(repair)) {
+    return UnavailableError("a replica may still have object {}: {}", object.hash, repair);
   }
-  // The replica may be working on an old manifest whose objects have been collected since.
-  if (scrubber_.HasIrreparableCorruption(hash)) return true;
-  unneeded_objects_.Insert(hash, head_revision, 1);
-  return false;
+  objects.MarkCorrupt(object.hash, repair);
+  objects.SetIrreparable(object.hash, true);
+  return repair;
 }
 
-bool LossDetector::DetectLoss(std::span<const Hash> missing_objects) {
-  for (const Hash& hash : missing_objects) {
-    if (!IsLost(hash)) continue;
-    LogError("the replicas need object {}, and no node has an intact copy", hash);
-    if (!repository_.complete_set().RetainOnly([](const Reference&) { return false; }).ok()) break;
-    // Deduplication would otherwise use the corrupt file again.
-    repository_.objects().Remove(hash).IgnoreError();
-    return true;
-  }
-  return false;
+std::vector<Hash> LossDetector::ListLostObjects(std::span<const Hash> missing_objects,
+                                                uint64_t head_revision) {
+  ObjectStore& objects = repository_.objects();
+  absl::erase_if(examined_objects_, [&](const auto& entry) {
+    return entry.second != head_revision && !objects.IsCorrupt(entry.first);
+  });
+  // A replica behind a mirror reports no object, because it never receives the manifest.
+  std::vector<Hash> hashes = objects.ListCorruptObjects();
+  hashes.insert(hashes.end(), missing_objects.begin(), missing_objects.end());
+  std::erase_if(hashes, [&](const Hash& hash) {
+    return examined_objects_.contains(hash) || !IsStoredCopyLost(objects, hash) ||
+           repairer_.Repair(hash).ok();
+  });
+  return hashes;
+}
+
+Status LossDetector::VisitObjects(const Manifest& manifest, ObjectWalker& walker) {
+  ObjectStore& objects = repository_.objects();
+  const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
+    if (stop_token_.stop_requested()) return CancelledError("the origin is stopping");
+    if (reference.kind == ObjectKind::kPack) return std::vector<Reference>();
+    StatusOr<std::string> bytes = objects.Get(reference.object);
+    if (IsAbsentOrCorrupt(bytes.status())) {
+      if (!repairer_.Repair(reference.object.hash).ok()) return std::vector<Reference>();
+      bytes = objects.Get(reference.object);
+    }
+    ZENITH_RETURN_IF_ERROR(bytes.status());
+    return ListReferences(reference.kind, *bytes);
+  };
+  return walker.Walk(ListReferences(manifest), visit);
+}
+
+bool LossDetector::DetectLoss(const Manifest& replicated_manifest,
+                              std::span<const Hash> missing_objects) {
+  const auto head = repository_.GetHead();
+  std::vector<Hash> hashes = ListLostObjects(missing_objects, head->manifest.revision);
+  if (hashes.empty()) return false;
+  ObjectWalker walker(replica_tuning::kScrubThreadCount);
+  const auto discard_objects = [&](bool is_visited) {
+    std::erase_if(hashes, [&](const Hash& hash) {
+      if (walker.HasVisited(hash) != is_visited) return false;
+      examined_objects_[hash] = head->manifest.revision;
+      return true;
+    });
+  };
+  if (!VisitObjects(replicated_manifest, walker).ok()) return false;
+  discard_objects(/*is_visited=*/true);
+  // A replica may be working on an old manifest whose objects have been collected since.
+  if (!VisitObjects(head->manifest, walker).ok()) return false;
+  discard_objects(/*is_visited=*/false);
+  if (hashes.empty()) return false;
+  LogError("the replicas need object {}, and no node has an intact copy", hashes.front());
+  return repository_.complete_set().RetainOnly([](const Reference&) { return false; }).ok();
 }
 
 }  // namespace zenith

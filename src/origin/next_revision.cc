@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "http/manifest_evidence.h"
 #include "replica/epoch_store.h"
+#include "replica/follower_marker.h"
 
 namespace zenith {
 namespace {
@@ -21,16 +22,31 @@ uint64_t GetLastReservedRevision(const Repository& repository, const EpochStore&
 // restore. An origin writes its timestamp as soon as it is ready.
 bool HasNeverRun(const Repository& repository) {
   const std::string timestamp_path = repository.directory() + std::string(kTimestampUrlPath);
-  return repository.GetHead()->manifest.revision == 0 &&
+  return repository.GetHead()->manifest.revision == 0 && !HasFollowerMarker(repository) &&
          absl::IsNotFound(repository.file_system().GetFileInfo(timestamp_path).status());
+}
+
+// A backup of a running origin may have a manifest that is newer than its objects.
+Status CheckHeadIsComplete(Repository& repository, bool ignores_lost_objects) {
+  const auto head = repository.GetHead();
+  const Status status =
+      repository.Commit(head->text, {.ignore_lost_objects = ignores_lost_objects});
+  if (!IsAbsentOrCorrupt(status)) return status;
+  return FailedPreconditionError(
+      "revision {} is incomplete: {}. Restore the object, or copy an earlier manifest from {} to "
+      "{}{}",
+      head->manifest.revision, status, Quote(repository.state_directory() + "/retired"),
+      Quote(GetManifestPath(repository.directory())),
+      ignores_lost_objects ? "" : ", or add --force-recovery to continue without the object");
 }
 
 }  // namespace
 
+bool IsDirectoryIntact(const Repository& repository) {
+  return repository.GetHead() && !repository.IsRestoredCopy() && !HasFollowerMarker(repository);
+}
+
 Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, uint64_t revision) {
-  if (!options.replica_urls.empty()) {
-    return InvalidArgumentError("--next-revision excludes --replica: the replicas know the number");
-  }
   if (!file_system.GetFileInfo(GetManifestPath(options.directory)).ok()) {
     return FailedPreconditionError("{} holds no readable manifest", Quote(options.directory));
   }
@@ -51,22 +67,20 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
     return InvalidArgumentError("--next-revision {} must be above {} and at most {}", revision,
                                 last_revision, kMaxNextRevision);
   }
+  ZENITH_RETURN_IF_ERROR(CheckHeadIsComplete(*repository, options.force_recovery));
   Epoch epoch = epochs.GetEpoch().value_or(Epoch());
   epoch.replaceable_limit = epoch.limit = epoch.first_revision = revision;
   epoch.last_revision.reset();
   ZENITH_RETURN_IF_ERROR(epochs.Store({epoch, epochs.GetReplicaUrls()}));
+  ZENITH_RETURN_IF_ERROR(RemoveFollowerMarker(*repository));
   repository->MarkCaughtUp();
   LogInfo("the next revision is {}; now start the origin without --next-revision", revision);
   return OkStatus();
 }
 
-Status CheckNextRevisionIsKnown(Repository& repository, const ReplicationOptions& options) {
-  if (!options.replica_urls.empty() || !repository.IsRestoredCopy() || HasNeverRun(repository)) {
-    return OkStatus();
-  }
+Status CheckNextRevisionIsKnown(Repository& repository) {
+  if (IsDirectoryIntact(repository) || HasNeverRun(repository)) return OkStatus();
   const EpochStore epochs(&repository);
-  // Unless forced, the removal of replicas first recovers from a quorum of them.
-  if (!epochs.GetReplicaUrls().empty() && !options.force_recovery) return OkStatus();
   return FailedPreconditionError(
       "the origin's directory is a copy or a restored backup, and may lack publishes after "
       "revision {}; stop the origin, run its command once with --next-revision N, where N is above "

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "origin/loss_detector.h"
+#include "origin/next_revision.h"
 #include "origin/revision_review.h"
 
 namespace zenith {
@@ -18,7 +20,7 @@ uint64_t GenerateEpochId() { return ComputeHash(GenerateRandomBytes(16)).GetPref
 Recovery::Recovery(Dependencies dependencies, Options options)
     : dependencies_(std::move(dependencies)),
       options_(std::move(options)),
-      is_intact_(dependencies_.repository.GetHead() && !dependencies_.repository.IsRestoredCopy()),
+      is_intact_(IsDirectoryIntact(dependencies_.repository)),
       own_epoch_(dependencies_.epochs.GetEpoch()),
       lists_(options_.replica_urls) {
   if (own_epoch_) seen_epochs_.push_back(*own_epoch_);
@@ -105,35 +107,79 @@ void Recovery::RejectUnconfirmedRevisions(StatusQueryResult& query, const Quorum
   }
 }
 
+bool Recovery::CanAdopt(const NodeStatus& status) const {
+  const StatusOr<Manifest> manifest = DecodeManifest(status.manifest);
+  const auto head = dependencies_.repository.GetHead();
+  return manifest.ok() && status.revision > GetHeadRevision() &&
+         (head == nullptr || head->key_list.HasSigningKey(manifest->signing_key) ||
+          manifest->key_list_number > head->key_list.number);
+}
+
 Status Recovery::RequireReviewIfUnexpected(const NodeStatus& status) {
-  if (!is_intact_ || !own_epoch_ || status.revision <= GetHeadRevision() ||
-      status.revision < own_epoch_->first_revision) {
+  if (!is_intact_ || !own_epoch_ || status.revision < own_epoch_->first_revision ||
+      !CanAdopt(status)) {
     return OkStatus();
   }
-  const auto head = dependencies_.repository.GetHead();
-  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
-  const bool can_be_adopted = head->key_list.HasSigningKey(manifest.signing_key) ||
-                              manifest.key_list_number > head->key_list.number;
-  if (!can_be_adopted) return OkStatus();
-  return RequireReview(dependencies_.repository, head->manifest.revision, manifest.revision);
+  return RequireReview(dependencies_.repository, GetHeadRevision().value_or(0),
+                       status.revision.value_or(0));
+}
+
+Status Recovery::RunSync(bool ignores_lost_objects, const std::function<Status()>& sync) {
+  if (!ignores_lost_objects) return sync();
+  ObjectStore& objects = dependencies_.repository.objects();
+  const auto list_urls = [this] {
+    return options_.is_forced ? ReplicaUrls(answered_urls_.begin(), answered_urls_.end())
+                              : MergeLists(lists_.ListAll());
+  };
+  ObjectRepairer repairer(&objects, &dependencies_.http, list_urls, /*is_origin=*/true,
+                          dependencies_.stop_token);
+  dependencies_.synchronizer.SetFallbackLoader(
+      [&](const ObjectRef& object) { return LoadOrProveLoss(objects, repairer, object); });
+  Status status = sync();
+  dependencies_.synchronizer.SetFallbackLoader(nullptr);
+  return status;
 }
 
 Status Recovery::AdoptResponses(StatusQueryResult& query, const QuorumRule& overlap_rule) {
+  for (const NodeResponse& response : query.responses) answered_urls_.insert(response.url);
   // An origin without replicas confirmed its revisions alone.
   if (lists_.WereNumbersReserved()) RejectUnconfirmedRevisions(query, overlap_rule);
   for (const NodeResponse& response : query.responses) {
     ZENITH_RETURN_IF_ERROR(RequireReviewIfUnexpected(response.status));
   }
-  const size_t response_count = query.responses.size();
-  dependencies_.synchronizer.SyncToResponses(query);
-  is_behind_ = query.responses.size() < response_count;
-  return OkStatus();
+  const std::vector<NodeResponse> responses = query.responses;
+  ZENITH_RETURN_IF_ERROR(RunSync(options_.is_forced, [&] {
+    dependencies_.synchronizer.SyncToResponses(query);
+    return OkStatus();
+  }));
+  for (const NodeResponse& response : responses) {
+    const bool is_synced =
+        std::ranges::count(query.responses, response.url, &NodeResponse::url) > 0;
+    const std::optional<uint64_t> revision = response.status.revision;
+    if (is_synced) {
+      // That replica may have confirmed it. The disk may be full, which recovery must tolerate.
+      dependencies_.confirmed_revision
+          .RecordRevision(std::min(revision, GetHeadRevision()).value_or(0))
+          .IgnoreError();
+    } else if (CanAdopt(response.status)) {
+      required_revision_ = std::max(required_revision_, revision);
+    }
+  }
+  if (required_revision_ <= GetHeadRevision() ||
+      HasQuorumInEach(lists_.ListPrevious(), query.responses, overlap_rule)) {
+    required_revision_.reset();
+  }
+  is_behind_ = required_revision_ || query.responses.size() < responses.size();
+  if (!required_revision_) return OkStatus();
+  return UnavailableError(
+      "a replica has revision {}, which may be confirmed and is not copied yet; if that replica is "
+      "gone for good, restart the origin: {}",
+      *required_revision_, fmt::join(query.errors, "; "));
 }
 
 Status Recovery::QueryReplicas() {
   const ReplicaUrls queried_urls = MergeLists(lists_.ListAll());
   StatusQueryResult query = QueryLists(lists_.ListPrevious(), {}, HasOverlap);
-  is_behind_ = false;
   for (const auto& [url, status] : query.responses) {
     is_behind_ |= status.revision > GetHeadRevision();
     const std::optional<Epoch>& epoch = status.epoch;
@@ -163,6 +209,10 @@ Status Recovery::QueryReplicas() {
         lists.front().size(), lists_.HasChanged() ? " of the previous list" : "",
         GetMajority(lists.front().size()), fmt::join(query.errors, "; "));
   }
+  if (!is_intact_ && answered_urls_.empty() && !lists_.configured().empty()) {
+    return UnavailableError("the directory may be old, and no replica has answered: {}",
+                            fmt::join(query.errors, "; "));
+  }
   if (dependencies_.repository.GetHead() == nullptr) {
     return UnavailableError("neither {} nor a replica holds a manifest; run `zenith init` first",
                             Quote(dependencies_.repository.directory()));
@@ -174,19 +224,23 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
   Repository& repository = dependencies_.repository;
   Synchronizer& synchronizer = dependencies_.synchronizer;
   const ReplicaUrls source_urls = MergeLists(lists_.ListAll());
-  const Status completeness =
-      source_urls.empty() ? OkStatus() : synchronizer.CompleteHead(source_urls);
-  if (completeness.ok()) return OkStatus();
-  const auto head = repository.GetHead();
-  if (options_.is_forced) return repository.Commit(head->text, {.ignore_lost_objects = true});
-
-  // The responses overlap every confirmation quorum, so revisions above `newest` are unconfirmed.
-  const NodeStatus& newest = query.responses.front().status;
-  if (!synchronizer.GetMissingObject() || newest.revision < dependencies_.confirmed_revision ||
-      newest.revision >= head->manifest.revision) {
+  const auto complete_head = [&] { return synchronizer.CompleteHead(source_urls); };
+  const Status completeness = source_urls.empty() ? OkStatus() : complete_head();
+  const std::optional<Hash> missing_object = synchronizer.GetMissingObject();
+  if (completeness.ok() || !missing_object ||
+      !IsStoredCopyLost(repository.objects(), *missing_object)) {
     return completeness;
   }
-  ZENITH_RETURN_IF_ERROR(synchronizer.ResetTo(newest.manifest, source_urls));
+  // A restored directory waits for the operator, who may have a better backup.
+  const bool ignores_lost_objects = options_.is_forced || is_intact_;
+  // With `has_overlap_`, the revisions above the first response are unconfirmed.
+  const NodeStatus newest = query.responses.empty() ? NodeStatus() : query.responses.front().status;
+  if (!has_overlap_ || newest.revision < dependencies_.confirmed_revision.GetRevision() ||
+      newest.revision >= GetHeadRevision()) {
+    return ignores_lost_objects ? RunSync(true, complete_head) : completeness;
+  }
+  ZENITH_RETURN_IF_ERROR(RunSync(
+      ignores_lost_objects, [&] { return synchronizer.ResetTo(newest.manifest, source_urls); }));
   LogError("abandoned the unconfirmed revisions after {}, because {}", *newest.revision,
            completeness);
   // Garbage collection could not mark from the abandoned manifests.
@@ -196,6 +250,9 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
 // Keeps `proposal_` if it is still valid, since a new epoch would skip the numbers that it
 // reserves.
 Status Recovery::PlanProposal() {
+  if (!lists_.WereNumbersReserved()) {
+    ZENITH_RETURN_IF_ERROR(CheckNextRevisionIsKnown(dependencies_.repository));
+  }
   const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
   const uint64_t last_revision = std::max(head_revision, skipped_revision_);
   if (proposal_) {
@@ -276,6 +333,11 @@ StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
 
 StatusOr<RecoveryResult> Recovery::TryToRecover() {
   is_head_current_ = false;
+  // An origin without replicas confirmed its revisions alone, which the first epoch would conceal.
+  if (dependencies_.epochs.GetReplicaUrls().empty()) {
+    ZENITH_RETURN_IF_ERROR(
+        dependencies_.confirmed_revision.RecordRevision(GetHeadRevision().value_or(0)));
+  }
   ZENITH_RETURN_IF_ERROR(QueryReplicas());
   ZENITH_RETURN_IF_ERROR(PlanProposal());
   Epoch epoch = *proposal_;

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "origin/confirmed_revision.h"
 #include "origin/replica_lists.h"
 #include "origin/replica_monitor.h"
 #include "replica/epoch_store.h"
@@ -32,7 +34,7 @@ class Recovery {
     HttpClient& http;
     std::function<StatusOr<std::string>(const EpochOffer&)> sign_offer;
     std::stop_token stop_token;
-    uint64_t confirmed_revision;  // Known to be confirmed, so never abandoned.
+    ConfirmedRevision& confirmed_revision;
   };
 
   struct Options {
@@ -56,9 +58,14 @@ class Recovery {
   // Removes the newest responses for as long as `rule` holds without them.
   void RejectUnconfirmedRevisions(StatusQueryResult& query, const QuorumRule& rule);
   void SkipRevision(uint64_t revision);
+  // False if the manifest of `status` is not above the head, or the head's key list rules it out.
+  bool CanAdopt(const NodeStatus& status) const;
   Status RequireReviewIfUnexpected(const NodeStatus& status);
   // Responses that satisfy `overlap_rule` hold every revision that was, or can still be, confirmed.
   Status AdoptResponses(StatusQueryResult& query, const QuorumRule& overlap_rule);
+  // Runs `sync`. If `ignores_lost_objects`, it commits without the objects that every replica
+  // denies having or, in a forced recovery, every replica that has answered.
+  Status RunSync(bool ignores_lost_objects, const std::function<Status()>& sync);
   Status CompleteOrAbandonHead(const StatusQueryResult& query);
   Status PlanProposal();
   // Has a majority of each of `lists` store `offer`.
@@ -71,10 +78,14 @@ class Recovery {
 
   const Dependencies dependencies_;
   const Options options_;
-  const bool is_intact_;  // The directory has a manifest, and is no restored copy.
+  const bool is_intact_;  // See IsDirectoryIntact.
   const std::optional<Epoch> own_epoch_;
   ReplicaLists lists_;
   uint64_t skipped_revision_ = 0;  // The highest that was rejected. The new epoch starts above it.
+  // The highest revision that a replica holds and no sync has copied, unless a quorum has shown
+  // that it is unconfirmed. An origin below it would supersede that revision.
+  std::optional<uint64_t> required_revision_;
+  std::set<std::string> answered_urls_;  // Over all attempts.
   bool is_head_current_ = false;
   bool is_behind_ = false;
   bool has_overlap_ = false;

@@ -117,6 +117,7 @@ ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
   actions.empty_revision |=
       head_revision_ + 1 < epoch_.first_revision && GetMonotonicTime() >= gap_deadline_;
   uint64_t rival_limit = 0;
+  const NodeStatus* newest = nullptr;
   for (const Replica& replica : replicas_) {
     if (!replica.status) continue;
     const NodeStatus& status = *replica.status;
@@ -124,15 +125,19 @@ ReplicaMonitor::RequiredActions ReplicaMonitor::ComputeRequiredActions() const {
     // it.
     actions.empty_revision |=
         status.revision > head_revision_ && status.revision < epoch_.first_revision;
-    if (status.missing_object && status.revision < head_revision_ &&
-        status.revision >= confirmed_revision_.value_or(0)) {
-      actions.missing_objects.push_back(*status.missing_object);
+    if (status.revision <= head_revision_ &&
+        (newest == nullptr || status.revision > newest->revision)) {
+      newest = &status;
     }
+    if (status.missing_object) actions.missing_objects.push_back(*status.missing_object);
     // A record of another epoch stems from a failed start of an origin. The replica replaces it
     // only with an established epoch whose limit exceeds `rival_limit`.
     if (status.epoch && status.epoch->id != epoch_.id) {
       rival_limit = std::max(rival_limit, status.epoch->limit);
     }
+  }
+  if (newest != nullptr && newest->revision < head_revision_) {
+    actions.replicated_manifest = newest->manifest;
   }
   const uint64_t next_revision = ComputeNextRevision();
   const bool is_running_out = next_revision + kReservedRevisionCount / 2 > epoch_.limit;

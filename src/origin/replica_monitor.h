@@ -29,8 +29,10 @@ class ReplicaMonitor {
   struct RequiredActions {
     std::optional<Epoch> extension;  // To store on its own disk and pass to ProposeExtension.
     bool empty_revision = false;     // To commit, because it supersedes unconfirmed revisions.
-    std::vector<Hash>
-        missing_objects;  // To examine: they block replicas that lack nothing confirmed.
+    // The replicas' newest manifest, if it is below the head: the later revisions may be
+    // incomplete.
+    std::string replicated_manifest;
+    std::vector<Hash> missing_objects;  // To examine: they block replicas.
   };
 
   ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls, OfferFactory make_offer,

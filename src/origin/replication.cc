@@ -12,6 +12,7 @@
 #include "origin/replica_monitor.h"
 #include "origin/revision_review.h"
 #include "origin/tuning.h"
+#include "replica/follower_marker.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 #include "replica/status_query.h"
@@ -34,10 +35,18 @@ Status CheckReplicaList(Repository& repository, const ReplicationOptions& option
         "--allow-replica-removal and --force-recovery");
   }
   // A backup may predate a change of the list.
-  if (options.allow_replica_removal || (has_replicas && repository.IsRestoredCopy())) {
+  if (options.allow_replica_removal || (has_replicas && !IsDirectoryIntact(repository))) {
     return OkStatus();
   }
   return CheckNoReplicaIsRemoved(epochs.GetReplicaUrls(), options.replica_urls);
+}
+
+// Recovery checks this if there are replicas. Unless forced, so does their removal.
+Status CheckNumberingWithoutReplicas(Repository& repository, const ReplicationOptions& options) {
+  const bool asks_replicas =
+      !options.replica_urls.empty() ||
+      (!EpochStore(&repository).GetReplicaUrls().empty() && !options.force_recovery);
+  return asks_replicas ? OkStatus() : CheckNextRevisionIsKnown(repository);
 }
 
 class ReplicationImpl final : public Replication {
@@ -52,6 +61,7 @@ class ReplicationImpl final : public Replication {
     } else if (HasReplicas() || !epochs_.GetReplicaUrls().empty()) {
       thread_ = std::jthread([this] {
         while (Recover() && HasReplicas() && MaintainEpoch()) EndEpochAfterLoss();
+        if (!HasReplicas()) SupersedeSkippedRevisions();
       });
     } else {
       if (options_.force_recovery) {
@@ -59,6 +69,7 @@ class ReplicationImpl final : public Replication {
             .IgnoreError();
       }
       BecomeReady();
+      thread_ = std::jthread([this] { SupersedeSkippedRevisions(); });
     }
   }
 
@@ -104,7 +115,10 @@ class ReplicationImpl final : public Replication {
   }
 
   bool WaitForConfirmation(uint64_t revision, milliseconds timeout) override {
-    return !HasReplicas() || monitor_.WaitForConfirmation(revision, timeout);
+    if (!HasReplicas()) return true;
+    if (!monitor_.WaitForConfirmation(revision, timeout)) return false;
+    RecordConfirmedRevision();
+    return true;
   }
 
   Status RepairObject(const Hash& hash) override { return repairer_.Repair(hash); }
@@ -143,7 +157,13 @@ class ReplicationImpl final : public Replication {
     readiness_ = status;
   }
 
+  // A failure leaves only the replicas' copies as the record, which the fault assumption permits.
+  void RecordConfirmedRevision() {
+    confirmed_revision_.RecordRevision(monitor_.GetConfirmedRevision()).IgnoreError();
+  }
+
   void BecomeReady() {
+    RemoveFollowerMarker(repository_).IgnoreError();
     repository_.MarkCaughtUp();
     SetReadiness(OkStatus());
     IssueTimestamp();
@@ -184,11 +204,11 @@ class ReplicationImpl final : public Replication {
 
   // Returns false after a stop.
   bool Recover() {
-    Recovery recovery({repository_, synchronizer_, epochs_, *http_,
-                       std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_,
-                       loss_detector_.confirmed_revision()},
-                      {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
-                       options_.allow_replica_removal});
+    Recovery recovery(
+        {repository_, synchronizer_, epochs_, *http_,
+         std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_, confirmed_revision_},
+        {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
+         options_.allow_replica_removal});
     LogThrottle log_throttle;
     do {
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
@@ -197,6 +217,7 @@ class ReplicationImpl final : public Replication {
       if (result.ok()) {
         monitor_.Start(result->epoch, head->manifest.revision, result->first_confirmable_revision);
         BecomeReady();
+        if (revision_before_loss_ > 0) scrubber_.ClassifyCorruption();
         LogInfo("recovered at revision {}; the next revision is {}", head->manifest.revision,
                 result->epoch.first_revision);
         if (const Status review = CheckNoReviewIsPending(repository_); !review.ok()) {
@@ -223,9 +244,13 @@ class ReplicationImpl final : public Replication {
     LogThrottle log_throttle;
     while (!stop_token_.stop_requested()) {
       const ReplicaMonitor::RequiredActions actions = monitor_.WaitForRequiredActions();
-      loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
+      RecordConfirmedRevision();
       if (!monitor_.CheckEpochIsCurrent().ok()) service_.StopServing();
-      if (loss_detector_.DetectLoss(actions.missing_objects)) return true;
+      if (const StatusOr<Manifest> manifest = DecodeManifest(actions.replicated_manifest);
+          manifest.ok() && manifest->revision >= confirmed_revision_.GetRevision() &&
+          loss_detector_.DetectLoss(*manifest, actions.missing_objects)) {
+        return true;
+      }
       Status status;
       if (actions.extension) {
         status = epochs_.Store({*actions.extension, options_.replica_urls});
@@ -240,19 +265,30 @@ class ReplicationImpl final : public Replication {
     return false;
   }
 
+  // For an origin without replicas. A worker may have adopted a lost revision with a skipped
+  // number, and only a higher number moves it to a readable tree.
+  void SupersedeSkippedRevisions() {
+    const uint64_t first_revision = epochs_.GetEpoch().value_or(Epoch()).first_revision;
+    LogThrottle log_throttle;
+    while (SleepUnlessStopped(kGapRevisionDelay, stop_token_) &&
+           repository_.GetHead()->manifest.revision + 1 < first_revision) {
+      const Status status = options_.commit_empty_revision();
+      if (log_throttle.ShouldLog(status)) LogError("cannot commit an empty revision: {}", status);
+    }
+  }
+
   // Ends the epoch, so that recovery runs again as after a restart on an old disk.
   void EndEpochAfterLoss() {
     const MutexLock lock(commit_mutex_);
     SetReadiness(UnavailableError("the origin is recovering from a lost object"));
     service_.StopServing();
     monitor_.Stop();
-    loss_detector_.RecordConfirmedRevision(monitor_.GetConfirmedRevision());
+    RecordConfirmedRevision();
     // Absent objects need no corruption mark: the complete set is empty now, so the next commit
     // checks the presence of every object.
     ObjectStore& objects = repository_.objects();
     for (const Hash& hash : objects.ListCorruptObjects()) {
-      if (absl::IsNotFound(objects.GetObjectInfo(hash).status()))
-        objects.Remove(hash).IgnoreError();
+      if (absl::IsNotFound(objects.GetObjectInfo(hash).status())) objects.ClearCorruptionMark(hash);
     }
     revision_before_loss_ = repository_.GetHead()->manifest.revision;
   }
@@ -286,6 +322,7 @@ class ReplicationImpl final : public Replication {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{&repository_};
+  ConfirmedRevision confirmed_revision_{repository_};
   ReplicaMonitor monitor_{http_.get(), options_.replica_urls, make_offer_, stop_token_};
   ObjectRepairer repairer_{&repository_.objects(), http_.get(),
                            [this] { return options_.replica_urls; }, /*is_origin=*/true,
@@ -298,7 +335,8 @@ class ReplicationImpl final : public Replication {
                               .stop_token = stop_token_,
                               .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
   Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};
-  LossDetector loss_detector_{&repository_, &scrubber_};  // Only thread_ uses these two.
+  // Only thread_ uses these two.
+  LossDetector loss_detector_{&repository_, &repairer_, stop_token_};
   uint64_t revision_before_loss_ = 0;
   std::jthread thread_;
   std::jthread timestamp_thread_{[this] {
@@ -322,7 +360,8 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
         Quote(repository->directory()));
   }
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
-  const Status numbering = CheckNextRevisionIsKnown(*repository, options);
+  const Status numbering = CheckNumberingWithoutReplicas(*repository, options);
+  if (repository->GetHead() == nullptr) ZENITH_RETURN_IF_ERROR(StoreFollowerMarker(*repository));
   if (options.accepted_revision) {
     ZENITH_RETURN_IF_ERROR(AcceptRevisions(*repository, *options.accepted_revision));
   }

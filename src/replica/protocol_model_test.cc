@@ -13,6 +13,8 @@ constexpr ModelBounds kLostRotation{
     .start_count = 3, .disk_loss_count = 2, .reserved_count = 1, .has_rotation = true};
 constexpr ModelBounds kThreeReplicas{.replica_count = 3, .start_count = 3, .disk_loss_count = 2};
 constexpr ModelBounds kTwoOrigins{.replica_count = 3, .origin_count = 2, .start_count = 2};
+constexpr ModelBounds kAddedReplica{
+    .replica_count = 1, .start_count = 2, .disk_loss_count = 2, .unreplicated_count = 2};
 
 void ExpectSafe(const ModelBounds& bounds) {
   const ModelResult result = ExploreProtocol(bounds, Weakening::kNone);
@@ -49,6 +51,13 @@ TEST(ProtocolModelTest, IsSafeWhileTwoOriginsRun) {
   ModelBounds bounds = kTwoOrigins;
   bounds.extension_count = 1;
   ExpectSafe(bounds);
+}
+
+TEST(ProtocolModelTest, IsSafeIfOriginHadNoReplicas) { ExpectSafe(kAddedReplica); }
+
+TEST(ProtocolModelTest, ReusesRevisionNumberIfRestoredOriginTrustsItsFirstReplica) {
+  EXPECT_EQ(FindViolation(kAddedReplica, Weakening::kRestoreWithoutNextRevision),
+            Violation::kReusedRevision);
 }
 
 TEST(ProtocolModelTest, ReusesRevisionNumberWithoutReservation) {

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/mutex.h"
 #include "replica/catch_up.h"
+#include "replica/follower_marker.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
 #include "replica/trace_mirror.h"
@@ -267,6 +268,9 @@ StatusOr<std::unique_ptr<ReplicaServer>> ReplicaServer::Start(ReplicaOptions opt
   ZENITH_ASSIGN_OR_RETURN(auto repository,
                           Repository::Open(&GetRealFileSystem(), options.directory));
   ZENITH_RETURN_IF_ERROR(ValidateStoredManifest(*repository, options.trusted_root));
+  // A replica with a full disk must still serve and collect.
+  if (const Status status = StoreFollowerMarker(*repository); !status.ok())
+    LogWarning("{}", status);
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
   auto server = std::make_unique<ReplicaServerImpl>(std::move(options), std::move(repository),
                                                     std::move(http));

@@ -278,6 +278,13 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
   };
   ZENITH_RETURN_IF_ERROR(
       ObjectWalker(options.thread_count).Walk(ListReferences(manifest), visit, is_complete));
+  if (options.ignore_lost_objects) {
+    for (const Reference& root : ListReferences(manifest)) {
+      ZENITH_RETURN_IF_ERROR(
+          AddContext(objects_->Get(root.object).status(),
+                     "no change can follow a revision without its root objects"));
+    }
+  }
   if (options.check_objects) ZENITH_RETURN_IF_ERROR(options.check_objects(manifest));
   ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
 

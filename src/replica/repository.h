@@ -36,7 +36,7 @@ struct RepositoryCommitOptions {
   ObjectLoader fetch_object;
   int thread_count = GetCoreCount();
   std::stop_token stop_token;
-  // Only for the current manifest, when an operator accepts that some of its objects are lost.
+  // Accepts the lack of absent or corrupt objects, except those that the manifest itself names.
   bool ignore_lost_objects = false;
   // Accepts the lack of objects that are marked as irreparable, which would block every commit.
   bool ignore_irreparable_objects = false;

@@ -25,10 +25,13 @@ StatusOr<HttpBody> OpenObjectBody(ObjectStore& objects, const Hash& hash) {
 // Names no local path.
 HttpResponse MakeObjectErrorResponse(const ObjectStore& objects, const Hash& hash,
                                      const Status& error) {
-  HttpResponse response =
-      MakeErrorResponse(absl::IsNotFound(error) || objects.IsIrreparable(hash)
-                            ? NotFoundError("no object {}", hash)
-                            : DataLossError("object {} is corrupt or unreadable here", hash));
+  // Other nodes take kNotFound and kDataLoss as proof that this node has no copy.
+  if (!IsAbsentOrCorrupt(error)) {
+    return MakeErrorResponse({StatusCode::kInternal, fmt::format("cannot read object {}", hash)});
+  }
+  HttpResponse response = MakeErrorResponse(absl::IsNotFound(error) || objects.IsIrreparable(hash)
+                                                ? NotFoundError("no object {}", hash)
+                                                : DataLossError("object {} is corrupt here", hash));
   if (objects.IsIrreparable(hash)) response.headers.Add(kIrreparableHeader, "1");
   return response;
 }

@@ -36,7 +36,7 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
 
 void Scrubber::WaitForStartupCheck() const { repository_.WaitForStartupCheck(); }
 
-StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& hash_to_verify,
+StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs,
                                                 const std::function<void(const Hash&)>& on_loaded) {
   const auto head = repository_.GetHead();
   if (head == nullptr) return UnavailableError("no manifest is stored");
@@ -52,7 +52,7 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
     return bytes;
   };
   const auto check_pack = [&](const ObjectRef& pack) -> Status {
-    if (verify_packs || pack.hash == hash_to_verify) return objects.Get(pack).status();
+    if (verify_packs) return objects.Get(pack).status();
     ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects.Contains(pack));
     if (!is_present) return NotFoundError("the file is absent or has the wrong size");
     ZENITH_ASSIGN_OR_RETURN(const int64_t change_time_ns, objects.GetChangeTimeNs(pack.hash));
@@ -76,11 +76,6 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs, const Hash& h
           verify_packs ? "content" : "presence", report.object_count, report.repaired_count,
           report.corrupt_count);
   return report;
-}
-
-bool Scrubber::HasIrreparableCorruption(const Hash& hash_to_verify) {
-  const StatusOr<CheckReport> report = CheckRepository(/*verify_packs=*/false, hash_to_verify);
-  return report.ok() && report->corrupt_count > 0;
 }
 
 Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy) {
@@ -192,7 +187,7 @@ void Scrubber::RunStartupCheck() {
     checked_hashes.insert(hash);
   };
   const bool is_checked =
-      first_head != nullptr && CheckRepository(/*verify_packs=*/false, Hash(), record_hash).ok();
+      first_head != nullptr && CheckRepository(/*verify_packs=*/false, record_hash).ok();
   // Any other catalog may have lost objects while no process watched, and may be published again.
   const auto forget_unchecked_catalogs = [&] {
     if (!is_checked) return;

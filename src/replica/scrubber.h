@@ -42,9 +42,8 @@ class Scrubber {
   // has such an object. Reads no catalog while there is no corruption. Thread-safe.
   Status RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy);
 
-  // Checks the presence of all objects, and the content of `hash_to_verify`. Returns whether
-  // corruption remains after repairs. Thread-safe.
-  bool HasIrreparableCorruption(const Hash& hash_to_verify);
+  // Notes which corrupt objects are garbage, so that they raise no alert. Thread-safe.
+  void ClassifyCorruption();
 
  private:
   void Run();
@@ -54,15 +53,13 @@ class Scrubber {
   void VerifyHeldObject(const Hash& hash);
   // Marks a catalog that it cannot read.
   StatusOr<std::vector<Reference>> ReadReferences(const Reference& reference);
-  // Notes which corrupt objects are garbage, so that they raise no alert.
-  void ClassifyCorruption();
   // Returns whether any repair succeeded.
   bool RetryRepairs();
   void LoadCorruptionMarks();
   void SaveCorruptionMarks();
   // Fails if it was stopped, or there is nothing to check yet. Calls `on_loaded`, concurrently, for
   // each intact object that is no pack.
-  StatusOr<CheckReport> CheckRepository(bool verify_packs, const Hash& hash_to_verify = Hash(),
+  StatusOr<CheckReport> CheckRepository(bool verify_packs,
                                         const std::function<void(const Hash&)>& on_loaded = {});
 
   Repository& repository_;

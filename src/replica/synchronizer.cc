@@ -88,6 +88,11 @@ StatusOr<std::string> Synchronizer::FetchObject(const ObjectRef& object) {
   return bytes;
 }
 
+void Synchronizer::SetFallbackLoader(ObjectLoader loader) {
+  const MutexLock lock(mutex_);
+  fallback_loader_ = std::move(loader);
+}
+
 std::optional<Hash> Synchronizer::GetMissingObject() const {
   const MutexLock lock(missing_object_mutex_);
   return missing_object_;
@@ -162,6 +167,7 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   const auto fetch_object = [&](const ObjectRef& object) {
     budget.Acquire(object.size);
     StatusOr<std::string> bytes = FetchObject(object);
+    if (!bytes.ok() && fallback_loader_) bytes = fallback_loader_(object);
     budget.Release(object.size);
     if (!bytes.ok()) return bytes;
     ++object_count;
@@ -175,6 +181,7 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
       manifest_text, {.fetch_object = fetch_object,
                       .thread_count = options_.parallel_request_count,
                       .stop_token = options_.stop_token,
+                      .ignore_lost_objects = fallback_loader_ != nullptr,
                       .ignore_irreparable_objects = options_.check_objects != nullptr,
                       .check_objects = has_changed ? options_.check_objects : nullptr}));
   if (has_changed) {

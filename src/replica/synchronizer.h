@@ -63,6 +63,10 @@ class Synchronizer {
   // Replaces the manifest by an earlier one of this repository, whose key list must be stored.
   Status ResetTo(std::string_view manifest_text, const std::vector<std::string>& source_urls);
 
+  // Later syncs pass each object that no source delivers to `loader`, unless that is null. If it
+  // returns kNotFound, the object counts as lost, and the sync commits without it.
+  void SetFallbackLoader(ObjectLoader loader);
+
   // Returns an object that no source delivered, unless the manifest has changed since. Never
   // blocks.
   std::optional<Hash> GetMissingObject() const;
@@ -88,6 +92,7 @@ class Synchronizer {
   // Kept between syncs, with its open connections. The holder of mutex_ may replace it, and shares
   // it with the threads of its sync.
   std::unique_ptr<Fetcher> fetcher_;
+  ObjectLoader fallback_loader_;  // Shared like fetcher_.
 
   mutable Mutex missing_object_mutex_;
   std::optional<Hash> missing_object_ ABSL_GUARDED_BY(missing_object_mutex_);

@@ -58,3 +58,13 @@ def assert_converges(cluster, expected_names):
         wait_until(lambda: server.get_revision() == cluster.origin.get_revision(), server.url)
         assert list_root(cluster, server) == sorted(expected_names)
         assert check_directory(cluster, server)["damaged"] == 0
+
+
+def assert_releases_are_readable(cluster, expected_names):
+    """Checks, through a new mount, that the tree consists of the releases that `publish` made."""
+    mount = cluster.start_mount(sources=[cluster.origin, *cluster.replicas])
+    mount.wait_for_revision(cluster.origin.get_revision())
+    names = sorted(path.name for path in mount.path.iterdir() if path.name != ".zenith")
+    assert names == sorted(expected_names)
+    for name in names:
+        assert (mount.path / name / "data").read_bytes() == generate_release(name)["data"]

@@ -76,7 +76,11 @@ class Explorer {
       : bounds_(bounds), weakening_(weakening), replica_count_(bounds.replica_count) {}
 
   ModelResult Run() {
-    Visit(State(), "initial state");
+    State state;
+    // These publishes may be lost with the origin's disk, so only their numbers are tracked.
+    std::fill_n(state.contents.begin() + 1, bounds_.unreplicated_count, 1);
+    state.origins[0].disk.revision = bounds_.unreplicated_count;
+    Visit(state, "initial state");
     result_.state_count = visited_.size();
     return result_;
   }
@@ -306,7 +310,12 @@ class Explorer {
       return;
     }
     const EpochList seen = ListSeenEpochs(state, origin);
-    Epoch epoch = PlanEpoch(state.record_count, seen, origin.disk.revision, bounds_.reserved_count);
+    uint64_t last_revision = origin.disk.revision;
+    if (seen.empty() && origin.disk.is_stale && !Has(Weakening::kRestoreWithoutNextRevision)) {
+      // The operator's --next-revision.
+      last_revision = std::max<uint64_t>(last_revision, bounds_.unreplicated_count);
+    }
+    Epoch epoch = PlanEpoch(state.record_count, seen, last_revision, bounds_.reserved_count);
     for (const Epoch& other : seen) {
       if (Has(Weakening::kAnyClosedEpoch) && other.last_revision) {
         epoch.first_revision = std::max<uint64_t>(*other.last_revision, origin.disk.revision) + 1;

@@ -4,7 +4,7 @@
 // pauses. An origin reads the replicas one at a time, so its knowledge may be outdated. A replica
 // may copy any higher revision ever issued and receive any epoch record ever made, which covers
 // siblings and delayed or duplicated messages. A lost disk returns with any earlier content,
-// undetected.
+// undetected. Only an origin that knows no epoch relies on detecting that its disk is old.
 #pragma once
 
 #include <cstddef>
@@ -19,8 +19,9 @@ struct ModelBounds {
   int publish_count = 2;
   int disk_loss_count = 0;
   int extension_count = 0;
-  int reserved_count = 2;     // Revision numbers per epoch or extension.
-  bool has_rotation = false;  // The first publish replaces the signing key.
+  int reserved_count = 2;      // Revision numbers per epoch or extension.
+  bool has_rotation = false;   // The first publish replaces the signing key.
+  int unreplicated_count = 0;  // Publishes that the origin confirmed before it had replicas.
 };
 
 // Each value removes one rule or assumption of the protocol.
@@ -38,6 +39,7 @@ enum class Weakening {
   kRestartedReplicasVote,
   kOneMoreStaleNode,
   kLostRotationVoids,
+  kRestoreWithoutNextRevision,
 };
 
 enum class Violation {
