@@ -128,7 +128,8 @@ def test_systemd_mounts_an_fstab_entry_on_access_and_expires_it(mount, tmp_path)
         f"StandardOutput=file:{tmp_path}/output\n"
     )
     environment = {"container": "test", "SYSTEMD_UNIT_PATH": units, "SYSTEMD_GENERATOR_PATH": units}
-    command = ["unshare", "--pid", "--fork", "--mount-proc", "setsid", "/lib/systemd/systemd"]
-    command += ["--unit=job.service", "--show-status=no"]
+    script = f"mount --bind {tmp_path}/fstab /etc/fstab && exec setsid /lib/systemd/systemd"
+    command = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c",
+               f"{script} --unit=job.service --show-status=no"]
     subprocess.run(command, env=environment, timeout=200)
     assert (tmp_path / "output").read_text() == "content" * 2

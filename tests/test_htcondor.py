@@ -94,7 +94,7 @@ def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(node):
 ], ids=["one_process", "two_processes"])
 def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node, queue_statements):
     node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
-    node.run("echo 'url /mnt/absent zenith defaults' >/etc/fstab")
+    node.run("echo 'url /mnt/absent zenith noauto' >/etc/fstab")
     node.run("mkdir /run/zenith-htcondor; mount -t tmpfs -o noexec tmpfs /run/zenith-htcondor")
     # One of the two starters gets the old revision, as on a worker that lags behind.
     node.write_script("starter", """
@@ -118,21 +118,43 @@ def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node
     assert "/etc/fstab is not mounted" in node.run("cat 1.err")
 
 
-@pytest.mark.parametrize("chirp_script", [
-    "exit 1", '[ "$2" = NumShadowStarts ] && echo 2', "echo 2",
-    '[ "$2" = NumShadowStarts ] && echo 2 || echo 2:',
-], ids=["no_chirp", "no_attribute", "malformed_attribute", "node_0_has_no_mount"])
-def test_node_without_the_revisions_of_node_0_reads_none(start_worker_node, chirp_script):
-    node = start_worker_node()
+def test_worker_with_a_dead_mount_leaves_the_pool_and_its_job_stays_in_the_queue(node):
+    node.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
+    node.write_script("job", "touch /mnt/shared/started")
+    start_htcondor(node)
+    wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed")
+    node.run("$AS_USER condor_submit executable=job log=job.log /dev/null -queue 1")
+    wait_until(lambda: node.run("pgrep -c condor_startd || true") == "0")
+    wait_until(lambda: node.run("condor_q -allusers -autoformat JobStatus") == "1")  # Idle.
+    assert not (node.shared_directory / "started").exists()
+
+
+def run_second_node(node, chirp_script, expected_exit_code):
+    """Runs the wrapper as node 1 of a parallel job."""
     node.write_script("chirp", chirp_script)
     (node.shared_directory / "wrapper.settings").write_text(
         "zenith_program=zenith zenith_chirp=./chirp zenith_timeout_seconds=1\n"
     )
-    assert node.run("""
+    return node.run("""
         ln -s /usr/libexec/zenith/htcondor-job-wrapper wrapper
         _CONDOR_NPROCS=2 _CONDOR_PROCNO=1 zenith run --all -- $AS_USER ./wrapper \\
             sh -c 'cat /mnt/sw/app/file; echo ran' 2>errors
-    """) == "ran"
+    """, expected_exit_code)
+
+
+@pytest.mark.parametrize("chirp_script", [
+    "exit 1", '[ "$2" = NumShadowStarts ] && echo 2', "echo 2",
+], ids=["no_chirp", "no_attribute", "malformed_attribute"])
+def test_node_without_the_revisions_of_node_0_does_not_start(start_worker_node, chirp_script):
+    node = start_worker_node()
+    assert run_second_node(node, chirp_script, expected_exit_code=1) == ""
+    assert "node 0 has not passed its revisions" in node.run("cat errors")
+
+
+def test_mount_that_node_0_lacks_is_unreadable(start_worker_node):
+    node = start_worker_node()
+    chirp_script = '[ "$2" = NumShadowStarts ] && echo 2 || echo 2:'
+    assert run_second_node(node, chirp_script, expected_exit_code=0) == "ran"
     assert "is unavailable" in node.run("cat errors")
     assert "not connected" in node.run("cat errors")
 

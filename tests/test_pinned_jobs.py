@@ -112,26 +112,46 @@ def test_bind_mounts_keep_their_flags_and_are_empty_if_the_revision_lacks_their_
 
 
 @for_each_caller
-def test_job_starts_beside_a_dead_mount_and_never_reads_its_replacement(node, caller):
+def test_job_does_not_start_beside_a_dead_mount(node, caller):
     node.mount_repository("/mnt/dead")
     node.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
-    node.write_script("job", "wait_for_publish; cat /mnt/dead/app/file /mnt/sw/app/file")
-    job = node.start(f"{caller} zenith run --all -- ./job 2>errors")
-    wait_until(lambda: (node.shared_directory / "waiting").exists() or job.poll() is not None)
-    node.run("umount /mnt/dead")
-    node.mount_repository("/mnt/dead")
-    publish_during_job(node, process=job)
-    assert job.communicate()[0] == "one\n"
-    errors = node.run("cat errors")
-    assert "is unavailable for new jobs" in errors
-    assert "/mnt/dead/app/file: Transport endpoint is not connected" in errors
+    output = node.run(f"{caller} zenith run --all -- touch started", expected_exit_code=1)
+    assert '"/mnt/dead" is unavailable' in output
+    assert not (node.shared_directory / "started").exists()
+    assert node.run(f"{caller} zenith run /mnt/sw -- cat /mnt/sw/app/file") == "one"
 
 
-def test_dead_mount_is_unreadable_for_a_job_that_cannot_open_the_fuse_device(node):
-    node.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
+def test_withheld_mount_is_unreadable_for_a_job_that_cannot_open_the_fuse_device(node):
     node.run("mount --bind /dev/null /dev/fuse")
-    job = f"{CALLERS['launcher']} zenith run --all -- cat /mnt/sw/app/file"
+    job = f"$AS_USER {LAUNCHER} 8388608 0 0 /mnt/sw {NO_REVISION} -- /bin/cat /mnt/sw/app/file"
     assert node.run(job, expected_exit_code=1).endswith("Permission denied")
+
+
+def test_mount_that_follows_the_selection_of_all_revisions_is_unreadable(node):
+    job = f"$AS_USER {LAUNCHER} 8388608 0 0 --all -- /bin/cat /mnt/sw/app/file"
+    assert node.run(job, expected_exit_code=1).endswith("not connected")
+
+
+@for_each_caller
+@pytest.mark.parametrize("arguments", ["--all", "/mnt/sw"])
+def test_job_receives_no_later_mount_of_a_live_tree(node, caller, arguments):
+    node.run("mkdir /run/app /dev/shm/whole")
+    with start_job(node, caller, arguments) as job:
+        node.run("mount --bind /mnt/sw/app /run/app; mount --bind /mnt/sw /dev/shm/whole")
+        node.mount_repository("/run/late")
+        assert job.run("find /run/app /dev/shm/whole /run/late -mindepth 1") == ""
+
+
+@for_each_caller
+def test_job_that_starts_without_a_mount_receives_no_later_one(node, caller):
+    node.run("umount /mnt/sw")
+    with start_job(node, caller, "--all") as job:
+        node.mount_repository()
+        assert job.run("ls -A /mnt/sw") == ""
+
+
+def test_empty_tag_is_refused(node):
+    assert "--tag" in node.run("zenith run /mnt/sw --tag '' -- true", expected_exit_code=2)
 
 
 def test_job_waits_for_a_stopped_mount_and_then_reads_it(node):
@@ -220,14 +240,17 @@ def test_stopped_mount_of_a_user_below_1000_does_not_block_other_jobs(node):
 
 
 @for_each_caller
-def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mount(node, caller):
+def test_unmounted_fstab_entry_stops_a_job_unless_it_has_noauto(node, caller):
     node.run("""
         ln -s sw /mnt/link; mkdir /run/absent
         echo 'url /mnt/link/ zenith defaults' >/etc/fstab
         echo 'url /mnt/own zenith user,noauto' >>/etc/fstab
     """)
     assert node.run(f"{caller} zenith pins") == "/mnt/sw 1"
-    node.run("echo 'url /run/absent fuse.zenith defaults' >>/etc/fstab")
+    node.run("echo 'url /run/absent fuse.zenith nofail' >>/etc/fstab")
+    output = node.run(f"{caller} zenith run --all -- true", expected_exit_code=1)
+    assert "/etc/fstab is not mounted" in output
+    node.run("sed -i s/nofail/noauto/ /etc/fstab")
     node.write_script("job", "wait_for_publish; ls -A /run/absent; cat /mnt/sw/app/file")
     job = node.start(f"{caller} zenith run --all -- ./job 2>errors")
     wait_until(lambda: (node.shared_directory / "waiting").exists() or job.poll() is not None)

@@ -267,16 +267,17 @@ def test_task_that_starts_during_a_proxy_outage_reads_the_revision_of_its_job(no
     assert job.communicate(timeout=TIMEOUT_SECONDS)[0] == "two\ntwo\n"
 
 
-def test_step_is_pinned_on_a_bind_mount_that_has_reached_its_job(nodes):
+def test_step_receives_no_bind_mount_that_follows_the_job_s_start(nodes):
     login, first, _ = nodes
     first.run("mkdir /run/whole /run/app")
-    login.write_script("job", "wait_for_publish; srun cat /run/whole/app/file /run/app/file")
+    login.write_script("job", f"wait_for_publish; srun find /run/whole /run/app -type f\n"
+                              f"srun {READ}")
     job = login.start("$AS_USER sbatch --quiet --wait -w first --output job.out job")
     wait_until(lambda: (login.shared_directory / "waiting").exists())
     first.run("mount --bind /mnt/sw /run/whole; mount --bind /mnt/sw/app /run/app")
     publish_during_job(first)
     job.communicate(timeout=TIMEOUT_SECONDS)
-    assert login.run("cat job.out") == "one one"
+    assert login.run("cat job.out") == "one"
 
 
 def test_steps_agree_on_a_mount_that_the_first_node_lacks(nodes):
@@ -379,7 +380,7 @@ def test_job_runs_in_a_working_directory_that_root_cannot_enter(nodes):
 
 def test_job_is_warned_of_an_unmounted_fstab_entry_and_never_reads_its_later_mount(nodes):
     login, first, _ = nodes
-    first.run("umount /mnt/sw; echo 'url /mnt/sw zenith defaults' >/etc/fstab")
+    first.run("umount /mnt/sw; echo 'url /mnt/sw zenith noauto' >/etc/fstab")
     login.write_script("job", "wait_for_publish; ls /mnt/sw && ! srun ls /mnt/sw")
     job = login.start("$AS_USER sbatch --wait -w first --output job.out --error errors job")
     wait_until(lambda: (login.shared_directory / "waiting").exists())
@@ -408,16 +409,21 @@ def test_opting_out_and_failure_to_pin(nodes):
     assert "cannot pin the job" in login.run(job, expected_exit_code=1)
 
 
-def test_dead_mount_is_unreadable_and_the_others_are_pinned(nodes):
-    login, first, _ = nodes
-    first.mount_repository("/mnt/dead")
-    # With the mount busy, --force only aborts its connection.
-    first.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
-    job = "$AS_USER srun --quiet --nodelist first sh -c 'ls -A /mnt/dead; ls /mnt/sw/.zenith'"
-    assert login.run(f"{job} 2>errors") == "revision"
-    assert "is unavailable for new jobs" in login.run("cat errors")
-    assert "'/mnt/dead': Transport endpoint is not connected" in login.run("cat errors")
-    first.run("umount --lazy /mnt/dead /mnt/sw")
+def test_node_with_a_dead_mount_starts_no_task_and_drains_itself(nodes):
+    login, *workers = nodes
+    for worker in workers:
+        worker.mount_repository("/mnt/dead")
+        # With the mount busy, --force only aborts its connection.
+        worker.run("cd /mnt/dead; umount --force /mnt/dead", expected_exit_code=32)
+    output = login.run("$AS_USER srun --quiet -w first touch started", expected_exit_code=1)
+    assert '"/mnt/dead" is unavailable' in output
+    login.run("$AS_USER sbatch --quiet --wrap 'touch started'")
+    wait_until(lambda: login.run("sinfo --noheader --format '%D %t'") == "2 drain")
+    assert "'/mnt/dead' is unavailable" in login.run("sinfo --noheader --format %E")
+    wait_until(lambda: login.run("squeue --noheader --format %T") == "PENDING")
+    assert not (login.shared_directory / "started").exists()
+
+    workers[0].run("umount --lazy /mnt/dead /mnt/sw; scontrol update nodename=first state=resume")
     assert login.run("$AS_USER srun --quiet --nodelist first echo unmounted") == "unmounted"
 
 
@@ -456,6 +462,20 @@ def test_plugin_names_a_release_that_departs_from_slurm_s_schedule(start_worker_
         echo 'unsigned plugin_version = 0x1f0300;' | cc -shared -xc -o auth_mock.so -
         cc -rdynamic host.c -ldl; ./a.out
     """) == "1f0300"
+
+
+def test_plugin_stack_is_created_although_slurm_is_not_in_path(nodes):
+    login, first, _ = nodes
+    first.run("""
+        rm -r /etc/slurm/plugstack.conf*
+        mkdir /run/programs; ln -s /usr/bin/* /run/programs/; rm /run/programs/srun
+        PATH=/run/programs /usr/libexec/zenith/configure-schedulers enable
+    """)
+    assert login.run("$AS_USER srun --quiet -w first ls /mnt/sw/.zenith") == "revision"
+    # With the content of Debian's file, dpkg installs Slurm's package later without a question.
+    checksum = first.run("md5sum </etc/slurm/plugstack.conf").split()[0]
+    conffiles = first.run("dpkg-query --show --showformat '${Conffiles}' 'slurm*'")
+    assert f"/etc/slurm/plugstack.conf {checksum}" in conffiles
 
 
 def test_existing_plugin_stack_is_extended_once_and_restored(start_worker_node):

@@ -1,4 +1,4 @@
-"""Pinning beside a bind mount whose directory a switch removes."""
+"""Pinning beside bind mounts that are nested, stale, or copied into a container."""
 
 import pytest
 
@@ -55,3 +55,55 @@ def test_user_namespace_beside_a_bound_directory_needs_a_pinned_caller(start_wor
         node.wait_for_revision(3)
         node.wait_for_revision(node.cluster.publish({"file": "new\n"}, "/nightly")["revision"])
         assert job.run("cat /mnt/nightly/file") == "old"
+
+
+@pytest.mark.parametrize("caller", ["root", "launcher"])
+def test_bind_mount_inside_a_bound_directory_is_pinned_at_both_paths(start_worker_node, caller):
+    node = start_worker_node()
+
+    def publish_sites(content):
+        tree = {"geneva/file": content, "local/file": content}
+        node.wait_for_revision(node.cluster.publish(tree, "/site")["revision"])
+
+    publish_sites("old\n")
+    node.run("""
+        mkdir /run/site; mount --bind /mnt/sw/site /run/site
+        mount --bind /mnt/sw/site/geneva /mnt/sw/site/local
+    """)
+    publish_sites("new\n")
+    # The result must not depend on the mount IDs that the kernel reuses.
+    job = f"{CALLERS[caller]} zenith run /mnt/sw --revision 2 --"
+    read = f"{job} cat /mnt/sw/site/local/file /run/site/local/file"
+    assert node.run(f"for _ in $(seq 20); do {read}; done").split() == ["old"] * 40
+
+
+@for_each_caller
+def test_job_does_not_start_beside_a_bind_mount_of_a_previous_mount(start_worker_node, caller):
+    node = start_worker_node()
+    node.run("mkdir /mnt/app; mount --bind /mnt/sw/app /mnt/app; umount /mnt/sw")
+    node.mount_repository()
+    for arguments in ("--all", "/mnt/sw"):
+        output = node.run(f"{caller} zenith run {arguments} -- true", expected_exit_code=1)
+        assert '"/mnt/app" is unavailable' in output
+    node.run(f"umount /mnt/app; {caller} zenith run --all -- true")
+
+
+@pytest.mark.parametrize("arguments", ["--all", "/mnt/sw"])
+def test_payload_in_a_container_gets_one_new_revision_or_is_refused(start_worker_node, arguments):
+    node = start_worker_node()
+    node.run("mkdir /mnt/app /mnt/fixed; mount --bind /mnt/sw/.zenith/revisions/1/app /mnt/fixed")
+    payload = f"zenith run {arguments} -- cat /mnt/sw/app/file"
+    # Like a container runtime, this copies only the top mount at each path.
+    node.write_script("container", """
+        mkdir -p /run/copy; mount -t tmpfs tmpfs /run/copy; mkdir /run/copy/sw /run/copy/app
+        mount --rbind /mnt/sw /run/copy/sw; [ $1 = whole ] || mount --bind /mnt/sw/app /run/copy/app
+        cd /; umount --lazy /mnt; mount --rbind /run/copy /mnt; umount --lazy /run/copy
+        shift; exec "$@"
+    """)
+    with start_job(node, "", "--all") as pilot:
+        assert pilot.run(f"unshare --mount ./container parts {payload} /mnt/app/file") == "one one"
+        publish_file(node, "two")
+        assert pilot.run(f"{payload} /mnt/fixed/file") == "two one"
+        assert pilot.run(f"unshare --mount ./container whole {payload}") == "two"
+        output = pilot.run(f"unshare --mount ./container parts {payload}")
+        assert output.startswith("zenith run: /mnt/app would keep the caller's revision 1")

@@ -5,6 +5,7 @@
 #include "cli/client_options.h"
 #include "cli/command.h"
 #include "worker/daemon/mount_daemon.h"
+#include "worker/job/node_mounts.h"
 
 namespace zenith {
 namespace {
@@ -27,6 +28,7 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   auto arguments = std::make_shared<ArgumentMap>();
   command.CaptureArguments(*arguments);
   LaunchOptions& launch = options->launch;
+  launch.check_mount_point = CheckMountCanBePinned;
   AddClientOptions(command, options->client);
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
   command.AddChoiceOption(

@@ -24,10 +24,9 @@ Status ExpectPins(const Pins& pins) {
 Status RunPins(const PinsOptions& options) {
   if (!options.watched_pins.empty()) WatchMounts(ParsePins(options.watched_pins));
   if (!options.expected_pins.empty()) return ExpectPins(ParsePins(options.expected_pins));
+  ZENITH_ASSIGN_OR_RETURN(const MountTable table, LoadMountTable());
   ZENITH_ASSIGN_OR_RETURN(const Pins pins,
-                          options.lists_own_pins
-                              ? ListMountedPins(ReadMountTable().value_or(MountTable()))
-                              : SelectNodeRevisions());
+                          options.lists_own_pins ? ListMountedPins(table) : SelectNodeRevisions());
   for (const auto& [mount_point, revision] : pins)
     fmt::print("{} {}\n", EscapeMountField(mount_point), FormatRevision(revision));
   return OkStatus();

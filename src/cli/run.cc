@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/text.h"
+#include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "pin/launcher_protocol.h"
 #include "worker/job/node_mounts.h"
@@ -61,7 +62,9 @@ StatusOr<int> RunPinned(RunOptions options) {
   if (const Pins readable = GetReadablePins(pins); has_revision_variable && readable.size() == 1)
     setenv("ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
   ZENITH_ASSIGN_OR_RETURN(const int error_number,
-                          ExecutePinned(pins, options.command_line, options.shares_mounts));
+                          ExecutePinned(pins, options.command_line,
+                                        {.covers_all_mounts = options.pin_all_mounts,
+                                         .shares_mounts = options.shares_mounts}));
   fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(options.command_line[0])));
   return GetExecFailureExitCode(error_number);
 }
@@ -73,8 +76,11 @@ const CommandRegistration kRegistration(
       command.AddOption("COMMAND", options->command_line, "The job and its arguments, after --");
       command.AddOption("--revision", options->selector.number,
                         "This revision instead of the one that `zenith pins` lists");
-      command.AddOption("--tag", options->selector.tag, "The revision with this tag")
-          .SetValueName("NAME");
+      command.AddCustomOption("--tag", "NAME", "The revision with this tag",
+                              [options](const std::string& name) {
+                                options->selector.tag = name;
+                                return ValidateTagName(name);
+                              });
       command.AddFlag("--all", options->pin_all_mounts,
                       "Instead of MOUNTPOINT: every mount that `zenith pins` lists");
       command

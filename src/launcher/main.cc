@@ -64,6 +64,9 @@ uint64_t ParseNumber(std::string_view text) {
 
   Pins pins;
   int index = kFirstPinIndex;
+  const bool covers_all_mounts =
+      index < argument_count && std::strcmp(arguments[index], "--all") == 0;
+  if (covers_all_mounts) ++index;
   for (; index + 1 < argument_count && std::strcmp(arguments[index], "--") != 0; index += 2)
     pins[arguments[index]] = ParseNumber(arguments[index + 1]);
   if (index + 1 >= argument_count) ExitWithError("the launcher got no command; use `zenith run`");
@@ -76,7 +79,7 @@ uint64_t ParseNumber(std::string_view text) {
   } else {
     error = EnterUserNamespace();
   }
-  if (!error) error = MountRevisions(pins);
+  if (!error) error = MountRevisions(pins, {.covers_all_mounts = covers_all_mounts});
   SetCapabilities(0);
   if (error) ExitWithError(*error);
 

@@ -1,7 +1,7 @@
 // How `zenith run` executes the set-user-ID launcher:
 //
-//   zenith-launcher STACK_LIMIT PERSONALITY PARENT_DEATH_SIGNAL [MOUNTPOINT REVISION]... --
-//       COMMAND...
+//   zenith-launcher STACK_LIMIT PERSONALITY PARENT_DEATH_SIGNAL [--all]
+//       [MOUNTPOINT REVISION]... -- COMMAND...
 //
 // The kernel resets the first three values when it executes a set-user-ID program, and libc removes
 // variables such as LD_LIBRARY_PATH and TMPDIR. So the caller puts kEnvironmentPrefix before every

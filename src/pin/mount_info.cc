@@ -108,6 +108,14 @@ const MountInfo* FindTopMount(const MountTable& table, std::string_view mount_po
   return top;
 }
 
+const MountInfo* FindEnclosingMount(const MountTable& table, std::string_view path) {
+  for (; path.starts_with('/'); path = path.substr(0, std::max<size_t>(path.rfind('/'), 1))) {
+    const MountInfo* mount = FindTopMount(table, path);
+    if (mount != nullptr || path == "/") return mount;
+  }
+  return nullptr;
+}
+
 const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount) {
   const MountInfo* bottom = &mount;
   for (size_t depth = 0; depth < table.size(); ++depth) {
@@ -121,6 +129,12 @@ const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount
   return *bottom;
 }
 
+std::string_view GetMarker(const MountTable& table, const MountInfo& mount) {
+  const MountInfo* marker = FindMountById(table, FindBottomMount(table, mount).parent_id);
+  if (marker == nullptr || marker->type != "tmpfs") return "";
+  return marker->source;
+}
+
 std::optional<std::string> GetLivePath(const MountTable& table, const MountInfo& mount) {
   if (!mount.is_zenith()) return std::nullopt;
   const MountInfo& bottom = FindBottomMount(table, mount);
@@ -128,12 +142,18 @@ std::optional<std::string> GetLivePath(const MountTable& table, const MountInfo&
     if (!GetRelativePath(layer->root, "/.zenith")) return layer->root;
     if (layer == &bottom) break;
   }
-  const MountInfo* marker = FindMountById(table, bottom.parent_id);
-  if (marker == nullptr || marker->type != "tmpfs" ||
-      !marker->source.starts_with(kReplacedMountPrefix)) {
-    return std::nullopt;
+  if (const std::string_view marker = GetMarker(table, mount);
+      marker.starts_with(kReplacedMountPrefix)) {
+    return std::string(marker.substr(kReplacedMountPrefix.size()));
   }
-  return marker->source.substr(kReplacedMountPrefix.size());
+  // A container's copy of a pin lacks the mounts below it, but has the one inside it.
+  const auto is_revisions_mount = [&](const MountInfo& inner) {
+    return inner.parent_id == mount.id && inner.device_number == mount.device_number &&
+           inner.root == kRevisionsRoot &&
+           inner.mount_point == mount.mount_point + std::string(kRevisionsRoot);
+  };
+  if (std::ranges::any_of(table, is_revisions_mount)) return "/";
+  return std::nullopt;
 }
 
 std::optional<std::string> GetRelativePath(std::string_view path, std::string_view directory) {

@@ -21,6 +21,9 @@ inline constexpr const char* kPinningThreadName = "zenith-pinning";
 // A job's pin on a bind mount replaces that mount. It lies on a tmpfs whose source is this prefix
 // and the replaced mount's `root`.
 inline constexpr std::string_view kReplacedMountPrefix = "zenith-bind:";
+// In a job, a mount of the job's revision that the administrator has made by number lies on a tmpfs
+// with this source.
+inline constexpr std::string_view kNumberedMountMarker = "zenith-revision";
 
 // A line of /proc/self/mountinfo.
 struct MountInfo {
@@ -38,6 +41,10 @@ struct MountInfo {
   bool is_root_removed = false;  // `root` was removed or replaced after it was mounted.
 
   bool is_zenith() const { return type == "fuse.zenith"; }
+  // `option` is a whole element of `file_system_options`, such as "direct" or "user_id=0".
+  bool HasFileSystemOption(const std::string& option) const {
+    return ("," + file_system_options + ",").find("," + option + ",") != std::string::npos;
+  }
 };
 
 using MountTable = std::vector<MountInfo>;
@@ -52,9 +59,14 @@ const MountInfo* FindMountById(const MountTable& table, int id);
 const MountInfo* FindMountOfDescriptor(const MountTable& table, int descriptor);
 // Returns the last mount at `mount_point` that no other mount there covers.
 const MountInfo* FindTopMount(const MountTable& table, std::string_view mount_point);
+// Returns the top mount at `path`, or else at its nearest ancestor that is a mount point.
+const MountInfo* FindEnclosingMount(const MountTable& table, std::string_view path);
 
 // Returns the first mount of the same file system at the mount point of `mount`.
 const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount);
+
+// Returns the source of the tmpfs on which the mounts at the mount point of `mount` lie, or "".
+std::string_view GetMarker(const MountTable& table, const MountInfo& mount);
 
 // Returns the path in the live tree that `mount` shows, or that it pins for a job. Returns nullopt
 // for another file system, and for a revision which the administrator has mounted by number.

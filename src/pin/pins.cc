@@ -43,6 +43,12 @@ Pins ParsePins(const std::string& text) {
   return pins;
 }
 
+std::optional<uint64_t> GetMountedRevision(const MountInfo& mount) {
+  if (!mount.is_zenith()) return std::nullopt;
+  const std::string path = GetRelativePath(mount.root, kRevisionsRoot).value_or("");
+  return ParseRevision(path.substr(0, path.find('/')));
+}
+
 Pins ListMountedPins(const MountTable& table) {
   Pins pins;
   for (const MountInfo& mount : table) {

@@ -19,6 +19,11 @@ inline constexpr uint64_t kNoRevision = UINT64_MAX;
 // The path has no Zenith mount, and the job does not receive a later one.
 inline constexpr uint64_t kNotMounted = UINT64_MAX - 1;
 
+// If this file exists, the node pins no batch job.
+inline constexpr const char* kOptOutPath = "/etc/zenith/no-job-pinning";
+// Starts the error of `zenith pins` on a node that has to leave its scheduler's service.
+inline constexpr const char* kUnfitNodeMessage = "no job can start";
+
 inline bool IsRevision(uint64_t value) { return value < kNotMounted; }
 
 inline Pins GetReadablePins(Pins pins) {
@@ -33,6 +38,9 @@ std::string FormatRevision(uint64_t revision);
 // the first malformed field.
 std::string FormatPins(const Pins& pins);
 Pins ParsePins(const std::string& text);
+
+// Returns the revision of which `mount` shows all or a part, or nullopt.
+std::optional<uint64_t> GetMountedRevision(const MountInfo& mount);
 
 // Returns the mounts of `table` that show the whole tree of one revision. Accesses no mount.
 Pins ListMountedPins(const MountTable& table);

@@ -10,10 +10,13 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <functional>
 #include <map>
 #include <set>
 
 #include "pin/mount_calls.h"
+#include "pin/mount_isolation.h"
+#include "pin/pin_verification.h"
 
 namespace zenith {
 namespace {
@@ -55,14 +58,6 @@ unsigned long GetMountFlags(const MountInfo& mount) {
 // For a path that a revision lacks, has replaced with a link, or hides from this user.
 bool IsUnreachableError() {
   return errno == ENOENT || errno == ENOTDIR || errno == ELOOP || errno == EACCES;
-}
-
-// Stops the mounts of the host from arriving on `mount`. An autofs directory has to keep receiving
-// them.
-bool IsolateMount(const MountTable& table, const MountInfo* mount) {
-  if (mount == nullptr || mount->type == "autofs") return true;
-  const FileDescriptor root = OpenMount(table, *mount);
-  return !root.is_valid() || CallMount(root, MS_PRIVATE);
 }
 
 // Stops mount events on `mount` from propagating to the host. If no path leads to it, as with a
@@ -180,14 +175,35 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
   });
 }
 
-// Isolates the mounts on which `path` could receive a mount. Accesses nothing below their roots.
-bool IsolatePath(const MountTable& table, const std::string& path) {
-  for (std::string directory = path; directory.starts_with('/');) {
-    const MountInfo* mount = FindTopMount(table, directory);
-    if (mount != nullptr || directory == "/") return IsolateMount(table, mount);
-    directory.resize(std::max<size_t>(directory.rfind('/'), 1));
+// See kNumberedMountMarker.
+bool MarkNumberedMount(const FileDescriptor& root) {
+  if (!IsDirectory(root)) return true;
+  if (!CallMount(root, MS_SLAVE | MS_REC)) return false;
+  const FileDescriptor clone = CloneMount(root);
+  return clone.is_valid() && MountEmptyDirectory(root, std::string(kNumberedMountMarker)) &&
+         AttachMount(clone, root);
+}
+
+using MountPredicate = std::function<bool(const MountTable&, const MountInfo&)>;
+using MountChange = std::function<std::optional<std::string>(const MountTable&, const MountInfo&)>;
+
+// Calls `change` for each selected mount that a path leads to, outer ones first, and returns its
+// first error. It replaces mounts and the kernel reuses their IDs, so each call gets a new table.
+std::optional<std::string> ChangeMounts(MountTable& table, const MountPredicate& is_selected,
+                                        const MountChange& change) {
+  std::set<std::string> paths;
+  for (const MountInfo& mount : table) {
+    if (is_selected(table, mount)) paths.insert(mount.mount_point);
   }
-  return true;
+  for (const std::string& path : paths) {
+    const MountInfo* mount = FindMountOfDescriptor(table, OpenPath(AT_FDCWD, path).get());
+    if (mount == nullptr || mount->mount_point != path || !is_selected(table, *mount)) continue;
+    if (std::optional<std::string> error = change(table, *mount)) return error;
+    std::optional<MountTable> new_table = ReadMountTable();
+    if (!new_table) return DescribeErrno("read /proc/self/mountinfo");
+    table = std::move(*new_table);
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> MountRevision(const std::string& mount_point, uint64_t revision,
@@ -196,9 +212,9 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   const std::string operation = "mount revision " + number + " on ";
   std::optional<MountTable> table = ReadMountTable();
   if (table && revision == kNotMounted) {
-    if (!IsolatePath(*table, mount_point)) return DescribeErrno("isolate " + mount_point);
-    // Read the table again: a Zenith mount may have arrived before IsolatePath, and must be
-    // covered.
+    if (!IsolateMount(*table, FindEnclosingMount(*table, mount_point)))
+      return DescribeErrno("isolate " + mount_point);
+    // Read the table again: a Zenith mount may have arrived before that, and must be covered.
     table = ReadMountTable();
     const MountInfo* arrived = table ? FindTopMount(*table, mount_point) : nullptr;
     if (table && (arrived == nullptr || !arrived->is_zenith())) return std::nullopt;
@@ -209,7 +225,7 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   const MountInfo* named = FindMountOfDescriptor(*table, root.get());
   if (named != nullptr && named->type == "autofs" && revision == kNoRevision) {
     // The automounter never answers a direct trigger whose entry it has already mounted.
-    const bool is_direct = named->file_system_options.find(",direct") != std::string::npos;
+    const bool is_direct = !named->HasFileSystemOption("indirect");
     if (CallMount(root, MS_PRIVATE) && (!is_direct || MountEmptyDirectory(root, "tmpfs")))
       return std::nullopt;
     return DescribeErrno("make " + mount_point + " private");
@@ -230,35 +246,63 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
       return "another file system covers " + mount_point + "/" + tree_path;
   }
 
-  const dev_t device_number = named->device_number;
-  std::set<std::string> paths = {mount_point};
-  for (const MountInfo& mount : *table) {
-    if (mount.device_number == device_number && GetLivePath(*table, mount))
-      paths.insert(mount.mount_point);
+  if (GetMountedRevision(*named) != revision) {
+    if (std::optional<std::string> error = VerifyOuterPinIsReplaceable(*table, *named))
+      return error;
   }
-  for (const std::string& path : paths) {
-    const FileDescriptor old_root = OpenPath(AT_FDCWD, path);
-    const MountInfo* mount = FindMountOfDescriptor(*table, old_root.get());
-    // A mount inside one that is already covered has been replaced with a copy.
-    if (mount == nullptr && old_root.is_valid()) {
-      if (!(table = ReadMountTable())) return DescribeErrno("read /proc/self/mountinfo");
-      mount = FindMountOfDescriptor(*table, old_root.get());
-    }
-    if (mount == nullptr || mount->device_number != device_number || mount->mount_point != path ||
-        (path != mount_point && !GetLivePath(*table, *mount))) {
-      continue;
-    }
-    if (!CoverMount(*table, *mount, tree)) {
-      const bool is_locked = errno == EINVAL && mount->root != "/";
-      return DescribeErrno(operation + path) +
+
+  const dev_t device_number = named->device_number;
+  const auto needs_cover = [&](const MountTable& mounts, const MountInfo& mount) {
+    return mount.device_number == device_number &&
+           (mount.mount_point == mount_point || GetLivePath(mounts, mount));
+  };
+  const MountChange cover = [&](const MountTable& mounts,
+                                const MountInfo& mount) -> std::optional<std::string> {
+    if (!CoverMount(mounts, mount, tree)) {
+      const bool is_locked = errno == EINVAL && mount.root != "/";
+      return DescribeErrno(operation + mount.mount_point) +
              (is_locked ? "; a user namespace cannot replace this bind mount, so unmount it, or "
                           "use the set-user-ID launcher"
                         : "");
     }
-    if (GetRelativePath(working_directory, path) && chdir(working_directory.c_str()) != 0)
+    if (GetRelativePath(working_directory, mount.mount_point) &&
+        chdir(working_directory.c_str()) != 0) {
       return DescribeErrno("working directory " + working_directory + " in revision " + number);
+    }
+    return std::nullopt;
+  };
+  if (std::optional<std::string> error = ChangeMounts(*table, needs_cover, cover)) return error;
+  return ChangeMounts(
+      *table,
+      [&](const MountTable& mounts, const MountInfo& mount) {
+        return IsUnmarkedRevisionMount(mounts, mount, device_number, revision);
+      },
+      [](const MountTable& mounts, const MountInfo& mount) -> std::optional<std::string> {
+        if (MarkNumberedMount(OpenMount(mounts, mount))) return std::nullopt;
+        return DescribeErrno("mark the mount at " + mount.mount_point);
+      });
+}
+
+std::optional<std::string> MountAndVerifyRevisions(Pins pins, const PinOptions& options,
+                                                   const std::string& working_directory) {
+  if (!options.shares_mounts && !IsolateAllMounts())
+    return DescribeErrno("stop the propagation of mounts");
+  std::optional<MountTable> table = ReadMountTable();
+  if (!table) return DescribeErrno("read /proc/self/mountinfo");
+  DeviceRevisions revisions = GetDeviceRevisions(*table, pins);
+  for (const MountInfo& mount : *table) {
+    if (options.covers_all_mounts && mount.HasFileSystemOption("user_id=0") &&
+        IsReachableLiveMount(*table, mount) &&
+        revisions.emplace(mount.device_number, kNoRevision).second) {
+      pins[mount.mount_point] = kNoRevision;
+    }
   }
-  return std::nullopt;
+  for (const auto& [mount_point, revision] : pins) {
+    if (std::optional<std::string> error = MountRevision(mount_point, revision, working_directory))
+      return error;
+  }
+  if (!(table = ReadMountTable())) return DescribeErrno("read /proc/self/mountinfo");
+  return VerifyPins(*table, revisions);
 }
 
 }  // namespace
@@ -268,7 +312,7 @@ bool PassToJob(int descriptor) {
   return descriptor >= 0 && fcntl(descriptor, F_DUPFD, kMinDescriptor) >= 0;
 }
 
-std::optional<std::string> MountRevisions(const Pins& pins) {
+std::optional<std::string> MountRevisions(Pins pins, const PinOptions& options) {
   std::array<char, PATH_MAX> buffer;
   const std::string working_directory = getcwd(buffer.data(), buffer.size()) ? buffer.data() : "";
   // A working directory without a path cannot be re-entered in the pinned tree, so it would stay in
@@ -281,9 +325,8 @@ std::optional<std::string> MountRevisions(const Pins& pins) {
   std::array<char, 16> thread_name = {};
   prctl(PR_GET_NAME, thread_name.data());
   prctl(PR_SET_NAME, kPinningThreadName);
-  std::optional<std::string> error;
-  for (auto pin = pins.begin(); pin != pins.end() && !error; ++pin)
-    error = MountRevision(pin->first, pin->second, working_directory);
+  std::optional<std::string> error =
+      MountAndVerifyRevisions(std::move(pins), options, working_directory);
   prctl(PR_SET_NAME, thread_name.data());
   if (error) return error;
   // If the namespace ended when the job leaves it, /proc/self/exe would lose the mount point from

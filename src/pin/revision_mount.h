@@ -8,16 +8,24 @@
 
 namespace zenith {
 
+struct PinOptions {
+  // `pins` were selected for all mounts, so one of root that has appeared since is made unreadable.
+  bool covers_all_mounts = false;
+  // Mounts keep propagating, except on the file systems that hold the mount points of `pins`.
+  bool shares_mounts = false;
+};
+
 // Makes each mount point of `pins` show its revision, and likewise every other mount of that live
 // tree or of a part of it. Mounts inside them stay, and a working directory inside them moves to
 // the revision. `.zenith/revisions` stays reachable, so that a nested job can be pinned anew.
+// Of the host's later mounts, only an automounter's arrive. The result is checked with VerifyPins.
 //
 // The process must have one thread, CAP_SYS_ADMIN, and a mount namespace that it has just created.
 // `pins` may come from an untrusted user: only Zenith mounts are covered, each with a directory of
 // its own file system, an empty one or an unreadable one, and no symbolic link is followed.
 //
 // Returns an error message, or nullopt. After an error the namespace is unfit for a job.
-[[nodiscard]] std::optional<std::string> MountRevisions(const Pins& pins);
+[[nodiscard]] std::optional<std::string> MountRevisions(Pins pins, const PinOptions& options = {});
 
 // Makes a copy of `descriptor` that stays open across exec. Returns false with errno set.
 [[nodiscard]] bool PassToJob(int descriptor);

@@ -8,10 +8,11 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <set>
 #include <tuple>
 
 #include "pin/mount_calls.h"
+#include "pin/mount_isolation.h"
+#include "pin/pin_verification.h"
 #include "pin/revision_mount.h"
 
 namespace zenith {
@@ -63,17 +64,9 @@ std::string ComputeNamespaceName(const MountTable& table, Pins pins) {
 // Returns true if the caller's namespace has each of `pins`, and no mount of their live trees, such
 // as a bind mount that has arrived since the namespace was created.
 bool ShowsOnlyPins(const Pins& pins) {
-  const MountTable table = ReadMountTable().value_or(MountTable());
-  if (!std::ranges::includes(ListMountedPins(table), pins)) return false;
-  std::set<dev_t> device_numbers;
-  for (const auto& [mount_point, revision] : pins)
-    device_numbers.insert(FindTopMount(table, mount_point)->device_number);
-  return std::ranges::none_of(table, [&](const MountInfo& mount) {
-    if (!device_numbers.contains(mount.device_number) || GetLivePath(table, mount) != mount.root)
-      return false;
-    const FileDescriptor root = OpenMount(table, mount);
-    return root.is_valid() && IsDirectory(root);
-  });
+  const std::optional<MountTable> table = ReadMountTable();
+  return table && std::ranges::includes(ListMountedPins(*table), pins) &&
+         !VerifyPins(*table, GetDeviceRevisions(*table, pins));
 }
 
 // setns moves the root and the working directory to the namespace's root, which would leave a
@@ -96,7 +89,7 @@ bool IsRootOfNamespace() {
 
 std::optional<std::string> CreateNamespace(const Pins& pins) {
   if (unshare(CLONE_NEWNS) != 0) return DescribeErrno("create a mount namespace");
-  return MountRevisions(pins);
+  return MountRevisions(pins, {.covers_all_mounts = true});
 }
 
 // Binds the caller's namespace to `path` in the namespace `node`, which keeps it alive. If that
@@ -131,9 +124,9 @@ bool CanImportMount(const MountTable& table, const MountInfo& mount) {
   });
 }
 
-// The job's namespace, which the caller has joined, does not receive the node's mounts on a file
-// system that holds a Zenith mount point. This copies those that it lacks from the namespace
-// `node`. Returns false if the caller is not back in its namespace.
+// The job's namespace, which the caller has joined, receives only an automounter's mounts. This
+// copies the others that it lacks from the namespace `node`. Returns false if the caller is not
+// back in its namespace.
 bool ImportMounts(const FileDescriptor& node, const MountTable& node_table) {
   const FileDescriptor job = OpenOwnNamespace();
   const MountTable job_table = ReadMountTable().value_or(MountTable());
@@ -176,6 +169,7 @@ std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins) {
     if (!SaveNamespace(node, path)) return DescribeErrno("enter the job's mount namespace");
   } else {
     if (!ImportMounts(node, *table)) return DescribeErrno("enter the job's mount namespace");
+    if (!IsolateAllMounts()) return DescribeErrno("stop the propagation of mounts");
     if (const Pins readable = GetReadablePins(pins); !ShowsOnlyPins(readable)) {
       if (auto error = CreateNamespace(readable)) return error;
     }

@@ -6,7 +6,7 @@
 // revisions that it sees.
 //
 // A failure on a node ends the affected tasks instead of being returned, because Slurm may drain
-// the node for an error that one job has caused.
+// the node for an error that one job has caused. A node that can pin no job drains itself.
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -19,7 +19,9 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "pin/mount_calls.h"
 #include "slurm/job_namespace.h"
+#include "slurm/node_drain.h"
 #include "slurm/pin_record.h"
 #include "slurm/record_exchange.h"
 #include "slurm/slurm_release.h"
@@ -30,13 +32,12 @@ namespace zenith {
 namespace {
 
 constexpr const char* kOptOutVariable = "ZENITH_PIN";
-constexpr const char* kOptOutPath = "/etc/zenith/no-job-pinning";
 constexpr int kMaxVariableBytes = 128 << 10;
 
 // The state of one slurmstepd, which serves one step. Its tasks inherit a copy.
 struct Step {
   uint32_t job_id = 0;
-  Pins pins;
+  std::optional<Pins> pins;  // Absent if the step is not pinned.
   std::optional<std::string> error;
   std::vector<std::string> warnings;
   std::vector<FileDescriptor> mount_roots;  // Keep the host's mounts from being unmounted.
@@ -45,7 +46,7 @@ struct Step {
 
 // Reads the environment of the job, in srun or in slurmstepd. An unset variable is empty.
 std::string GetJobVariable(spank_t spank, const char* name) {
-  if (spank_remote(spank) != 1) return std::getenv(name) != nullptr ? std::getenv(name) : "";
+  if (spank_remote(spank) != 1) return GetOwnVariable(name);
   std::vector<char> value(kMaxVariableBytes);
   return spank_getenv(spank, name, value.data(), kMaxVariableBytes) == kSpankSuccess ? value.data()
                                                                                      : "";
@@ -137,8 +138,15 @@ void ExpectRevision(const char* zenith_path, const std::string& mount_point, uin
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.
 std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
   std::string output;
-  if (!RunCommand({zenith_path, "pins"}, {}, output)) return "zenith pins failed: " + output;
   step.job_id = GetNumberItem(spank, kSpankItemJobId);
+  if (!RunCommand({zenith_path, "pins"}, {}, output)) {
+    const size_t cause_index = output.find(kUnfitNodeMessage);
+    if (cause_index != std::string::npos && DrainNode("zenith: " + output.substr(cause_index)) &&
+        IsBatchStep(spank)) {
+      slurm_requeue(step.job_id, 0);  // Unless the job forbids that.
+    }
+    return "zenith pins failed: " + output;
+  }
   if (IsBatchStep(spank)) ReleaseJobNamespaces(step.job_id);
   const Pins node_pins = ParsePinListing(output);
   const std::optional<PinRecord> record = UpdateRecord(spank, node_pins);
@@ -152,8 +160,8 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   Pins selected = GetCallerPins(spank);
   selected.insert(record->pins.begin(), record->pins.end());
   // The user controls `selected`, so it provides revisions but never paths.
-  step.pins = node_pins;
-  for (auto& [mount_point, revision] : step.pins) {
+  Pins& pins = step.pins.emplace(node_pins);
+  for (auto& [mount_point, revision] : pins) {
     if (IsRevision(revision) && selected[mount_point] != revision) {
       revision = IsRevision(selected[mount_point]) ? selected[mount_point] : kNoRevision;
       ExpectRevision(zenith_path, mount_point, revision);
@@ -161,15 +169,16 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
     if (IsRevision(revision))
       step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
   }
-  for (const std::string& path :
-       ListExpiringMounts(ReadMountTable().value_or(MountTable()), step.pins))
+  const std::optional<MountTable> table = ReadMountTable();
+  if (!table) return DescribeErrno("read /proc/self/mountinfo");
+  for (const std::string& path : ListExpiringMounts(*table, pins))
     step.mount_roots.emplace_back(open(path.c_str(), O_PATH | O_CLOEXEC));
-  if (const Pins readable = GetReadablePins(step.pins); !readable.empty())
+  if (const Pins readable = GetReadablePins(pins); !readable.empty())
     step.watcher.Start({zenith_path, "pins", "--watch", FormatPins(readable).c_str()});
   spank_unsetenv(spank, kCallerPinsVariable);
   spank_unsetenv(spank, kLastNodeVariable);
   spank_unsetenv(spank, "ZENITH_REVISION");
-  if (const Pins readable = GetReadablePins(step.pins); readable.size() == 1)
+  if (const Pins readable = GetReadablePins(pins); readable.size() == 1)
     spank_setenv(spank, "ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
   return std::nullopt;
 }
@@ -177,8 +186,8 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
 // Runs in a task, as root. Returns an error message, or nullopt.
 std::optional<std::string> PinTask() {
   for (const std::string& warning : step.warnings) slurm_error("%s", warning.c_str());
-  if (step.error || step.pins.empty()) return step.error;
-  return EnterJobNamespace(step.job_id, step.pins);
+  if (step.error || !step.pins) return step.error;
+  return EnterJobNamespace(step.job_id, *step.pins);
 }
 
 void InitializeStep(spank_t spank, const char* zenith_path) {

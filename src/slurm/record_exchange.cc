@@ -13,20 +13,17 @@
 namespace zenith {
 namespace {
 
-std::string GetVariable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
 // Returns 0 unless the job is heterogeneous.
-int GetComponentCount() { return std::atoi(GetVariable("SLURM_HET_SIZE").c_str()); }
+int GetComponentCount() { return std::atoi(GetOwnVariable("SLURM_HET_SIZE").c_str()); }
 
-bool HasOneNode() { return GetComponentCount() <= 1 && GetVariable("SLURM_JOB_NUM_NODES") == "1"; }
+bool HasOneNode() {
+  return GetComponentCount() <= 1 && GetOwnVariable("SLURM_JOB_NUM_NODES") == "1";
+}
 
 // `variable` holds a list such as "node[1-3]".
 std::vector<std::string> ListNodeNames(const std::string& variable) {
   std::vector<std::string> names;
-  hostlist* nodes = slurm_hostlist_create(GetVariable(variable.c_str()).c_str());
+  hostlist* nodes = slurm_hostlist_create(GetOwnVariable(variable.c_str()).c_str());
   while (char* name = slurm_hostlist_shift(nodes)) {
     names.emplace_back(name);
     std::free(name);
@@ -58,7 +55,7 @@ std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
       std::string(R"(printf 'zenith-pin %s %s\n' $SLURM_PROCID "$)") + kRecordVariable + '"';
   node_options.insert(node_options.end(), {"/bin/sh", "-c", script.c_str()});
   std::string output;
-  if (!RunAuxiliaryStep(GetVariable("SLURM_JOB_ID"), node_options, output))
+  if (!RunAuxiliaryStep(GetOwnVariable("SLURM_JOB_ID"), node_options, output))
     return "the step that reads the job's revisions failed: " + output;
   std::map<int, PinRecord> records_by_task;
   std::istringstream lines(output);

@@ -25,6 +25,7 @@ int spank_getenv(spank_t spank, const char* name, char* buffer, int buffer_size)
 int spank_setenv(spank_t spank, const char* name, const char* value, int overwrite);
 int spank_unsetenv(spank_t spank, const char* name);
 void slurm_error(const char* format, ...) __attribute__((format(printf, 1, 2)));
+int slurm_requeue(unsigned job_id, unsigned flags);
 long slurm_api_version();
 hostlist* slurm_hostlist_create(const char* node_list);
 char* slurm_hostlist_shift(hostlist* nodes);  // The caller frees the name.

@@ -26,6 +26,11 @@ bool IsStepOption(std::string_view variable) {
 
 }  // namespace
 
+std::string GetOwnVariable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
 bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
                 std::string& output) {
   arguments.push_back(nullptr);

@@ -13,6 +13,9 @@ namespace zenith {
 // Set in the srun that RunAuxiliaryStep starts, and in its step.
 inline constexpr const char* kAuxiliaryStepVariable = "SLURM_ZENITH_AUXILIARY_STEP";
 
+// Reads the environment that the child processes inherit. An unset variable is empty.
+std::string GetOwnVariable(const char* name);
+
 // Returns true if the command succeeds. `output` receives its standard output and standard error.
 bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
                 std::string& output);

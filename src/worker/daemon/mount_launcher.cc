@@ -160,6 +160,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
   handover.start_directory = std::filesystem::current_path(error);
   ZENITH_ASSIGN_OR_RETURN(handover.mount_point, PrepareMountPoint(options.mount_point));
+  ZENITH_RETURN_IF_ERROR(options.check_mount_point(handover.mount_point));
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   WarnAboutAnonymousCallers();
   FileDescriptor log_file;

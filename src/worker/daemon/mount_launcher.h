@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/text.h"
@@ -13,6 +14,8 @@ struct LaunchOptions {
   // Stands for all options. A background mount reuses only a daemon with the same text.
   std::string settings;
   std::string mount_point;
+  // Gets the canonical mount point of a new mount, and refuses it with an error.
+  std::function<Status(const std::string&)> check_mount_point;
   std::string cache_directory;  // Like `log_path`, it is refused if it is under the mount point.
   bool stay_in_foreground = false;
   std::string log_path;  // Replaces standard error in the background.

@@ -16,6 +16,8 @@ struct Automounts {
   std::set<std::pair<std::string, std::string>> bind_sources;
   // The entries of /etc/fstab that are not for ordinary users to mount.
   std::set<std::string> fstab_mount_points;
+  // Those of them that have `noauto` and no automount, and so need not be mounted.
+  std::set<std::string> optional_mount_points;
   // The indirect autofs directories whose later mounts a job must not receive, each with all its
   // mount points.
   std::map<std::string, std::set<std::string>> exclusive_directories;
@@ -27,5 +29,9 @@ struct Automounts {
 // are those for which the file in its `config` or `trust` option, or the source of its bind
 // mount, exists. Listing those sources mounts their file system.
 Automounts ListAutomounts(const MountTable& table);
+
+// Returns true if a mount at the canonical `mount_point` would arrive in running jobs unpinned: it
+// is an autofs entry, and ListAutomounts omits it while it is not mounted.
+bool IsUnlistedAutomount(const MountTable& table, const std::string& mount_point);
 
 }  // namespace zenith

@@ -64,9 +64,60 @@ TEST(AutomountMapsTest, ListsOnlyTheBindEntriesThatLeadIntoAZenithMount) {
   for (const std::string key : {"*", "absent"}) {
     std::ofstream(map_path) << key << " :" << source << "/new/&\nother server:/data\n";
     Automounts automounts = ListAutomounts(table);
-    EXPECT_TRUE(automounts.bind_sources.contains({"/auto/other", source + "/new/&"})) << key;
+    const std::string new_source = source + "/new/" + (key == "*" ? "&" : key);
+    EXPECT_TRUE(automounts.bind_sources.contains({"/auto/other", new_source})) << key;
     EXPECT_TRUE(automounts.exclusive_directories["/auto"].contains("/auto/other")) << key;
   }
+}
+
+TEST(AutomountMapsTest, OnlyEntriesThatJobsCanFindMayBeMounted) {
+  const TemporaryDirectory directory;
+  const std::string map_path = directory.GetPath("map");
+  const MountInfo outer = {.id = 1,
+                           .mount_point = "/auto",
+                           .type = "autofs",
+                           .source = "file:" + map_path,
+                           .file_system_options = "rw,indirect"};
+  MountInfo inner = outer;
+  inner.id = 2;
+  inner.mount_point = "/auto/nested";
+  inner.source = directory.GetPath("inner");
+  const MountTable table = {outer, inner};
+  std::ofstream(inner.source) << "sw -fstype=zenith :url\n";
+  std::ofstream(map_path) << "typeless -ro :http\\://host\\:80\ndav -fstype=davfs :http\\://host\n"
+                          << "grid -fstype=zenith /sw :url /data -fstype=nfs host:/data\n"
+                          << "* -fstype=zenith :url/&\n+" << map_path << "\n";
+  for (const char* path : {"/sw", "/auto/typeless", "/auto/grid/sw"})
+    EXPECT_FALSE(IsUnlistedAutomount(table, path)) << path;
+  for (const char* path : {"/auto/dav", "/auto/grid/data", "/auto/other", "/auto/nested/sw"})
+    EXPECT_TRUE(IsUnlistedAutomount(table, path)) << path;
+
+  std::ofstream(map_path) << "nested -fstype=autofs " << inner.source << "\n+" << inner.source;
+  EXPECT_FALSE(IsUnlistedAutomount(table, "/auto/nested/sw"));
+  EXPECT_FALSE(IsUnlistedAutomount(table, "/auto/sw"));
+  std::filesystem::permissions(map_path, std::filesystem::perms::owner_all);  // A program map.
+  EXPECT_TRUE(IsUnlistedAutomount(table, "/auto/sw"));
+}
+
+TEST(AutomountMapsTest, FindsBindEntriesBehindLinksWildcardsAndVariables) {
+  const TemporaryDirectory directory;
+  const std::string map_path = directory.GetPath("map");
+  const std::string source = directory.GetPath("sw");
+  const MountTable table = {{.mount_point = source, .type = "fuse.zenith"},
+                            {.mount_point = "/auto",
+                             .type = "autofs",
+                             .source = map_path,
+                             .file_system_options = "rw,indirect"}};
+  std::filesystem::create_directories(source + "/app");
+  std::filesystem::create_directory_symlink("sw", directory.GetPath("link"));
+  std::ofstream(map_path) << "app :" << directory.GetPath("link/app")
+                          << "\nvariable :" << directory.GetPath("$NAME")
+                          << "\n* :" << directory.GetPath("&");
+  const std::set<std::pair<std::string, std::string>> expected = {{"/auto/app", source + "/app"},
+                                                                  {"/auto/link", source},
+                                                                  {"/auto/sw", source},
+                                                                  {"/auto/variable", source}};
+  EXPECT_EQ(ListAutomounts(table).bind_sources, expected);
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ StatusOr<std::optional<std::string>> ExchangeMessages(int descriptor, const std:
       if (errno == ESTALE) return std::nullopt;
       if (errno == ENOTTY || errno == ENOSYS || errno == EINVAL)
         return NotFoundError("not a Zenith mount");
+      if (errno == EAGAIN) return ResourceExhaustedError("too many of this user's requests wait");
       return ErrnoError(errno, "control request");
     }
     reply.append(message.data.data(),

@@ -96,6 +96,7 @@ void WatchMounts(const Pins& pins) {
 }
 
 Status HoldMounts(const Pins& pins) {
+  if (pins.empty()) return OkStatus();
   ZENITH_RETURN_IF_ERROR(StartHolder(pins));
   for (const auto& [mount_point, revision] : GetReadablePins(pins)) {
     const FileDescriptor file = OpenFileInMount(mount_point);

@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <fstream>
 #include <set>
 #include <sstream>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "pin/mount_info.h"
+#include "pin/pin_verification.h"
 #include "worker/job/automount_maps.h"
 #include "worker/job/control_client.h"
 #include "worker/job/pinned_mount.h"
@@ -20,6 +21,8 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kDefaultFirstUserId = 1000;
+constexpr Duration kBacklogTimeout = std::chrono::minutes(10);
+constexpr Duration kBacklogRetryInterval = std::chrono::milliseconds(200);
 
 // Returns UID_MIN of /etc/login.defs, below which the accounts are the system's.
 uint64_t ReadFirstOrdinaryUserId() {
@@ -69,10 +72,12 @@ void PrintWarning(const std::string& mount_point, std::string_view cause) {
 void IsolateMixedDirectories(const Automounts& automounts, const std::set<std::string>& entry_paths,
                              const MountTable& table, Pins& pins) {
   for (const std::string& path : entry_paths) {
-    const std::string directory = std::filesystem::path(path).parent_path();
+    const MountInfo* enclosing = FindEnclosingMount(table, path);
+    if (enclosing == nullptr) continue;
+    const std::string& directory = enclosing->mount_point;
     const auto named_paths = automounts.mixed_directories.find(directory);
-    if (named_paths == automounts.mixed_directories.end() || FindTopMount(table, path) != nullptr ||
-        !IsAutofsMount(table, directory) || !pins.emplace(directory, kNoRevision).second) {
+    if (named_paths == automounts.mixed_directories.end() || !IsAutofsMount(table, directory) ||
+        !pins.emplace(directory, kNoRevision).second) {
       continue;
     }
     for (const std::string& named_path : named_paths->second) {
@@ -85,10 +90,67 @@ void IsolateMixedDirectories(const Automounts& automounts, const std::set<std::s
   }
 }
 
+bool IsReachableWholeMount(const MountTable& table, const MountInfo& mount) {
+  return GetLivePath(table, mount) == "/" && IsOwnOrSystemMount(mount) &&
+         FindMountOfDescriptor(table, OpenPath(mount.mount_point).get()) == &mount;
+}
+
+// Returns the live bind mounts whose file system has no mount of its whole tree, and so no path to
+// its revisions. Unmounting leaves them behind.
+std::vector<const MountInfo*> ListOrphanedBindMounts(const MountTable& table) {
+  std::vector<const MountInfo*> orphans;
+  for (const MountInfo& mount : table) {
+    const auto is_whole_mount = [&](const MountInfo& other) {
+      return other.device_number == mount.device_number && IsReachableWholeMount(table, other);
+    };
+    if (mount.root != "/" && IsOwnOrSystemMount(mount) && IsReachableLiveMount(table, mount) &&
+        std::ranges::none_of(table, is_whole_mount)) {
+      orphans.push_back(&mount);
+    }
+  }
+  return orphans;
+}
+
+Status MakeUnavailableError(const std::string& mount_point, std::string_view cause) {
+  return FailedPreconditionError("{}, because {} is unavailable: {}", kUnfitNodeMessage,
+                                 Quote(mount_point), cause);
+}
+
+Status MakeOrphanError(const MountInfo& mount) {
+  return MakeUnavailableError(mount.mount_point,
+                              "it binds a part of a mount that is gone; unmount and bind it again");
+}
+
+// Waits without a timeout for a daemon that does not answer: a slow one cannot be told from a
+// stopped one.
+StatusOr<uint64_t> SelectJobRevision(const std::string& mount_point) {
+  StatusOr<uint64_t> revision;
+  const auto is_answered = [&] {
+    revision = SelectRevision(mount_point, {});
+    return revision.status().code() != StatusCode::kResourceExhausted;
+  };
+  PollUntil(is_answered, kBacklogTimeout, kBacklogRetryInterval);
+  if (revision.ok()) return revision;
+  return MakeUnavailableError(mount_point, GetMessage(revision.status()));
+}
+
+// Returns "" if the mount does not answer.
+std::string FetchRepositoryName(const std::string& path) {
+  const StatusOr<nlohmann::json> status = FetchMountStatus(path);
+  return status.ok() ? status->value("repository", "") : "";
+}
+
 }  // namespace
 
+StatusOr<MountTable> LoadMountTable() {
+  std::optional<MountTable> table = ReadMountTable();
+  if (!table) return ErrnoError(errno, "read /proc/self/mountinfo");
+  return *std::move(table);
+}
+
 StatusOr<Pins> SelectNodeRevisions() {
-  const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
+  ZENITH_ASSIGN_OR_RETURN(MountTable table, LoadMountTable());
+  const Automounts automounts = ListAutomounts(table);
   std::set<std::string> autofs_paths = automounts.mount_points;
   for (const std::string& path : automounts.mount_points) TriggerAutomount(path);
   for (const auto& [path, source] : automounts.bind_sources) {
@@ -96,53 +158,54 @@ StatusOr<Pins> SelectNodeRevisions() {
     autofs_paths.insert(path);
   }
   for (const auto& [path, entries] : automounts.exclusive_directories) autofs_paths.insert(path);
-  const std::optional<MountTable> table = ReadMountTable();
-  if (!table) return ErrnoError(errno, "read /proc/self/mountinfo");
+  ZENITH_ASSIGN_OR_RETURN(table, LoadMountTable());
+  if (const std::vector<const MountInfo*> orphans = ListOrphanedBindMounts(table); !orphans.empty())
+    return MakeOrphanError(*orphans.front());
 
   Pins pins;
   std::set<std::string> mounted_paths;
   std::set<dev_t> device_numbers;
-  for (const MountInfo& mount : *table) {
+  for (const MountInfo& mount : table) {
     if (!mount.is_zenith()) continue;
-    const std::string& path = mount.mount_point;
-    mounted_paths.insert(path);
-    if (FindBottomMount(*table, mount).root != "/" || !IsOwnOrSystemMount(mount) ||
-        FindMountOfDescriptor(*table, OpenPath(path).get()) != &mount ||
-        !device_numbers.insert(mount.device_number).second) {
-      continue;
+    mounted_paths.insert(mount.mount_point);
+    if (IsReachableWholeMount(table, mount) && device_numbers.insert(mount.device_number).second) {
+      ZENITH_ASSIGN_OR_RETURN(pins[mount.mount_point], SelectJobRevision(mount.mount_point));
     }
-    // This has no timeout: a slow daemon cannot be told from a stopped one, and a shell skips a
-    // directory of PATH that is unreadable, so a job without the mount could run other programs.
-    const StatusOr<uint64_t> revision = SelectRevision(path, {});
-    if (!revision.ok()) PrintWarning(path, GetMessage(revision.status()));
-    pins[path] = revision.value_or(kNoRevision);
-  }
-  for (const std::string& path : automounts.fstab_mount_points) {
-    if (mounted_paths.contains(path)) continue;
-    PrintWarning(path, "its entry in /etc/fstab is not mounted");
-    pins[path] = kNotMounted;
   }
   for (const std::string& path : automounts.mount_points) {
-    if (!mounted_paths.contains(path) && !pins.contains(path))
-      PrintWarning(path, "its entry could not be mounted");
+    if (mounted_paths.contains(path)) continue;
+    const MountInfo* enclosing = FindEnclosingMount(table, path);
+    if (automounts.optional_mount_points.contains(path)) {
+      PrintWarning(path, "its entry in /etc/fstab is not mounted");
+      pins[path] = kNotMounted;
+    } else if (automounts.fstab_mount_points.contains(path)) {
+      return MakeUnavailableError(path, "its entry in /etc/fstab is not mounted");
+    } else if (enclosing != nullptr && enclosing->type == "autofs") {
+      return MakeUnavailableError(path, "its autofs entry could not be mounted");
+    }
   }
   for (const std::string& path : autofs_paths) {
-    if (IsAutofsMount(*table, path)) pins[path] = kNoRevision;
+    if (IsAutofsMount(table, path)) pins[path] = kNoRevision;
   }
-  IsolateMixedDirectories(automounts, autofs_paths, *table, pins);
+  IsolateMixedDirectories(automounts, autofs_paths, table, pins);
   return pins;
 }
 
-Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
+StatusOr<Pins> MakeSinglePin(const std::string& mount_point, uint64_t revision) {
   Pins pins = {{mount_point, revision}};
-  const Automounts automounts = ListAutomounts(ReadMountTable().value_or(MountTable()));
+  ZENITH_ASSIGN_OR_RETURN(MountTable table, LoadMountTable());
+  for (const MountInfo* orphan : ListOrphanedBindMounts(table)) {
+    if (FetchRepositoryName(orphan->mount_point) == FetchRepositoryName(mount_point))
+      return MakeOrphanError(*orphan);
+  }
+  const Automounts automounts = ListAutomounts(table);
   std::set<std::string> pinned_paths = {mount_point};
   for (const auto& [path, source] : automounts.bind_sources) {
     if (!GetRelativePath(source, mount_point)) continue;
     TriggerAutomount(path);
     pinned_paths.insert(path);
   }
-  const MountTable table = ReadMountTable().value_or(MountTable());
+  ZENITH_ASSIGN_OR_RETURN(table, LoadMountTable());
   for (const std::string& path : pinned_paths) {
     if (IsAutofsMount(table, path)) pins[path] = kNoRevision;  // Its source is not published yet.
   }
@@ -151,6 +214,16 @@ Pins MakeSinglePin(const std::string& mount_point, uint64_t revision) {
   }
   IsolateMixedDirectories(automounts, pinned_paths, table, pins);
   return pins;
+}
+
+Status CheckMountCanBePinned(const std::string& mount_point) {
+  ZENITH_ASSIGN_OR_RETURN(const MountTable table, LoadMountTable());
+  if (access(kOptOutPath, F_OK) == 0 || !IsUnlistedAutomount(table, mount_point)) return OkStatus();
+  return FailedPreconditionError(
+      "jobs cannot be pinned on the automount {}, because neither /etc/fstab nor an autofs map "
+      "file "
+      "names it; move its entry there, or create {} if this machine runs no batch jobs",
+      Quote(mount_point), kOptOutPath);
 }
 
 void ExpectRevision(const std::string& mount_point, uint64_t revision) {
@@ -168,8 +241,8 @@ void ExpectRevision(const std::string& mount_point, uint64_t revision) {
              Quote(mount_point), adopted_number, revision);
 }
 
-Pins MatchPins(const Pins& expected) {
-  const MountTable table = ReadMountTable().value_or(MountTable());
+StatusOr<Pins> MatchPins(const Pins& expected) {
+  ZENITH_ASSIGN_OR_RETURN(const MountTable table, LoadMountTable());
   Pins own_pins = ListMountedPins(table);
   std::erase_if(own_pins, [&](const auto& pin) {
     return !GetLivePath(table, *FindTopMount(table, pin.first));

@@ -89,7 +89,7 @@ std::optional<std::string> FindLauncher() {
 }
 
 // See launcher_protocol.h. Returns only on failure.
-Status ExecuteLauncher(const std::string& path, const Pins& pins,
+Status ExecuteLauncher(const std::string& path, const Pins& pins, const PinOptions& options,
                        const std::vector<std::string>& command_line) {
   rlimit stack_limit = {};
   getrlimit(RLIMIT_STACK, &stack_limit);
@@ -98,6 +98,7 @@ Status ExecuteLauncher(const std::string& path, const Pins& pins,
   std::vector<std::string> arguments = {path, std::to_string(stack_limit.rlim_cur),
                                         std::to_string(personality(kQueryPersonality)),
                                         std::to_string(parent_death_signal)};
+  if (options.covers_all_mounts) arguments.emplace_back("--all");
   for (const auto& [mount_point, revision] : pins)
     arguments.insert(arguments.end(), {mount_point, std::to_string(revision)});
   arguments.emplace_back("--");
@@ -130,17 +131,17 @@ Status EnterMountNamespace(const std::string& mount_point) {
 }
 
 StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& command_line,
-                            bool shares_mounts) {
-  if (!pins.empty()) {
+                            const PinOptions& options) {
+  if (!pins.empty() || options.covers_all_mounts) {
     ZENITH_RETURN_IF_ERROR(HoldMounts(pins));
     if (unshare(CLONE_NEWNS) != 0) {
       if (const std::optional<std::string> launcher = FindLauncher())
-        return ExecuteLauncher(*launcher, pins, command_line);
+        return ExecuteLauncher(*launcher, pins, options, command_line);
       ZENITH_RETURN_IF_ERROR(EnterUserAndMountNamespace());
-    } else if (shares_mounts) {
+    } else if (options.shares_mounts) {
       ZENITH_RETURN_IF_ERROR(ShareSiblingDirectories(pins));
     }
-    if (const std::optional<std::string> error = MountRevisions(pins))
+    if (const std::optional<std::string> error = MountRevisions(pins, options))
       return FailedPreconditionError("{}", *error);
   }
   const std::vector<char*> arguments = MakeArgumentVector(command_line);
