@@ -1,8 +1,10 @@
 """zenith publish with a tar archive as its source."""
 
+import binascii
 import gzip
 import io
 import json
+import lzma
 import os
 import random
 import subprocess
@@ -38,9 +40,9 @@ def make_file(name, content="content"):
     return make_member(name, content=content)
 
 
-def make_archive(*members):
+def make_archive(*members, **options):
     output = io.BytesIO()
-    with tarfile.open(fileobj=output, mode="w", format=tarfile.PAX_FORMAT) as archive:
+    with tarfile.open(fileobj=output, mode="w", format=tarfile.PAX_FORMAT, **options) as archive:
         for member, content in members:
             archive.addfile(member, content)
     return output.getvalue()
@@ -273,3 +275,90 @@ def test_gzip_checksum_is_verified(cluster):
     compressed = gzip.compress(make_archive(make_file("a", "original")), compresslevel=0)
     damaged = compressed.replace(b"original", b"0riginal")
     assert b"corrupt" in publish_archive(cluster, damaged, expected_exit_code=1).stderr
+
+
+def get_refusal(cluster, source):
+    result = cluster.run_publisher_command("publish", source, "--path=sw", expected_exit_code=1)
+    assert cluster.origin.get_revision() == 0
+    return result.stderr
+
+
+@pytest.mark.parametrize("compressor", ["gzip", "bzip2", "xz", "zstd"])
+def test_truncated_archive_without_an_extension_is_no_file(cluster, tmp_path, compressor):
+    archive = make_archive(make_file("a", random.Random(1).randbytes(200_000).hex()))
+    compressed = subprocess.run([compressor], input=archive, capture_output=True, check=True).stdout
+    for size in (20, 5000):
+        (tmp_path / "download").write_bytes(compressed[:size])
+        assert "truncated" in get_refusal(cluster, tmp_path / "download")
+
+
+def test_other_files_are_published_as_they_are(cluster, tmp_path):
+    archive = make_archive(make_file("a"))
+    lines = [binascii.b2a_uu(archive[offset: offset + 45], backtick=True)
+             for offset in range(0, len(archive), 45)]
+    contents = {
+        "installer": b"".join([b"#!/bin/sh\nexit\nbegin 644 payload\n", *lines, b"`\nend\n"]),
+        "empty": b"",
+        "empty.gz": gzip.compress(b""),
+        "empty.xz": lzma.compress(b""),
+        "short.gz": gzip.compress(b"text"),
+        "long.xz": lzma.compress(b"text" * 1000),
+        "text": b"BZh is how this text starts",
+        "zeros": bytes(1 << 20),
+    }
+    for name, content in contents.items():
+        cluster.publish(write_tree(tmp_path / "source", {name: content}) / name, name)
+        assert run_reader_command(cluster, "cat", name, text=False).stdout == content, name
+
+
+@pytest.mark.parametrize("dialect", ["gnu", "pax"])
+def test_each_volume_of_a_split_archive_is_refused(cluster, tmp_path, dialect):
+    source = write_tree(tmp_path / "source", {"library": b"x" * 300_000, "zz": "last"})
+    subprocess.run(["tar", f"--format={dialect}", "-cML200", "-f1.tar", "-f2.tar", "-C", source,
+                    "library", "zz"], cwd=tmp_path, check=True)
+    assert "truncated" in get_refusal(cluster, tmp_path / "1.tar")
+    assert "later volume" in get_refusal(cluster, tmp_path / "2.tar")
+
+
+def test_second_lzma_stream_is_not_dropped(cluster):
+    first, second = (lzma.compress(make_archive(make_file(name)), lzma.FORMAT_ALONE)
+                     for name in "ab")
+    assert b"lzma stream" in publish_archive(cluster, first + second, expected_exit_code=1).stderr
+    publish_archive(cluster, first)
+    assert read_files(cluster) == {"a": "content"}
+
+
+def test_sparse_map_with_more_data_than_its_member_is_refused(cluster):
+    records = {"GNU.sparse.size": "8192", "GNU.sparse.numblocks": "1", "GNU.sparse.map": "0,4096"}
+    archive = make_archive(make_member("a", content="x" * 512, pax_headers=records))
+    assert b"less data" in publish_archive(cluster, archive, expected_exit_code=1).stderr
+
+
+def test_global_pax_header_applies_to_members_without_own_records(cluster):
+    members = [make_file("a"), make_member("b", pax_headers={"uid": "7", "mtime": "8"})]
+    records = {"uid": "5", "gid": "6", "mtime": "1000.5", "comment": "text"}
+    publish_archive(cluster, make_archive(*members, pax_headers=records))
+    tree = describe_published_tree(cluster, "sw")
+    assert (tree[b"./a"][1:4], tree[b"./b"][1:4]) == ((5, 6, 1000_500_000_000), (7, 6, 8 * 10**9))
+    archive = make_archive(make_file("a"), pax_headers={"path": "other"})
+    assert b"global pax header" in publish_archive(cluster, archive, expected_exit_code=1).stderr
+
+
+def test_preallocated_download_is_refused(cluster, tmp_path):
+    archive = make_archive(make_file("a", "a" * 300_000), make_file("b", "b" * 300_000))
+    downloads = {
+        "part.tar": archive[:100_000].ljust(len(archive), b"\0"),
+        "nothing.tar": bytes(1 << 20),
+        "nothing.tar.gz": bytes(2000),
+    }
+    for name, content in downloads.items():
+        assert "zeros" in get_refusal(cluster, write_tree(tmp_path / "in", {name: content}) / name)
+
+
+@pytest.mark.parametrize("blocking_factor", [1, 126, 2048])
+def test_padding_of_a_large_record_is_accepted(cluster, tmp_path, blocking_factor):
+    source = write_tree(tmp_path / "source", {"a": "content"})
+    subprocess.run(["tar", f"-b{blocking_factor}", "-cf", tmp_path / "a.tar", "-C", source, "a"],
+                   check=True)
+    cluster.publish(tmp_path / "a.tar", "sw")
+    assert read_files(cluster) == {"a": "content"}

@@ -36,13 +36,21 @@ StatusOr<std::unique_ptr<ArchiveInput>> ArchiveInput::Open(FileDescriptor input)
   input.Release();
   gzbuffer(self->file_.get(), kFileBufferBytes / 2);
   archive* handle = self->decompressor_.get();
-  archive_read_support_filter_all(handle);
-  archive_read_support_format_raw(handle);
-  archive_entry* header = nullptr;
-  if (archive_read_open(handle, self.get(), nullptr, ReadFile, nullptr) != ARCHIVE_OK ||
-      archive_read_next_header(handle, &header) != ARCHIVE_OK) {
-    return self->MakeDecompressionError();
+  // Only compressions: libarchive would also extract the payload of an RPM or a uuencoded script.
+  for (const int filter :
+       {ARCHIVE_FILTER_BZIP2, ARCHIVE_FILTER_COMPRESS, ARCHIVE_FILTER_GRZIP, ARCHIVE_FILTER_GZIP,
+        ARCHIVE_FILTER_LRZIP, ARCHIVE_FILTER_LZ4, ARCHIVE_FILTER_LZIP, ARCHIVE_FILTER_LZMA,
+        ARCHIVE_FILTER_LZOP, ARCHIVE_FILTER_XZ, ARCHIVE_FILTER_ZSTD}) {
+    archive_read_support_filter_by_code(handle, filter);
   }
+  archive_clear_error(handle);  // The warnings about filters that need an external program.
+  archive_read_support_format_raw(handle);
+  archive_read_support_format_empty(handle);
+  archive_entry* header = nullptr;
+  int result = archive_read_open(handle, self.get(), nullptr, ReadFile, nullptr);
+  if (result == ARCHIVE_OK) result = archive_read_next_header(handle, &header);
+  self->is_empty_ = result == ARCHIVE_EOF && self->file_error_.empty();
+  if (result != ARCHIVE_OK && !self->is_empty_) return self->MakeDecompressionError();
   return self;
 }
 
@@ -59,7 +67,10 @@ ssize_t ArchiveInput::ReadFile(archive* /*handle*/, void* input, const void** by
   const int size = gzread(self.file_.get(), self.file_buffer_.data(), kFileBufferBytes);
   int error_code = Z_OK;
   const std::string_view message = gzerror(self.file_.get(), &error_code);
-  if (error_code == Z_OK) return size;
+  if (error_code == Z_OK) {
+    self.file_offset_ += size;
+    return size;
+  }
   // zlib starts its messages with "<fd:N>: ".
   self.file_error_ = message.substr(message.find(' ') + 1);
   return ARCHIVE_FATAL;
@@ -70,12 +81,31 @@ Status ArchiveInput::MakeDecompressionError() const {
                                                      : file_error_.c_str());
 }
 
+bool ArchiveInput::HasVerifiedEnd() const {
+  if (plain_file_.content != nullptr) return padded_size_ > plain_file_.size;
+  return gzdirect(file_.get()) == 0 || archive_filter_count(decompressor_.get()) > 1;
+}
+
+// Of all compressions, only lzma ends at the first of several concatenated streams.
+Status ArchiveInput::CheckForUnreadStream() {
+  archive* handle = decompressor_.get();
+  if (archive_filter_code(handle, 0) != ARCHIVE_FILTER_LZMA) return OkStatus();
+  if (std::cmp_equal(archive_filter_bytes(handle, -1), file_offset_) && gzgetc(file_.get()) < 0) {
+    return OkStatus();
+  }
+  return MakeCorruptArchiveError("data follows its lzma stream");
+}
+
 StatusOr<std::string_view> ArchiveInput::ReadDecompressedBytes() {
+  if (is_empty_) return std::string_view();
   const void* data = nullptr;
   size_t size = 0;
   la_int64_t offset = 0;
   const int result = archive_read_data_block(decompressor_.get(), &data, &size, &offset);
-  if (result == ARCHIVE_EOF && file_error_.empty()) return std::string_view();
+  if (result == ARCHIVE_EOF && file_error_.empty()) {
+    ZENITH_RETURN_IF_ERROR(CheckForUnreadStream());
+    return std::string_view();
+  }
   if (result != ARCHIVE_OK) return MakeDecompressionError();
   return std::string_view(static_cast<const char*>(data), size);
 }

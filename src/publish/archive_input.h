@@ -25,13 +25,16 @@ inline constexpr std::string_view kNoArchiveContext = "expected a directory or a
 // libarchive's tar reader does not expose the text of a pax header. Not thread-safe.
 class ArchiveInput {
  public:
-  // `input` may be a pipe, and is plain or has any compression that libarchive knows.
+  // `input` may be a pipe, and is plain or compressed.
   static StatusOr<std::unique_ptr<ArchiveInput>> Open(FileDescriptor input);
-  // Reads the uncompressed `file`, followed by `padding_bytes` zeros.
+  // Reads the uncompressed `file`, followed by `padding_bytes` zeros. Only a file whose digest
+  // is verified may be padded.
   static std::unique_ptr<ArchiveInput> OpenPlainFile(SourceFile file, uint64_t padding_bytes = 0);
 
   // Its content is null unless this object comes from OpenPlainFile.
   const SourceFile& plain_file() const { return plain_file_; }
+  // True if a compressed stream or a digest shows that no part of the input is missing.
+  bool HasVerifiedEnd() const;
   // Omits up to `max_size` of the next bytes without reading them, and returns how many.
   uint64_t SkipBytes(uint64_t max_size);
 
@@ -53,6 +56,7 @@ class ArchiveInput {
 
   static ssize_t ReadFile(archive* handle, void* input, const void** bytes);
   Status MakeDecompressionError() const;
+  Status CheckForUnreadStream();
   StatusOr<std::string_view> ReadPlainBytes();
   StatusOr<std::string_view> ReadDecompressedBytes();
 
@@ -61,7 +65,9 @@ class ArchiveInput {
   std::vector<char> file_buffer_;
   std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
   std::string file_error_;
+  uint64_t file_offset_ = 0;  // The bytes of file_ that the decompressor has received.
   std::unique_ptr<archive, int (*)(archive*)> decompressor_;
+  bool is_empty_ = false;  // The decompressor has no stream to read.
   std::string window_;
   uint64_t window_offset_ = 0;
   uint64_t released_offset_ = 0;

@@ -1,6 +1,5 @@
 #include "publish/archive_reader.h"
 
-#include <absl/time/time.h>
 #include <archive.h>
 #include <archive_entry.h>
 #include <sys/stat.h>
@@ -34,16 +33,11 @@ StatusOr<Timestamp> ReadPaxMtime(std::string_view header_bytes) {
   }
   const std::string_view suffix = header_bytes.substr(offset + kKeyword.size());
   const std::string value(suffix.substr(0, suffix.find('\n')));
-  absl::Duration since_epoch;
-  if (!absl::ParseDuration(value + "s", &since_epoch)) {
-    return InvalidArgumentError("{} is not a decimal number", Quote(value));
-  }
   // libarchive's writer has the same defect, and some correct writers use its pax header names.
   if (value.starts_with('-') && header_bytes.find("PaxHeader/") != std::string_view::npos) {
     return InvalidArgumentError("bsdtar and POSIX give different meanings to {}", Quote(value));
   }
-  const timespec time = absl::ToTimespec(absl::UnixEpoch() + since_epoch);
-  return Timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
+  return ParsePaxTime(value);
 }
 
 // With an ACL, the group bits of a mode are its mask. libarchive puts the owning group's entry
@@ -72,6 +66,19 @@ bool HasSignificantAttributes(archive_entry* header) {
     if (IsSignificantAttribute(ToView(name))) return true;
   }
   return archive_entry_acl_types(header) != 0;
+}
+
+uint64_t GetDataSize(archive_entry* header) {
+  if (archive_entry_sparse_reset(header) == 0) return archive_entry_size(header);
+  uint64_t size = 0;
+  la_int64_t offset = 0;
+  la_int64_t length = 0;
+  while (archive_entry_sparse_next(header, &offset, &length) == ARCHIVE_OK) size += length;
+  return size;
+}
+
+Status MakeShortMemberError() {
+  return MakeCorruptArchiveError("a member has less data than its size");
 }
 
 StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view header_bytes) {
@@ -135,6 +142,7 @@ StatusOr<std::unique_ptr<ArchiveReader>> ArchiveReader::Open(std::unique_ptr<Arc
 }
 
 Status ArchiveReader::OpenArchive() {
+  global_records_ = {};
   archive_.reset(archive_read_new());
   archive_read_support_format_tar(archive_.get());
   const auto skip_input = [](archive* /*handle*/, void* reader, la_int64_t size) {
@@ -174,7 +182,13 @@ StatusOr<std::optional<ArchiveMember>> ArchiveReader::ReadNextMember() {
       is_content_skipped_ = false;
       contiguous_size_.reset();
       if (archive_entry_sparse_count(header) == 0) contiguous_size_ = archive_entry_size(header);
-      return ConvertHeader(header, input_->GetRecentBytes(header_offset, GetConsumedOffset()));
+      data_size_ = GetDataSize(header);
+      read_data_size_ = 0;
+      const std::string_view header_bytes =
+          input_->GetRecentBytes(header_offset, GetConsumedOffset());
+      ZENITH_ASSIGN_OR_RETURN(ArchiveMember member, ConvertHeader(header, header_bytes));
+      ZENITH_RETURN_IF_ERROR(global_records_.ApplyToMember(header_bytes, member.entry));
+      return member;
     }
     if (result != ARCHIVE_EOF || !input_status_.ok()) return MakeArchiveError();
     // libarchive also reports a regular end if the input stops between two members.
@@ -196,7 +210,7 @@ StatusOr<std::optional<uint64_t>> ArchiveReader::SkipContiguousContent() {
   is_content_skipped_ = true;
   if (GetConsumedOffset() == offset) return std::nullopt;  // A sparse file without any data.
   if (offset + *contiguous_size_ > std::min(GetConsumedOffset(), input_->plain_file().size)) {
-    return MakeCorruptArchiveError("a member has less data than its size");
+    return MakeShortMemberError();
   }
   return offset;
 }
@@ -208,8 +222,14 @@ StatusOr<std::optional<ArchiveBlock>> ArchiveReader::ReadNextBlock() {
   la_int64_t offset = 0;
   input_->ReleaseBytesBefore(GetConsumedOffset());
   const int result = archive_read_data_block(archive_.get(), &bytes, &size, &offset);
-  if (result == ARCHIVE_EOF) return std::nullopt;
+  if (result == ARCHIVE_EOF) {
+    // A sparse file without any data has no map.
+    const bool is_one_hole = contiguous_size_ && read_data_size_ == 0;
+    if (read_data_size_ < data_size_ && !is_one_hole) return MakeShortMemberError();
+    return std::nullopt;
+  }
   if (result != ARCHIVE_OK || offset < 0) return MakeArchiveError();
+  read_data_size_ += size;
   return ArchiveBlock{static_cast<uint64_t>(offset), {static_cast<const char*>(bytes), size}};
 }
 

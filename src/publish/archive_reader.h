@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "format/entry.h"
+#include "publish/archive_headers.h"
 #include "publish/archive_input.h"
 #include "publish/source.h"
 
@@ -58,6 +59,9 @@ class ArchiveReader {
   uint64_t archive_offset_ = 0;  // Where the current one of the concatenated archives starts.
   Status input_status_;
   std::optional<uint64_t> contiguous_size_;  // Of the current member, unless it is sparse.
+  uint64_t data_size_ = 0;                   // What its header or its sparse map promises.
+  uint64_t read_data_size_ = 0;
+  GlobalPaxRecords global_records_;
   bool is_content_skipped_ = false;
 };
 

@@ -9,6 +9,21 @@ namespace {
 constexpr size_t kChecksumOffset = 148;
 constexpr size_t kChecksumBytes = 8;
 
+// True if a tar program may have padded an archive with its end marker at `marker_offset` to `size`
+// bytes. It fills the last record, whose size is small or a power of two.
+bool IsRecordPadding(uint64_t marker_offset, uint64_t size) {
+  constexpr uint64_t kMaxArbitraryRecordBytes = 128 * kKiB;
+  constexpr uint64_t kMaxRecordBytes = 16 * kMiB;
+  const uint64_t padding_bytes = size - std::min(size, marker_offset + 2 * kTarBlockBytes);
+  if (padding_bytes < 2 * kTarRecordBytes) return true;  // Some writers add a whole record.
+  if (marker_offset == 0) return false;
+  for (uint64_t record_bytes = kTarBlockBytes; record_bytes <= kMaxRecordBytes;
+       record_bytes += record_bytes < kMaxArbitraryRecordBytes ? kTarBlockBytes : record_bytes) {
+    if (padding_bytes < record_bytes && size % record_bytes == 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool IsTarHeader(std::string_view block) {
@@ -28,9 +43,14 @@ bool IsTarHeader(std::string_view block) {
   return checksum == unsigned_sum || checksum == signed_sum;
 }
 
-bool IsPlainArchive(const SourceFile& file) {
+StatusOr<std::string> ReadFirstBlock(const SourceFile& file) {
   std::string block(std::min(file.size, kTarBlockBytes), '\0');
-  return file.content->Read(0, block).ok() && IsTarHeader(block);
+  ZENITH_RETURN_IF_ERROR(file.content->Read(0, block));
+  return block;
+}
+
+bool IsPlainArchive(const SourceFile& file) {
+  return IsTarHeader(ReadFirstBlock(file).value_or(""));
 }
 
 StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset) {
@@ -40,7 +60,15 @@ StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint6
   for (uint64_t offset = marker_offset;; offset += kTarBlockBytes) {
     input.ReleaseBytesBefore(offset);
     ZENITH_ASSIGN_OR_RETURN(const std::string_view block, input.PeekBytes(offset, kTarBlockBytes));
-    if (block.size() < kTarBlockBytes) return std::nullopt;
+    if (block.size() < kTarBlockBytes) {
+      if (has_other_data || input.HasVerifiedEnd() || IsRecordPadding(marker_offset, offset)) {
+        return std::nullopt;
+      }
+      return InvalidArgumentError(
+          "the archive is truncated: its last {} bytes are zeros, as after an interrupted "
+          "download; if they are padding, compress it",
+          offset - marker_offset);
+    }
     if (block.find_first_not_of('\0') == std::string_view::npos) {
       if (++zero_block_count < 2) continue;
       if (has_other_data && !has_complete_marker) break;

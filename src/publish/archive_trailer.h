@@ -12,12 +12,15 @@ namespace zenith {
 // True if `block` is kTarBlockBytes long and has the checksum of a tar header.
 bool IsTarHeader(std::string_view block);
 
+// Returns the first kTarBlockBytes of `file`, or all of a smaller one.
+StatusOr<std::string> ReadFirstBlock(const SourceFile& file);
+
 // True if `file` starts with a tar header, and so is not compressed.
 bool IsPlainArchive(const SourceFile& file);
 
 // Reads on from the end marker at `marker_offset`. Returns the offset of an appended archive, or
 // nullopt at the end of `input`. Fails if the marker turns out to be a header that corruption has
-// zeroed.
+// zeroed, or the start of more zeros than a tar program writes.
 StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset);
 
 }  // namespace zenith

@@ -31,10 +31,28 @@ bool HasArchiveExtension(const std::filesystem::path& path) {
           std::ranges::count(kCompressionExtensions, extension) != 0);
 }
 
-// Zeros are no header, although a tar reader takes them for an empty archive.
-bool HasArchiveHeader(const std::string& path) {
+// For gzip, bzip2, xz, zstd, lz4, and a skippable frame of the last two.
+bool HasCompressionMagic(std::string_view bytes) {
+  constexpr auto kMagics = std::to_array<std::string_view>(
+      {"\x1f\x8b\x08", "\xfd\x37zXZ", "\x28\xb5\x2f\xfd", "\x04\x22\x4d\x18", "\x50\x2a\x4d\x18"});
+  if (bytes.starts_with("BZh") && bytes.size() > 4) return bytes.substr(4).starts_with("1AY&SY");
+  return std::ranges::any_of(kMagics, [&](auto magic) { return bytes.starts_with(magic); });
+}
+
+// Decides for the regular file `file` at `path`.
+StatusOr<bool> IsArchive(const std::string& path, const SourceFile& file) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string first_block, ReadFirstBlock(file));
+  if (HasArchiveExtension(path)) {
+    // A tar reader takes zeros for an empty archive, but a compressor never writes them.
+    if (path.ends_with(".tar") || first_block != std::string(kTarBlockBytes, '\0')) return true;
+    return AddContext(MakeCorruptArchiveError("it starts with zeros"), Quote(path));
+  }
   const auto input = ArchiveInput::Open(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
-  return input.ok() && IsTarHeader((*input)->PeekBytes(0, kTarBlockBytes).value_or(""));
+  const StatusOr<std::string_view> header =
+      input.ok() ? (*input)->PeekBytes(0, kTarBlockBytes) : input.status();
+  if (header.ok()) return IsTarHeader(*header);
+  // What cannot be decompressed may be a truncated archive, whose reader reports the error.
+  return HasCompressionMagic(first_block);
 }
 
 // `file` is the regular file that `descriptor` reads, if there is one.
@@ -86,11 +104,13 @@ StatusOr<std::unique_ptr<Source>> OpenAnySource(const std::string& path,
   if (S_ISDIR(attributes.st_mode)) {
     return AddSourceName(OpenDirectory(std::move(descriptor), path, options), Quote(path));
   }
-  if (S_ISREG(attributes.st_mode) && !HasArchiveExtension(path) && !HasArchiveHeader(path)) {
-    return OpenFileSource(path);
+  const StatusOr<SourceFile> file = OpenRegularFile(path);
+  if (S_ISREG(attributes.st_mode)) {
+    ZENITH_RETURN_IF_ERROR(file.status());
+    ZENITH_ASSIGN_OR_RETURN(const bool is_archive, IsArchive(path, *file));
+    if (!is_archive) return OpenFileSource(path);
   }
-  return AddSourceName(OpenArchive(std::move(descriptor), OpenRegularFile(path), options),
-                       Quote(path));
+  return AddSourceName(OpenArchive(std::move(descriptor), file, options), Quote(path));
 }
 
 }  // namespace
