@@ -116,3 +116,17 @@ def test_transaction_keeps_a_link_intact(cluster, tmp_path, monkeypatch):
                             *arguments, expected_exit_code=1)
         assert 'symlink "/sw/app/latest"' in result.stderr
     assert run_reader_command(cluster, "cat", "sw/app/latest/bin/tool").stdout == "tool"
+
+
+@pytest.mark.parametrize(
+    "name, target", [("stable", "v1"), ("views/new/tool", "../../v1/bin/tool")])
+def test_link_in_an_overlay_conflicts_with_the_removal_of_its_target(
+    cluster, tmp_path, name, target
+):
+    cluster.run_publisher_command("rm", "sw/app/v1")
+    arguments = ["--path=sw/app", "--overlay", "--base-revision=3"]
+    overlay = write_tree(tmp_path / "overlay", {name: Path(target)})
+    result = cluster.run_publisher_command("publish", overlay, *arguments, expected_exit_code=4)
+    assert f'symlink "/sw/app/{name}"' in result.stderr
+    other_links = write_tree(tmp_path / "other", {"intact": Path("v2"), "dangling": Path("v9")})
+    cluster.run_publisher_command("publish", other_links, *arguments)

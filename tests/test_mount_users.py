@@ -161,6 +161,29 @@ def test_ordinary_user_keeps_groups_in_a_transaction(run_script, cluster, tmp_pa
     assert output[-2:] == ["shared/config 3000", "new/copy 2001"]
 
 
+def test_ordinary_user_changes_a_group_or_publishes_nothing(run_script, cluster, tmp_path):
+    source = write_tree(tmp_path / "app", {"solver/program": "1\n", "shared/data/file": "1\n"})
+    script = "chown -R 2001:100 .; chmod 2755 shared; chmod 750 shared/data"
+    subprocess.run(["sh", "-ec", script], cwd=source, check=True)
+    cluster.publish(source, "/app", "--keep-modes")
+    output = run_script(f"""
+        PATH=/nonexistent $MOUNT
+        install -o 2001 -m 600 {cluster.publisher_key} key
+        install -o 2001 -d work
+        run_transaction() {{
+            TMPDIR=work setpriv --reuid 2001 --regid 3000 --groups 100 ./zenith transaction \
+                {cluster.origin.url} mount/app --key key --keep-modes -- sh -ec "cd mount/app; $1" \
+                2>&1 && ./zenith switch mount
+        }}
+        run_transaction 'cp -a shared/data copy' | grep 'another group'
+        run_transaction 'mkdir -m 750 shared/new; chgrp 3000 shared/new' | grep 'another group'
+        run_transaction 'cp -a shared/data shared/copy'
+        run_transaction 'chgrp -R 3000 solver; chmod -R o= solver'
+        cd mount/app && stat -c '%n %g' shared/copy solver solver/program
+    """)
+    assert output[-3:] == ["shared/copy 100", "solver 3000", "solver/program 3000"]
+
+
 def test_ordinary_user_mount_preloads_files_that_no_job_has_opened(cluster, run_script):
     files = {f"lib/{index}": f"{index:200000}" for index in range(20)}
     profile = "zenith-profile 1\n" + "".join(f"0 200000 200000 {name}\n" for name in files)

@@ -109,6 +109,20 @@ def test_symlink_replaces_only_a_symlink(cluster):
     assert run_reader_command(cluster, "cat", "app/lib/tool").stdout == "tool"
 
 
+def test_replacing_a_symlink_by_another_type_needs_force(cluster, tmp_path):
+    cluster.publish(RELEASE, "app/v1", "--symlink=app/latest=v1")
+    hotfix = write_tree(tmp_path / "hotfix", {"README": "text"})
+    for source in (hotfix, hotfix / "README"):
+        assert "is a symlink, and would" in get_refusal(cluster, "publish", source,
+                                                        "--path=app/latest")
+    cluster.publish(hotfix, "app/latest", "--force")
+
+
+def test_package_beside_standard_directories_is_not_taken_for_a_release(cluster):
+    cluster.publish({"bin/a": "1", "etc/a": "1", "lib/a": "1", "gcc/14/bin/gcc": "1"}, "sw")
+    assert "unset variable" in get_refusal(cluster, "rm", "sw/")
+
+
 def test_removal_with_an_empty_path_component_needs_force(cluster):
     for release in ("nightly/1", "nightly/2", "nightly/3"):
         cluster.publish(RELEASE, release)
@@ -191,6 +205,19 @@ def test_rollback_to_a_tag_does_not_revert_a_hotfix_elsewhere(cluster):
     assert '"/a/"' in get_refusal(cluster, "rollback", "b-v1")
 
 
+def test_rollback_across_expired_revisions_needs_force(cluster):
+    cluster.publish({"a/v1/file": "1", "b/v1/file": "1"}, "sw", "--tag=baseline")
+    for team in ("a", "b"):
+        cluster.publish(RELEASE, f"sw/{team}/v2")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert "publish /sw/a/v2" not in run_reader_command(cluster, "log").stdout
+    for revision in ("1", "baseline"):
+        assert "--path" in get_refusal(cluster, "rollback", revision)
+    revision = cluster.publish(RELEASE, "mistake")["revision"]
+    cluster.run_publisher_command("rollback", str(revision - 1))
+    assert list_names(cluster, "/") == ["sw"]
+
+
 def test_rollback_of_the_last_change_or_of_one_release_needs_no_option(cluster):
     for version in "123":
         cluster.publish({"version": version}, "app", "--tag", f"v{version}")
@@ -224,12 +251,31 @@ def test_every_dry_run_shows_counts_and_top_level_paths(cluster, tmp_path):
 def test_overlay_keeps_the_attributes_of_existing_directories(cluster, make_source):
     cluster.publish(RELEASE, "app")
     before = describe_published_tree(cluster, "app")
-    source = make_source({"app/lib/new": "new"}, {".": 0o700, "app": 0o777, "app/lib": 0o700})
+    source = make_source({"app/lib/new": "new"}, {".": 0o700, "app": 0o777, "app/lib": 0o711})
     cluster.publish(source, "/", "--overlay")
     after = describe_published_tree(cluster, "app")
     assert after.pop(b"./lib/new")
     assert after.pop(b"./lib")[:3] == before.pop(b"./lib")[:3]  # Its mtime follows the new name.
     assert after == before
+
+
+def test_overlay_does_not_open_a_private_directory_of_its_source(cluster, make_source):
+    cluster.publish(RELEASE, "app")
+    arguments = [make_source({"lib/token": "secret"}, {"lib": 0o700}), "--path=app", "--overlay"]
+    assert 'cannot read "/app/lib"' in get_refusal(cluster, "publish", *arguments)
+    cluster.run_publisher_command("publish", *arguments, "--world-readable")
+    assert list_names(cluster, "app/lib") == ["library", "token"]
+
+
+@pytest.mark.parametrize("removed_path", ["sw/app/lib", "sw/app", "sw"])
+def test_overlay_takes_nothing_from_a_removed_directory(cluster, make_source, removed_path):
+    cluster.publish(make_source(RELEASE, {"lib": 0o750}), "sw/app", "--keep-modes")
+    options = ["--overlay", f"--remove={removed_path}"]
+    private = make_source({"lib/new": "new"}, {"lib": 0o700})
+    assert "cannot read" in get_refusal(cluster, "publish", private, "--path=sw/app", *options)
+    cluster.publish(make_source({"lib/new": "new"}, {"lib": 0o775}), "sw/app", *options)
+    assert get_modes(cluster, "sw/app")["./lib"] == 0o775
+    assert list_names(cluster, "sw/app/lib") == ["new"]
 
 
 @pytest.mark.sanitizers

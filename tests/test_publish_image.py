@@ -218,6 +218,24 @@ def test_private_entries_are_omitted_unless_an_option_publishes_them(cluster, tm
         assert "root/.config/token" in list_paths(cluster)
 
 
+def test_execute_only_program_is_not_omitted(cluster, tmp_path):
+    layer = {"solver": {"content": "program", "mode": 0o711}, "shadow": {"mode": 0o600}, "a": "1"}
+    layout = write_image(tmp_path / "layout", [layer])
+    assert 'cannot read "/image/solver":' in get_refusal(cluster, layout)
+    assert publish_and_list(cluster, layout, "--exclude=/solver") == ["a"]
+    assert "solver" in publish_and_list(cluster, layout, "--keep-modes")
+
+
+def test_image_that_needs_os_features_ranks_last(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    host = {"os": "linux", "architecture": HOST_ARCHITECTURE}
+    platforms = {"converted": {**host, "os.features": ["nydus.remoteimage.v1"]}, "ordinary": host}
+    manifests = [{**write_manifest(layout, [{name: "1"}]), "platform": members}
+                 for name, members in platforms.items()]
+    write_index(layout, {"v1": write_blob(layout, "index.v1+json", {"manifests": manifests})})
+    assert publish_and_list(cluster, layout) == ["ordinary"]
+
+
 def test_options_select_among_images_and_platforms(cluster, tmp_path):
     layout = tmp_path / "layout"
     manifests = [
@@ -375,19 +393,23 @@ def test_credentials_in_the_environment_are_private(cluster, tmp_path, options):
     layout = tmp_path / "layout"
     settings = ["BEARER_TOKEN_FILE=/tmp/token", "TOKENIZERS_PARALLELISM=false", "GPG_KEY=A035",
                 "DB_PASSWORD=", "SOURCE=ssh://git@host:22/a:b@c", "ALLOW_EMPTY_PASSWORD=Yes",
-                "HF_HUB_DISABLE_IMPLICIT_TOKEN=1", "NSS_WRAPPER_PASSWD=/opt/app-root/etc/passwd"]
-    names = ["HF_TOKEN", "aws_secret_access_key", "PGPASSWORD"]
+                "HF_HUB_DISABLE_IMPLICIT_TOKEN=1", "NSS_WRAPPER_PASSWD=/opt/app-root/etc/passwd",
+                "TOKEN_URL=https://host/token", "PASSWORD_MIN_LENGTH=8", "KEYBOARD=us",
+                f"PYTHON_SHA256={hashlib.sha256().hexdigest()}", "TAG=x86_64-el9-gcc13-opt",
+                "MAIN_CLASS=org.example.Log4j2ConfigurationFactory", "JAVA_VERSION=jdk-21.0.2+13"]
+    names = ["HF_TOKEN", "aws_secret_access_key", "PGPASSWORD", "GITHUB_PAT", "STRIPE_KEY",
+             "SECRET_KEY_BASE", "NPM_AUTH", "DB_PASSWORD_PRODUCTION"]
     credentials = [*(f"{name}=hunter2" for name in names), "AWS_SECRET_ACCESS_KEY=/Xhunter2",
+                   "DEPLOY=glpat-hunter2", "SERVICE=aB3dE5gH7jK9mN1pQhunter2",
                    "PIP_EXTRA_INDEX_URL=https://host/simple https://user:hunter2@host/simple"]
     config = {"Env": settings + credentials}
     write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})
     errors = cluster.run_publisher_command("publish", layout, "--path=image", *options).stderr
     directory = cluster.start_mount().path / "image/.singularity.d"
     environment = json.loads((directory / "oci-config.json").read_text())["Env"]
-    assert environment == (config["Env"] if options else settings)
+    assert environment == settings
     content = "".join(path.read_text() for path in directory.rglob("*") if path.is_file())
-    assert ("hunter2" in content) == bool(options) and "hunter2" not in errors
-    assert options or all(name in errors for name in names)
+    assert "hunter2" not in content + errors and all(name in errors for name in names)
 
 
 @pytest.mark.parametrize("entrypoint", [None, [""]])

@@ -1,10 +1,13 @@
 """A transaction's revision holds exactly its own change, and never mixes two builds."""
 
+import contextlib
 import os
+import sys
+import time
 
 import pytest
 
-from harness import run_zenith
+from harness import Cluster, run_zenith
 from harness.browsing import describe_published_tree, run_reader_command
 from harness.transactions import (  # noqa: F401 (fixtures)
     EXIT_CONFLICT, RELEASE, create_work_parent, get_resume_option, keep_work, make_command,
@@ -21,6 +24,17 @@ MANY_DIRECTORIES = "mkdir -p $(seq -f a%g 100)"
 
 def list_published(cluster, path):
     return run_reader_command(cluster, "ls", path).stdout.split()
+
+
+def run_team_transaction(cluster, tmp_path, script, *options):
+    """Runs `script` in the root, with a key for /sw/v1/share and /modules/team."""
+    run_zenith("key", "generate", tmp_path / "team.key")
+    run_zenith("key", "add", cluster.origin.url, tmp_path / "team.pub", "--publisher=team",
+               "--prefix=/sw/v1/share", "--prefix=/modules/team", "--key",
+               cluster.publisher_key.with_name("root.key"))
+    root = cluster.mounts[0].path
+    run_zenith("transaction", cluster.origin.url, root, "--key", tmp_path / "team.key", *options,
+               "--", *make_command(root, script))
 
 
 def replace_release(cluster, release, next_build, method):
@@ -144,13 +158,7 @@ def test_change_of_a_new_prefix_is_published(
     cluster, release, tmp_path, script, expected_mode, expected_names
 ):
     run_transaction(cluster, release, "echo 1 >share/kept")
-    run_zenith("key", "generate", tmp_path / "team.key")
-    run_zenith("key", "add", cluster.origin.url, tmp_path / "team.pub", "--publisher=team",
-               "--prefix=/sw/v1/share", "--prefix=/modules/team", "--key",
-               cluster.publisher_key.with_name("root.key"))
-    root = cluster.mounts[0].path
-    run_zenith("transaction", cluster.origin.url, root, "--key", tmp_path / "team.key", "--",
-               *make_command(root, script))
+    run_team_transaction(cluster, tmp_path, script)
     assert list_published(cluster, "modules/team") == expected_names
     assert describe_published_tree(cluster, "modules")[b"./team"][0] & 0o7777 == expected_mode
 
@@ -177,3 +185,80 @@ def test_private_directory_stays_private(cluster, release, script, expected_mode
     assert 'other users cannot read "/sw/private"' in errors
     run_transaction(cluster, private, "true", *get_resume_option(errors), "--keep-modes")
     assert describe_published_tree(cluster, "sw")[b"./private"][0] & 0o7777 == expected_mode
+
+
+def test_exclude_pattern_starts_at_the_directory_of_the_transaction(cluster, release, tmp_path):
+    run_transaction(cluster, release, "chmod g+s share")
+    run_transaction(cluster, release / "share/new/v2", "mkdir conf; touch conf/token conf/kept",
+                    "--exclude=conf/token", "--exclude=v2")
+    assert list_published(cluster, "sw/v1/share/new/v2/conf") == ["kept"]
+    run_team_transaction(cluster, tmp_path, "cd modules/team; touch token kept",
+                         "--exclude=modules/team/token")
+    assert list_published(cluster, "modules/team") == ["kept"]
+
+
+def test_new_link_conflicts_with_the_removal_of_its_target(cluster, release):
+    option = keep_work(cluster, release, "ln -s share/doc manual")
+    cluster.run_publisher_command("rm", "sw/v1/share/doc")
+    errors = run_transaction(cluster, release, "true", *option,
+                             expected_exit_code=EXIT_CONFLICT).stderr
+    assert 'symlink "/sw/v1/manual"' in errors
+
+
+@needs_root
+def test_rebase_does_not_drop_the_group_of_a_new_directory(cluster, release):
+    option = keep_work(cluster, release, "install -d -m 750 -g 3000 new; echo 1 >new/solver")
+    run_transaction(cluster, release, "install -d -m 750 -g 4000 new", "--keep-modes")
+    option += ["--rebase", "--keep-modes"]
+    errors = run_transaction(cluster, release, "true", *option, expected_exit_code=1).stderr
+    assert 'replace "/sw/v1/new"' in errors
+    run_transaction(cluster, release, "true", *option, "--force")
+    assert describe_published_tree(cluster, "sw/v1")[b"./new"][2] == 3000
+
+
+@pytest.mark.parametrize("change", ["--remove=sw/v1/share", "--add=sw/v1/share={source}"])
+def test_rebase_checks_what_its_options_delete(cluster, release, tmp_path, change):
+    source = write_tree(tmp_path / "source", {"doc/index": "new"})
+    option = [*keep_work(cluster, release, "echo 1 >new"), "--rebase", change.format(source=source)]
+    cluster.publish({"share/doc/added": "2"}, "sw/v1", "--overlay")
+    errors = run_transaction(cluster, release, "true", *option, expected_exit_code=1).stderr
+    assert 'replace "/sw/v1/share/doc/added"' in errors
+    run_transaction(cluster, release, "true", *option, "--force")
+
+
+def test_forced_rebase_drops_a_renamed_file_that_was_purged(cluster, release):
+    option = [*keep_work(cluster, release, "mv etc/config etc/old; echo 1 >new"), "--rebase"]
+    cluster.run_publisher_command("purge", "sw/v1/etc/config")
+    errors = run_transaction(cluster, release, "true", *option, expected_exit_code=1).stderr
+    assert 'would lose "/sw/v1/etc/config"' in errors and "add --force" in errors
+    run_transaction(cluster, release, "true", *option, "--force")
+    assert read_published(cluster, "new") == "1\n" and list_published(cluster, "sw/v1/etc") == []
+
+
+def test_replaced_file_can_be_opened_after_its_lookup(cluster, release):
+    program = ("import os; found = os.open('file', os.O_PATH); os.rename('next', 'file'); "
+               "print(open(f'/proc/self/fd/{found}').read(), end='')")
+    run_transaction(cluster, release,
+                    f'echo 1 >file; echo 2 >next; {sys.executable} -c "{program}" >output')
+    assert read_published(cluster, "output", "file") == "1\n2\n"
+
+
+def test_further_source_in_the_changed_directory_is_refused(cluster, release, tmp_path):
+    link = tmp_path / "link"
+    for source, script in [(release / "etc/config", "true"), (release.parent, "true"),
+                           (link, f"echo 2 >etc/config; ln -s $PWD/etc/config {link}")]:
+        result = run_transaction(cluster, release, script, f"--add=copy={source}",
+                                 expected_exit_code=1)
+        assert "without the command's changes" in result.stderr
+    assert cluster.origin.get_revision() == 1
+
+
+def test_mount_of_a_copy_of_the_repository_is_refused(cluster, release, tmp_path):
+    time.sleep(1)  # Publish times have whole seconds.
+    with contextlib.closing(Cluster(tmp_path / "other")) as other:
+        other.start_origin()
+        other.publish(NEXT_BUILD, "sw/v1")
+        run_zenith("key", "rotate", other.origin.url, other.trust_key, cluster.keys / "root.key",
+                   "--key", other.keys / "root.key")
+        result = run_command(make_transaction(other, release, "--", "true"), expected_exit_code=1)
+    assert "not a mount of the origin's repository" in result.stderr

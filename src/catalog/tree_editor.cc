@@ -1,6 +1,7 @@
 #include "catalog/tree_editor.h"
 
 #include <algorithm>
+#include <future>
 
 #include "catalog/listing_builder.h"
 #include "catalog/listing_cursor.h"
@@ -60,13 +61,17 @@ bool IsAssignedMtime(const Timestamp& mtime) {
   return mtime.nanoseconds % kMtimeTickNanoseconds == kAssignedMtimeSuffix;
 }
 
-// An overlay or merge uses about 2 KiB of stack per level.
-constexpr size_t kMaxMergeDepth = 1024;
-
-Status CheckMergeDepth(const Entry& directory, size_t depth) {
-  if (depth <= kMaxMergeDepth) return OkStatus();
-  return InvalidArgumentError("cannot merge directory {}: it is deeper than {} levels",
-                              Quote(directory.name), kMaxMergeDepth);
+// Calls `edit` for the children of `directory`, which is at level `depth`. Each level uses about
+// 2 KiB of stack, so the recursion continues on a new thread at intervals.
+template <typename Edit>
+auto DescendInto(const Entry& directory, size_t depth, Edit edit) -> decltype(edit()) {
+  constexpr size_t kLevelsPerStack = 256;
+  if (depth > kMaxPathDepth) {
+    return InvalidArgumentError("cannot merge directory {}: it is deeper than {} levels",
+                                Quote(directory.name), kMaxPathDepth);
+  }
+  if ((depth + 1) % kLevelsPerStack != 0) return edit();
+  return std::async(std::launch::async, edit).get();
 }
 
 }  // namespace
@@ -193,12 +198,12 @@ StatusOr<Entry> TreeEditor::UpdatePath(const Entry& root, std::span<const std::s
 StatusOr<Entry> TreeEditor::OverlayEntry(const Entry* old_entry, const Entry& entry, size_t depth) {
   if (!IsDirectory(old_entry) || !entry.is_directory()) return entry;
   if (*old_entry->listing == *entry.listing) return *old_entry;
-  ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, depth));
   const auto combine = [&](const Entry* old_child,
                            const Entry& child) -> StatusOr<std::optional<Entry>> {
     return OverlayEntry(old_child, child, depth + 1);
   };
-  return EditChildren(*old_entry, entry.listing, combine);
+  return DescendInto(entry, depth,
+                     [&] { return EditChildren(*old_entry, entry.listing, combine); });
 }
 
 StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base,
@@ -216,7 +221,6 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
   if (!IsDirectory(old_entry) || !entry.is_directory() || AreEntriesEqual(old_entry, base)) {
     return entry;
   }
-  ZENITH_RETURN_IF_ERROR(CheckMergeDepth(entry, path.size()));
   std::vector<Entry> changes;
   ZENITH_RETURN_IF_ERROR(
       DiffTrees(reader_, base, &entry, [&](const TreePath& suffix, const Entry*, const Entry*) {
@@ -236,8 +240,10 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
     path.pop_back();
     return merged_child;
   };
-  ZENITH_ASSIGN_OR_RETURN(
-      Entry merged, EditChildren(*old_entry, Listing::FromEntries(std::move(changes)), combine));
+  const auto merge_children = [&] {
+    return EditChildren(*old_entry, Listing::FromEntries(std::move(changes)), combine);
+  };
+  ZENITH_ASSIGN_OR_RETURN(Entry merged, DescendInto(entry, path.size(), merge_children));
   const auto merge_attributes = [&](auto... members) {
     ((merged.*members = entry.*members == base->*members ? merged.*members : entry.*members), ...);
   };
@@ -250,7 +256,7 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
 }
 
 StatusOr<Entry> TreeEditor::ReconcileMtimes(const Entry* old_entry, Entry entry, size_t depth) {
-  if (!IsDirectory(old_entry) || !entry.is_directory() || depth > kMaxMergeDepth) return entry;
+  if (!IsDirectory(old_entry) || !entry.is_directory() || depth > kMaxPathDepth) return entry;
   std::vector<Entry> changes;
   bool has_same_names = true;
   const auto visit = [&](const TreePath& path, const Entry* before,
@@ -261,7 +267,8 @@ StatusOr<Entry> TreeEditor::ReconcileMtimes(const Entry* old_entry, Entry entry,
     if (child != *after) changes.push_back(std::move(child));
     return false;
   };
-  ZENITH_RETURN_IF_ERROR(DiffTrees(reader_, old_entry, &entry, visit));
+  ZENITH_RETURN_IF_ERROR(
+      DescendInto(entry, depth, [&] { return DiffTrees(reader_, old_entry, &entry, visit); }));
   if (!changes.empty()) {
     ZENITH_ASSIGN_OR_RETURN(
         entry, EditChildren(entry, Listing::FromEntries(std::move(changes)), ReplaceChild));

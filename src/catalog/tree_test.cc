@@ -255,6 +255,22 @@ TEST_F(TreeTest, StoresPathOfMaximumDepth) {
   EXPECT_TRUE((*reader_.LookUpPath(std::make_shared<Entry>(root), path))->is_file());
 }
 
+TEST_F(TreeTest, CombinesTreesOfMaximumDepth) {
+  const TreePath directory(kMaxPathDepth - 1, "d");
+  const auto add_file = [&](const Entry& root, const char* name) {
+    return *editor_.Put(root, JoinPaths(directory, {name}), Entry());
+  };
+  const Entry base = add_file(MakeDirectoryEntry(""), "a");
+  const Entry head = add_file(base, "b");
+  const Entry edited = add_file(base, "c");
+  const Entry expected = add_file(head, "c");
+  ASSERT_OK_AND_ASSIGN(const Entry overlaid, editor_.Overlay(head, {}, edited));
+  EXPECT_TRUE(overlaid == expected);
+  ASSERT_OK_AND_ASSIGN(const Entry merged, editor_.Merge(head, {}, &base, edited));
+  EXPECT_TRUE(merged == expected);
+  EXPECT_OK(editor_.ReconcileMtimes(&head, edited));
+}
+
 TEST_F(TreeTest, RefusesInvalidEdits) {
   const Entry root =
       *editor_.Put(MakeDirectoryEntry(""), TreePath{"link"}, MakeSymlinkEntry("", "x"));

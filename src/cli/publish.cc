@@ -34,7 +34,6 @@ void RecordPipedPath(const PathChange& change, LossGuardOptions& guard) {
 }
 
 StatusOr<int> RunPublishCommand(PublishCommandOptions& options) {
-  options.image.keeps_credentials = options.publish.filter.PublishesPrivateEntries();
   const std::optional<PathChange> main_change = GetMainChange(options);
   LossGuardOptions& guard = options.publish.review.guard;
   if (main_change) RecordPipedPath(*main_change, guard);

@@ -8,6 +8,7 @@
 #include "transaction/transaction_target.h"
 #include "transaction/view_process.h"
 #include "transaction/work_changes.h"
+#include "worker/job/control_client.h"
 
 namespace zenith {
 namespace {
@@ -42,8 +43,13 @@ Status RebaseWork(const TransactionOptions& options, const DraftStore& store,
                           SelectBase(store, target, work.base().writable_paths));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_root, LoadBaseRoot(store, base));
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
-  ZENITH_RETURN_IF_ERROR(
-      RebaseLog(*log, store.reader(), new_root, options.publish.review.guard.force));
+  RebaseOptions rebase{.can_resume = !IsConflict(LoadBaseRoot(store, work.base()).status()),
+                       .force = options.publish.review.guard.force};
+  ZENITH_ASSIGN_OR_RETURN(rebase.old_root, FindRevisionRoot(store, work.base().revision));
+  for (const PathChange& change : options.further_changes) {
+    rebase.replaced_paths.push_back(change.path);
+  }
+  ZENITH_RETURN_IF_ERROR(RebaseLog(*log, store.reader(), new_root, rebase));
   return work.SetBase(std::move(base), *log, /*is_persistent=*/!IsRebasePreview(options));
 }
 
@@ -79,11 +85,22 @@ StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore
   return work;
 }
 
+Status CheckSources(const TransactionOptions& options, const MountedPath& target) {
+  for (const PathChange& change : options.further_changes) {
+    if (change.HasSource() && change.source != "-" && !change.source.empty()) {
+      ZENITH_RETURN_IF_ERROR(CheckSourceIsOutside(target, change.source));
+    }
+  }
+  return OkStatus();
+}
+
 // Also checks the key and the tags, so that a long installation is not refused afterwards.
 StatusOr<WorkDirectory> PrepareWork(TransactionOptions& options, const MountedPath& target) {
+  ZENITH_RETURN_IF_ERROR(CheckSources(options, target));
+  ZENITH_ASSIGN_OR_RETURN(const nlohmann::json mount_status, FetchMountStatus(target.mount_point));
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
-  ZENITH_RETURN_IF_ERROR(CheckSameRepository(*origin, target));
   const DraftStore store(*origin);
+  ZENITH_RETURN_IF_ERROR(CheckSameRepository(store, target, mount_status));
   ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> writable_paths,
                           SelectWritablePaths(store, target.path));
   std::vector<TreePath> paths = writable_paths;
@@ -156,7 +173,9 @@ StatusOr<int> RunTransaction(TransactionOptions& options) {
   for (TreePath& path : options.publish.review.guard.incomplete_paths)
     path = RemoveMountPoint(target, path);
   ZENITH_ASSIGN_OR_RETURN(WorkDirectory work, PrepareWork(options, target));
-  const Status status = IsRebasePreview(options) ? OkStatus() : RunCommand(options, target, work);
+  Status status = IsRebasePreview(options) ? OkStatus() : RunCommand(options, target, work);
+  // The command may have made a source a symlink into the mount.
+  if (status.ok()) status = CheckSources(options, target);
   StatusOr<int> exit_code = status.ok() ? PublishWork(options, work) : status;
   const bool is_published = exit_code.ok() && *exit_code == 0 && !options.commit.client.dry_run;
   if (is_published || (absl::IsCancelled(status) && !options.resumed_path)) {

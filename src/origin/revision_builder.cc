@@ -59,27 +59,43 @@ class RevisionBuilder {
     return OkStatus();
   }
 
-  StatusOr<std::optional<std::string>> FindLinkBrokenBy(const ObjectRef& old_root,
-                                                        const Entry& new_root) const {
-    ZENITH_ASSIGN_OR_RETURN(EntryPtr before, reader_.LoadRoot(old_root));
-    return FindBrokenLink({reader_, std::move(before), std::make_shared<Entry>(new_root)},
-                          request_.change_set.operations, LinkSearch::kAboveWrittenPaths);
-  }
-
-  // Fails if the change breaks a symlink in the head but not in its base revision, where the
-  // publisher has reviewed it. A link that also breaks in the base revision was accepted with
-  // --force.
-  Status CheckForLinkConflict(const TreeOperationContext& context, const Entry& root) const {
-    if (request_.dry_run || request_.base_root == head_.manifest.root) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(const auto broken_link, FindLinkBrokenBy(head_.manifest.root, root));
-    if (!broken_link) return OkStatus();
+  // Returns the tree that the change gives in its base revision, where the publisher has reviewed
+  // it, or null if it does not apply there. Only a forced command skips that review.
+  EntryPtr BuildReviewedRoot() const {
     Manifest base = head_.manifest;
     base.root = request_.base_root;
-    const StatusOr<Entry> reviewed_root = ApplyTreeOperations(
-        {reader_, writer_, base, context.base_revision, base.root}, request_.change_set.operations);
-    if (!reviewed_root.ok()) return OkStatus();  // Only a forced command skips that review.
-    ZENITH_ASSIGN_OR_RETURN(const auto forced_link, FindLinkBrokenBy(base.root, *reviewed_root));
-    if (forced_link) return OkStatus();
+    StatusOr<Entry> root =
+        ApplyTreeOperations({reader_, writer_, base, request_.change_set.base_revision, base.root},
+                            request_.change_set.operations);
+    return root.ok() ? std::make_shared<const Entry>(*std::move(root)) : nullptr;
+  }
+
+  // Returns a sentence about a symlink that the change breaks in the head but not in its base
+  // revision. A link that also breaks in the base revision was accepted with --force.
+  StatusOr<std::optional<std::string>> FindLinkConflict(const Entry& root) const {
+    const std::vector<Operation>& operations = request_.change_set.operations;
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr head_root, reader_.LoadRoot(head_.manifest.root));
+    const TreeChange change{reader_, std::move(head_root), std::make_shared<Entry>(root)};
+    ZENITH_ASSIGN_OR_RETURN(auto broken_link, FindLinkWithLostTarget(change, operations, [this] {
+                              return BuildReviewedRoot();
+                            }));
+    if (broken_link) return broken_link;
+    ZENITH_ASSIGN_OR_RETURN(broken_link,
+                            FindBrokenLink(change, operations, LinkSearch::kAboveWrittenPaths));
+    EntryPtr reviewed_root = broken_link ? BuildReviewedRoot() : nullptr;
+    if (reviewed_root == nullptr) return std::nullopt;
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr base_root, reader_.LoadRoot(request_.base_root));
+    ZENITH_ASSIGN_OR_RETURN(
+        const auto forced_link,
+        FindBrokenLink({reader_, std::move(base_root), std::move(reviewed_root)}, operations,
+                       LinkSearch::kAboveWrittenPaths));
+    return forced_link ? std::nullopt : broken_link;
+  }
+
+  Status CheckForLinkConflict(const TreeOperationContext& context, const Entry& root) const {
+    if (request_.dry_run || request_.base_root == head_.manifest.root) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const auto broken_link, FindLinkConflict(root));
+    if (!broken_link) return OkStatus();
     return AbortedError(
         "conflict: {}, because of a change after revision {}; nothing was committed", *broken_link,
         context.base_revision);

@@ -100,21 +100,25 @@ class ChangePreparer {
 
  private:
   SourceFilter MakeFilter(const PathChange& change, const EntryPtr& base) const {
-    return {.options = options_.filter,
-            .reader = base_reader_,
-            .key_detector = key_detector_,
-            .path = change.path,
-            .overlay_base = change.type == PathChange::Type::kOverlay ? base : nullptr,
-            .allows_type_changes = options_.review.guard.force,
-            .is_staged = change.type != PathChange::Type::kMerge};
+    SourceFilter filter{.options = options_.filter,
+                        .reader = base_reader_,
+                        .key_detector = key_detector_,
+                        .path = change.path,
+                        .allows_type_changes = options_.review.guard.force,
+                        .transaction_path = change.transaction_path};
+    if (change.type != PathChange::Type::kOverlay) return filter;
+    filter.overlay_base = base;
+    for (const PathChange& removal : options_.changes) {
+      if (removal.type != PathChange::Type::kRemove) continue;
+      if (HasPathPrefix(change.path, removal.path)) filter.overlay_base = nullptr;
+      filter.removed_paths.insert(FormatTreePath(removal.path));
+    }
+    return filter;
   }
 
   StatusOr<std::unique_ptr<Source>> OpenChangeSource(const PathChange& change) const {
     if (change.open_source) return change.open_source(draft_);
-    if (change.type != PathChange::Type::kRepack) {
-      return OpenSource(change.source,
-                        {.keeps_credentials = options_.filter.PublishesPrivateEntries()});
-    }
+    if (change.type != PathChange::Type::kRepack) return OpenSource(change.source);
     ZENITH_ASSIGN_OR_RETURN(EntryPtr base, draft_.LookUpBase(change.path));
     if (IsDirectory(base.get())) return OpenPublishedSource(base_reader_, std::move(base));
     const std::string path = Quote(FormatTreePath(change.path));

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,7 @@ struct PathChange {
   std::string source;
   // If set, replaces OpenSource(source). Its argument outlives its result.
   std::function<StatusOr<std::unique_ptr<Source>>(const DraftStore&)> open_source;
+  std::optional<TreePath> transaction_path;  // See SourceFilter.
 };
 
 struct PublishOptions {

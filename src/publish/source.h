@@ -98,8 +98,7 @@ struct ImageOptions {
 
   // These choose among the images of a source. An empty one matches any.
   std::string name;
-  std::string platform;            // OS/ARCHITECTURE[/VARIANT].
-  bool keeps_credentials = false;  // Whether the variables of Env that hold one are published.
+  std::string platform;  // OS/ARCHITECTURE[/VARIANT].
 };
 
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.

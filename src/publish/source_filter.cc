@@ -176,10 +176,20 @@ class FilteredSource : public Source {
   }
 
   bool IsExcluded(const SourceItem& item) const {
-    return !levels_.empty() && item.is_excludable &&
-           std::ranges::any_of(filter_.options.exclude_patterns, [&](const std::string& pattern) {
-             return MatchesPattern(pattern, relative_path_, item.entry);
-           });
+    const std::vector<std::string>& patterns = filter_.options.exclude_patterns;
+    if (patterns.empty() || levels_.empty() || !item.is_excludable) return false;
+    const auto is_matched = [&](const std::string& relative_path) {
+      return std::ranges::any_of(patterns, [&](const std::string& pattern) {
+        return MatchesPattern(pattern, relative_path, item.entry);
+      });
+    };
+    const TreePath& top = filter_.transaction_path ? *filter_.transaction_path : filter_.path;
+    if (top.size() <= filter_.path.size() && is_matched(relative_path_)) return true;
+    if (top == filter_.path) return false;
+    // The source is a prefix of the key below the transaction's directory, or a new ancestor of it.
+    const std::string path = GetPath();
+    const std::string top_prefix = top.empty() ? "/" : FormatTreePath(top) + '/';
+    return path.starts_with(top_prefix) && is_matched(path.substr(top_prefix.size() - 1));
   }
 
   bool IsLayerWhiteout(const Entry& entry) const {
@@ -192,10 +202,12 @@ class FilteredSource : public Source {
     return source_.IsImage() && !filter_.options.PublishesPrivateEntries();
   }
 
-  // A private directory itself stays, because it may be a mount point.
+  // A private directory itself stays, because it may be a mount point. A program that other users
+  // may execute is not omitted, since a job may need it.
   bool IsPrivateImageEntry(const Entry& entry) const {
     return !levels_.empty() && OmitsPrivateEntries() &&
-           (levels_.back().is_private || (!entry.is_directory() && !IsWorldReadable(entry)));
+           (levels_.back().is_private ||
+            (!entry.is_directory() && (entry.mode & (S_IROTH | S_IXOTH)) == 0));
   }
 
   Status AcceptItem(SourceItem& item) {
@@ -205,6 +217,7 @@ class FilteredSource : public Source {
       ZENITH_ASSIGN_OR_RETURN(
           base, filter_.reader.LookUpPath(levels_.back().overlay_base, {&item.entry.name, 1}));
     }
+    if (base != nullptr && filter_.removed_paths.contains(GetPath())) base = nullptr;
     if (base != nullptr) ZENITH_RETURN_IF_ERROR(MatchOverlayBase(item, *base));
     if (!item.has_published_mode) ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
     if (item.has_extended_attributes) stats_.dropped_attributes.AddPath(GetPath());
@@ -216,6 +229,10 @@ class FilteredSource : public Source {
   Status MatchOverlayBase(SourceItem& item, const Entry& base) {
     Entry& entry = item.entry;
     if (entry.is_directory() && base.is_directory()) {
+      // The published mode would open what the source's directory hides.
+      if (!levels_.empty() && (~entry.mode & base.mode & S_IXOTH) != 0) {
+        ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
+      }
       entry.mode = base.mode;
       entry.uid = base.uid;
       entry.gid = base.gid;
@@ -237,11 +254,13 @@ class FilteredSource : public Source {
     Entry& entry = item.entry;
     const FilterOptions& options = filter_.options;
     // The top directory's mode usually comes from mktemp -d. Only group access shows an intention.
-    const bool is_staging_directory = filter_.is_staged && levels_.empty() &&
+    const bool is_staging_directory = !filter_.transaction_path && levels_.empty() &&
                                       entry.is_directory() &&
                                       !(options.keeps_modes && (entry.mode & S_IRWXG) != 0);
     if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
-    if (options.keeps_modes || IsWorldReadable(entry) || OmitsPrivateEntries()) return OkStatus();
+    if (options.keeps_modes || IsWorldReadable(entry) ||
+        (OmitsPrivateEntries() && entry.is_directory()))
+      return OkStatus();
     refusals_->unreadable_paths.AddPath(GetPath());
     // Check whether the unreadable file is a private key, whose error must not suggest an option to
     // publish it.

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,9 +34,10 @@ struct SourceFilter {
   TreePath path;  // Where the source is published.
   // For an overlay, the published entry at `path`, if any. Its directories keep their attributes.
   EntryPtr overlay_base;
-  bool allows_type_changes = false;  // In an overlay.
-  // False for a transaction, whose top directory is the published one and keeps its mode.
-  bool is_staged = true;
+  std::set<std::string> removed_paths;  // What the same revision removes from `overlay_base` first.
+  bool allows_type_changes = false;     // In an overlay.
+  // For a transaction, its directory, at or above or below `path`. Patterns start there.
+  std::optional<TreePath> transaction_path;
 };
 
 // Receives an item that is published, and its path from the top of the source, such as "/a/b".

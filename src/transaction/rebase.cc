@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+#include "catalog/tree_conflicts.h"
+#include "catalog/tree_diff.h"
 #include "publish/path_sample.h"
 #include "worker/vfs/attributes.h"
 
@@ -14,7 +17,7 @@ class LogRebaser {
  public:
   LogRebaser(WorkLog& log, const TreeReader& reader) : log_(log), reader_(reader) {}
 
-  Status Rebase(const EntryPtr& new_root, bool force) {
+  Status Rebase(const EntryPtr& new_root, const RebaseOptions& options) {
     entries_[&log_.root()] = new_root;
     for (const auto& [id, node] : log_.nodes()) {
       if (node.base_parent == nullptr) continue;
@@ -34,7 +37,10 @@ class LogRebaser {
     for (auto& [id, node] : log_.nodes()) {
       if (!entries_.contains(&node)) node.base_parent = nullptr;
     }
-    return GetRefusal(force);
+    for (const TreePath& path : options.replaced_paths) {
+      ZENITH_RETURN_IF_ERROR(FindUnseenEntries(options.old_root, new_root, path));
+    }
+    return GetRefusal(options);
   }
 
  private:
@@ -93,10 +99,13 @@ class LogRebaser {
     merged.link_count = 1;
     merged.mtime = created.mtime;
     merged.has_own_mtime = true;
-    if (merged.mode != created.mode) {
+    if (merged.mode != created.mode || HaveConflictingOwners(*entry, created.uid, created.gid)) {
       unseen_paths_.AddPath(FormatTreePath(GetBasePath(merged)));
       merged.mode = created.mode;
-      merged.has_own_mode = true;
+      merged.uid = created.uid;
+      merged.gid = created.gid;
+      merged.may_have_lost_group = created.may_have_lost_group;
+      merged.has_own_mode = merged.has_own_uid = merged.has_own_gid = true;
     }
     return merged;
   }
@@ -130,15 +139,41 @@ class LogRebaser {
     return OkStatus();
   }
 
-  Status GetRefusal(bool force) const {
-    if (lost_paths_.GetCount() > 0) {
+  // Finds the entries that others have added below `path`.
+  Status FindUnseenEntries(const EntryPtr& old_root, const EntryPtr& new_root,
+                           const TreePath& path) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_top, reader_.LookUpPath(old_root, path));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_top, reader_.LookUpPath(new_root, path));
+    const auto visit = [&](const TreePath& suffix, const Entry* old_entry, const Entry* entry) {
+      if (IsDirectory(old_entry) && IsDirectory(entry)) return true;
+      if (IsDirectory(entry) || (entry != nullptr && old_entry == nullptr && !suffix.empty())) {
+        unseen_paths_.AddPath(FormatTreePath(JoinTreePaths(path, suffix)));
+      }
+      return false;
+    };
+    return DiffTrees(reader_, old_top.get(), new_top.get(), visit);
+  }
+
+  Status GetRefusal(const RebaseOptions& options) const {
+    if (lost_paths_.GetCount() > 0 && !options.can_resume) {
+      if (!options.force) {
+        return FailedPreconditionError(
+            "--rebase would lose {}, which the transaction renamed or linked and a purge or "
+            "another "
+            "publish has removed; the work is kept: add --force to continue without them{}",
+            lost_paths_.FormatPaths(),
+            unseen_paths_.GetCount() > 0 ? ", and to overwrite " + unseen_paths_.FormatPaths()
+                                         : "");
+      }
+      LogWarning("the rebase drops the new names of {}", lost_paths_.FormatPaths());
+    } else if (lost_paths_.GetCount() > 0) {
       return FailedPreconditionError(
           "--rebase would lose {}, which the transaction renamed or linked and another publish has "
           "removed; the work is kept: resume it without --rebase, and remove them or replace them "
           "with copies (cp -a)",
           lost_paths_.FormatPaths());
     }
-    if (unseen_paths_.GetCount() == 0 || force) return OkStatus();
+    if (unseen_paths_.GetCount() == 0 || options.force) return OkStatus();
     return FailedPreconditionError(
         "--rebase would remove or replace {}, which another publish has created; the work is kept: "
         "resume it without --rebase and avoid these paths, or add --force to overwrite them",
@@ -156,8 +191,9 @@ class LogRebaser {
 
 }  // namespace
 
-Status RebaseLog(WorkLog& log, const TreeReader& reader, const EntryPtr& new_root, bool force) {
-  return LogRebaser(log, reader).Rebase(new_root, force);
+Status RebaseLog(WorkLog& log, const TreeReader& reader, const EntryPtr& new_root,
+                 const RebaseOptions& options) {
+  return LogRebaser(log, reader).Rebase(new_root, options);
 }
 
 }  // namespace zenith

@@ -44,6 +44,17 @@ StatusOr<TreePath> IncludeInheritingAncestors(const DraftStore& store, const Tre
   return path;
 }
 
+StatusOr<bool> HadRootKey(OriginClient& origin, const PublicKey& key) {
+  std::optional<ObjectRef> next_list = origin.base_manifest().key_list;
+  while (next_list) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, origin.GetObject(*next_list));
+    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
+    if (list.root_key == key) return true;
+    next_list = list.previous;
+  }
+  return false;
+}
+
 }  // namespace
 
 StatusOr<MountedPath> LocateTarget(const std::string& directory) {
@@ -94,16 +105,48 @@ Status CheckTagsAreNew(const DraftStore& store, const std::vector<std::string>& 
   return OkStatus();
 }
 
-Status CheckSameRepository(OriginClient& origin, const MountedPath& target) {
-  std::optional<ObjectRef> next_list = origin.base_manifest().key_list;
-  while (next_list) {
-    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, origin.GetObject(*next_list));
-    ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
-    if (list.root_key == target.options.trusted_root) return OkStatus();
-    next_list = list.previous;
+Status CheckSameRepository(const DraftStore& store, const MountedPath& target,
+                           const nlohmann::json& mount_status) {
+  const Manifest& head = store.origin().base_manifest();
+  ZENITH_ASSIGN_OR_RETURN(const bool has_root_key,
+                          HadRootKey(store.origin(), target.options.trusted_root));
+  if (!has_root_key || mount_status.value("repository", "") != head.repository_name) {
+    return FailedPreconditionError("{} is not a mount of the origin's repository {}",
+                                   Quote(target.mount_point), head.repository_name);
   }
-  return FailedPreconditionError("{} is not a mount of the origin's repository {}",
-                                 Quote(target.mount_point), origin.base_manifest().repository_name);
+  // A copy of a repository has its name and keys, but other revisions under the same numbers.
+  const uint64_t revision = mount_status.value("adopted_revision", uint64_t{0});
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(revision));
+  if (record
+          ? FormatUnixTime(record->publish_unix_seconds) == mount_status.value("publish_time", "")
+          : revision < head.revision) {
+    return OkStatus();
+  }
+  return FailedPreconditionError(
+      "{} is not a mount of the origin's repository {}, but of a copy: its revision {} is not the "
+      "origin's",
+      Quote(target.mount_point), head.repository_name, revision);
+}
+
+Status CheckSourceIsOutside(const MountedPath& target, const std::string& source) {
+  std::error_code error;
+  const std::filesystem::path absolute_source = std::filesystem::absolute(source, error);
+  const TreePath directory =
+      JoinTreePaths(ParseTreePath(target.mount_point).value_or(TreePath()), target.path);
+  for (const std::filesystem::path& path :
+       {absolute_source.lexically_normal(),
+        std::filesystem::weakly_canonical(absolute_source, error)}) {
+    const StatusOr<TreePath> names = ParseTreePath(path.native());
+    if (path.empty() || !names.ok()) continue;
+    if (HasPathPrefix(*names, directory) || HasPathPrefix(directory, *names)) {
+      return InvalidArgumentError(
+          "the source {} of --add overlaps the transaction's directory, but would be read without "
+          "the command's changes; let the command copy it to a path outside the mount",
+          Quote(source));
+    }
+  }
+  return OkStatus();
 }
 
 StatusOr<std::vector<TreePath>> SelectWritablePaths(const DraftStore& store, const TreePath& path) {
@@ -160,6 +203,13 @@ StatusOr<std::optional<RevisionRecord>> FindCommittedRevision(const DraftStore& 
       "this work may be committed already, as publish id {}, and the revisions after {} that would "
       "tell have expired; if the repository lacks its changes, add --force",
       state.publish_ids.back(), base_revision);
+}
+
+StatusOr<EntryPtr> FindRevisionRoot(const DraftStore& store, uint64_t revision) {
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(revision));
+  if (!record) return nullptr;
+  return store.reader().LoadRoot(record->root);
 }
 
 StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& base) {

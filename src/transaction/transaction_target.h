@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/json.h"
 #include "catalog/revision_index.h"
 #include "publish/review/draft_store.h"
 #include "transaction/work_directory.h"
@@ -13,9 +14,14 @@ namespace zenith {
 // Like LocateInMount, but the last components of `directory` need not exist.
 StatusOr<MountedPath> LocateTarget(const std::string& directory);
 
-// Fails unless the mount of `target` trusts a current or former root key of the origin's
-// repository.
-Status CheckSameRepository(OriginClient& origin, const MountedPath& target);
+// Fails unless the mount of `target` shows the origin's repository. `mount_status` must be older
+// than the session of `store`.
+Status CheckSameRepository(const DraftStore& store, const MountedPath& target,
+                           const nlohmann::json& mount_status);
+
+// Fails if the local path `source` is in the directory `target` or above it. Further sources are
+// read after the view has ended.
+Status CheckSourceIsOutside(const MountedPath& target, const std::string& source);
 
 // Returns `path` if the session's key may write it, or its first missing ancestor if that inherits
 // a group, which the origin would not give it. Otherwise returns the key's outermost prefixes below
@@ -31,6 +37,9 @@ StatusOr<TransactionBase> SelectBase(const DraftStore& store, const MountedPath&
 // such a revision may have expired together with the base.
 StatusOr<std::optional<RevisionRecord>> FindCommittedRevision(const DraftStore& store,
                                                               const WorkState& state);
+
+// Returns null if `revision` is not retained.
+StatusOr<EntryPtr> FindRevisionRoot(const DraftStore& store, uint64_t revision);
 
 // Returns the root directory of `base`. Fails if the origin no longer has that revision.
 StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& base);

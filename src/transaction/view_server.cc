@@ -61,10 +61,11 @@ Timestamp ConvertTime(const timespec& time, bool is_now) {
                 : Timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
 
-// A null `node` is an absent name.
-fuse_entry_param MakeEntry(const WorkNode* node) {
+// Counts the kernel's reference. A null `node` is an absent name.
+fuse_entry_param MakeEntry(WorkNode* node) {
   fuse_entry_param entry{.attr_timeout = kCacheSeconds, .entry_timeout = kCacheSeconds};
   if (node != nullptr) {
+    ++node->lookup_count;
     entry.ino = node->id;
     entry.attr = GetAttributes(*node);
   }
@@ -87,6 +88,11 @@ void HandleLookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
   ReplyEntry(request, GetTree(request).base().LookUpName(GetNode(request, parent), name));
 }
 
+void HandleForget(fuse_req_t request, fuse_ino_t inode, uint64_t count) {
+  GetTree(request).ForgetNode(GetNode(request, inode), count);
+  fuse_reply_none(request);
+}
+
 void HandleGetAttributes(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
   const struct stat attributes = GetAttributes(GetNode(request, inode));
   fuse_reply_attr(request, &attributes, kCacheSeconds);
@@ -97,7 +103,7 @@ void HandleSetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* valu
   AttributeChanges changes;
   if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.permissions = values->st_mode;
   if ((fields & FUSE_SET_ATTR_UID) != 0 && ShowsRealOwners()) changes.uid = values->st_uid;
-  if ((fields & FUSE_SET_ATTR_GID) != 0 && ShowsRealOwners()) changes.gid = values->st_gid;
+  if ((fields & FUSE_SET_ATTR_GID) != 0) changes.gid = values->st_gid;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) changes.size = values->st_size;
   if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
     changes.mtime = ConvertTime(values->st_mtim, (fields & FUSE_SET_ATTR_MTIME_NOW) != 0);
@@ -210,7 +216,7 @@ void HandleRelease(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
 }
 
 void HandleOpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  const Status status = GetTree(request).base().LoadChildren(GetNode(request, inode));
+  const Status status = GetTree(request).OpenDirectory(GetNode(request, inode));
   if (!status.ok()) return ReplyStatus(request, status);
   file->fh = GetContext(request).next_handle++;
   fuse_reply_open(request, file);
@@ -255,6 +261,7 @@ void HandleStatFileSystem(fuse_req_t request, fuse_ino_t /*inode*/) {
 
 constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
                                            .lookup = HandleLookup,
+                                           .forget = HandleForget,
                                            .getattr = HandleGetAttributes,
                                            .setattr = HandleSetAttributes,
                                            .readlink = HandleReadLink,

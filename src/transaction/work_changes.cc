@@ -67,7 +67,7 @@ StatusOr<std::set<TreePath>> SurveyLog(WorkLog& log, bool keeps_modes) {
   }
   if (regrouped_paths.GetCount() > 0) {
     return FailedPreconditionError(
-        "{} would be private to another group than the files that the command read, because an "
+        "{} would be private to another group than the command has read or assigned, because an "
         "ordinary user's transaction cannot preserve a group; nothing was published; run it under "
         "`sg GROUP`, and create these entries again",
         regrouped_paths.FormatPaths());
@@ -113,7 +113,10 @@ StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, W
       ZENITH_ASSIGN_OR_RETURN(EntryPtr base_root, LoadBaseRoot(store, base));
       return OpenWorkSource(log, path, store.reader(), std::move(base_root));
     };
-    changes.push_back({.type = PathChange::Type::kMerge, .path = path, .open_source = open_source});
+    changes.push_back({.type = PathChange::Type::kMerge,
+                       .path = path,
+                       .open_source = open_source,
+                       .transaction_path = base.path});
     // A merge compares paths, so it would keep what others have added to the replaced directory.
     for (const TreePath& guarded_path : SelectGuardedPaths(replaced_paths, path)) {
       changes.push_back({.type = PathChange::Type::kGuard, .path = guarded_path});

@@ -55,6 +55,7 @@ struct WorkNode {
   bool is_writable = false;
   bool is_listed = false;           // `children` includes every child of the base entry.
   bool has_explicit_mtime = false;  // It was set since the file was last opened for writing.
+  uint64_t lookup_count = 0;  // The kernel's references, with which it may still open the file.
   uint32_t open_count = 0;
   uint32_t writer_count = 0;  // The part of open_count that may write.
   FileDescriptor content;     // May be valid while open_count is positive.

@@ -136,8 +136,7 @@ StatusOr<WorkNode*> WorkTree::CreateNode(const ChildName& name, WorkNode initial
 
 Status WorkTree::LinkNode(WorkNode& node, const ChildName& name) {
   ZENITH_RETURN_IF_ERROR(CheckWritable(name));
-  // A node without links or handles cannot be linked again, since RemoveUnusedContent has deleted
-  // its content.
+  // As in a plain directory, only an open temporary file can get its first link.
   if (node.link_count == 0 && node.open_count == 0) return MakeFileSystemError(ENOENT);
   return node.is_writable ? SetLinks({{name, &node}}) : MakeFileSystemError(EXDEV);
 }
@@ -181,8 +180,12 @@ Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) 
   }
   node.uid = changes.uid.value_or(node.uid);
   node.has_own_uid |= changes.uid.has_value();
-  node.gid = changes.gid.value_or(node.gid);
-  node.has_own_gid |= changes.gid.has_value();
+  if (changes.gid && ShowsRealOwners()) {
+    node.gid = *changes.gid;
+    node.has_own_gid = true;
+  } else if (changes.gid) {
+    ZENITH_RETURN_IF_ERROR(SetHiddenGroup(node, *changes.gid));
+  }
   if (changes.mtime) {
     node.mtime = *changes.mtime;
     node.has_own_mtime = true;
@@ -193,11 +196,41 @@ Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) 
   return log_.SaveNode(node);
 }
 
-Status WorkTree::OpenFile(WorkNode& node, bool is_for_writing) {
-  if (!ShowsRealOwners() && IsPrivateToGroup(node) && !node.has_own_gid) {
-    ZENITH_ASSIGN_OR_RETURN(const uint32_t group, base_.LoadGroup(node));
-    hidden_groups_.insert(group);
+Status WorkTree::SetHiddenGroup(WorkNode& node, uint32_t gid) {
+  ZENITH_ASSIGN_OR_RETURN(const uint32_t old_gid, base_.LoadGroup(node));
+  if (!log_.HasBaseEntry(node)) {
+    // The command may be preserving the apparent group of what it has read, as `cp -a` does, so an
+    // inherited group stays. That is right if it is also the real group of that entry.
+    node.may_have_lost_group |=
+        !hidden_groups_.contains(old_gid) && (old_gid != gid || !hidden_groups_.empty());
+  } else if (old_gid != gid) {
+    node.gid = gid;
+    node.has_own_gid = true;
+    node.may_have_lost_group |= std::ranges::any_of(
+        hidden_groups_, [&](uint32_t group) { return group != old_gid && group != gid; });
   }
+  return OkStatus();
+}
+
+Status WorkTree::RecordHiddenGroup(const WorkNode& node) {
+  if (ShowsRealOwners() || !IsPrivateToGroup(node) || node.has_own_gid) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const uint32_t group, base_.LoadGroup(node));
+  hidden_groups_.insert(group);
+  return OkStatus();
+}
+
+void WorkTree::ForgetNode(WorkNode& node, uint64_t count) {
+  node.lookup_count -= std::min(count, node.lookup_count);
+  RemoveUnusedContent(&node);
+}
+
+Status WorkTree::OpenDirectory(WorkNode& directory) {
+  ZENITH_RETURN_IF_ERROR(RecordHiddenGroup(directory));
+  return base_.LoadChildren(directory);
+}
+
+Status WorkTree::OpenFile(WorkNode& node, bool is_for_writing) {
+  ZENITH_RETURN_IF_ERROR(RecordHiddenGroup(node));
   if (is_for_writing) {
     if (!node.is_writable) return MakeFileSystemError(EROFS);
     if (Status status = ++node.writer_count == 1 ? log_.SaveNode(node) : OkStatus(); !status.ok()) {
@@ -229,7 +262,8 @@ Status WorkTree::CloseFile(WorkNode& node, bool is_for_writing) {
 }
 
 void WorkTree::RemoveUnusedContent(const WorkNode* node) const {
-  if (node != nullptr && node->has_own_content && node->link_count == 0 && node->open_count == 0) {
+  if (node != nullptr && node->has_own_content && node->link_count == 0 && node->open_count == 0 &&
+      node->lookup_count == 0) {
     unlink(log_.GetContentPath(*node).c_str());
   }
 }

@@ -58,6 +58,10 @@ class WorkTree {
   Status RemoveChild(const ChildName& name);
   Status RenameChild(const ChildName& from, const ChildName& to, bool is_exchange);
   Status SetAttributes(WorkNode& node, const AttributeChanges& changes);
+  // Drops `count` from node.lookup_count.
+  void ForgetNode(WorkNode& node, uint64_t count);
+  // Completes directory.children.
+  Status OpenDirectory(WorkNode& directory);
 
   // The methods for content need a file that is open.
   Status OpenFile(WorkNode& node, bool is_for_writing);
@@ -79,6 +83,10 @@ class WorkTree {
   // Returns the current child, or null, if `name` may be removed or replaced.
   StatusOr<WorkNode*> FindReplaceableChild(const ChildName& name);
   Status SetLinks(std::initializer_list<WorkLog::Link> links);
+  // Remembers the group of `node` if it is private to it and the view hides it.
+  Status RecordHiddenGroup(const WorkNode& node);
+  // Unless ShowsRealOwners, every entry appears to have the user's group `gid` already.
+  Status SetHiddenGroup(WorkNode& node, uint32_t gid);
   Status OpenContent(WorkNode& node);
   // Gives the open `node` its own content, which starts with `kept_bytes` of the base entry's, and
   // opens that.
@@ -90,7 +98,7 @@ class WorkTree {
   BaseDirectory base_;
   WorkNode* mount_node_ = nullptr;
   std::set<std::pair<const WorkNode*, std::string>> target_names_;  // Each with its directory.
-  std::set<uint32_t> hidden_groups_;  // Of the opened files that are private to their group.
+  std::set<uint32_t> hidden_groups_;  // Of the opened entries that are private to their group.
   WriteActivity activity_;
 };
 

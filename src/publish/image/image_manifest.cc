@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <tuple>
 
 #include "base/text.h"
 
@@ -93,7 +94,11 @@ ImageManifest ApplyDescriptor(ImageManifest parent, const Json& descriptor) {
   for (const char* key : {"org.opencontainers.image.ref.name", "io.containerd.image.name"}) {
     if (annotations.contains(key)) parent.names.insert(annotations[key].get<std::string>());
   }
-  if (descriptor.contains("platform")) parent.platform = ReadPlatform(descriptor["platform"]);
+  if (descriptor.contains("platform")) {
+    const Json& platform = descriptor["platform"];
+    parent.platform = ReadPlatform(platform);
+    parent.needs_os_features = platform.contains("os.features") && !platform["os.features"].empty();
+  }
   return parent;
 }
 
@@ -189,11 +194,11 @@ StatusOr<std::vector<ImageManifest>> ListImages(FileFinder find_file) {
     MergeDockerImages(*manifest, listed_images);
   }
   std::vector<ImageManifest> images;
-  std::map<std::pair<std::string, std::string>, size_t> indexes_by_config_and_platform;
+  std::map<std::tuple<std::string, std::string, bool>, size_t> indexes_by_config_and_platform;
   for (ImageManifest& image : listed_images) {
     if (image.status.ok()) image.status = LoadPlatform(find_file, image);
     const auto [found, is_new] = indexes_by_config_and_platform.try_emplace(
-        {image.config_path, image.platform.ToString()}, images.size());
+        {image.config_path, image.platform.ToString(), image.needs_os_features}, images.size());
     if (is_new || image.config_path.empty()) {
       images.push_back(std::move(image));
     } else {

@@ -22,6 +22,8 @@ struct ImageManifest {
   std::set<std::string> names;
   Platform platform;         // As the index states it, completed from config_platform.
   Platform config_platform;  // As the image's configuration states it.
+  // The index lists os.features for it, as for a conversion that needs a special snapshotter.
+  bool needs_os_features = false;
   // Why the image cannot be read. It does not affect the other images of the source.
   Status status;
   std::string config_path;

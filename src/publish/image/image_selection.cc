@@ -38,6 +38,11 @@ void KeepHighestRank(std::vector<ImageManifest>& images,
   std::erase_if(images, [&](const ImageManifest& image) { return get_rank(image) < highest_rank; });
 }
 
+bool HaveSameNames(const std::vector<ImageManifest>& images) {
+  return std::ranges::all_of(
+      images, [&](const ImageManifest& image) { return image.names == images.front().names; });
+}
+
 std::string DescribeImages(const std::vector<ImageManifest>& images) {
   std::set<std::string> descriptions;
   for (const ImageManifest& image : images) {
@@ -58,11 +63,12 @@ StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images,
   if (platform.architecture.empty()) platform.architecture = GetHostArchitecture();
   KeepHighestRank(images, [&](const auto& image) { return RankNames(image, options.name); });
   // The default platform must not decide between images with different names.
-  if (!uses_host_platform || std::ranges::all_of(images, [&](const ImageManifest& image) {
-        return image.names == images.front().names;
-      })) {
+  if (!uses_host_platform || HaveSameNames(images)) {
     KeepHighestRank(images,
                     [&](const auto& image) { return RankPlatform(image.platform, platform); });
+  }
+  if (HaveSameNames(images)) {
+    KeepHighestRank(images, [](const auto& image) { return image.needs_os_features ? 1 : 2; });
   }
   for (const ImageManifest& image : images) ZENITH_RETURN_IF_ERROR(image.status);
   if (images.size() != 1) {

@@ -98,7 +98,7 @@ StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageOptions& opti
     ZENITH_ASSIGN_OR_RETURN(const ImageManifest manifest,
                             SelectImage(std::move(manifests), options));
     ZENITH_ASSIGN_OR_RETURN(Image image, LoadImage(find_file, manifest));
-    if (!options.keeps_credentials) RemoveCredentials(image.execution_parameters);
+    RemoveCredentials(image.execution_parameters);
     ZENITH_ASSIGN_OR_RETURN(runtime_files, GenerateRuntimeFiles(image.execution_parameters));
     return image;
   } catch (const nlohmann::json::exception& error) {

@@ -4,11 +4,11 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "base/logging.h"
 #include "base/text.h"
+#include "publish/image/credentials.h"
 
 namespace zenith {
 namespace {
@@ -81,39 +81,6 @@ std::string GenerateRunScript(const Strings& entrypoint, const Strings& command)
                      kInterpreterMarker, QuoteShellWords(command), QuoteShellWords(entrypoint));
 }
 
-bool ContainsUrlWithPassword(std::string_view text) {
-  constexpr std::string_view kSchemeEnd = "://";
-  for (size_t start = 0; (start = text.find(kSchemeEnd)) != std::string_view::npos;) {
-    text.remove_prefix(start + kSchemeEnd.size());
-    const std::string_view authority = text.substr(0, text.find_first_of("/ "));
-    const size_t user_end = authority.rfind('@');
-    if (user_end != std::string_view::npos && authority.find(':') < user_end) return true;
-  }
-  return false;
-}
-
-// True for the value of a setting, as in ALLOW_EMPTY_PASSWORD=yes or
-// NSS_WRAPPER_PASSWD=/tmp/passwd. A key in Base64 may also start with a slash, but has capital
-// letters.
-bool IsFlagOrPath(std::string_view value) {
-  constexpr auto kFlags =
-      std::to_array<std::string_view>({"", "0", "1", "false", "no", "off", "on", "true", "yes"});
-  const std::string lower_value = absl::AsciiStrToLower(std::string(value));
-  return std::ranges::count(kFlags, lower_value) > 0 ||
-         (value.starts_with('/') && value == lower_value);
-}
-
-// Only the end of a name counts, because BEARER_TOKEN_FILE and TOKENIZERS_PARALLELISM are settings.
-bool IsCredential(std::string_view name, std::string_view value) {
-  constexpr auto kSuffixes = std::to_array<std::string_view>(
-      {"ACCESS_KEY", "API_KEY", "APIKEY", "_PASS", "PASSPHRASE", "PASSWD", "PASSWORD",
-       "PRIVATE_KEY", "_PWD", "SECRET", "SECRET_KEY", "TOKEN"});
-  const std::string upper_name = absl::AsciiStrToUpper(std::string(name));
-  const auto is_suffix = [&](std::string_view suffix) { return upper_name.ends_with(suffix); };
-  return (!IsFlagOrPath(value) && std::ranges::any_of(kSuffixes, is_suffix)) ||
-         ContainsUrlWithPassword(value);
-}
-
 }  // namespace
 
 void RemoveCredentials(nlohmann::json& execution_parameters) {
@@ -123,10 +90,7 @@ void RemoveCredentials(nlohmann::json& execution_parameters) {
     const size_t separator = assignment.find('=');
     const std::string_view name = assignment.substr(0, separator);
     if (name == assignment || !IsCredential(name, assignment.substr(separator + 1))) return false;
-    LogWarning(
-        "omitted the image's variable {}, which looks like a credential; --world-readable or "
-        "--keep-modes publishes it",
-        Quote(name));
+    LogWarning("omitted the image's variable {}, which looks like a credential", Quote(name));
     return true;
   });
   if (removed_count > 0) execution_parameters["Env"] = assignments;

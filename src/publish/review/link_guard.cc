@@ -77,6 +77,16 @@ class LinkResolver {
   int symlink_count_ = 0;
 };
 
+std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
+  return fmt::format("symlink {} with target {} would lead to no file of the repository",
+                     Quote(FormatTreePath(path)), Quote(link.symlink_target));
+}
+
+StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path) {
+  ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, LinkResolver(reader, root).ResolvePath(path));
+  return target >= LinkTarget::kFile;
+}
+
 class BrokenLinkFinder {
  public:
   BrokenLinkFinder(const TreeChange& change, LinkSearch search)
@@ -84,13 +94,17 @@ class BrokenLinkFinder {
 
   const std::optional<std::string>& description() const { return description_; }
 
-  Status CheckWrittenPath(const TreePath& written_path) {
+  Status CheckOperation(const Operation& operation) {
+    const TreePath& written_path = operation.path;
+    const bool descends = search_ == LinkSearch::kWholeChange ||
+                          operation.type == Operation::Type::kMerge ||
+                          operation.type == Operation::Type::kOverlay;
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, change_.SelectSubtree(written_path));
     const auto visit = [&](const TreePath& suffix, const Entry* before,
                            const Entry* after) -> StatusOr<bool> {
       const bool are_directories = IsDirectory(before) && IsDirectory(after);
       if (description_) return false;
-      if (are_directories && search_ == LinkSearch::kWholeChange) return true;
+      if (are_directories && descends) return true;
       if (before != nullptr && after != nullptr && !are_directories &&
           before->type == after->type && before->symlink_target == after->symlink_target) {
         return false;
@@ -217,9 +231,7 @@ class BrokenLinkFinder {
     const bool was_intact =
         before >= (scope == Scope::kBelow ? LinkTarget::kDirectory : LinkTarget::kFile);
     if (was_intact || (scope == Scope::kWritten && after == LinkTarget::kNothing)) {
-      description_ =
-          fmt::format("symlink {} with target {} would lead to no file of the repository",
-                      Quote(FormatTreePath(path)), Quote(link.symlink_target));
+      description_ = DescribeBrokenLink(path, link);
     }
     return OkStatus();
   }
@@ -241,10 +253,45 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
                                                     LinkSearch search) {
   BrokenLinkFinder finder(change, search);
   for (const Operation& operation : operations) {
-    if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(finder.CheckWrittenPath(operation.path));
+    if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(finder.CheckOperation(operation));
   }
   ZENITH_RETURN_IF_ERROR(finder.SearchTopLevels());
   return finder.description();
+}
+
+StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
+    const TreeChange& change, std::span<const Operation> operations,
+    absl::FunctionRef<EntryPtr()> load_intended_root) {
+  std::optional<std::string> description;
+  std::optional<EntryPtr> intended_root;
+  uint64_t remaining_entry_count = kMaxNewLinkSearchEntryCount;
+  for (const Operation& operation : operations) {
+    if (!operation.EditsTree()) continue;
+    const auto visit = [&](const TreePath& suffix, const Entry* before,
+                           const Entry* after) -> StatusOr<bool> {
+      if (description || after == nullptr || after->is_file()) return false;
+      if (after->is_directory()) {
+        // A merge has visited the directories that both trees have anyway.
+        if (IsDirectory(before)) return operation.type != Operation::Type::kCopy;
+        const uint64_t name_count = after->listing->name_count();
+        if (name_count > remaining_entry_count) return false;
+        remaining_entry_count -= name_count;
+        return true;
+      }
+      const TreePath path = JoinTreePaths(operation.path, suffix);
+      ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(change.reader, change.after, path));
+      if (is_intact) return false;
+      if (!intended_root) intended_root = load_intended_root();
+      if (*intended_root == nullptr) return false;
+      ZENITH_ASSIGN_OR_RETURN(const bool is_lost, LeadsToFile(change.reader, *intended_root, path));
+      if (is_lost) description = DescribeBrokenLink(path, *after);
+      return false;
+    };
+    ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, change.SelectSubtree(operation.path));
+    ZENITH_RETURN_IF_ERROR(
+        DiffTrees(change.reader, subtree.before.get(), subtree.after.get(), visit));
+  }
+  return description;
 }
 
 }  // namespace zenith

@@ -2,6 +2,8 @@
 // docs/release-managers.md states the rules.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <string>
@@ -12,7 +14,8 @@
 namespace zenith {
 
 enum class LinkSearch {
-  // The written paths, and the links in the directories above them.
+  // The written paths, what a merge or overlay changes below them, and the links in the directories
+  // above those.
   kAboveWrittenPaths,
   // Also links to directories below the written paths, at a cost that follows the difference,
   // and, if a written path is removed, links in a bounded number of directories elsewhere.
@@ -24,5 +27,12 @@ enum class LinkSearch {
 StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
                                                     std::span<const Operation> operations,
                                                     LinkSearch search);
+
+// Returns a sentence about a link anywhere in the written trees that leads to no file after
+// `change`, but to one in the tree that the publisher intended. Calls `load_intended_root` at most
+// once, and finds nothing if it returns null. The search is bounded.
+StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
+    const TreeChange& change, std::span<const Operation> operations,
+    absl::FunctionRef<EntryPtr()> load_intended_root);
 
 }  // namespace zenith

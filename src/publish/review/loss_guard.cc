@@ -82,7 +82,9 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
     ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(target.reader, target.before));
     // Each release may be one file, such as a container image.
     const bool has_only_files = before.count == 0 && before.other_entry_count > 1;
-    if (!has_only_files && (!is_major || before.IsOneInstallation())) return "";
+    // Any subdirectory without a standard name may be a package.
+    const bool is_installation = before.count > 0 && before.installation_part_count == before.count;
+    if (!has_only_files && (!is_major || is_installation)) return "";
     return fmt::format(
         "has several {}, and its trailing or doubled slash may come from an unset variable",
         has_only_files ? "files" : "subdirectories");
@@ -90,8 +92,7 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
   ZENITH_ASSIGN_OR_RETURN(const bool is_emptied,
                           IsEmptied(target.reader, target.before.get(), target.after.get()));
   if (is_emptied) return "would be left without any file";
-  if (target.after != nullptr && target.after->type != target.before->type &&
-      !target.before->is_symlink()) {
+  if (target.after != nullptr && target.after->type != target.before->type) {
     return fmt::format("is a {}, and would become a {}", GetTypeName(*target.before),
                        GetTypeName(*target.after));
   }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "catalog/revision_index.h"
+#include "catalog/directory_history.h"
 #include "catalog/tree_diff.h"
 
 namespace zenith {
@@ -43,17 +43,24 @@ StatusOr<bool> UndoesUnrelatedWork(const TreeChange& target, const Manifest& hea
   const TreeReader& reader = target.reader;
   const uint64_t first_revision = *rollback.revision + (is_tag ? 0 : 1);
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(std::vector<RevisionRecord> records,
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records,
                           index.ListRevisions(head.revision - *rollback.revision + 2));
   TreePath widest_scope;
   uint64_t change_count = 0;
-  for (; records.size() > 1 && records.back().revision >= first_revision; records.pop_back()) {
+  for (size_t end = records.size(); end > 0 && records[end - 1].revision >= first_revision; --end) {
+    const auto later_records = std::span(records).subspan(end - 1);
+    const uint64_t revision = later_records.front().revision;
+    if (revision == 0) break;
+    // Without the previous revision, what a tag's own commit changed is unknown.
+    if (end == 1) return true;
     TreeChange commit{reader};
-    ZENITH_ASSIGN_OR_RETURN(commit.before, reader.LoadRoot(records[records.size() - 2].root));
-    ZENITH_ASSIGN_OR_RETURN(commit.after, reader.LoadRoot(records.back().root));
+    ZENITH_ASSIGN_OR_RETURN(commit.before, reader.LoadRoot(records[end - 2].root));
+    ZENITH_ASSIGN_OR_RETURN(commit.after, reader.LoadRoot(records[end - 1].root));
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, commit.SelectSubtree(rollback.path));
     ZENITH_ASSIGN_OR_RETURN(const std::optional<TreePath> scope, FindScope(subtree));
     if (!scope) continue;
+    // The difference is then the sum of any number of changes.
+    if (MayFollowExpiredRevisions(records[end - 2].revision, later_records)) return true;
     if (++change_count == 1 || HasPathPrefix(widest_scope, *scope)) {
       widest_scope = *scope;
     } else if (!HasPathPrefix(*scope, widest_scope)) {

@@ -1,0 +1,109 @@
+#include "publish/image/credentials.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+bool ContainsUrlWithPassword(std::string_view text) {
+  constexpr std::string_view kSchemeEnd = "://";
+  for (size_t start = 0; (start = text.find(kSchemeEnd)) != std::string_view::npos;) {
+    text.remove_prefix(start + kSchemeEnd.size());
+    const std::string_view authority = text.substr(0, text.find_first_of("/ "));
+    const size_t user_end = authority.rfind('@');
+    if (user_end != std::string_view::npos && authority.find(':') < user_end) return true;
+  }
+  return false;
+}
+
+// True for the value of a setting, as in ALLOW_EMPTY_PASSWORD=yes or
+// NSS_WRAPPER_PASSWD=/tmp/passwd. A key in Base64 may also start with a slash, but has capital
+// letters.
+bool IsFlagOrPath(std::string_view value) {
+  constexpr auto kFlags =
+      std::to_array<std::string_view>({"", "0", "1", "false", "no", "off", "on", "true", "yes"});
+  const std::string lower_value = absl::AsciiStrToLower(std::string(value));
+  return std::ranges::count(kFlags, lower_value) > 0 ||
+         (value.starts_with('/') && value == lower_value);
+}
+
+bool Contains(std::span<const std::string_view> words, std::string_view word) {
+  return std::ranges::count(words, word) != 0;
+}
+
+bool EndsLikeSecret(std::string_view text) {
+  constexpr auto kSuffixes = std::to_array<std::string_view>(
+      {"ACCESS_KEY", "API_KEY", "APIKEY", "CREDENTIAL", "CREDENTIALS", "PASSPHRASE", "PASSWD",
+       "PASSWORD", "PRIVATE_KEY", "SECRET", "SECRET_KEY", "TOKEN"});
+  return std::ranges::any_of(kSuffixes, [&](auto suffix) { return text.ends_with(suffix); });
+}
+
+bool HasCredentialName(const std::string& upper_name, std::string_view value) {
+  constexpr auto kLastWords = std::to_array<std::string_view>(
+      {"AUTH", "AUTHORIZATION", "COOKIE", "CREDS", "KEY", "PASS", "PAT", "PW", "PWD", "SECRETS"});
+  // As in GPG_KEY, which holds a fingerprint in many official images.
+  constexpr auto kPublicWords = std::to_array<std::string_view>({"GPG", "PGP", "PUB", "PUBLIC"});
+  // As in BEARER_TOKEN_FILE, which describes a secret.
+  constexpr auto kSettingWords = std::to_array<std::string_view>(
+      {"ALGORITHM", "BACKEND", "DIR", "ENDPOINT", "FILE", "HEADER", "HOST", "ID", "METHOD", "MODE",
+       "NAME", "PATH", "PROVIDER", "STORE", "TIMEOUT", "TTL", "TYPE", "URI", "URL"});
+  if (EndsLikeSecret(upper_name)) return true;
+  const std::vector<std::string> words = absl::StrSplit(upper_name, absl::ByAnyChar("_-."));
+  if (Contains(kLastWords, words.back())) {
+    return words.back() != "KEY" || std::ranges::find_first_of(words, kPublicWords) == words.end();
+  }
+  return !Contains(kSettingWords, words.back()) && !ParseUint64(value) &&
+         std::ranges::any_of(words, EndsLikeSecret);
+}
+
+// A generated key changes between capitals, small letters and digits far more often than a name or
+// a version does. A hexadecimal string has only two of them, and is usually a checksum.
+bool IsRandomText(std::string_view text) {
+  constexpr size_t kMinLength = 20;
+  const auto classify = [](char c) {
+    return absl::ascii_isupper(c) ? 1U : absl::ascii_islower(c) ? 2U : 4U;
+  };
+  if (text.size() < kMinLength) return false;
+  unsigned classes = classify(text[0]);
+  size_t change_count = 0;
+  for (size_t index = 1; index < text.size(); ++index) {
+    classes |= classify(text[index]);
+    if (classify(text[index]) != classify(text[index - 1])) ++change_count;
+  }
+  return classes == 7 && 5 * change_count >= 2 * text.size();
+}
+
+bool HasCredentialValue(std::string_view value) {
+  // Of GitHub, GitLab, PyPI, Stripe and Slack, and of an HTTP header.
+  constexpr auto kPrefixes =
+      std::to_array<std::string_view>({"ghp_", "gho_", "ghs_", "github_pat_", "glpat-", "pypi-AgE",
+                                       "sk_live_", "rk_live_", "xoxb-", "xoxp-", "Bearer "});
+  if (std::ranges::any_of(kPrefixes, [&](auto prefix) { return value.starts_with(prefix); }) ||
+      value.find("PRIVATE KEY-----") != std::string_view::npos || ContainsUrlWithPassword(value)) {
+    return true;
+  }
+  // A search path or a list of options must stay, even if a generated name is part of it.
+  if (value.starts_with('/') || value.find_first_of(" :") != std::string_view::npos) return false;
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(value), absl::ByAnyChar("_-.=,"));
+  return std::ranges::any_of(parts, IsRandomText);
+}
+
+}  // namespace
+
+bool IsCredential(std::string_view name, std::string_view value) {
+  return HasCredentialValue(value) ||
+         (!IsFlagOrPath(value) &&
+          HasCredentialName(absl::AsciiStrToUpper(std::string(name)), value));
+}
+
+}  // namespace zenith
