@@ -119,9 +119,6 @@ class Auditor:
             served.revision = manifest.get_number("revision")
             served.missing_objects = self._repository.audit_objects(
                 manifest, self._visited, start, end)
-            if served.missing_objects:
-                served.missing_objects = sorted(
-                    set(served.missing_objects) - self._list_packs_purged_after(served.revision))
             verify_manifest(manifest, self._trusted_key, self._repository.load_object)
             self._record_revisions(manifest, first_revision)
         except MissingObjectError as error:
@@ -130,6 +127,9 @@ class Auditor:
             served.verification_error = str(error)
         if served.missing_objects:
             self._visited.clear()
+            # After all reads, because a purge may delete a pack during any of them.
+            served.missing_objects = sorted(
+                set(served.missing_objects) - self._list_packs_purged_after(served.revision))
         served.audit_end = get_time()
         return served
 

@@ -15,7 +15,8 @@ from .auditor import Address, Auditor
 from .events import EventLog, Route
 from .host_faults import HostFaults, build_preload_library
 from .nodes import Node, build_clock_library, mount_tmpfs, unmount_tmpfs
-from .relay import LOOPBACK_HOST, Relay
+from .relay import LOOPBACK_HOST
+from .relay_process import Link, RelayProcess
 from .store_journal import JournaledRepository
 
 AREA_COUNT = 2
@@ -55,20 +56,21 @@ class Deployment(contextlib.ExitStack):
         self.keys = directory / "keys"
         self.trust_key = self.keys / "root.pub"
         self.nodes: dict[str, Node] = {}
-        self.links: list[Relay] = []
+        self.links: list[Link] = []
         self.auditors: dict[str, Auditor] = {}
         self.routes: list[Route] = []
         self.origin_url = ""  # As publishers reach it.
         self._clock_library = build_clock_library(directory)
         self.host_faults = HostFaults(directory)
+        self.relays = RelayProcess()
+        self.callback(self.relays.close)
         # It stays at revision 0 and never reaches a replica. Faults do not apply to it.
-        self.stale_origin = Node("stale-origin", "origin", directory, self._clock_library)
-        self.callback(self.stale_origin.close)
+        self.stale_origin = self._create_node("stale-origin", "origin")
 
     def list_nodes(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.role in roles]
 
-    def list_links(self, name: str) -> list[Relay]:
+    def list_links(self, name: str) -> list[Link]:
         return [link for link in self.links if name == link.callee or name in link.callers]
 
     def create_nodes(self) -> None:
@@ -122,24 +124,24 @@ class Deployment(contextlib.ExitStack):
         self._set_server_arguments(self.stale_origin, "--key", self.keys / SIGNING_KEY_FILES[0])
         # After one start, its directory no longer counts as a restored copy.
         self.stale_origin.start().shut_down(graceful=True)
-        dead_link = Relay([], "no-replica", lambda: None)
-        self.callback(dead_link.close)
-        self.stale_origin.arguments += ["--replica", dead_link.url]
+        self.stale_origin.arguments += ["--replica", self.relays.add_link([], "no-replica").url]
         self.stale_origin.start()
 
-    def _add_node(self, name: str, role: str) -> Node:
-        self.nodes[name] = node = Node(name, role, self.directory, self._clock_library)
+    def _create_node(self, name: str, role: str) -> Node:
+        node = Node(name, role, self.directory, self._clock_library, self.relays.set_node_port)
         self.callback(node.close)
+        return node
+
+    def _add_node(self, name: str, role: str) -> Node:
+        self.nodes[name] = node = self._create_node(name, role)
         self.host_faults.extend_environment(name, node.environment)
         return node
 
     def add_links(self, callers: list[str], callees: list[Node],
-                  round_trip_s: float) -> list[Relay]:
-        links = [Relay(callers, callee.name, callee.get_port, round_trip_s) for callee in callees]
-        for link in links:
-            self.callback(link.close)
-            if any(node.name in callers for node in self.list_nodes("proxy", "mount")):
-                link.assign_host_name()
+                  round_trip_s: float) -> list[Link]:
+        has_host_name = any(node.name in callers for node in self.list_nodes("proxy", "mount"))
+        links = [self.relays.add_link(callers, callee.name, round_trip_s, has_host_name)
+                 for callee in callees]
         self.links += links
         return links
 

@@ -32,6 +32,8 @@ PUBLISH_INTERVAL_S = 0.1
 # Readers use every spare cycle, and must not starve the nodes on a small machine.
 READER_NICENESS = 5
 ROUND_GAP_RANGE_S = (0.0, 0.6)
+# A client abandons a request after this time. A longer delay is a fault that no event records.
+MAX_RELAY_DELAY_S = 2.5
 
 
 @dataclass
@@ -59,7 +61,7 @@ class Driver:
         self._programs: Optional[Programs] = None
 
     def run(self) -> None:
-        # The relays are threads of this process, and must not wait long for the interpreter lock.
+        # The auditors time their requests, so they must not wait long for the interpreter lock.
         sys.setswitchinterval(0.001)
         with self._deployment as deployment:
             try:
@@ -77,6 +79,10 @@ class Driver:
                     self._run_availability_phases()
             except Exception:
                 self._log.append(ProcessFailure("driver", get_time(), traceback.format_exc()))
+            if (delay_s := deployment.relays.get_max_request_delay_s()) > MAX_RELAY_DELAY_S:
+                self._log.append(ProcessFailure(
+                    "relays", get_time(), f"harness error: a request waited for {delay_s} s"))
+            print(f"the longest delay of a request in a relay was {delay_s} s")
             for node in reversed(deployment.nodes.values()):
                 self._injector.stop_node(node, graceful=True)
                 for report in node.list_sanitizer_reports():

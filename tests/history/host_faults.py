@@ -4,10 +4,11 @@ import contextlib
 import os
 import struct
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Union
 
 from . import commands
 from .relay import LOOPBACK_HOSTS, Relay
+from .relay_process import Link
 
 PORT_COUNT = 1 << 16
 
@@ -57,10 +58,10 @@ class HostFaults:
         finally:
             _write_in_place(path, 0, bytes(8))
 
-    def change_address(self, link: Relay) -> None:
+    def change_address(self, link: Union[Link, Relay]) -> None:
         """Moves a link that has a host name to its other address. The old one stops working."""
         index = 1 - LOOPBACK_HOSTS.index(link.current_address)
-        link.current_address = LOOPBACK_HOSTS[index]
+        link.set_address(LOOPBACK_HOSTS[index])
         _write_in_place(self._address_path, link.server_port, bytes([index]))
 
     def _get_device_path(self, node_name: str) -> Path:

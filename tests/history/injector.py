@@ -12,7 +12,7 @@ from harness import wait_until
 from .commands import HANG_TIMEOUT_S, require_success, try_zenith
 from .deployment import AREA_COUNT, Deployment
 from .events import Fault, ProcessFailure, Restart, get_time
-from .network_faults import LINK_FAULTS, apply_link_fault
+from .network_faults import LINK_FAULTS
 from .nodes import Node
 from .reader import ReaderOptions, record_job
 from .relay import LOOPBACK_HOST
@@ -102,7 +102,7 @@ class FaultInjector:
             time.sleep(MIN_PUBLISH_WINDOW_S)  # Before _wait_for_recovery requests the objects.
         elif plan.kind == "address_change":
             for link in self._deployment.links:
-                if link.callee == node.name and link.has_host_name():
+                if link.callee == node.name and link.has_host_name:
                     self._deployment.host_faults.change_address(link)
             time.sleep(plan.duration_s)
         elif plan.kind == "corrupt_large_reply" and node.role == "mount":
@@ -122,7 +122,7 @@ class FaultInjector:
                             generator: random.Random) -> contextlib.AbstractContextManager[None]:
         if kind in LINK_FAULTS:
             old_manifests = self._deployment.auditors["origin"].served_manifests
-            return apply_link_fault(
+            return self._deployment.relays.apply_fault(
                 kind, node.name, self._deployment.list_links(node.name), generator, old_manifests)
         if kind == "pause":
             return node.pause()
@@ -166,11 +166,11 @@ class FaultInjector:
         self.stop_node(replica)
         time.sleep(max(plan.duration_s, MIN_PUBLISH_WINDOW_S))
         for link in links:
-            link.get_callee_port = deployment.stale_origin.get_port
+            link.set_target(deployment.stale_origin.name)
         self.start_node(replica)
         time.sleep(max(plan.duration_s, MIN_PUBLISH_WINDOW_S))
         for link in links:
-            link.get_callee_port = deployment.nodes[link.callee].get_port
+            link.set_target(link.callee)
 
     def _restart_with_fewer_replicas(self, origin: Node, plan: PlannedFault,
                                      generator: random.Random) -> None:

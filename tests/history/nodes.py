@@ -9,7 +9,7 @@ import signal
 import struct
 import subprocess
 from pathlib import Path
-from typing import Iterator, Optional
+from typing import Callable, Iterator, Optional
 
 from harness.processes import SANITIZER_REPORT, Process, wait_until
 
@@ -60,11 +60,13 @@ def damage_file(path: Path, generator: random.Random) -> None:
 class Node(Process):
     """A server or a mount. Its disk is a tmpfs, so that it can be filled. Not thread-safe."""
 
-    def __init__(self, name: str, role: str, work_directory: Path, clock_library: Path) -> None:
+    def __init__(self, name: str, role: str, work_directory: Path, clock_library: Path,
+                 on_port_change: Callable[[str, Optional[int]], None]) -> None:
         super().__init__([], work_directory / "logs" / f"{name}.log",
                          "mounted on " if role == "mount" else "listening on ")
         self.name, self.role = name, role
         self.port: Optional[int] = None  # None while the process is not listening.
+        self._on_port_change = on_port_change
         self.mountpoint = work_directory / "mounts" / name
         self._disk = work_directory / "disks" / name
         self.data_directory = self._disk / "data"
@@ -80,17 +82,18 @@ class Node(Process):
         """Starts the process and waits until it is usable. Raises AssertionError if it exits."""
         super().start()
         if self.role != "mount":
-            self.port = int(re.findall(r"listening on http://\S+:(\d+)", self.read_log())[-1])
+            self._set_port(int(re.findall(r"listening on http://\S+:(\d+)", self.read_log())[-1]))
         return self
 
-    def get_port(self) -> Optional[int]:
-        return self.port
+    def _set_port(self, port: Optional[int]) -> None:
+        self.port = port
+        self._on_port_change(self.name, port)
 
     def shut_down(self, graceful: bool = False) -> str:
         """Ends the process group. Returns a description of any crash, or an empty string."""
         if self.process is None:
             return ""
-        self.port = None
+        self._set_port(None)
         failure = "" if self.is_running() else f"exited by itself with {self.process.returncode}"
         if graceful and not failure:
             with contextlib.suppress(subprocess.TimeoutExpired):

@@ -1,11 +1,13 @@
 """An HTTP relay on one loopback link between two nodes, where network faults are injected."""
 
+import _thread
+import contextlib
 import http.client
 import http.server
 import random
+import select
 import socket
-import socketserver
-import sys
+import struct
 import threading
 import time
 import urllib.parse
@@ -16,6 +18,7 @@ LOOPBACK_HOST = "127.0.0.1"
 LOOPBACK_HOSTS = (LOOPBACK_HOST, "127.0.0.2")
 THROTTLED_CHUNK_BYTES = 4096
 UPSTREAM_TIMEOUT_S = 300
+_TCP_INFO_LAST_DATA_RECEIVED = struct.Struct("52xI")  # tcpi_last_data_recv, in milliseconds.
 _HOP_BY_HOP_HEADERS = frozenset(
     {"connection", "content-length", "expect", "keep-alive", "transfer-encoding"})
 
@@ -64,16 +67,20 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
     def relay_request(self) -> None:
         if self.connection.getsockname()[0] != self.server.current_address:
             raise ConnectionResetError("the server has moved to another address")
+        self.server.record_request_delay(self.connection)
         body_size = int(self.headers.get("Content-Length", 0))
         exchange = Exchange(self.command, self.path, _select_end_to_end(self.headers.items()),
                             self.rfile.read(body_size), self._connection_time)
         if len(exchange.request_body) != body_size:
             raise ConnectionError("the caller closed the connection inside the request body")
-        for request_filter in list(self.server.request_filters):
+        request_filters = list(self.server.request_filters)
+        # A fault may deliver a request late, and any other method may have an effect.
+        is_cancellable = self.command == "GET" and not request_filters
+        for request_filter in request_filters:
             request_filter(exchange)
         time.sleep(self.server.round_trip_s / 2)
         if not exchange.status:
-            self._forward(exchange)
+            self._forward(exchange, is_cancellable)
         time.sleep(self.server.round_trip_s / 2)
         for reply_filter in list(self.server.reply_filters):
             reply_filter(exchange)
@@ -89,7 +96,18 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
     def log_message(self, format: str, *args: Any) -> None:
         """Suppresses the access log."""
 
-    def _forward(self, exchange: Exchange) -> None:
+    def _wait_for_upstream(self, upstream: Optional[socket.socket], timeout_s: float) -> None:
+        """Waits until `upstream` is readable, and raises if the caller closes before that."""
+        poller = select.poll()
+        poller.register(self.connection, select.POLLRDHUP)
+        if upstream is not None:
+            poller.register(upstream, select.POLLIN)
+        if self.connection.fileno() in dict(poller.poll(timeout_s * 1000)):
+            raise ConnectionAbortedError("the caller has abandoned the request")
+
+    def _forward(self, exchange: Exchange, is_cancellable: bool) -> None:
+        if is_cancellable:
+            self._wait_for_upstream(None, 0)
         port = self.server.get_callee_port()
         if port is None:
             raise ConnectionRefusedError(f"{self.server.callee} is not running")
@@ -98,6 +116,8 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
         self._upstream.request(exchange.method, exchange.target, exchange.request_body or None,
                                {**exchange.request_headers,
                                 "Connection": self.headers.get("Connection", "keep-alive")})
+        if is_cancellable:
+            self._wait_for_upstream(self._upstream.sock, UPSTREAM_TIMEOUT_S)
         self._relay_interim_replies(self._upstream.sock)
         reply = self._upstream.getresponse()
         exchange.status, exchange.reply_body = reply.status, reply.read()
@@ -137,56 +157,66 @@ def _select_end_to_end(headers: list[tuple[str, str]]) -> dict[str, str]:
     return {name: value for name, value in headers if name.lower() not in _HOP_BY_HOP_HEADERS}
 
 
-class Relay(http.server.ThreadingHTTPServer):
+class Relay:
     """Forwards every request from `callers` to `callee`, through lists of filters.
 
     Its URL stays the same when the callee restarts on another port. The filter lists may be
     changed from any thread; a change also applies to the replies of requests in flight.
     """
 
-    request_queue_size = socket.SOMAXCONN
-    block_on_close = False
-
     def __init__(self, callers: list[str], callee: str,
                  get_callee_port: Callable[[], Optional[int]], round_trip_s: float = 0.0) -> None:
-        super().__init__((LOOPBACK_HOST, 0), _RelayHandler)
         self.callers, self.callee = callers, callee
         self.get_callee_port = get_callee_port
         self.round_trip_s = round_trip_s
         self.request_filters: list[Filter] = []
         self.reply_filters: list[Filter] = []
-        self.url = f"http://{LOOPBACK_HOST}:{self.server_port}"
         self.current_address = LOOPBACK_HOST
-        self._listeners: list[socketserver.BaseServer] = []
-        self._start_listener(self)
+        # The longest time from a request's arrival in the kernel until its filters ran.
+        self.max_request_delay_s = 0.0
+        self._listeners: list[socket.socket] = []
+        self.server_port = self._start_listener(LOOPBACK_HOST, 0)
+        self.url = f"http://{LOOPBACK_HOST}:{self.server_port}"
 
     def assign_host_name(self) -> None:
         """Puts a name in `url` that host_faults.c resolves, and listens on a second address."""
         self.url = f"http://link-{self.server_port}.history.test:{self.server_port}"
-        listener = socketserver.ThreadingTCPServer(
-            (LOOPBACK_HOSTS[1], self.server_port),
-            lambda request, address, _: _RelayHandler(request, address, self))
-        listener.daemon_threads = True
-        listener.socket.listen(self.request_queue_size)
-        setattr(listener, "handle_error", self.handle_error)
-        self._start_listener(listener)
+        self._start_listener(LOOPBACK_HOSTS[1], self.server_port)
 
-    def has_host_name(self) -> bool:
-        return len(self._listeners) > 1
+    def set_address(self, address: str) -> None:
+        self.current_address = address
 
-    def _start_listener(self, listener: socketserver.BaseServer) -> None:
+    def record_request_delay(self, connection: socket.socket) -> None:
+        (delay_ms,) = _TCP_INFO_LAST_DATA_RECEIVED.unpack(connection.getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_LAST_DATA_RECEIVED.size))
+        self.max_request_delay_s = max(self.max_request_delay_s, delay_ms / 1000)
+
+    def _start_listener(self, host: str, port: int) -> int:
+        listener = socket.create_server((host, port), backlog=socket.SOMAXCONN)
         self._listeners.append(listener)
-        threading.Thread(target=listener.serve_forever, args=(0.1,), daemon=True).start()
+        threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
+        return int(listener.getsockname()[1])
 
-    def handle_error(self, request: Any, client_address: Any) -> None:
-        """Closes the connection silently on network errors, which faults cause all the time."""
-        if not isinstance(sys.exc_info()[1], (OSError, http.client.HTTPException)):
-            super().handle_error(request, client_address)
+    def _accept_connections(self, listener: socket.socket) -> None:
+        with listener:
+            while self._listeners:
+                with contextlib.suppress(OSError):
+                    # Unlike Thread.start, this does not wait until the new thread has run.
+                    _thread.start_new_thread(self._handle_connection, listener.accept())
+
+    def _handle_connection(self, connection: socket.socket, address: Any) -> None:
+        # Faults cause network errors all the time.
+        with connection, contextlib.suppress(OSError, http.client.HTTPException):
+            try:
+                _RelayHandler(connection, address, self)
+            finally:
+                connection.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
-        for listener in self._listeners:
-            listener.shutdown()
-            listener.server_close()
+        listeners, self._listeners = self._listeners, []
+        for listener in listeners:
+            with contextlib.suppress(OSError):  # Its thread may have closed it.
+                listener.shutdown(socket.SHUT_RDWR)
 
 
 def flip_random_bit(data: bytes, generator: random.Random) -> bytes:

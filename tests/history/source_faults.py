@@ -34,11 +34,11 @@ def move_replicas(deployment: Deployment, administrator: Administrator) -> Itera
     for mount in deployment.list_nodes("mount"):
         wait_until(lambda: _list_replica_urls(mount) == new_urls, f"new replicas on {mount.name}")
     for link in old_links:
-        link.get_callee_port = lambda: None
+        link.set_target(None)
     yield
     # A node that loses its cache needs a configured URL.
     for link in old_links:
-        link.get_callee_port = deployment.nodes[link.callee].get_port
+        link.set_target(link.callee)
     # It names no node, so that it excuses nothing.
     deployment.log.append(Fault("links", "replica_move", start, get_time()))
 
