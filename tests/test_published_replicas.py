@@ -297,6 +297,7 @@ def test_list_survives_key_rotations_and_a_restored_origin(cluster, replicas, tm
     wait_until(lambda: list_mount_replicas(mount) == [origin.url])
 
 
+@pytest.mark.parametrize("old_binary", ["0.1.0", "0.2.0"], indirect=True)
 def test_earlier_releases_work_with_a_list(cluster, replicas, old_binary):
     old, new = replicas
     mirror = start_replica(cluster, old)

@@ -584,6 +584,7 @@ def test_wrong_arguments_change_nothing(cluster, tmp_path):
     assert purge(cluster)["purge_revision"] == 0
 
 
+@pytest.mark.parametrize("old_binary", ["0.1.0", "0.2.0"], indirect=True)
 def test_released_nodes_keep_working_and_are_reported(cluster, old_binary):
     replicas = start_group(cluster)
     old_replica = replicas[0]

@@ -1,11 +1,12 @@
-"""The directories of every tier, as versions 0.1.0 (19ae344) and 0.2.0 (514d599) left them, must
-open whole.
+"""The directories of every tier, as versions 0.1.0 (19ae344), 0.2.0 (514d599) and 0.3.0 (ea2043d)
+left them, must open whole.
 
 Running this file as a program, with a key of ARCHIVES as its argument and that version as
 ZENITH_BINARY, writes the archive.
 """
 
 import contextlib
+import json
 import os
 import random
 import re
@@ -20,13 +21,20 @@ import pytest
 from harness import Cluster, run_zenith, wait_until
 from harness.processes import PROJECT_ROOT
 from harness.static_server import serve_directory
+from harness.stored_copies import list_copies
 from harness.traces import (
     list_reads, list_trace_paths, post_report, wait_for_push, wait_for_release,
 )
 from harness.worker_node import enter_network_namespace
 
 ARCHIVES = {"0.1.0": PROJECT_ROOT / "tests/golden/deployment-v1.tar.xz",
-            "0.2.0": PROJECT_ROOT / "tests/golden/deployment-v2.tar.xz"}
+            "0.2.0": PROJECT_ROOT / "tests/golden/deployment-v2.tar.xz",
+            "0.3.0": PROJECT_ROOT / "tests/golden/deployment-v3.tar.xz"}
+LAST_REVISIONS = {"0.1.0": 3, "0.2.0": 3, "0.3.0": 5}
+VERSIONS_WITH_TRACES = ["0.2.0", "0.3.0"]
+# Only the archive of 0.3.0 has these.
+PURGED_CONTENT = b"a password that shared a pack with another file\n"
+PUBLISHED_REPLICA_URL = "http://127.0.0.1:1"
 DIRECTORIES = ["keys", "origin", "replica0", "proxy0", "mount0.cache"]
 FILES = {
     "empty": b"",
@@ -50,7 +58,12 @@ def write_archive(directory, version):
     try:
         cluster.start_origin(replica_count=1)
         cluster.start_proxy()
-        cluster.publish({"file": "first\n"}, "/app", "--tag", "first")
+        secret = {"secret": PURGED_CONTENT} if version == "0.3.0" else {}
+        cluster.publish({"file": "first\n", **secret}, "/app", "--tag", "first")
+        if secret:
+            cluster.run_publisher_command("purge", "/app/secret")
+            run_zenith("replicas", "change", cluster.origin.url, "--add", PUBLISHED_REPLICA_URL,
+                       "--key", cluster.keys / "root.key")
         cluster.publish(FILES, "/app")
         mount = cluster.start_mount()
         paths = [mount.path / "app" / name for name in PROFILED_NAMES]
@@ -58,9 +71,9 @@ def write_archive(directory, version):
         options = ["--name", "cat", "--release", mount.path / "app"]
         run_zenith("profile", "record", *options, "--", *job, cwd=directory)
         cluster.publish(directory / ".zenith-profiles", "/app/.zenith-profiles", "--overlay")
-        mount.restart().wait_for_revision(3)
+        mount.restart().wait_for_revision(LAST_REVISIONS[version])
         assert_release_matches(mount)
-        if version != "0.1.0":  # It learned no traces.
+        if version in VERSIONS_WITH_TRACES:
             post_report(cluster.replicas[0], list_reads("app", FILES, TRACED_NAMES),
                         cluster.proxies[0])
             wait_for_push(cluster, cluster.proxies[0], "/app")
@@ -76,6 +89,7 @@ def stored(cluster, request):
     for name in ("keys", "origin"):
         shutil.rmtree(cluster.directory / name)
     subprocess.check_call(["tar", "-xf", ARCHIVES[request.param], "-C", cluster.directory])
+    cluster.last_revision = LAST_REVISIONS[request.param]
     return cluster
 
 
@@ -98,10 +112,23 @@ def test_origin_keeps_its_history_and_publishes_to_its_replica(stored):
         run_zenith("check", stored.directory / name, *trust_option)
     shutil.rmtree(stored.directory / "mount0.cache")
     with start_origin_and_replica(stored) as origin:
-        assert stored.publish({"file": "new"}, "/other")["revision"] == 4
+        assert stored.publish({"file": "new"}, "/other")["revision"] == stored.last_revision + 1
         assert_release_matches(stored.start_mount(sources=[origin]))
         tagged = run_zenith("cat", origin.url, "app/file", "--tag", "first", *trust_option)
         assert tagged.stdout == "first\n"
+
+
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_origin_keeps_its_purge_its_published_replicas_and_its_index(stored):
+    with start_origin_and_replica(stored) as origin:
+        assert stored.publish(FILES, "/app-2")["new_bytes"] == 0
+        # The published replica does not answer, so the report is incomplete.
+        report = stored.run_publisher_command("purge", "--json", "--timeout=0",
+                                              expected_exit_code=3)
+        assert json.loads(report.stdout)["purge_revision"] == 2
+        replicas = run_zenith("replicas", "list", origin.url, "--trust", stored.trust_key)
+        assert replicas.stdout.split() == [PUBLISHED_REPLICA_URL]
+    assert list_copies(stored.directory, PURGED_CONTENT) == []
 
 
 @pytest.fixture
@@ -126,7 +153,7 @@ def test_replica_serves_without_its_upstream_and_the_profile_is_replayed(stored,
     assert "profile" not in str(mount.get_status()["recent_errors"])
 
 
-@pytest.mark.parametrize("stored", ["0.2.0"], indirect=True)
+@pytest.mark.parametrize("stored", VERSIONS_WITH_TRACES, indirect=True)
 def test_origin_keeps_its_traces_and_a_new_release_inherits_them(stored):
     with start_origin_and_replica(stored):
         wait_for_release(stored, "/app")
@@ -137,7 +164,7 @@ def test_origin_keeps_its_traces_and_a_new_release_inherits_them(stored):
         assert set(list_trace_paths(stored, "/app-2")) >= set(paths) & FILES.keys()
 
 
-@pytest.mark.parametrize("stored", ["0.2.0"], indirect=True)
+@pytest.mark.parametrize("stored", VERSIONS_WITH_TRACES, indirect=True)
 def test_replica_serves_its_traces_without_its_upstream(stored, empty_server):
     wait_for_release(stored, "/app", server=stored.start_replica(upstreams=[empty_server]))
 
@@ -152,7 +179,7 @@ def test_proxy_cache_has_every_object(stored, empty_server, tmp_path):
 
 def test_worker_cache_serves_offline(stored, empty_server):
     mount = stored.start_mount(sources=[empty_server])
-    assert mount.get_revision() == 3
+    assert mount.get_revision() == stored.last_revision
     assert_release_matches(mount)
 
 
