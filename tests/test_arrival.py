@@ -5,6 +5,7 @@ import random
 import subprocess
 
 from harness import ZENITH_BINARY, Cluster
+from harness.fault_relay import FaultRelay
 from harness.processes import find_free_port, run_zenith
 from harness.third_party import run_squid
 from harness.traces import wait_for_push
@@ -57,6 +58,20 @@ def test_timeout_names_only_the_servers_that_lag(cluster):
     for target in ([], ["--revision=2"], ["--tag=stable"], ["--tag=late"]):
         assert list_lagging_urls(*target, origin.url, proxy.url, *lagging_urls) == lagging_urls
     assert wait_for_arrival("--revision=1", origin.url, stale.url, stale_proxy.url)["arrived"]
+
+
+def test_server_that_answers_late_raises_the_target(cluster):
+    origin, stale = cluster.start_origin(), cluster.start_replica()
+    cluster.publish({"file": "1"}, "app")
+    stale.stop()
+    cluster.publish({"file": "2"}, "app")
+    stale.arguments[stale.arguments.index(origin.url)] = "http://127.0.0.1:1"
+    stale.start().wait_for_revision(1)
+    with FaultRelay(origin.port) as relay:
+        relay.rewrite = lambda _, status, body: (503 if len(relay.paths) == 1 else status, body)
+        arguments = ["status", "--wait", "--json", "--timeout=3s", relay.url, stale.url]
+        report = json.loads(run_zenith(*arguments, expected_exit_code=1).stdout)
+    assert report["revision"] == 2 and not report["servers"][1]["arrived"]
 
 
 def test_server_of_another_repository_is_refused(cluster, tmp_path):

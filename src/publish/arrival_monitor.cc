@@ -1,6 +1,7 @@
 #include "publish/arrival_monitor.h"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/thread_pool.h"
@@ -99,6 +100,10 @@ class ArrivalMonitor {
         return FailedPreconditionError("{} and {} serve different repositories", newest->url,
                                        observation.url);
       }
+      // Later answers do not raise the target, or continuous publishes would never let a wait end.
+      if (!options_.revision && answered_urls_.insert(observation.url).second && !options_.tag) {
+        report_.revision = std::max(report_.revision.value_or(0), observation.manifest.revision);
+      }
       if (newest == nullptr || observation.manifest.revision > newest->manifest.revision) {
         newest = &observation;
       }
@@ -106,8 +111,7 @@ class ArrivalMonitor {
     if (newest == nullptr || newest->manifest.revision < newest_revision_) return OkStatus();
     newest_revision_ = newest->manifest.revision;
     lifetime_seconds_ = newest->manifest.lifetime_seconds;
-    report_.revision =
-        options_.tag ? newest->tagged_revision : report_.revision.value_or(newest_revision_);
+    if (options_.tag) report_.revision = newest->tagged_revision;
     return OkStatus();
   }
 
@@ -183,6 +187,7 @@ class ArrivalMonitor {
   const MonotonicTime deadline_ = GetMonotonicTime() + options_.timeout;
   const std::shared_ptr<CatalogCache> catalogs_ =
       std::make_shared<CatalogCache>(TreeReader::kDefaultCacheBytes);
+  std::set<std::string> answered_urls_;
   uint64_t newest_revision_ = 0;
   uint64_t lifetime_seconds_ = 0;
 };
