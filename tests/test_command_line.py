@@ -50,6 +50,9 @@ def test_bash_completion(words, expected):
         (["gc", "localhost:1"], "--key is required with a URL"),
         (["status", "/sw", "http://localhost:1"], "either one mount point or URLs"),
         (["tag", "localhost:1", "v1"], "give NAME and --key"),
+        (["tag", "localhost:1", "v1", "", "--key", "k"], "REVISION: the value is empty"),
+        (["tag", "localhost:1", "", "--key", "k", "--trust", "t"], "NAME: the value is empty"),
+        (["cp", "localhost:1", "a", "b", "--revision=", "--key", "k"], "the value is empty"),
         (["publish", "localhost:1", "source", "--key", "k"], "--path is required"),
         (["publish", "localhost:1", "", "--path", "a", "--key", "k"], "SOURCE is required"),
         (["publish", "localhost:1", "--key", "k"], "SOURCE is required"),
@@ -99,3 +102,13 @@ def test_job_gets_its_arguments_unchanged(cluster):
     job = ["printf", "%s\\n", *arguments]
     output = run_zenith("run", cluster.start_mount().path, "--", *job).stdout
     assert output.splitlines() == arguments
+
+
+@pytest.mark.parametrize("text", ["tag = 1.10", "\ufefftag=1.10#\r\n", "# é\n\ttag =  1.10\r\n"])
+def test_unquoted_version_in_a_file_keeps_its_spelling(cluster, tmp_path, text):
+    cluster.start_origin()
+    for version in ("1.1", "1.10"):
+        cluster.publish({"version": version}, "app", "--tag", version)
+    (tmp_path / "mount.toml").write_bytes(text.encode())
+    mount = cluster.start_mount("--config", tmp_path / "mount.toml")
+    assert (mount.path / "app/version").read_text() == "1.10"

@@ -48,6 +48,13 @@ StatusOr<bool> ParseFlagValue(const std::string& text) {
 
 }  // namespace
 
+Option& Option::RejectEmptyValue() {
+  store = [store_value = store](const std::string& text) {
+    return text.empty() ? InvalidArgumentError("the value is empty") : store_value(text);
+  };
+  return *this;
+}
+
 std::string Option::GetUsage() const {
   return names + (is_flag || IsPositional() ? "" : " " + value_name) + (is_repeatable ? "..." : "");
 }

@@ -37,6 +37,8 @@ struct Option {
     required = true;
     return *this;
   }
+  // For an optional value, whose absence an unset shell variable must not imitate.
+  Option& RejectEmptyValue();
   // Names the value in help text, such as "URL" or "FILE".
   Option& SetValueName(std::string name) {
     value_name = std::move(name);

@@ -18,8 +18,25 @@ std::string NormalizeKey(std::string key) {
   return absl::AsciiStrToLower(key);
 }
 
-Status StoreScalar(const toml::node& node, const Option& option) {
+// Returns the number `node` as `content` spells it. Positions count code points, from 1.
+std::string GetLiteral(const toml::node& node, std::string_view content) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
+  const toml::source_position position = node.source().begin;
+  const std::string_view line = SplitText(content, '\n').at(position.line - 1);
+  size_t offset = 0;
+  for (size_t column = 0; offset < line.size(); ++offset) {
+    const bool starts_code_point = (line[offset] & 0xC0) != 0x80;
+    if (starts_code_point && ++column == position.column) break;
+  }
+  return std::string(line.substr(offset, line.find_first_of(" \t\r,]#", offset) - offset));
+}
+
+Status StoreScalar(const toml::node& node, std::string_view content, const Option& option) {
   if (const auto* text = node.as_string()) return option.store(text->get());
+  // As a name or path, 1.10 is not 1.1.
+  const bool is_quantity = option.value_name == "DURATION" || option.value_name == "SIZE";
+  if (node.is_floating_point() && !is_quantity) return option.store(GetLiteral(node, content));
   if (const auto* number = node.as_integer()) return option.store(std::to_string(number->get()));
   if (const auto* number = node.as_floating_point()) {
     return option.store(fmt::format("{}", number->get()));
@@ -31,11 +48,13 @@ Status StoreScalar(const toml::node& node, const Option& option) {
                               option.is_flag ? "true or false" : "a string or number");
 }
 
-Status StoreValue(const toml::node& node, const Option& option) {
+Status StoreValue(const toml::node& node, std::string_view content, const Option& option) {
   const toml::array* array = node.as_array();
-  if (array == nullptr) return StoreScalar(node, option);
+  if (array == nullptr) return StoreScalar(node, content, option);
   if (!option.is_repeatable) return InvalidArgumentError("expected one value, found an array");
-  for (const toml::node& element : *array) ZENITH_RETURN_IF_ERROR(StoreScalar(element, option));
+  for (const toml::node& element : *array) {
+    ZENITH_RETURN_IF_ERROR(StoreScalar(element, content, option));
+  }
   return OkStatus();
 }
 
@@ -48,8 +67,7 @@ StatusOr<const Option*> FindOption(const Command& command, std::string_view key)
   return InvalidArgumentError("unknown key; the keys are {}", fmt::join(known_keys, ", "));
 }
 
-StatusOr<toml::table> ParseToml(const std::string& path) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string content, ReadFile(GetRealFileSystem(), path, kMiB));
+StatusOr<toml::table> ParseToml(const std::string& path, std::string_view content) {
   try {
     return toml::parse(content);
   } catch (const toml::parse_error& error) {
@@ -66,7 +84,8 @@ std::string GetConfigKey(const Option& option) {
 
 Status ApplyConfigFile(const std::string& path, const Command& command,
                        std::set<const Option*>& given_options) {
-  ZENITH_ASSIGN_OR_RETURN(const toml::table table, ParseToml(path));
+  ZENITH_ASSIGN_OR_RETURN(const std::string content, ReadFile(GetRealFileSystem(), path, kMiB));
+  ZENITH_ASSIGN_OR_RETURN(const toml::table table, ParseToml(path, content));
   std::set<const Option*> configured_options;
   for (const auto& [key, node] : table) {
     const std::string location =
@@ -78,7 +97,7 @@ Status ApplyConfigFile(const std::string& path, const Command& command,
     }
     if (node.is_array() && node.as_array()->empty()) continue;
     if (!given_options.insert(*option).second) continue;
-    ZENITH_RETURN_IF_ERROR(AddContext(StoreValue(node, **option), location));
+    ZENITH_RETURN_IF_ERROR(AddContext(StoreValue(node, content, **option), location));
   }
   return OkStatus();
 }

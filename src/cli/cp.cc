@@ -36,7 +36,8 @@ const CommandRegistration kRegistration(
       command.AddOption("DESTINATION", options->destination, "Path of the copy itself")
           .SetRequired();
       command.AddOption("--revision", options->revision, "Take SOURCE from this revision or tag")
-          .SetValueName("REVISION");
+          .SetValueName("REVISION")
+          .RejectEmptyValue();
       AddReviewOptions(command, options->review, "Replace DESTINATION if it exists");
       command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample(
