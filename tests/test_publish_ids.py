@@ -1,19 +1,17 @@
 """With a reused --publish-id, exit code 0 still means that this very change is applied."""
 
 import json
+import os
 import shutil
 
 import pytest
 
 from harness import run_zenith, write_tree
 from harness.browsing import run_reader_command
-from harness.fault_relay import FaultRelay
+from harness.fault_relay import COMMIT_REQUEST_TYPE, FaultRelay
 from harness.keys import change_keys, generate_key, list_keys
 
 REUSED_ID = ["--publish-id", "ticket-4711"]
-# In the envelope of docs/publish-protocol.md, the type follows the version and the signer's key.
-REQUEST_TYPE_OFFSET = len(b"zenith-publish\n") + 1 + 32
-COMMIT_REQUEST_TYPE = 4
 
 
 @pytest.fixture
@@ -87,20 +85,14 @@ def test_key_changes_can_be_repeated_while_they_are_in_effect(cluster):
 
 def publish_with_failed_commit(cluster, source, handle_commit, **options):
     """Publishes through a relay that calls handle_commit(forward) instead of its first commit."""
+    def lose_reply(forward):
+        handle_commit(forward)
+        raise ConnectionResetError()
+
     with FaultRelay(cluster.origin.port) as relay:
-        handlers = [handle_commit]
-
-        def intercept(body, forward):
-            if body[REQUEST_TYPE_OFFSET:][:1] != bytes([COMMIT_REQUEST_TYPE]) or not handlers:
-                return forward()
-            handlers.pop()(forward)
-            raise ConnectionResetError()
-
-        relay.intercept = intercept
+        relay.intercept_once(COMMIT_REQUEST_TYPE, lose_reply)
         arguments = [source, "--path", "app", "--key", cluster.publisher_key, *REUSED_ID]
-        result = run_zenith("publish", relay.url, *arguments, **options)
-        assert not handlers
-        return result
+        return run_zenith("publish", relay.url, *arguments, **options)
 
 
 def test_retry_does_not_confirm_the_content_of_a_concurrent_command(cluster, tmp_path):
@@ -162,6 +154,16 @@ def test_id_is_applied_once_across_a_new_publisher_name(cluster, tmp_path, rotat
         change_keys(cluster, "rotate", "alice.smith", public_key)
     assert json.loads(run_zenith(*publish, "--key", key).stdout)["already_applied"]
     assert read_file(cluster, "app/tool") == "hotfix"
+
+
+@pytest.mark.parametrize("mode,expected_exit_code", [(0o640, 1), (0o644, 0)])
+def test_group_is_compared_if_it_decides_access(cluster, tmp_path, mode, expected_exit_code):
+    source = write_tree(tmp_path / "source", {"licence": "text"})
+    (source / "licence").chmod(mode)
+    for group, exit_code in ((1001, 0), (1002, expected_exit_code)):
+        os.chown(source / "licence", -1, group)
+        cluster.run_publisher_command("publish", source, "--path=app", "--keep-modes", *REUSED_ID,
+                                      expected_exit_code=exit_code)
 
 
 def test_tag_of_the_current_revision_can_be_repeated(cluster):

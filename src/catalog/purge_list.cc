@@ -164,4 +164,12 @@ Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,
   return OkStatus();
 }
 
+Status CheckNoPurgeSince(uint64_t purge_revision, const Manifest& manifest) {
+  if (manifest.purge_revision <= purge_revision) return OkStatus();
+  return AbortedError(
+      "conflict: this change began before the purge of revision {}, and may hold the purged "
+      "content; nothing was committed",
+      manifest.purge_revision);
+}
+
 }  // namespace zenith

@@ -47,4 +47,8 @@ Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,
                      const PurgedPacks& added_packs, std::span<const Hash> removed_packs,
                      std::span<const HashPrefix> inventory, Manifest& manifest);
 
+// Returns a conflict if `manifest` has a purge after `purge_revision`, the last one when a change
+// began. The change may then hold a copy of the purged content, in packs that the purge never saw.
+Status CheckNoPurgeSince(uint64_t purge_revision, const Manifest& manifest);
+
 }  // namespace zenith

@@ -1,5 +1,7 @@
 #include "catalog/tree_diff.h"
 
+#include <sys/stat.h>
+
 #include <optional>
 
 #include "catalog/listing_cursor.h"
@@ -92,6 +94,12 @@ class ListingDiff {
   Difference current_;
 };
 
+// True if the owner or the group may read or execute what others may not, or if they are inherited.
+bool DoesOwnerMatter(const Entry& entry) {
+  const uint32_t privileged_bits = (entry.mode >> 6 | entry.mode >> 3) & ~entry.mode;
+  return (privileged_bits & (S_IROTH | S_IXOTH)) != 0 || (entry.mode & (S_ISUID | S_ISGID)) != 0;
+}
+
 }  // namespace
 
 Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* new_root,
@@ -143,7 +151,8 @@ StatusOr<std::optional<TreePath>> FindContentDifference(const TreeReader& reader
     if (difference) return false;
     if (left == nullptr || right == nullptr || left->type != right->type ||
         left->mode != right->mode || left->content_hash != right->content_hash ||
-        left->symlink_target != right->symlink_target) {
+        left->symlink_target != right->symlink_target ||
+        (DoesOwnerMatter(*left) && (left->uid != right->uid || left->gid != right->gid))) {
       difference = path;
     }
     return !difference;

@@ -27,8 +27,8 @@ Status DiffTrees(const TreeReader& reader, const Entry* old_root, const Entry* n
 StatusOr<bool> IsEntryModified(const TreeReader& reader, const Entry* old_entry,
                                const Entry* new_entry);
 
-// Returns the first path at which the trees differ in anything but mtimes, owners and the location
-// of content. Either root may be null.
+// Returns the first path at which the trees differ in anything but mtimes, the location of content,
+// and the owners of entries that all users may use alike. Either root may be null.
 StatusOr<std::optional<TreePath>> FindContentDifference(const TreeReader& reader,
                                                         const Entry* old_root,
                                                         const Entry* new_root);

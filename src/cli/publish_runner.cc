@@ -143,7 +143,9 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   std::vector<TreePath> paths;
   for (const PathChange& change : publish.changes) paths.push_back(change.path);
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
-  options.commit.client.publish_id = origin->publish_id();
+  OriginClientOptions& client = options.commit.client;
+  client.publish_id = origin->publish_id();
+  if (!client.purge_revision) client.purge_revision = origin->base_manifest().purge_revision;
 
   PublishStats stats;
   auto result =

@@ -3,6 +3,7 @@
 #include "cli/browse_options.h"
 #include "cli/commit_output.h"
 #include "cli/record_output.h"
+#include "publish/applied_record.h"
 
 namespace zenith {
 namespace {
@@ -53,7 +54,8 @@ Status ValidateOptions(const TagOptions& options) {
 StatusOr<uint64_t> SelectDefaultRevision(const TagOptions& options, OriginClient& origin) {
   const uint64_t current_revision = origin.base_manifest().revision;
   if (options.commit.client.publish_id.empty()) return current_revision;
-  ZENITH_ASSIGN_OR_RETURN(const std::optional<RevisionRecord> record, FindAppliedRecord(origin));
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<RevisionRecord> record,
+                          FindAppliedRecord(origin, origin.base_manifest()));
   if (!record) return current_revision;
   // The description is "tag revision N as NAME". The origin refuses the id if it is any other.
   const auto words = SplitText(record->description, ' ');
@@ -82,9 +84,12 @@ const CommandRegistration kRegistration(
     [](Command& command) {
       auto options = std::make_shared<TagOptions>();
       AddCommitOptions(command, options->commit).required = false;
-      command.AddOption("NAME", options->name, "Name of the tag; without it, list the tags");
-      command.AddOption("REVISION", options->revision,
-                        "Revision number or tag (default: the current revision)");
+      command.AddOption("NAME", options->name, "Name of the tag; without it, list the tags")
+          .RejectEmptyValue();
+      command
+          .AddOption("REVISION", options->revision,
+                     "Revision number or tag (default: the current revision)")
+          .RejectEmptyValue();
       command.AddFlag("-d,--delete", options->remove, "Remove the tag");
       command.AddFlag("-f,--force", options->force, "Move the tag if it exists");
       command.AddOption("--trust", options->trust_path, "Public root key, to list the tags")

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "catalog/purge_list.h"
 #include "origin/named_content.h"
 #include "origin/revision_builder.h"
 
@@ -115,6 +116,11 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
                        /*already_applied=*/true};
   }
   ZENITH_RETURN_IF_ERROR(AuthorizeChangeSet(principal, request.change_set));
+  // Only a repack or a transaction copies published content into new packs.
+  if (std::ranges::count(request.change_set.operations, Operation::Type::kMerge, &Operation::type) >
+      0) {
+    ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(request.purge_revision, head->manifest));
+  }
   ZENITH_RETURN_IF_ERROR(history_.FindBaseRoot(request.change_set, head->manifest).status());
   return std::nullopt;
 }

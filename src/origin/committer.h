@@ -20,6 +20,7 @@ struct CommitRequest {
   std::string publish_id;
   ChangeSet change_set;
   bool dry_run = false;
+  uint64_t purge_revision = 0;  // Of the manifest at which the content was prepared.
 };
 
 // Thread-safe. The references must outlive it.

@@ -92,16 +92,21 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
   for (const TreePath& path : message.paths)
     ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, path));
   Repository& repository = dependencies_.repository;
-  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<PublishSession> session,
-                          sessions_.AddSession({"", request.signer, message.publish_id,
-                                                message.dry_run, MakeVerifier()},
-                                               request.request.session_id, GetMonotonicTime()));
-  // A publisher reads and reuses the base revision, which may expire before the commit.
-  const SweepBlocker sweep_blocker(&repository.leases());
-  const std::shared_ptr<const RepositoryHead> head = repository.GetHead();
-  if (!message.paths.empty()) {
-    ZENITH_RETURN_IF_ERROR(session->verifier->LeaseObject(head->manifest.root).status());
+  std::unique_ptr<TreeVerifier> verifier = MakeVerifier();
+  std::shared_ptr<const RepositoryHead> head;
+  {
+    // A publisher reads and reuses the base revision, which may expire before the commit.
+    const SweepBlocker sweep_blocker(&repository.leases());
+    head = repository.GetHead();
+    if (!message.paths.empty()) {
+      ZENITH_RETURN_IF_ERROR(verifier->LeaseObject(head->manifest.root).status());
+    }
   }
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::shared_ptr<PublishSession> session,
+      sessions_.AddSession({"", request.signer, message.publish_id, message.dry_run,
+                            std::move(verifier), head->manifest.purge_revision},
+                           request.request.session_id, GetMonotonicTime()));
   return EncodeMessage(BeginReply{session->id, head->text});
 }
 
@@ -175,7 +180,8 @@ Status PublishService::CheckFreeSpace(uint64_t upload_bytes) {
 StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
                                                       const Principal& principal,
                                                       const PublishRequest& request) {
-  CommitRequest commit{session.signer, session.publish_id, {}, session.dry_run};
+  CommitRequest commit{
+      session.signer, session.publish_id, {}, session.dry_run, session.purge_revision};
   ZENITH_ASSIGN_OR_RETURN(commit.change_set, DecodeChangeSet(request.message));
   ZENITH_ASSIGN_OR_RETURN(std::optional<CommitReply> reply,
                           dependencies_.committer.CheckRequest(commit));

@@ -22,6 +22,7 @@ struct PublishSession {
   std::string publish_id;
   bool dry_run = false;
   std::unique_ptr<TreeVerifier> verifier;
+  uint64_t purge_revision = 0;  // Of the manifest at which the session began.
 };
 
 // A session id is random and lives in memory only, so a recorded request is worthless in any other

@@ -4,10 +4,12 @@
 #include <atomic>
 
 #include "base/mutex.h"
+#include "catalog/purge_list.h"
 #include "format/trace.h"
 #include "http/client.h"
 #include "http/protocol.h"
 #include "http/url.h"
+#include "publish/applied_record.h"
 #include "publish/tuning.h"
 
 namespace zenith {
@@ -62,8 +64,7 @@ class HttpOriginClient final : public OriginClient {
   StatusOr<Manifest> FetchCurrentManifest() override {
     EndSession();
     ZENITH_RETURN_IF_ERROR(Connect());
-    const MutexLock lock(mutex_);
-    return session_manifest_;
+    return GetSessionManifest();
   }
 
   StatusOr<std::string> GetObject(const ObjectRef& object) override {
@@ -134,6 +135,7 @@ class HttpOriginClient final : public OriginClient {
       ZENITH_RETURN_IF_ERROR(Upload(std::exchange(last_objects, {})));
     }
     CommitProgress progress;
+    progress.adds_content = std::ranges::any_of(operations, &Operation::AddsContent);
     progress.message =
         EncodeChangeSet({base_revision.value_or(base_manifest_.revision), std::move(operations)});
     progress.objects = last_objects;
@@ -177,6 +179,7 @@ class HttpOriginClient final : public OriginClient {
 
   struct CommitProgress {
     std::string message;
+    bool adds_content = false;
     std::span<const UploadObject> objects;
     std::string session_with_objects;  // The session that has received `objects`.
     bool may_be_applied = false;       // An attempt ended without a definite answer.
@@ -280,6 +283,25 @@ class HttpOriginClient final : public OriginClient {
     return session_id_ = std::move(reply.session_id);
   }
 
+  Manifest GetSessionManifest() {
+    const MutexLock lock(mutex_);
+    return session_manifest_;
+  }
+
+  Status CheckNoPurgeSinceStart(const Manifest& manifest) const {
+    return CheckNoPurgeSince(options_.purge_revision.value_or(base_manifest_.purge_revision),
+                             manifest);
+  }
+
+  // The commit of a change that is already applied stores nothing, and only waits.
+  Status CheckCommitIsNotOutdated(const CommitProgress& progress) {
+    const Manifest manifest = GetSessionManifest();
+    Status status = CheckNoPurgeSinceStart(manifest);
+    if (status.ok() || !progress.adds_content) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(*this, manifest));
+    return record ? OkStatus() : status;
+  }
+
   void EndSession() {
     const MutexLock lock(mutex_);
     if (session_id_.empty()) return;
@@ -299,6 +321,7 @@ class HttpOriginClient final : public OriginClient {
     StatusOr<std::string> reply;
     ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
       ZENITH_ASSIGN_OR_RETURN(const std::string session_id, EnsureSession());
+      if (!objects.empty()) ZENITH_RETURN_IF_ERROR(CheckNoPurgeSinceStart(GetSessionManifest()));
       reply = Send(MakeHttpRequest(type, session_id, message, objects));
       if (reply.status().code() == kUnknownSessionCode) InvalidateSession(session_id);
       return reply.status();
@@ -321,6 +344,7 @@ class HttpOriginClient final : public OriginClient {
   Status SendCommit(CommitProgress& progress, milliseconds total_timeout = {}) {
     ZENITH_ASSIGN_OR_RETURN(const std::string session_id, EnsureSession());
     const bool needs_objects = session_id != progress.session_with_objects;
+    if (needs_objects) ZENITH_RETURN_IF_ERROR(CheckCommitIsNotOutdated(progress));
     HttpClientRequest request =
         MakeHttpRequest(RequestType::kCommit, session_id, progress.message,
                         needs_objects ? progress.objects : std::span<const UploadObject>());

@@ -32,6 +32,9 @@ struct OriginClientOptions {
   // How long Commit waits for the replicas once the revision is durable at the origin. Unset: 30
   // seconds plus the time since Begin, because a large publish also takes long to replicate.
   std::optional<Duration> confirm_timeout;
+  // The manifest's `purge_revision` when the command began, if that was before this client. After a
+  // later purge, a new session sends no content: the origin cannot tell that it predates the purge.
+  std::optional<uint64_t> purge_revision;
   // Makes every call return Cancelled soon.
   std::stop_token stop_token;
 };

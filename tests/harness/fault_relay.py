@@ -4,6 +4,11 @@ import http.client
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+# In the envelope of docs/publish-protocol.md, the type follows the version and the signer's key.
+REQUEST_TYPE_OFFSET = len(b"zenith-publish\n") + 1 + 32
+QUERY_REQUEST_TYPE = 2
+COMMIT_REQUEST_TYPE = 4
+
 
 class RelayHandler(BaseHTTPRequestHandler):
     def do_GET(self):
@@ -65,6 +70,18 @@ class FaultRelay(ThreadingHTTPServer):
         self.rewrite = lambda path, status, body: (status, body)
         self.intercept = lambda request_body, forward: forward()
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
+
+    def intercept_once(self, request_type, handle_request):
+        """Gives the first publish request of `request_type` to handle_request(forward)."""
+        first_request_lock = threading.Lock()
+
+        def intercept(request_body, forward):
+            has_type = request_body[REQUEST_TYPE_OFFSET:][:1] == bytes([request_type])
+            if has_type and first_request_lock.acquire(blocking=False):
+                return handle_request(forward)
+            return forward()
+
+        self.intercept = intercept
 
     def __exit__(self, *_):
         self.shutdown()

@@ -3,9 +3,10 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "catalog/revision_index.h"
 #include "catalog/tree_diff.h"
 #include "catalog/tree_operations.h"
-#include "format/key_list.h"
+#include "publish/applied_record.h"
 #include "publish/review/link_guard.h"
 
 namespace zenith {
@@ -109,25 +110,6 @@ class ChangeReviewer {
 
 }  // namespace
 
-StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin) {
-  const ObjectLoader loader = std::bind_front(&OriginClient::GetObject, &origin);
-  const Manifest& head = origin.base_manifest();
-  const TreeReader reader(loader);
-  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
-                          RevisionIndex::Open(reader, head.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(auto records, index.ListRevisions(kRememberedPublishIdCount));
-  std::erase_if(records, [&](const RevisionRecord& record) {
-    return record.publish_id != origin.publish_id();
-  });
-  if (records.empty()) return std::nullopt;
-  ZENITH_ASSIGN_OR_RETURN(const std::set<std::string> names,
-                          ListPublisherNames(loader, head.key_list, origin.GetSigner()));
-  for (const RevisionRecord& record : records) {
-    if (names.contains(record.publisher)) return record;
-  }
-  return std::nullopt;
-}
-
 StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Operation> operations,
                                       std::span<const UploadObject> last_objects,
                                       const ReviewOptions& options, ChangeSummary* summary) {
@@ -141,7 +123,8 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
   if (summary != nullptr || !options.guard.force) {
     if (const StatusOr<bool> review = reviewer.ReviewChange(options.guard, summary); review.ok()) {
       changes_tree = *review;
-    } else if (!FindAppliedRecord(draft.origin()).value_or(std::nullopt)) {
+    } else if (!FindAppliedRecord(draft.origin(), draft.origin().base_manifest())
+                    .value_or(std::nullopt)) {
       // A repeated command is not applied again, so it need not fit the current tree.
       return review.status();
     }

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "catalog/revision_index.h"
 #include "publish/review/draft_store.h"
 #include "publish/review/loss_guard.h"
 
@@ -19,9 +18,6 @@ struct ReviewOptions {
   std::optional<std::string> base_revision;
   std::string message;  // For the revision log; may be empty.
 };
-
-// Returns the record of the base revision's history in which this publisher applied the publish id.
-StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin);
 
 // Computes the tree that `operations` give, refuses it if CheckForLoss or FindBrokenLink does, and
 // commits with the errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills

@@ -1,0 +1,85 @@
+"""A publish or repack that overlaps a purge does not bring the purged file back."""
+
+import random
+
+import pytest
+
+from harness import run_zenith, write_tree
+from harness.browsing import run_reader_command
+from harness.fault_relay import COMMIT_REQUEST_TYPE, QUERY_REQUEST_TYPE, FaultRelay
+from harness.repositories import wait_until_ready
+from harness.stored_copies import list_copies
+from harness.transactions import EXIT_CONFLICT
+
+SECRET = random.Random(1).randbytes(2000).hex()
+LIBRARY = random.Random(2).randbytes(1 << 20)
+
+
+def run_around(cluster, request_type, handle_request, command, *arguments, **options):
+    """Runs `command`, whose first request of `request_type` goes to handle_request(forward)."""
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.intercept_once(request_type, handle_request)
+        key_option = ["--key", cluster.publisher_key]
+        return run_zenith(command, relay.url, *arguments, *key_option, **options)
+
+
+def purge_secret(cluster, restarts_origin):
+    cluster.run_publisher_command("purge", "app/etc/licence")
+    if restarts_origin:
+        wait_until_ready(cluster.origin.restart())
+
+
+def list_secret_paths(cluster):
+    names = run_reader_command(cluster, "ls", "--recursive").stdout.split()
+    return [name for name in names if name.endswith("licence")]
+
+
+def test_publish_does_not_start_over_after_a_purge(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"etc/licence": SECRET, "tool.so": LIBRARY}, "app")
+    source = write_tree(tmp_path / "source", {"etc/licence": SECRET, "tool.so": LIBRARY + b"fix"})
+
+    def purge_after_reply(forward):
+        response = forward()
+        purge_secret(cluster, restarts_origin=False)
+        return response
+
+    run_around(cluster, QUERY_REQUEST_TYPE, purge_after_reply, "publish", source, "--path=next",
+               expected_exit_code=EXIT_CONFLICT)
+    assert list_secret_paths(cluster) == []
+
+
+@pytest.mark.parametrize("restarts_origin", [False, True])
+def test_repack_does_not_restore_a_purged_file(cluster, restarts_origin):
+    cluster.start_origin()
+    profile = f"zenith-profile 1\n0 {len(SECRET)} {len(SECRET)} etc/licence\n" + "".join(
+        f"{offset} 4096 {len(LIBRARY)} tool.so\n" for offset in range(0, len(LIBRARY), 1 << 16))
+    cluster.publish({"tool.so": LIBRARY, ".zenith-profiles/job": profile}, "app",
+                    "--no-start-packs")
+    cluster.publish({"etc/licence": SECRET}, "app", "--overlay", "--no-start-packs")
+
+    def purge_before_request(forward):
+        purge_secret(cluster, restarts_origin)
+        return forward()
+
+    result = run_around(cluster, COMMIT_REQUEST_TYPE, purge_before_request, "repack", "app",
+                        expected_exit_code=None)
+    assert list_secret_paths(cluster) == []
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(cluster.origin.get_revision())
+    assert list_copies(mirror.directory, SECRET.encode()) == []
+    assert "conflict" in result.stderr
+
+
+def test_committed_publish_is_confirmed_after_a_purge_and_a_restart(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"etc/licence": SECRET}, "app")
+
+    def lose_reply(forward):
+        forward().read()
+        purge_secret(cluster, restarts_origin=True)
+        raise ConnectionResetError()
+
+    source = write_tree(tmp_path / "source", {"tool.so": LIBRARY})
+    result = run_around(cluster, COMMIT_REQUEST_TYPE, lose_reply, "publish", source, "--path=next")
+    assert "revision 2 confirmed" in result.stdout
