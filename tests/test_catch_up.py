@@ -5,7 +5,13 @@ import pytest
 from harness import find_free_port, wait_until
 from harness.fault_relay import FaultRelay
 from harness.replication import create_origin, pause, publish, start_group
-from harness.repositories import destroy_disk, get_status, wait_for_problem, wait_for_voters
+from harness.repositories import (
+    destroy_disk,
+    get_status,
+    save_disk,
+    wait_for_problem,
+    wait_for_voters,
+)
 
 
 @pytest.mark.parametrize("role", ["confirming", "empty", "mirror"])
@@ -83,3 +89,44 @@ def test_origin_vouches_for_replica_that_gets_no_status_from_it(cluster):
         replicas[0].restart()
         assert publish(cluster, "first") == replicas[0].get_revision()
         assert get_status(replicas[0])["voter"]
+
+
+@pytest.mark.parametrize("replica_count, disk", [(1, "old"), (2, "old"), (3, "old"), (3, "empty")])
+def test_stale_quorum_waits_for_the_origin(cluster, replica_count, disk):
+    replicas = start_group(cluster, replica_count)
+    cluster.publish({"file": "old"}, "app")
+    quorum = replicas[:(replica_count + 1) // 2]
+    restore_functions = [save_disk(replica) for replica in quorum]
+    for replica in replicas[len(quorum):]:
+        replica.stop()
+    revision = publish(cluster, "confirmed")
+    cluster.origin.kill()
+    for replica, restore_disk in zip(quorum, restore_functions):
+        restore_disk() if disk == "old" else destroy_disk(replica)
+        replica.arguments += ["--upstream", replicas[-1].url]
+    for _ in range(2):  # The second start finds what the first has copied from a sibling.
+        for replica in replicas:
+            replica.restart()
+        for replica in replicas:
+            wait_for_problem(replica, "empty or restored directory")
+            wait_until(lambda: get_status(replica)["revision"])
+    cluster.origin.start()
+    assert [wait_until(replica.get_revision) for replica in replicas] == [revision] * replica_count
+    cluster.origin.kill()
+    for replica in replicas:
+        replica.kill()
+    for replica in replicas:
+        replica.start()
+    assert all(wait_until(replica.get_revision) for replica in replicas)
+
+
+def test_replica_with_a_corrupt_epoch_record_is_no_mirror(cluster):
+    stale, *_ = start_group(cluster)
+    stale.wait_for_revision(publish(cluster, "first"))
+    stale.stop()
+    revision = publish(cluster, "second")
+    cluster.origin.kill()
+    (stale.directory / "state/epoch").write_text("damaged")
+    wait_for_problem(stale.start(), "the epoch record is corrupt")
+    cluster.origin.start()
+    assert wait_until(stale.get_revision) == revision

@@ -223,7 +223,10 @@ def test_first_replica_causes_no_abandonment_of_earlier_publishes(cluster):
     publish(cluster, "second")
     origin.arguments += ["--replica", mirror.url]
     mirror.start()
-    for _ in range(2):
+    wait_for_problem(origin.restart(), "of the new list to hold revision 3")
+    arguments = origin.arguments
+    for options in (["--force-recovery"], []):
+        origin.arguments = arguments + options
         wait_until_ready(origin.restart())
         wait_until(lambda: "missing_object" in get_status(mirror))
         time.sleep(LOSS_DETECTION_SECONDS)

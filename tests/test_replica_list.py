@@ -1,22 +1,30 @@
 """An origin whose --replica options differ from the list that has confirmed its publishes."""
 
+import urllib.request
+
 import pytest
 
-from harness import run_zenith
+from harness import Cluster, run_zenith, wait_until
 from harness.cluster import repeat_option
+from harness.fault_relay import FaultRelay
 from harness.replication import (
     assert_converges,
     assert_publish_is_refused,
+    assert_releases_are_readable,
+    create_origin,
     pause,
     publish,
     start_group,
 )
 from harness.repositories import (
+    copy_live_directory,
     destroy_disk,
+    get_status,
     list_root,
     save_disk,
     wait_for_problem,
     wait_for_voters,
+    wait_until_ready,
 )
 
 REMOVAL_OPTION = "--allow-replica-removal"
@@ -127,3 +135,132 @@ def test_removing_replicas_that_are_gone_needs_forced_recovery(cluster):
     cluster.origin.arguments.append("--force-recovery")
     cluster.origin.restart()
     assert publish(cluster, "first") > 100_000
+
+
+def test_first_replicas_count_only_once_they_hold_the_confirmed_revision(cluster):
+    replicas = start_group(cluster)
+    set_replicas(cluster.origin, [], REMOVAL_OPTION)
+    wait_until_ready(cluster.origin.restart())
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.is_cut = True
+        for replica in replicas[1:]:
+            replica.arguments[-1] = relay.url
+            replica.restart()
+        revision = publish(cluster, "first")
+        set_replicas(cluster.origin, replicas)
+        wait_for_problem(cluster.origin.restart(), f"of the new list to hold revision {revision}")
+        relay.is_cut = False
+        wait_until_ready(cluster.origin)
+        destroy_disk(cluster.origin)
+        cluster.origin.start()
+        publish(cluster, "second")
+        assert_releases_are_readable(cluster, ["first", "second"])
+
+
+def get_quorum_header(replica):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"{replica.url}/manifest") as response:
+        return response.headers["Zenith-Quorum"]
+
+
+def test_removed_replica_claims_no_quorum(cluster):
+    kept, removed = start_group(cluster, 2)
+    publish(cluster, "first")
+    assert get_quorum_header(removed).startswith("2 ")
+    set_replicas(cluster.origin, [kept], REMOVAL_OPTION)
+    cluster.origin.restart()
+    publish(cluster, "second")
+    assert get_quorum_header(kept).startswith("1 ")
+    assert get_quorum_header(removed) is None
+    wait_until(lambda: not get_status(removed)["voter"])
+
+
+def test_interrupted_change_of_the_list_keeps_the_previous_voters(cluster):
+    *previous, lost = start_group(cluster)
+    lost.kill()
+    new = cluster.start_replica()
+    new.wait_for_revision(publish(cluster, "first"))
+    with FaultRelay(new.port) as relay:
+        relay.rewrite = lambda path, status, body: (503 if "epoch" in path else status, body)
+        set_replicas(cluster.origin, [relay.url], REMOVAL_OPTION)
+        wait_for_problem(cluster.origin.restart(), "has stored the new epoch")
+        cluster.origin.kill()
+        assert [get_quorum_header(replica) for replica in previous] == [None, None]
+        relay.rewrite = lambda path, *reply: reply
+        cluster.origin.start()
+        publish(cluster, "second")
+        assert list_root(cluster, new) == ["first", "second"]
+
+
+def test_replicas_get_other_urls_and_the_previous_ones_again(cluster):
+    replicas = start_group(cluster)
+    for name, host in (("first", "localhost"), ("second", "127.0.0.1")):
+        urls = [f"http://{host}:{replica.port}" for replica in replicas]
+        set_replicas(cluster.origin, urls, REMOVAL_OPTION)
+        cluster.origin.restart()
+        publish(cluster, name)
+    assert_releases_are_readable(cluster, ["first", "second"])
+
+
+def test_replica_under_two_urls_of_both_lists_counts_once(cluster):
+    first, second, third = start_group(cluster)
+    publish(cluster, "first")
+    third.kill()
+    urls = [first.url, f"http://localhost:{first.port}", third.url]
+    set_replicas(cluster.origin, urls, REMOVAL_OPTION)
+    wait_for_problem(cluster.origin.restart(), "waiting for 2 replicas of the new list")
+
+
+@pytest.mark.parametrize("other_name", ["other", "test"])
+def test_replica_of_another_repository_counts_as_absent(cluster, tmp_path, other_name):
+    *replicas, lost = start_group(cluster)
+    publish(cluster, "first")
+    lost.stop()
+    cluster.replicas.remove(lost)
+    other = Cluster(tmp_path / "other", name=other_name)
+    try:
+        other.origin = create_origin(other, [lost.url]).start()
+        other.start_replica(port=lost.port)
+        for _ in range(4):  # Each crash raises the limit of its epoch.
+            wait_until_ready(other.origin)
+            other.origin.kill()
+            other.origin.start()
+        wait_until(lambda: "another repository" in str(get_status(cluster.origin)["replicas"]))
+        destroy_disk(replicas[0])
+        wait_for_voters([replicas[0].start()])
+        publish(cluster, "second")
+        destroy_disk(cluster.origin)
+        cluster.origin.start()
+        publish(cluster, "third")
+        set_replicas(cluster.origin, replicas, REMOVAL_OPTION)
+        cluster.origin.restart()
+        publish(cluster, "fourth")
+        assert_releases_are_readable(cluster, ["first", "second", "third", "fourth"])
+    finally:
+        other.close()
+
+
+@pytest.mark.parametrize("history", ["copied", "removed"])
+def test_mirror_with_an_epoch_record_follows_the_published_replicas(cluster, history):
+    upstream, published, third = start_group(cluster)
+    run_zenith("replicas", "change", cluster.origin.url, "--add", published.url,
+               "--key", cluster.keys / "root.key")
+    third.wait_for_revision(publish(cluster, "first"))
+    if history == "copied":
+        mirror = cluster.start_replica()
+        destroy_disk(mirror)
+        copy_live_directory(third.directory, mirror.directory)
+    else:
+        mirror = third
+        set_replicas(cluster.origin, [upstream, published], REMOVAL_OPTION)
+        wait_until_ready(cluster.origin.restart())
+    mirror.arguments[-1] = upstream.url
+    wait_until(mirror.restart().get_revision)
+    wait_until((mirror.directory / "state/mirror").exists)
+    upstream.stop()
+    mirror.restart().wait_for_revision(publish(cluster, "second"))
+    upstream.start()
+    set_replicas(cluster.origin, [upstream, published, mirror], REMOVAL_OPTION)
+    cluster.origin.restart()
+    wait_for_voters([mirror])
+    assert not (mirror.directory / "state/mirror").exists()

@@ -1,8 +1,11 @@
 """Confirmation, epochs and recovery, with the procedures of docs/recovery.md."""
 
+import json
 import os
+import re
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -216,6 +219,30 @@ def test_second_origin_fences_the_first(cluster):
     finally:
         old_origin.stop()
     assert_converges(cluster, ["first", "second"])
+
+
+def get_vouched_time(origin):
+    return int(re.search(rb"issued (\d+)", origin.fetch("timestamp"))[1])
+
+
+def test_origin_that_is_cut_off_vouches_for_no_revision_and_no_purge(cluster):
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        cluster.origin = create_origin(cluster, [relay.url]).start()
+        cluster.start_replica(port=port)
+        publish(cluster, "first")
+        start_time = time.time()
+        wait_until(lambda: get_vouched_time(cluster.origin) > start_time)
+        relay.is_cut = True
+        cut_time = time.time()
+        # The replica still follows the origin, which cannot tell whether it has a successor.
+        result = cluster.run_publisher_command("purge", "first/data", "--timeout", "3s", "--json",
+                                               expected_exit_code=3)
+        assert not json.loads(result.stdout)["servers"][0]["purged"]
+        assert get_vouched_time(cluster.origin) <= cut_time
+        relay.is_cut = False
+        cluster.run_publisher_command("purge")
+        wait_until(lambda: get_vouched_time(cluster.origin) > cut_time)
 
 
 def test_replayed_status_confirms_nothing(cluster):

@@ -138,8 +138,19 @@ def empty_server(tmp_path):
         yield url
 
 
+def start_stored_mirror(stored, empty_server):
+    """Starts the replica with an upstream that has no objects.
+
+    As a confirming replica, a restored copy would wait for the origin.
+    """
+    directory = stored.directory / "replica0"
+    (directory / "state/epoch").unlink()
+    shutil.copy(directory / "manifest", stored.directory.parent / "served")
+    return stored.start_replica(upstreams=[empty_server])
+
+
 def test_replica_serves_without_its_upstream_and_the_profile_is_replayed(stored, empty_server):
-    stored.start_replica(upstreams=[empty_server])
+    wait_until(start_stored_mirror(stored, empty_server).get_revision)
     shutil.rmtree(stored.directory / "mount0.cache")
     mount = stored.start_mount()
 
@@ -166,7 +177,7 @@ def test_origin_keeps_its_traces_and_a_new_release_inherits_them(stored):
 
 @pytest.mark.parametrize("stored", VERSIONS_WITH_TRACES, indirect=True)
 def test_replica_serves_its_traces_without_its_upstream(stored, empty_server):
-    wait_for_release(stored, "/app", server=stored.start_replica(upstreams=[empty_server]))
+    wait_for_release(stored, "/app", server=start_stored_mirror(stored, empty_server))
 
 
 def test_proxy_cache_has_every_object(stored, empty_server, tmp_path):

@@ -79,6 +79,29 @@ TEST_F(FaultTest, APowerLossAtAnyStepLosesNoConfirmedPublish) {
   }
 }
 
+// A web server on the origin's directory serves the manifest as soon as it is renamed.
+TEST_F(FaultTest, TheNumberOfAVisibleManifestIsNeverIssuedAgain) {
+  for (const bool has_power_loss : {false, true}) {
+    for (int64_t step = 0;; ++step) {
+      SCOPED_TRACE(step);
+      ASSERT_LT(step, 1000);
+      const int64_t publish_index = 2 * step + (has_power_loss ? 10'000 : 0);
+      file_system_.FailAfter(step, ErrnoError(EIO, "injected"));
+      const bool is_committed = PublishStep(publish_index).ok();
+      const uint64_t visible_revision = ReadManifest().revision;
+      if (has_power_loss) {
+        server_.reset();
+        file_system_.SimulatePowerLoss(0);
+        ASSERT_OK(RestartOrigin());
+      }
+      file_system_.SetFaultHook(nullptr);
+      ASSERT_OK_AND_ASSIGN(const CommitReply reply, PublishStep(publish_index + 1));
+      ASSERT_GT(reply.revision, visible_revision);
+      if (is_committed) break;
+    }
+  }
+}
+
 TEST_F(FaultTest, OneDiskErrorAtAnyStepNeedsNoRestart) {
   ASSERT_OK(PublishStep(-1));
   for (int64_t step = 0;; ++step) {

@@ -8,7 +8,7 @@
 #include "catalog/listing_builder.h"
 #include "catalog/revision_index.h"
 #include "origin/signing_keys.h"
-#include "replica/follower_marker.h"
+#include "replica/directory_marker.h"
 #include "replica/repository.h"
 
 namespace zenith {
@@ -77,7 +77,7 @@ Status InitializeRepository(FileSystem& file_system, const InitializeOptions& op
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Repository> repository,
                           Repository::Open(&file_system, options.directory));
   ZENITH_RETURN_IF_ERROR(CheckAbsent(file_system, manifest_path));  // Now under the lock.
-  ZENITH_RETURN_IF_ERROR(RemoveFollowerMarker(*repository));
+  ZENITH_RETURN_IF_ERROR(RemoveMarker(*repository, kFollowerMarker));
   return CommitFirstRevision(*repository, options, keys[0], keys[1], keys[2]);
 }
 

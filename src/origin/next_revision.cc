@@ -4,8 +4,9 @@
 
 #include "base/logging.h"
 #include "http/manifest_evidence.h"
+#include "origin/pending_manifest.h"
+#include "replica/directory_marker.h"
 #include "replica/epoch_store.h"
-#include "replica/follower_marker.h"
 
 namespace zenith {
 namespace {
@@ -22,7 +23,7 @@ uint64_t GetLastReservedRevision(const Repository& repository, const EpochStore&
 // restore. An origin writes its timestamp as soon as it is ready.
 bool HasNeverRun(const Repository& repository) {
   const std::string timestamp_path = repository.directory() + std::string(kTimestampUrlPath);
-  return repository.GetHead()->manifest.revision == 0 && !HasFollowerMarker(repository) &&
+  return repository.GetHead()->manifest.revision == 0 && !HasMarker(repository, kFollowerMarker) &&
          absl::IsNotFound(repository.file_system().GetFileInfo(timestamp_path).status());
 }
 
@@ -43,7 +44,8 @@ Status CheckHeadIsComplete(Repository& repository, bool ignores_lost_objects) {
 }  // namespace
 
 bool IsDirectoryIntact(const Repository& repository) {
-  return repository.GetHead() && !repository.IsRestoredCopy() && !HasFollowerMarker(repository);
+  return repository.GetHead() && !repository.IsRestoredCopy() &&
+         !HasMarker(repository, kFollowerMarker);
 }
 
 Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, uint64_t revision) {
@@ -62,6 +64,7 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
         "the origin has had replicas: start it with its --replica options, or give up their "
         "revisions by adding --allow-replica-removal and --force-recovery");
   }
+  ZENITH_RETURN_IF_ERROR(FinishPendingCommit(*repository));
   const uint64_t last_revision = GetLastReservedRevision(*repository, epochs);
   if (revision <= last_revision || revision > kMaxNextRevision) {
     return InvalidArgumentError("--next-revision {} must be above {} and at most {}", revision,
@@ -72,7 +75,7 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
   epoch.replaceable_limit = epoch.limit = epoch.first_revision = revision;
   epoch.last_revision.reset();
   ZENITH_RETURN_IF_ERROR(epochs.Store({epoch, epochs.GetReplicaUrls()}));
-  ZENITH_RETURN_IF_ERROR(RemoveFollowerMarker(*repository));
+  ZENITH_RETURN_IF_ERROR(RemoveMarker(*repository, kFollowerMarker));
   repository->MarkCaughtUp();
   LogInfo("the next revision is {}; now start the origin without --next-revision", revision);
   return OkStatus();

@@ -41,7 +41,7 @@ StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists,
   const ReplicaUrls urls =
       request.epoch_offer.empty() ? MergeLists(lists_.ListAll()) : MergeLists(lists);
   StatusQueryResult query =
-      QueryNodes(dependencies_.http, urls, request, is_sufficient, dependencies_.stop_token);
+      dependencies_.synchronizer.QueryOwnNodes(dependencies_.http, urls, request, is_sufficient);
   std::erase_if(query.responses, [&](const NodeResponse& response) {
     if (response.status.role == kReplicaRole) return false;
     query.errors.push_back(fmt::format("{}: the node is no replica", response.url));
@@ -180,7 +180,8 @@ Status Recovery::AdoptResponses(StatusQueryResult& query, const QuorumRule& over
 Status Recovery::QueryReplicas() {
   const ReplicaUrls queried_urls = MergeLists(lists_.ListAll());
   StatusQueryResult query = QueryLists(lists_.ListPrevious(), {}, HasOverlap);
-  for (const auto& [url, status] : query.responses) {
+  for (const NodeResponse& response : query.responses) {
+    const NodeStatus& status = response.status;
     is_behind_ |= status.revision > GetHeadRevision();
     const std::optional<Epoch>& epoch = status.epoch;
     if (epoch && proposal_ && epoch->id == proposal_->id) continue;
@@ -252,6 +253,10 @@ Status Recovery::CompleteOrAbandonHead(const StatusQueryResult& query) {
 Status Recovery::PlanProposal() {
   if (!lists_.WereNumbersReserved()) {
     ZENITH_RETURN_IF_ERROR(CheckNextRevisionIsKnown(dependencies_.repository));
+    // The origin has confirmed these revisions alone.
+    if (!proposal_ && GetHeadRevision() > 0U) {
+      ZENITH_RETURN_IF_ERROR(CheckReplicasHoldHead(lists_.ListPrevious().front()));
+    }
   }
   const uint64_t head_revision = dependencies_.repository.GetHead()->manifest.revision;
   const uint64_t last_revision = std::max(head_revision, skipped_revision_);
@@ -304,9 +309,7 @@ Status Recovery::StoreOnMajorities(const EpochOffer& offer, std::span<const Repl
                           fmt::join(query.errors, "; "));
 }
 
-StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
-  // The new replicas must hold `head_revision` before an epoch names them, because a later recovery
-  // may ask only them.
+Status Recovery::CheckReplicasHoldHead(const ReplicaUrls& urls) {
   const std::optional<uint64_t> head_revision = GetHeadRevision();
   const auto holds_head = [&](size_t replica_count, std::span<const NodeResponse> responses) {
     const size_t count = std::ranges::count_if(responses, [&](const NodeResponse& response) {
@@ -314,13 +317,18 @@ StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
     });
     return count >= GetMajority(replica_count);
   };
-  const ReplicaUrls& urls = lists_.configured();
   const StatusQueryResult query = QueryLists({&urls, 1}, {}, holds_head);
   if (!HasQuorumInEach({&urls, 1}, query.responses, holds_head) && !options_.is_forced) {
     return UnavailableError("waiting for {} replicas of the new list to hold revision {}: {}",
                             GetMajority(urls.size()), head_revision.value_or(0),
                             fmt::join(query.errors, "; "));
   }
+  return OkStatus();
+}
+
+StatusOr<Epoch> Recovery::ChangeReplicaList(Epoch epoch) {
+  const ReplicaUrls& urls = lists_.configured();
+  ZENITH_RETURN_IF_ERROR(CheckReplicasHoldHead(urls));
   ++epoch.limit;  // Of two records, the one with the higher limit has the later list.
   ZENITH_RETURN_IF_ERROR(StoreOnMajorities({epoch, urls}, lists_.ListAll()));
   epoch.replaceable_limit = epoch.limit;

@@ -70,6 +70,9 @@ class Recovery {
   Status PlanProposal();
   // Has a majority of each of `lists` store `offer`.
   Status StoreOnMajorities(const EpochOffer& offer, std::span<const ReplicaUrls> lists);
+  // A later recovery may ask only the replicas that an epoch names, so they must hold the head
+  // first.
+  Status CheckReplicasHoldHead(const ReplicaUrls& urls);
   // Returns the established epoch, which follows `epoch`, of the configured list.
   StatusOr<Epoch> ChangeReplicaList(Epoch epoch);
   StatusQueryResult QueryLists(std::span<const ReplicaUrls> lists, const StatusRequest& request,

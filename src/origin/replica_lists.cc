@@ -18,7 +18,10 @@ bool HasQuorumInEach(std::span<const ReplicaUrls> lists, std::span<const NodeRes
   return std::ranges::all_of(lists, [&](const ReplicaUrls& urls) {
     std::vector<NodeResponse> members;
     for (const NodeResponse& response : responses) {
-      if (std::ranges::count(urls, response.url) > 0) members.push_back(response);
+      if (std::ranges::count(urls, response.url) > 0 ||
+          std::ranges::find_first_of(urls, response.other_urls) != urls.end()) {
+        members.push_back(response);
+      }
     }
     return urls.empty() || rule(urls.size(), members);
   });

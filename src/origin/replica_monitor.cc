@@ -17,9 +17,12 @@ ReplicaMonitor::ReplicaMonitor(HttpClient* http, const std::vector<std::string>&
   for (const std::string& url : urls) replicas_.push_back({.url = url});
 }
 
-void ReplicaMonitor::Start(const Epoch& epoch, uint64_t head_revision,
-                           uint64_t first_confirmable_revision) {
+void ReplicaMonitor::Start(const Epoch& epoch, const RepositoryHead& head,
+                           uint64_t first_confirmable_revision, MonotonicTime recovery_time) {
+  const uint64_t head_revision = head.manifest.revision;
   const MutexLock lock(mutex_);
+  identity_ = head.identity;
+  quorum_time_ = recovery_time;
   if (head_revision < head_revision_)
     abandoned_ranges_.emplace_back(head_revision + 1, head_revision_);
   epoch_ = epoch;
@@ -64,6 +67,11 @@ bool ReplicaMonitor::HasQuorumSince(MonotonicTime time) const {
                                      GetConfirmationQuorum(replicas_.size());
 }
 
+MonotonicTime ReplicaMonitor::GetQuorumTime() const {
+  const MutexLock lock(mutex_);
+  return quorum_time_;
+}
+
 Epoch ReplicaMonitor::GetEpoch() const {
   const MutexLock lock(mutex_);
   return epoch_;
@@ -75,8 +83,13 @@ void ReplicaMonitor::SetHeadRevision(uint64_t revision) {
   UpdateQuorums();
 }
 
+void ReplicaMonitor::SkipRevision(uint64_t revision) {
+  const MutexLock lock(mutex_);
+  skipped_revision_ = revision;
+}
+
 uint64_t ReplicaMonitor::ComputeNextRevision() const {
-  return std::max(head_revision_ + 1, epoch_.first_revision);
+  return std::max({head_revision_ + 1, skipped_revision_ + 1, epoch_.first_revision});
 }
 
 StatusOr<uint64_t> ReplicaMonitor::GetNextRevision() {
@@ -92,6 +105,18 @@ StatusOr<uint64_t> ReplicaMonitor::GetNextRevision() {
       epoch_.replaceable_limit, GetConfirmationQuorum(replicas_.size()), replicas_.size());
 }
 
+bool ReplicaMonitor::HasConfirmation(uint64_t revision) const {
+  return confirmed_revision_ >= std::max(revision, first_confirmable_revision_) &&
+         std::ranges::none_of(abandoned_ranges_, [&](const auto& range) {
+           return range.first <= revision && revision <= range.second;
+         });
+}
+
+bool ReplicaMonitor::IsConfirmed(uint64_t revision) const {
+  const MutexLock lock(mutex_);
+  return HasConfirmation(revision);
+}
+
 bool ReplicaMonitor::WaitForConfirmation(uint64_t revision, Duration timeout) {
   MutexLock lock(mutex_);
   if (head_revision_ < first_confirmable_revision_) {
@@ -99,10 +124,7 @@ bool ReplicaMonitor::WaitForConfirmation(uint64_t revision, Duration timeout) {
     changed_.notify_all();
   }
   return changed_.wait_for(lock, stop_token_, timeout, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return confirmed_revision_ >= std::max(revision, first_confirmable_revision_) &&
-           std::ranges::none_of(abandoned_ranges_, [&](const auto& range) {
-             return range.first <= revision && revision <= range.second;
-           });
+    return HasConfirmation(revision);
   });
 }
 
@@ -189,6 +211,9 @@ void ReplicaMonitor::UpdateQuorums() {
   if (CountReplicas(has_limit) >= quorum) epoch_.replaceable_limit = epoch_.limit;
 
   for (const Replica& replica : replicas_) {
+    if (replica.request_time > quorum_time_ && HasQuorumSince(replica.request_time)) {
+      quorum_time_ = replica.request_time;
+    }
     if (!replica.status || !replica.status->revision) continue;
     const uint64_t revision = std::min(*replica.status->revision, head_revision_);
     const auto serves_revision = [&](const NodeStatus& status) {
@@ -257,7 +282,7 @@ bool ReplicaMonitor::IsLagging(const Replica& replica) const {
 StatusOr<NodeStatus> ReplicaMonitor::ExchangeStatus(const Replica& replica,
                                                     const std::stop_token& stop_token) {
   MutexLock lock(mutex_);
-  StatusRequest request;
+  StatusRequest request{.repository = identity_};
   if (NeedsOffer(replica)) {
     const Epoch epoch = epoch_;
     const std::string admitted_instance = CanAdmit(replica) ? replica.instance : "";

@@ -13,6 +13,7 @@
 #include "base/mutex.h"
 #include "http/client.h"
 #include "replica/epoch.h"
+#include "replica/repository.h"
 #include "replica/status_query.h"
 
 namespace zenith {
@@ -40,22 +41,30 @@ class ReplicaMonitor {
 
   ~ReplicaMonitor() { Stop(); }
 
-  // `epoch` is established. After a Stop, the revisions above `head_revision` count as abandoned,
-  // and are never confirmed. One thread calls these two.
-  void Start(const Epoch& epoch, uint64_t head_revision, uint64_t first_confirmable_revision);
+  // `epoch` was established after `recovery_time`. After a Stop, the revisions above `head` count
+  // as abandoned, and are never confirmed. One thread calls these two.
+  void Start(const Epoch& epoch, const RepositoryHead& head, uint64_t first_confirmable_revision,
+             MonotonicTime recovery_time);
   void Stop();
 
   std::vector<PeerStatus> GetPeers() const;
   // An error if another origin has established a later epoch.
   Status CheckEpochIsCurrent() const;
 
+  // Returns the latest time by which no other origin can have confirmed a publish.
+  MonotonicTime GetQuorumTime() const;
+
   Epoch GetEpoch() const;
   void SetHeadRevision(uint64_t revision);
+  // Keeps GetNextRevision above `revision`, which a failed commit has used.
+  void SkipRevision(uint64_t revision);
   // Waits briefly for an extension if the reserved numbers have run out.
   StatusOr<uint64_t> GetNextRevision();
   bool WaitForConfirmation(uint64_t revision, Duration timeout);
 
   uint64_t GetConfirmedRevision() const;
+  // Whether WaitForConfirmation would return true at once.
+  bool IsConfirmed(uint64_t revision) const;
 
   // Returns after a second at most.
   RequiredActions WaitForRequiredActions();
@@ -81,6 +90,7 @@ class ReplicaMonitor {
   // Whether a confirmation quorum has held this epoch at `time` or later, which proves that no
   // other origin had taken over by `time`.
   bool HasQuorumSince(MonotonicTime time) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasConfirmation(uint64_t revision) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanAdmit(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool NeedsOffer(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsLagging(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -100,8 +110,11 @@ class ReplicaMonitor {
   std::condition_variable_any changed_;
   std::vector<Replica> replicas_ ABSL_GUARDED_BY(mutex_);
   Epoch epoch_ ABSL_GUARDED_BY(mutex_);
+  RepositoryIdentity identity_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime quorum_time_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime gap_deadline_ ABSL_GUARDED_BY(mutex_);
   uint64_t head_revision_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t skipped_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t first_confirmable_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_old_revision_awaited_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::pair<uint64_t, uint64_t>> abandoned_ranges_

@@ -8,11 +8,12 @@
 #include "base/mutex.h"
 #include "origin/loss_detector.h"
 #include "origin/next_revision.h"
+#include "origin/pending_manifest.h"
 #include "origin/recovery.h"
 #include "origin/replica_monitor.h"
 #include "origin/revision_review.h"
 #include "origin/tuning.h"
-#include "replica/follower_marker.h"
+#include "replica/directory_marker.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 #include "replica/status_query.h"
@@ -88,8 +89,8 @@ class ReplicationImpl final : public Replication {
   StatusOr<uint64_t> AllocateRevision() override {
     ZENITH_RETURN_IF_ERROR(CheckReady());
     if (HasReplicas()) return monitor_.GetNextRevision();
-    return std::max(repository_.GetHead()->manifest.revision + 1,
-                    epochs_.GetEpoch().value_or(Epoch()).first_revision);
+    return std::max({repository_.GetHead()->manifest.revision + 1, failed_revision_ + 1,
+                     epochs_.GetEpoch().value_or(Epoch()).first_revision});
   }
 
   Status Commit(std::string_view manifest_text) override {
@@ -105,8 +106,19 @@ class ReplicationImpl final : public Replication {
       return NotFoundError("object {} is absent or corrupt, and no reachable replica has it",
                            object.hash);
     };
-    ZENITH_RETURN_IF_ERROR(repository_.Commit(
-        manifest_text, {.fetch_object = repair_object, .ignore_irreparable_objects = true}));
+    const auto store_pending = [&](const Manifest&) {
+      return HasReplicas() ? OkStatus() : StorePendingManifest(repository_, manifest_text);
+    };
+    const RepositoryCommitOptions commit_options{.fetch_object = repair_object,
+                                                 .ignore_irreparable_objects = true,
+                                                 .check_objects = store_pending};
+    Status status = repository_.Commit(manifest_text, commit_options);
+    if (!status.ok() && MayBeStored(revision)) {
+      failed_revision_ = revision;
+      status = repository_.Commit(manifest_text, commit_options);
+      if (HasReplicas()) monitor_.SkipRevision(revision);
+    }
+    ZENITH_RETURN_IF_ERROR(status);
     if (HasReplicas()) monitor_.SetHeadRevision(revision);
     IssueTimestamp();
     service_.StartServing();
@@ -152,6 +164,12 @@ class ReplicationImpl final : public Replication {
  private:
   bool HasReplicas() const { return !options_.replica_urls.empty(); }
 
+  // After a failure that follows the rename, a web server may have served the manifest's file.
+  bool MayBeStored(uint64_t revision) const {
+    const StatusOr<std::optional<Manifest>> stored = repository_.ReadStoredManifest();
+    return !stored.ok() || stored->value_or(Manifest()).revision == revision;
+  }
+
   void SetReadiness(const Status& status) {
     const MutexLock lock(readiness_mutex_);
     readiness_ = status;
@@ -163,7 +181,7 @@ class ReplicationImpl final : public Replication {
   }
 
   void BecomeReady() {
-    RemoveFollowerMarker(repository_).IgnoreError();
+    RemoveMarker(repository_, kFollowerMarker).IgnoreError();
     repository_.MarkCaughtUp();
     SetReadiness(OkStatus());
     IssueTimestamp();
@@ -172,7 +190,12 @@ class ReplicationImpl final : public Replication {
   }
 
   void IssueTimestamp() {
-    if (CheckReady().ok()) service_.timestamps().IssueTimestamp(options_.get_signing_keys());
+    if (!CheckReady().ok()) return;
+    const std::vector<PrivateKey> keys = options_.get_signing_keys();
+    // An origin that is cut off from its replicas may have been replaced.
+    const Duration age =
+        HasReplicas() ? GetMonotonicTime() - monitor_.GetQuorumTime() : Duration(0);
+    service_.timestamps().IssueTimestamp(keys, age);
   }
 
   std::vector<PublicKey> ListPublicKeys() const {
@@ -200,6 +223,8 @@ class ReplicationImpl final : public Replication {
     status.replica_urls = options_.replica_urls;
     status.error = GetMessage(CheckReady());
     status.peers = monitor_.GetPeers();
+    // An unconfirmed purge may be lost, and its content then returns.
+    if (HasReplicas() && !monitor_.IsConfirmed(status.purge_revision)) status.purge_revision = 0;
   }
 
   // Returns false after a stop.
@@ -211,11 +236,12 @@ class ReplicationImpl final : public Replication {
          options_.allow_replica_removal});
     LogThrottle log_throttle;
     do {
+      const MonotonicTime start_time = GetMonotonicTime();
       const StatusOr<RecoveryResult> result = recovery.TryToRecover();
       if (stop_token_.stop_requested()) break;
       const auto head = repository_.GetHead();
       if (result.ok()) {
-        monitor_.Start(result->epoch, head->manifest.revision, result->first_confirmable_revision);
+        monitor_.Start(result->epoch, *head, result->first_confirmable_revision, start_time);
         BecomeReady();
         if (revision_before_loss_ > 0) scrubber_.ClassifyCorruption();
         LogInfo("recovered at revision {}; the next revision is {}", head->manifest.revision,
@@ -297,8 +323,8 @@ class ReplicationImpl final : public Replication {
   void CloseEpoch() {
     Epoch epoch = monitor_.GetEpoch();
     if (!epoch.IsEstablished()) return;
-    epoch.last_revision =
-        std::max(repository_.GetHead()->manifest.revision, epoch.first_revision - 1);
+    epoch.last_revision = std::max({repository_.GetHead()->manifest.revision,
+                                    failed_revision_.load(), epoch.first_revision - 1});
     epochs_.Store({epoch, options_.replica_urls}).IgnoreError();
     const StatusOr<std::string> offer = MakeOffer(epoch, "");
     if (!offer.ok()) return;
@@ -315,7 +341,8 @@ class ReplicationImpl final : public Replication {
   const ReplicaMonitor::OfferFactory make_offer_ =
       std::bind_front(&ReplicationImpl::MakeOffer, this);
 
-  Mutex commit_mutex_;  // Orders commits with the closing of the epoch.
+  Mutex commit_mutex_;                         // Orders commits with the closing of the epoch.
+  std::atomic<uint64_t> failed_revision_ = 0;  // The last of a failed commit that MayBeStored.
   mutable Mutex readiness_mutex_;
   Status readiness_ ABSL_GUARDED_BY(readiness_mutex_) =
       UnavailableError("the origin is recovering");
@@ -360,8 +387,10 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
         Quote(repository->directory()));
   }
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
+  ZENITH_RETURN_IF_ERROR(FinishPendingCommit(*repository));
   const Status numbering = CheckNumberingWithoutReplicas(*repository, options);
-  if (repository->GetHead() == nullptr) ZENITH_RETURN_IF_ERROR(StoreFollowerMarker(*repository));
+  if (repository->GetHead() == nullptr)
+    ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kFollowerMarker));
   if (options.accepted_revision) {
     ZENITH_RETURN_IF_ERROR(AcceptRevisions(*repository, *options.accepted_revision));
   }

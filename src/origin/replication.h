@@ -62,8 +62,8 @@ class Replication {
   // needs StoreNextRevision. Never blocks.
   virtual Status CheckReady() const = 0;
 
-  // Returns the number for the next manifest: the same until Commit succeeds. Unavailable while
-  // recovering, or if the reserved numbers have run out because the replicas are unreachable.
+  // Returns the number for the next manifest: the same until Commit has stored it. Unavailable
+  // while recovering, or if the reserved numbers have run out because the replicas are unreachable.
   // Callers serialize each pair of AllocateRevision and Commit.
   virtual StatusOr<uint64_t> AllocateRevision() = 0;
 

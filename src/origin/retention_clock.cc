@@ -17,7 +17,8 @@ constexpr int64_t kMaxUnreportedSkewSeconds = 60;
 RetentionTime FetchRetentionTime(HttpClient& http, const NodeStatus& origin,
                                  const std::stop_token& stop_token) {
   const StatusQueryResult query = QueryNodes(
-      http, origin.replica_urls, {}, [](auto responses) { return !responses.empty(); }, stop_token);
+      http, origin.replica_urls, {.repository = origin.repository},
+      [](auto responses) { return !responses.empty(); }, stop_token);
   if (query.responses.empty() && !origin.replica_urls.empty()) {
     return {.warning =
                 fmt::format("no revision expires: no replica verifies the origin's clock ({})",

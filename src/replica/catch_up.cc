@@ -15,6 +15,13 @@ bool AppearsCurrent(const NodeStatus& status) {
           }));
 }
 
+// Unlike the origin, a replica cannot count on the origin's disk when all replicas have answered.
+bool HoldEveryConfirmation(size_t replica_count, std::span<const NodeResponse> responses) {
+  const size_t intact_count = std::ranges::count_if(
+      responses, [](const NodeResponse& response) { return !response.status.is_stale; });
+  return HasOverlap(replica_count, responses) && intact_count >= GetMajority(replica_count);
+}
+
 }  // namespace
 
 std::vector<std::string> CatchUp::ListSourceUrls() const {
@@ -45,6 +52,30 @@ void CatchUp::DiscoverReplicas(const NodeStatus& status) {
   }
 }
 
+bool CatchUp::RecordResponses(const std::vector<std::string>& urls,
+                              std::span<const NodeResponse> responses, const NodeStatus& self) {
+  size_t other_url_count = 0;
+  for (const NodeResponse& response : responses) {
+    DiscoverReplicas(response.status);
+    if (response.status.instance != self.instance)
+      other_url_count += 1 + response.other_urls.size();
+  }
+  if (replica_urls_ != urls) return false;
+  if (replica_urls_limit_ > 0 && other_url_count == urls.size()) {
+    // After a failure, the next start checks again.
+    membership_.RecordMirrorRole(self.epoch).IgnoreError();
+  }
+  return true;
+}
+
+void CatchUp::CheckMembership(const NodeStatus& self) {
+  DiscoverReplicas(self);
+  const std::vector<std::string> urls = replica_urls_;
+  const auto is_sufficient = [](std::span<const NodeResponse>) { return false; };
+  RecordResponses(urls, synchronizer_.QueryOwnNodes(http_, urls, {}, is_sufficient).responses,
+                  self);
+}
+
 bool CatchUp::HoldsManifestOf(const NodeResponse& upstream, const NodeStatus& self) const {
   return AppearsCurrent(upstream.status) &&
          self.revision >= first_statuses_.at(upstream.url).revision;
@@ -52,21 +83,24 @@ bool CatchUp::HoldsManifestOf(const NodeResponse& upstream, const NodeStatus& se
 
 Status CatchUp::CatchUpAsMirror(const FollowerProgress& progress, const NodeStatus& self,
                                 std::span<const NodeResponse> upstreams) const {
+  if (!self.epoch && membership_.MayConfirm() &&
+      !(replica_urls_.empty() && progress.has_reached_origin)) {
+    return UnavailableError("the epoch record is corrupt; waiting for the origin or its replicas");
+  }
   const bool has_reached_upstream =
       (replica_urls_.empty() && (progress.has_reached_origin || progress.has_reached_copy)) ||
       std::ranges::any_of(
           upstreams, [&](const NodeResponse& upstream) { return HoldsManifestOf(upstream, self); });
   // A node with an epoch and `replica_urls_` is not taken for a mirror: it may be a confirming
   // replica that cannot reach its own URL.
-  const bool is_intact_mirror =
-      self.revision && !repository_.IsRestoredCopy() && (!self.epoch || replica_urls_.empty());
+  const bool is_intact_mirror = self.revision && !repository_.IsRestoredCopy() &&
+                                (!membership_.MayConfirm() || replica_urls_.empty());
   return has_reached_upstream || is_intact_mirror
              ? OkStatus()
              : UnavailableError("waiting for an upstream that serves a current manifest");
 }
 
-Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus& self,
-                             const std::stop_token& stop_token) {
+Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus& self) {
   if (!progress.has_reached_origin && !progress.has_tried_every_upstream) {
     return UnavailableError("syncing with the upstreams");
   }
@@ -77,7 +111,7 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
            });
   };
   const StatusQueryResult upstreams =
-      QueryNodes(http_, upstreams_.ListUrls(), {}, has_replica_list, stop_token);
+      synchronizer_.QueryOwnNodes(http_, upstreams_.ListUrls(), {}, has_replica_list);
   DiscoverReplicas(self);
   const NodeStatus* origin = nullptr;
   for (const NodeResponse& upstream : upstreams.responses) {
@@ -94,7 +128,7 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
 
   const std::vector<std::string> replica_urls = replica_urls_;
   if (replica_urls.empty()) return CatchUpAsMirror(progress, self, upstreams.responses);
-  bool is_listed = self.epoch && self.replica_urls == replica_urls;
+  bool is_listed = self.epoch && membership_.MayConfirm() && self.replica_urls == replica_urls;
   const auto is_own = [&](const NodeResponse& response) {
     return response.status.instance == self.instance;
   };
@@ -111,12 +145,15 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
                GetConfirmationQuorum(replica_urls.size());
   };
   const auto is_sufficient = [&](std::span<const NodeResponse> responses) {
-    return is_origin_current(responses) || HasOverlap(replica_urls.size(), add_self(responses));
+    return is_origin_current(responses) ||
+           HoldEveryConfirmation(replica_urls.size(), add_self(responses));
   };
-  StatusQueryResult query = QueryNodes(http_, replica_urls, {}, is_sufficient, stop_token);
-  is_listed |= std::ranges::any_of(query.responses, is_own);
-  for (const NodeResponse& response : query.responses) DiscoverReplicas(response.status);
-  if (replica_urls_ != replica_urls) return UnavailableError("the list of replicas has changed");
+  StatusQueryResult query = synchronizer_.QueryOwnNodes(http_, replica_urls, {}, is_sufficient);
+  if (!RecordResponses(replica_urls, query.responses, self)) {
+    return UnavailableError("the list of replicas has changed");
+  }
+  is_listed =
+      (is_listed && membership_.MayConfirm()) || std::ranges::any_of(query.responses, is_own);
   if (is_origin_current(query.responses)) return OkStatus();
   const size_t response_count = query.responses.size();
   synchronizer_.SyncToResponses(query);
@@ -130,6 +167,10 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
         });
     if (!has_epoch && progress.has_reached_origin) return OkStatus();
     if (!is_listed) return CatchUpAsMirror(progress, self, upstreams.responses);
+  }
+  if (HasOverlap(replica_urls.size(), add_self(query.responses))) {
+    return UnavailableError(
+        "waiting for the origin, because too many replicas have an empty or restored directory");
   }
   return UnavailableError("waiting for the origin, or for more than {} of {} replicas: {}",
                           add_self(query.responses).size(), replica_urls.size(),

@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "http/client.h"
 #include "replica/epoch_store.h"
+#include "replica/membership.h"
 #include "replica/status_query.h"
 #include "replica/synchronizer.h"
 #include "replica/upstream_follower.h"
@@ -18,24 +19,27 @@ namespace zenith {
 // No single node can tell that it is current: an origin may be recovering, or fenced without
 // knowing it. So a replica has caught up once it holds:
 //   - the manifest of a ready origin whose epoch a confirmation quorum still has; or
-//   - the manifests of enough confirming replicas to overlap every confirmation. Statuses are
-//   always
-//     served, so siblings never wait for each other.
+//   - the manifests of enough confirming replicas to overlap every confirmation, of which a
+//     majority are not stale: the stale ones may have formed a quorum with only the origin's copy
+//     left. Statuses are always served, so siblings never wait for each other.
 // A mirror, which confirms nothing and may be unable to reach those replicas, can also rely on an
 // upstream that shows no sign of being stale, or on an intact directory.
 class CatchUp {
  public:
   CatchUp(Repository* repository, Synchronizer* synchronizer, const EpochStore* epochs,
-          HttpClient* http, const UpstreamList* upstreams)
+          Membership* membership, HttpClient* http, const UpstreamList* upstreams)
       : repository_(*repository),
         synchronizer_(*synchronizer),
         epochs_(*epochs),
+        membership_(*membership),
         http_(*http),
         upstreams_(*upstreams) {}
 
   // Makes one attempt, and returns OK or what it is waiting for. `self` is this replica's status.
-  Status TryToCatchUp(const FollowerProgress& progress, const NodeStatus& self,
-                      const std::stop_token& stop_token);
+  Status TryToCatchUp(const FollowerProgress& progress, const NodeStatus& self);
+
+  // Tells the Membership if this replica is a mirror. For the thread of TryToCatchUp.
+  void CheckMembership(const NodeStatus& self);
 
   // Returns the upstreams, and then the siblings that an epoch names. Thread-safe.
   std::vector<std::string> ListSourceUrls() const;
@@ -46,6 +50,9 @@ class CatchUp {
  private:
   // Takes over the list of confirming replicas from `status` if it is of a later epoch.
   void DiscoverReplicas(const NodeStatus& status);
+  // Learns from the `responses` of the replicas at `urls`. Returns whether that list is current.
+  bool RecordResponses(const std::vector<std::string>& urls,
+                       std::span<const NodeResponse> responses, const NodeStatus& self);
   bool HoldsManifestOf(const NodeResponse& upstream, const NodeStatus& self) const;
   Status CatchUpAsMirror(const FollowerProgress& progress, const NodeStatus& self,
                          std::span<const NodeResponse> upstreams) const;
@@ -53,6 +60,7 @@ class CatchUp {
   Repository& repository_;
   Synchronizer& synchronizer_;
   const EpochStore& epochs_;
+  Membership& membership_;
   HttpClient& http_;
   const UpstreamList& upstreams_;
 

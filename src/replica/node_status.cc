@@ -26,6 +26,7 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   value.at("serving").get_to(status.is_serving);
   value.at("voter").get_to(status.is_voter);
   value.at("problem").get_to(status.error);
+  status.is_stale = value.value("stale", false);
   if (!value.at("epoch").is_null()) status.epoch = DecodeEpoch(value.at("epoch"));
   if (status.epoch && (status.epoch->limit > kMaxEpochLimit ||
                        status.epoch->last_revision.value_or(0) > status.epoch->limit)) {
@@ -41,6 +42,8 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   if (!status.manifest.empty()) {
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
     status.revision = manifest.revision;
+    ZENITH_ASSIGN_OR_RETURN(const auto first_key_list, DecodeOptionalHash(value, "first_key_list"));
+    status.repository = RepositoryIdentity{manifest.repository_name, first_key_list};
   }
   return status;
 }
@@ -69,6 +72,10 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;
   }
   if (status.epoch_key_list) value["epoch_key_list"] = status.epoch_key_list->ToHex();
+  if (status.repository && status.repository->first_key_list) {
+    value["first_key_list"] = status.repository->first_key_list->ToHex();
+  }
+  if (status.is_stale) value["stale"] = true;
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
   nlohmann::json& peers = value[GetPeersKey(status)];
   peers = nlohmann::json::array();

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/status.h"
 #include "replica/epoch.h"
+#include "replica/repository_identity.h"
 
 namespace zenith {
 
@@ -30,6 +31,7 @@ struct NodeStatus {
   // What is stored, whether or not it is served. Unset and empty for an empty repository.
   std::optional<uint64_t> revision;
   std::string manifest;
+  std::optional<RepositoryIdentity> repository;
   std::optional<Epoch> epoch;
   std::optional<Hash> epoch_key_list;     // Of a replica. See EpochHistory.
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
@@ -39,6 +41,10 @@ struct NodeStatus {
   std::string error;                   // Why it does not serve, or does not accept publishes.
   std::optional<Hash> missing_object;  // What made a replica's last sync fail.
   std::vector<PeerStatus> peers;
+  // A replica's directory is a restored copy or was empty, and has not caught up since.
+  bool is_stale = false;
+  // Not encoded. A voter has stored another list of replicas than that of its admission.
+  bool is_list_changing = false;
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.

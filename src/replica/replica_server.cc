@@ -8,7 +8,7 @@
 #include "base/metrics.h"
 #include "base/mutex.h"
 #include "replica/catch_up.h"
-#include "replica/follower_marker.h"
+#include "replica/directory_marker.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
 #include "replica/trace_mirror.h"
@@ -59,18 +59,23 @@ class ReplicaServerImpl final : public ReplicaServer {
     catch_up_thread_ = std::jthread([this] {
       CatchUpAndServe();
       WaitForStoreCheck();
-      ReportLag();
+      while (SleepUnlessStopped(replica_tuning::kMembershipCheckInterval, stop_token_)) {
+        if (membership_.MayConfirm() && !membership_.IsAdmitted()) {
+          catch_up_.CheckMembership(service_.GetStatus());
+        }
+      }
     });
+    lag_thread_ = std::jthread([this] { ReportLag(); });
     return OkStatus();
   }
 
   std::string url() const override { return server_->url(); }
 
  private:
-  // A replica with an epoch confirms publishes, so it keeps its configured upstreams instead of
-  // following the published replicas.
+  // A confirming replica keeps its configured upstreams instead of following the published
+  // replicas.
   void UpdateUpstreams() {
-    upstreams_.Update(options_.follows_published_replicas && !epochs_.GetEpoch());
+    upstreams_.Update(options_.follows_published_replicas && !membership_.MayConfirm());
     follower_.StartNewUpstreams();
     traces_.StartNewUpstreams();
   }
@@ -93,23 +98,23 @@ class ReplicaServerImpl final : public ReplicaServer {
     ZENITH_ASSIGN_OR_RETURN(const EpochOffer offer,
                             VerifyEpochOffer(message, *repository_, options_.trusted_root));
     const bool is_new = epochs_.GetEpoch() != offer.epoch;
-    ZENITH_ASSIGN_OR_RETURN(const bool is_accepted, epochs_.Accept(offer));
+    ZENITH_ASSIGN_OR_RETURN(const bool is_accepted,
+                            membership_.AcceptOffer(offer, service_.instance()));
     // An origin that has just recovered has a new timestamp, and perhaps a new manifest.
     if (is_accepted && is_new && offer.epoch.IsEstablished()) follower_.RequestPoll();
-    if (is_accepted && offer.admitted_instance == service_.instance() &&
-        !is_admitted_.exchange(true)) {
-      NotifyProgress();
-    }
+    if (is_accepted && membership_.IsAdmitted()) NotifyProgress();
     return OkStatus();
   }
 
   void AddStatus(NodeStatus& status) const {
-    status.is_voter = is_admitted_ && status.is_serving && is_store_checked_;
+    status.is_stale = is_stale_;
     status.missing_object = synchronizer_.GetMissingObject();
     const std::optional<EpochHistory> history = epochs_.GetHistory();
     status.epoch = history ? history->epoch : epochs_.GetEpoch();
     if (history) status.epoch_key_list = history->key_list;
     status.replica_urls = status.epoch ? epochs_.GetReplicaUrls() : catch_up_.GetDiscoveredUrls();
+    status.is_voter = membership_.IsAdmitted() && status.is_serving && is_store_checked_;
+    status.is_list_changing = !membership_.IsAdmittedIn(status.replica_urls);
     status.error = GetMessage(GetCatchUpStatus());
     FollowerProgress progress = follower_.GetProgress();
     status.lag_seconds = ToSeconds(progress.lag);
@@ -132,7 +137,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   void NotifyProgress() {
     const MutexLock lock(mutex_);
-    has_new_progress_ |= is_admitted_ || follower_.GetProgress().has_reached_origin;
+    has_new_progress_ |= membership_.IsAdmitted() || follower_.GetProgress().has_reached_origin;
     progress_changed_.notify_all();
   }
 
@@ -147,8 +152,8 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   Status TryToCatchUp(const FollowerProgress& progress) {
     // An origin admits only a replica that holds every confirmed revision.
-    if (!is_admitted_) {
-      ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus(), stop_token_));
+    if (!membership_.IsAdmitted()) {
+      ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus()));
     }
     ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(upstreams_.ListUrls()));
     return RepairHead();
@@ -177,6 +182,8 @@ class ReplicaServerImpl final : public ReplicaServer {
       if (stop_token_.stop_requested()) return;
       if (status.ok()) {
         repository_->MarkCaughtUp();
+        RemoveMarker(*repository_, kFirstSyncMarker).IgnoreError();
+        is_stale_ = false;
         service_.StartServing();
         return LogInfo("caught up; serving revision {}", repository_->GetHead()->manifest.revision);
       }
@@ -212,7 +219,8 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::unique_ptr<HttpClient> http_;
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
-  std::atomic<bool> is_admitted_ = false;
+  std::atomic<bool> is_stale_ =
+      repository_->IsRestoredCopy() || HasMarker(*repository_, kFirstSyncMarker);
   std::atomic<bool> is_store_checked_ = false;
 
   mutable Mutex mutex_;
@@ -222,6 +230,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{repository_.get()};
+  Membership membership_{repository_.get(), &epochs_};
   UpstreamList upstreams_{repository_.get(), options_.upstream_urls, options_.trusted_root};
   Synchronizer synchronizer_{
       repository_.get(),
@@ -230,7 +239,8 @@ class ReplicaServerImpl final : public ReplicaServer {
        .stop_token = stop_token_,
        .on_head_changed = [this] { service_.NotifyHeadChanged(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairObjects, this)}};
-  CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_, http_.get(), &upstreams_};
+  CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_,
+                    &membership_,      http_.get(),    &upstreams_};
   ObjectRepairer repairer_{&repository_->objects(), http_.get(),
                            [this] { return catch_up_.ListSourceUrls(); }, /*is_origin=*/false,
                            stop_token_};
@@ -252,6 +262,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::unique_ptr<HttpServer> server_;
   std::jthread catch_up_thread_;
   std::jthread upstream_thread_;
+  std::jthread lag_thread_;
 };
 
 }  // namespace
@@ -268,8 +279,10 @@ StatusOr<std::unique_ptr<ReplicaServer>> ReplicaServer::Start(ReplicaOptions opt
   ZENITH_ASSIGN_OR_RETURN(auto repository,
                           Repository::Open(&GetRealFileSystem(), options.directory));
   ZENITH_RETURN_IF_ERROR(ValidateStoredManifest(*repository, options.trusted_root));
+  if (repository->GetHead() == nullptr)
+    ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kFirstSyncMarker));
   // A replica with a full disk must still serve and collect.
-  if (const Status status = StoreFollowerMarker(*repository); !status.ok())
+  if (const Status status = StoreMarker(*repository, kFollowerMarker); !status.ok())
     LogWarning("{}", status);
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
   auto server = std::make_unique<ReplicaServerImpl>(std::move(options), std::move(repository),

@@ -72,6 +72,16 @@ Status ReplaceManifest(FileSystem& file_system, const std::string& path, std::st
   return OkStatus();
 }
 
+// Returns nullopt if a list of the chain that ends in `newest` cannot be read.
+std::optional<Hash> FindFirstKeyList(ObjectStore& objects, const ObjectRef& newest) {
+  for (ObjectRef object = newest;;) {
+    const StatusOr<KeyList> list = DecodeKeyList(objects.Get(object).value_or(""));
+    if (!list.ok()) return std::nullopt;
+    if (!list->previous) return object.hash;
+    object = *list->previous;
+  }
+}
+
 }  // namespace
 
 Repository::Repository(FileSystem* file_system, const std::string& directory)
@@ -123,6 +133,11 @@ StatusOr<std::shared_ptr<const RepositoryHead>> Repository::MakeHead(
   ZENITH_ASSIGN_OR_RETURN(head->manifest, DecodeManifest(manifest_text));
   ZENITH_ASSIGN_OR_RETURN(const std::string key_list, objects_->Get(head->manifest.key_list));
   ZENITH_ASSIGN_OR_RETURN(head->key_list, DecodeKeyList(key_list));
+  if (const auto previous = GetHead()) head->identity = previous->identity;
+  head->identity.name = head->manifest.repository_name;
+  if (!head->identity.first_key_list) {
+    head->identity.first_key_list = FindFirstKeyList(*objects_, head->manifest.key_list);
+  }
   return head;
 }
 

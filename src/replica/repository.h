@@ -13,6 +13,7 @@
 #include "base/mutex.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
+#include "replica/repository_identity.h"
 #include "replica/retired_manifests.h"
 #include "store/complete_set.h"
 #include "store/object_leases.h"
@@ -29,6 +30,7 @@ struct RepositoryHead {
   std::string text;
   Manifest manifest;
   KeyList key_list;
+  RepositoryIdentity identity;
 };
 
 struct RepositoryCommitOptions {

@@ -112,6 +112,7 @@ NodeStatus RepositoryService::GetStatus() const {
   if (const auto head = repository_.GetHead()) {
     status.revision = head->manifest.revision;
     status.manifest = head->text;
+    status.repository = head->identity;
   }
   add_status_(status);
   return status;
@@ -122,7 +123,7 @@ uint64_t RepositoryService::GetQuorumSize() const {
   if (!status.error.empty()) return 0;
   // An origin with replicas may have been replaced without knowing it.
   if (role_ == kOriginRole) return status.replica_urls.empty() ? 1 : 0;
-  return status.is_voter ? status.replica_urls.size() / 2 + 1 : 0;
+  return status.is_voter && !status.is_list_changing ? status.replica_urls.size() / 2 + 1 : 0;
 }
 
 HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) const {

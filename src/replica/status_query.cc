@@ -28,19 +28,22 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
 }
 
 StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response,
-                                    std::string_view nonce) {
+                                    std::string_view nonce,
+                                    const std::optional<RepositoryIdentity>& repository) {
   ZENITH_RETURN_IF_ERROR(response.status());
   ZENITH_RETURN_IF_ERROR(response->ToStatus());
-  return DecodeNodeStatus(response->body, nonce);
+  ZENITH_ASSIGN_OR_RETURN(NodeStatus status, DecodeNodeStatus(response->body, nonce));
+  ZENITH_RETURN_IF_ERROR(CheckRepositoryIdentity(status, repository));
+  return status;
 }
 
 // The state that QueryNodes shares with its callbacks.
 struct QueryProgress {
   void Record(const std::string& url, StatusOr<NodeStatus> status) {
     const MutexLock lock(mutex);
-    if (status.ok() && std::ranges::any_of(query.responses, [&](const NodeResponse& other) {
-          return other.status.instance == status->instance;
-        })) {
+    for (NodeResponse& other : query.responses) {
+      if (!status.ok() || other.status.instance != status->instance) continue;
+      other.other_urls.push_back(url);
       status = FailedPreconditionError("another URL leads to the same process");
     }
     if (status.ok()) {
@@ -58,11 +61,21 @@ struct QueryProgress {
 
 }  // namespace
 
+Status CheckRepositoryIdentity(const NodeStatus& status,
+                               const std::optional<RepositoryIdentity>& expected) {
+  if (!expected || !status.repository || !status.repository->ConflictsWith(*expected)) {
+    return OkStatus();
+  }
+  return FailedPreconditionError("the node holds another repository, named {}",
+                                 Quote(status.repository->name));
+}
+
 StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const StatusRequest& request,
                                      const std::stop_token& stop_token) {
   const std::string nonce = GenerateNonce();
-  return DecodeResponse(http.Send(MakeHttpRequest(url, request, nonce), stop_token), nonce);
+  return DecodeResponse(http.Send(MakeHttpRequest(url, request, nonce), stop_token), nonce,
+                        request.repository);
 }
 
 StatusQueryResult QueryNodes(
@@ -73,11 +86,11 @@ StatusQueryResult QueryNodes(
   const std::string nonce = GenerateNonce();
   std::vector<std::shared_ptr<HttpCall>> calls;
   for (const std::string& url : urls) {
-    calls.push_back(
-        http.Start(MakeHttpRequest(url, request, nonce),
-                   [progress, url, nonce](const StatusOr<HttpClientResponse>& response) {
-                     progress->Record(url, DecodeResponse(response, nonce));
-                   }));
+    calls.push_back(http.Start(MakeHttpRequest(url, request, nonce),
+                               [progress, url, nonce, repository = request.repository](
+                                   const StatusOr<HttpClientResponse>& response) {
+                                 progress->Record(url, DecodeResponse(response, nonce, repository));
+                               }));
   }
   MutexLock lock(progress->mutex);
   const auto is_finished = [&] {

@@ -19,7 +19,12 @@ struct StatusRequest {
   std::string epoch_offer;  // If not empty, it is POSTed to kEpochUrlPath.
   std::optional<LongPoll> long_poll;
   std::chrono::milliseconds timeout{5'000};
+  std::optional<RepositoryIdentity> repository;  // If set, the status of another one is an error.
 };
+
+// Fails if `status` is that of a node of another repository than `expected`.
+Status CheckRepositoryIdentity(const NodeStatus& status,
+                               const std::optional<RepositoryIdentity>& expected);
 
 StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const StatusRequest& request,
@@ -28,6 +33,7 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
 struct NodeResponse {
   std::string url;
   NodeStatus status;
+  std::vector<std::string> other_urls;  // These lead to the same process.
 };
 
 struct StatusQueryResult {

@@ -219,6 +219,38 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   return is_rotation_lost ? OkStatus() : RecordLostRotation(repository_, *candidate);
 }
 
+Status Synchronizer::VerifyResponse(const NodeResponse& response) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(response.status.manifest));
+  const MutexLock lock(mutex_);
+  ZENITH_RETURN_IF_ERROR(SelectSources({response.url}));
+  const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
+  return VerifyCandidate(response.status.manifest, manifest, {}).status();
+}
+
+StatusQueryResult Synchronizer::QueryOwnNodes(
+    HttpClient& http, std::span<const std::string> urls, StatusRequest request,
+    const std::function<bool(std::span<const NodeResponse>)>& is_sufficient) {
+  if (const auto head = repository_.GetHead()) request.repository = head->identity;
+  const auto query_nodes = [&] {
+    return QueryNodes(http, urls, request, is_sufficient, options_.stop_token);
+  };
+  StatusQueryResult query = query_nodes();
+  if (request.repository) return query;
+  for (const NodeResponse& response : query.responses) {
+    if (!response.status.repository) continue;
+    const Status status = VerifyResponse(response);
+    if (status.ok()) {
+      request.repository = response.status.repository;
+      return query_nodes();
+    }
+    query.errors.push_back(fmt::format("{}: {}", response.url, status));
+  }
+  std::erase_if(query.responses, [](const NodeResponse& response) {
+    return response.status.repository.has_value();
+  });
+  return query;
+}
+
 void Synchronizer::SyncToResponses(StatusQueryResult& query) {
   std::vector<NodeResponse> responses = std::exchange(query.responses, {});
   std::ranges::sort(responses, std::greater(),

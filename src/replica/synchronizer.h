@@ -51,6 +51,12 @@ class Synchronizer {
   Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
                 size_t source_index, std::span<const EpochHistory> peer_histories = {});
 
+  // QueryNodes without the nodes of other repositories. An empty repository takes its identity from
+  // a response whose manifest it can verify, and without one, accepts only empty nodes.
+  StatusQueryResult QueryOwnNodes(
+      HttpClient& http, std::span<const std::string> urls, StatusRequest request,
+      const std::function<bool(std::span<const NodeResponse>)>& is_sufficient);
+
   // Syncs to the manifests of `query`, and sorts its responses newest first. Moves each response
   // that the repository cannot catch up with to the query's errors, so that it does not count
   // towards a quorum.
@@ -81,6 +87,7 @@ class Synchronizer {
   StatusOr<std::optional<VerifiedManifest>> VerifyCandidate(
       std::string_view manifest_text, const Manifest& manifest,
       std::span<const EpochHistory> peer_histories) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status VerifyResponse(const NodeResponse& response);
   Status FetchAndCommit(std::string_view manifest_text);
 
   Repository& repository_;

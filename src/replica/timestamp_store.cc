@@ -45,15 +45,15 @@ void TimestampStore::OfferTimestamp(std::string_view bytes) {
   changed_.notify_one();
 }
 
-void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys) {
+void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys, Duration age) {
   const MutexLock lock(mutex_);
   // The clock is read first, so that no commit can precede the signed time.
-  const int64_t now = GetUnixSeconds();
+  const int64_t unix_seconds = (GetUnixNanoseconds() - age.count()) / 1'000'000'000;
   const auto head = repository_.GetHead();
   for (const PrivateKey& key : keys) {
     if (head == nullptr || !head->key_list.HasSigningKey(key.public_key())) continue;
-    bytes_ = EncodeTimestamp(head->text, now, key);
-    ReportIssueTime(now);
+    bytes_ = EncodeTimestamp(head->text, unix_seconds, key);
+    ReportIssueTime(unix_seconds);
     return changed_.notify_one();
   }
 }

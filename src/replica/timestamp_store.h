@@ -27,8 +27,9 @@ class TimestampStore {
   // For a replica. Ignores `bytes` unless it is a newer timestamp of the stored manifest.
   void OfferTimestamp(std::string_view bytes);
 
-  // For an origin. Vouches for the stored manifest, if its key list permits one of `keys`.
-  void IssueTimestamp(const std::vector<PrivateKey>& keys);
+  // For an origin. Vouches that no later revision than the stored one was confirmed `age` ago, if
+  // the key list permits one of `keys`.
+  void IssueTimestamp(const std::vector<PrivateKey>& keys, Duration age);
 
  private:
   void WriteChanges(const std::stop_token& stop_token);

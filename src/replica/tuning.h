@@ -30,6 +30,8 @@ inline constexpr Duration kMaxPollRetryDelay = 500ms;
 inline constexpr Duration kMaxSyncRetryDelay = 5s;
 // Between two rounds of status queries by a replica that has not caught up since its start.
 inline constexpr Duration kCatchUpRetryDelay = 250ms;
+// How often a replica that has an epoch and is no voter checks whether it has become a mirror.
+inline constexpr Duration kMembershipCheckInterval = 2s;
 // How soon a replica follows a change of the published replicas.
 inline constexpr Duration kUpstreamUpdateInterval = 250ms;
 

@@ -82,7 +82,7 @@ class Mount(Process):
 class Cluster:
     """Creates a repository in `directory`. close() stops every node and checks their logs."""
 
-    def __init__(self, directory, *init_options):
+    def __init__(self, directory, *init_options, name="test"):
         self.directory = directory
         self.keys = directory / "keys"
         self.trust_key = self.keys / "root.pub"
@@ -93,7 +93,7 @@ class Cluster:
         self.mounts = []
         self._source_count = 0
         directory.mkdir(exist_ok=True)
-        options = ["--name", "test", "--keys", self.keys, *init_options]
+        options = ["--name", name, "--keys", self.keys, *init_options]
         run_zenith("init", directory / "origin", *options)
 
     def start_origin(self, *options, replica_count=0):

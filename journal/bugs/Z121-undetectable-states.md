@@ -1,0 +1,41 @@
+# Z121: States that no node can tell from legitimate ones
+
+## Found
+
+A model collected them from the documented limits.
+
+## Symptom
+
+1. After a rollback of its block device, an origin without replicas issues revision numbers again.
+2. If every clock is ahead, `gc` expires revisions early.
+3. A file that `tar` left out of a pipe is missing from a confirmed release.
+4. A purge leaves copies in Squid and in backups.
+
+## Cause
+
+Each decision has only the inputs below.
+
+## Fix
+
+None is possible.
+
+1. The device has the same bytes, inodes and times as after a power loss at the moment of the snapshot, and the origin has no node to ask. Skipping
+   numbers at every start fails too, because the rollback also undoes the record of the skip. Numbers from the clock would rely on the clock.
+2. Clocks that are all ahead by 20 days read the same as after a pause of 20 days, when those revisions must expire.
+3. `tar` reports an unreadable file only in its exit code, and writes a well-formed archive, equal to that of a directory without the file. Only
+   the caller sees that code. Publishing the directory, or an archive file after checking the code, avoids the case.
+4. Zenith has no access to backups, and HTTP gives a server no way to evict an immutable object from a cache that never asks again.
+
+docs/recovery.md has the operator's steps for the first and the last.
+
+## Failed attempts
+
+None was built.
+
+## Cost
+
+None.
+
+## Tests
+
+None.

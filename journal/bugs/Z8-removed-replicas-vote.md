@@ -1,0 +1,32 @@
+# Z8: Removed replicas still claimed to be voters
+
+## Found
+
+A model found it, with `removed_replicas_form_quorum` (operations) and `removed_replica_claims_quorum` (replication).
+
+## Symptom
+
+A mount that had lost its cache took the old revision of removed, lagging replicas, which still sent `Zenith-Quorum`.
+
+## Cause
+
+An admission lasted as long as the process, whatever list the replica stored afterwards.
+
+## Fix
+
+`Membership` keeps the list of the admission. A replica sends the header only while it stores that list, and stops being a voter once another
+list is established. The origin admits the members of the new list again.
+
+## Failed attempts
+
+None was built. Ending the admission at the first record of the new list would leave an interrupted change without a majority of voters,
+so that one dead replica would force `--force-recovery`.
+
+## Cost
+
+A removed replica that receives no record cannot know of its removal. docs/recovery.md says to restart or stop it.
+
+## Tests
+
+`test_removed_replica_claims_no_quorum` and `test_interrupted_change_of_the_list_keeps_the_previous_voters` in tests/test_replica_list.py. Both
+scripts pass. The model has no lists.

@@ -1,0 +1,18 @@
+// Keeps an origin without replicas from issuing a number again after an interrupted commit.
+#pragma once
+
+#include <string_view>
+
+#include "replica/repository.h"
+
+namespace zenith {
+
+// A web server on the origin's directory can serve a manifest between its rename and the flush of
+// the directory, and a power loss may undo that rename. With replicas, an epoch has reserved the
+// number. Without, the origin first stores the manifest durably in state/pending-manifest.
+Status StorePendingManifest(const Repository& repository, std::string_view manifest_text);
+
+// Commits the pending manifest if an intact directory lacks it and has its objects, and removes it.
+Status FinishPendingCommit(Repository& repository);
+
+}  // namespace zenith
