@@ -2,10 +2,13 @@
 
 import json
 import os
+import re
 import struct
+import time
 
 import pytest
 
+from harness import wait_until
 from history.nodes import build_clock_library, make_clock_environment
 
 DAY_S = 86_400
@@ -64,3 +67,37 @@ def test_revisions_expire_once_all_clocks_pass_retention_period(collect_with_clo
 
 def test_zero_retention_period_ignores_other_clocks(collect_with_clocks):
     assert collect_with_clocks(0, -400, -400, "--keep", "0") == ([0, 1], "")
+
+
+@pytest.mark.parametrize("evidence", ["running clock", "stored timestamp", "replica"])
+def test_publish_with_a_slow_origin_clock_shortens_no_retention(cluster, tmp_path, evidence):
+    origin = cluster.start_origin(replica_count=int(evidence == "replica"))
+    library = build_clock_library(tmp_path)
+
+    def set_clock(name, offset_days):
+        with open(os.open(tmp_path / name, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(struct.pack("q", offset_days * DAY_S))
+        return make_clock_environment(library, tmp_path / name)
+
+    def collect_garbage(offset_days):
+        for name in ("origin-clock", "replica-clock"):
+            environment = {**os.environ, **set_clock(name, offset_days)}
+        result = cluster.run_publisher_command("gc", "--json", env=environment)
+        return json.loads(result.stdout)["expired_revisions"]
+
+    cluster.publish({"file": "old"}, "app")
+    for replica in cluster.replicas:
+        replica.environment = set_clock("replica-clock", 100)
+        replica.restart()
+    origin.environment = set_clock("origin-clock", 80 if evidence == "replica" else 100)
+    origin.restart()
+    wait_until(lambda: int(re.search(r"issued (\d+)", (origin.directory / "timestamp").read_text())[1])
+               > time.time() + DAY_S)
+    if evidence == "stored timestamp":
+        origin.stop()
+    set_clock("origin-clock", 80)
+    if evidence == "stored timestamp":
+        origin.start()
+    cluster.publish({"file": "new"}, "app")
+    assert collect_garbage(113) == [0]
+    assert collect_garbage(115) == [1]

@@ -16,6 +16,7 @@ constexpr char kPurgeListDirectory[] = "purge-list";
 constexpr char kReplacedDirectory[] = "replaced";
 constexpr char kReplacedPathsDirectory[] = "replaced-paths";
 constexpr char kUntaggedLink[] = "untagged";
+constexpr char kCorrectedTimeLink[] = "corrected-time";
 
 // Zero-padded, so that names sort as numbers do.
 std::string GetRevisionName(uint64_t revision) { return fmt::format("{:020}", revision); }
@@ -31,7 +32,12 @@ Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listin
       fmt::format("{},{},{}", PercentEncode(record.publisher), PercentEncode(record.publish_id),
                   PercentEncode(record.description));
   Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
-  std::vector<Entry> children = {MakeSymlinkEntry("details", details)};
+  std::vector<Entry> children;
+  if (record.corrected_unix_seconds > 0) {
+    children.push_back(
+        MakeSymlinkEntry(kCorrectedTimeLink, std::to_string(record.corrected_unix_seconds)));
+  }
+  children.push_back(MakeSymlinkEntry("details", details));
   if (!record.message.empty()) children.push_back(MakeSymlinkEntry("message", record.message));
   children.push_back(MakeTreeEntry(record.root, root_listing));
   entry.listing = Listing::FromEntries(std::move(children));
@@ -43,6 +49,7 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr message, reader.LookUp(entry, "message"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree, reader.LookUp(entry, "tree"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr untagged, reader.LookUp(entry, kUntaggedLink));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr corrected, reader.LookUp(entry, kCorrectedTimeLink));
   const std::optional<uint64_t> revision = ParseUint64(entry.name);
   if (revision && details && tree && tree->is_directory() && tree->listing->shards().size() == 1) {
     std::vector<std::string> fields;
@@ -58,6 +65,10 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
                             fields[2],
                             message != nullptr ? message->symlink_target : ""};
       if (untagged) record.untagged_by = ParseUint64(untagged->symlink_target).value_or(0);
+      if (corrected) {
+        record.corrected_unix_seconds =
+            static_cast<int64_t>(ParseUint64(corrected->symlink_target).value_or(0));
+      }
       return record;
     }
   }

@@ -22,6 +22,8 @@ struct RevisionRecord {
   std::string description;
   std::string message;       // The publisher's own text: up to 4,095 bytes other than NUL.
   uint64_t untagged_by = 0;  // The latest revision that took a tag from this one, or 0.
+  // Set if the origin had evidence that its clock was behind: the time according to that evidence.
+  int64_t corrected_unix_seconds = 0;
 };
 
 // A tag name is a valid file name without control characters that is not a number.

@@ -96,6 +96,11 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
                                              int64_t now_unix_seconds, Duration retention_period) {
   const int64_t cutoff =
       now_unix_seconds - std::chrono::ceil<std::chrono::seconds>(retention_period).count();
+  // No clock error can shorten a retention period of zero.
+  const auto is_before_cutoff = [&](const RevisionRecord& record) {
+    return record.publish_unix_seconds <= cutoff &&
+           (record.corrected_unix_seconds <= cutoff || retention_period == Duration::zero());
+  };
   std::set<uint64_t> tagged_revisions;
   for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
   std::vector<uint64_t> expired_revisions;
@@ -108,7 +113,7 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
     const int64_t time = records[index].publish_unix_seconds;
     if (time < latest_time || time > now_unix_seconds) continue;
     latest_time = time;
-    if (time <= cutoff) expired_count = index;
+    if (is_before_cutoff(records[index])) expired_count = index;
   }
   for (size_t index = 0; index < expired_count; ++index) {
     const RevisionRecord& record = records[index];
@@ -116,7 +121,7 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
     const auto successor = std::ranges::lower_bound(
         records, std::max(record.revision + 1, record.untagged_by), {}, &RevisionRecord::revision);
     if (std::cmp_less_equal(successor - records.begin(), expired_count) &&
-        successor->publish_unix_seconds <= cutoff && !tagged_revisions.contains(record.revision)) {
+        is_before_cutoff(*successor) && !tagged_revisions.contains(record.revision)) {
       expired_revisions.push_back(record.revision);
     }
   }

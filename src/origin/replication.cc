@@ -6,6 +6,7 @@
 #include "base/log_throttle.h"
 #include "base/logging.h"
 #include "base/mutex.h"
+#include "origin/clock_watermark.h"
 #include "origin/loss_detector.h"
 #include "origin/next_revision.h"
 #include "origin/pending_manifest.h"
@@ -93,6 +94,12 @@ class ReplicationImpl final : public Replication {
                      epochs_.GetEpoch().value_or(Epoch()).first_revision});
   }
 
+  int64_t GetCorrectedUnixSeconds() override {
+    const int64_t unix_seconds =
+        std::max(clock_watermark_.UpdateUnixSeconds(), monitor_.GetMedianUnixSeconds());
+    return unix_seconds > GetUnixSeconds() + kMaxIgnoredSkewSeconds ? unix_seconds : 0;
+  }
+
   Status Commit(std::string_view manifest_text) override {
     const MutexLock lock(commit_mutex_);
     ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, AllocateRevision());
@@ -120,6 +127,7 @@ class ReplicationImpl final : public Replication {
     }
     ZENITH_RETURN_IF_ERROR(status);
     if (HasReplicas()) monitor_.SetHeadRevision(revision);
+    clock_watermark_.ResetReadings();
     IssueTimestamp();
     service_.StartServing();
     service_.NotifyHeadChanged();
@@ -356,6 +364,7 @@ class ReplicationImpl final : public Replication {
                            stop_token_};
   RepositoryService service_{&repository_, &repairer_, kOriginRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
+  ClockWatermark clock_watermark_{service_.timestamps().GetIssueUnixSeconds()};
   Synchronizer synchronizer_{&repository_,
                              {.trusted_root = options_.trusted_root,
                               .own_signing_keys = ListPublicKeys(),
@@ -367,7 +376,10 @@ class ReplicationImpl final : public Replication {
   uint64_t revision_before_loss_ = 0;
   std::jthread thread_;
   std::jthread timestamp_thread_{[this] {
-    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) IssueTimestamp();
+    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) {
+      clock_watermark_.UpdateUnixSeconds();
+      IssueTimestamp();
+    }
   }};
 };
 

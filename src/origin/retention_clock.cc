@@ -5,14 +5,10 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "origin/tuning.h"
 #include "replica/status_query.h"
 
 namespace zenith {
-namespace {
-
-constexpr int64_t kMaxUnreportedSkewSeconds = 60;
-
-}  // namespace
 
 RetentionTime FetchRetentionTime(HttpClient& http, const NodeStatus& origin,
                                  const std::stop_token& stop_token) {
@@ -32,7 +28,7 @@ RetentionTime FetchRetentionTime(HttpClient& http, const NodeStatus& origin,
     earliest_node = replica.url;
   }
   RetentionTime time{.unix_seconds = std::max<int64_t>(earliest_seconds, 0)};
-  if (origin.unix_seconds > time.unix_seconds + kMaxUnreportedSkewSeconds) {
+  if (origin.unix_seconds > time.unix_seconds + origin_tuning::kMaxIgnoredSkewSeconds) {
     time.warning = fmt::format("--keep uses the clock of {}, which is {} s behind the origin's",
                                earliest_node, origin.unix_seconds - time.unix_seconds);
   }

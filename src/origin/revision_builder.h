@@ -29,7 +29,8 @@ struct RevisionRequest {
   Timestamp publish_time;
   // The content of a dry run was never uploaded, so an empty directory stands in for it.
   bool dry_run = false;
-  ObjectRef base_root;  // The root catalog of change_set.base_revision.
+  ObjectRef base_root;                 // The root catalog of change_set.base_revision.
+  int64_t corrected_unix_seconds = 0;  // See RevisionRecord.
 };
 
 // Writes nothing, so a refused change leaves no trace.

@@ -55,6 +55,8 @@ inline constexpr Duration kRecoveryRetryDelay = 200ms;
 inline constexpr std::chrono::milliseconds kEpochCloseTimeout{1'000};
 // How often the origin checks whether a new timestamp is due.
 inline constexpr std::chrono::milliseconds kTimestampIssueInterval{1'000};
+// `gc` neither reports nor corrects a smaller difference between two clocks.
+inline constexpr int64_t kMaxIgnoredSkewSeconds = 60;
 
 // Learning traces.
 

@@ -1,0 +1,27 @@
+// Notices that the origin's clock has been set back since its last commit.
+#pragma once
+
+#include <cstdint>
+
+#include "base/mutex.h"
+
+namespace zenith {
+
+// Keeps the latest reading of the wall clock, and advances it by the monotonic clock. Thread-safe.
+class ClockWatermark {
+ public:
+  // `unix_seconds` is a reading by the previous process, or 0.
+  explicit ClockWatermark(int64_t unix_seconds);
+
+  // Reads the wall clock, and returns the watermark.
+  int64_t UpdateUnixSeconds();
+
+  // Forgets the earlier readings, so that a clock that was ahead affects only one commit.
+  void ResetReadings();
+
+ private:
+  Mutex mutex_;
+  int64_t offset_seconds_ ABSL_GUARDED_BY(mutex_);  // From the monotonic clock.
+};
+
+}  // namespace zenith
