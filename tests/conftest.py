@@ -35,6 +35,12 @@ def pytest_runtest_makereport(item):
         directory.mkdir(exist_ok=True)  # No later test gets the same path.
 
 
+@pytest.fixture(autouse=True)
+def isolate_mount_state(tmp_path_factory, monkeypatch):
+    """Keeps the revisions that mounts record outside their caches out of /var/lib."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 @pytest.fixture
 def cluster(tmp_path):
     """A new repository with no node started."""

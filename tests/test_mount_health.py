@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import struct
 import subprocess
 import urllib.error
 import urllib.request
@@ -16,6 +17,7 @@ from harness import ZENITH_BINARY, Cluster, find_free_port, run_zenith, wait_unt
 from harness.fault_relay import FaultRelay
 from harness.static_server import serve_directory
 from harness.third_party import run_squid
+from history.nodes import build_clock_library, make_clock_environment
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
 
@@ -67,6 +69,36 @@ def test_timestamps_reveal_a_cut_off_replica_on_every_route(tmp_path):
         relay.is_cut = False
         for mount in mounts:
             wait_until(lambda: run_probe(mount, "--max-age", "6s").returncode == 0)
+
+
+def restart_with_clock_offset(mount, directory, offset_seconds):
+    (directory / "clock").write_bytes(struct.pack("q", offset_seconds))
+    mount.environment = make_clock_environment(build_clock_library(directory), directory / "clock")
+    mount.restart()
+
+
+def test_timestamp_from_the_future_counts_only_while_it_advances(cluster, tmp_path):
+    with FaultRelay(cluster.start_origin().port) as relay:
+        replica = cluster.start_replica(upstreams=[relay])
+        cluster.publish({"file": "content"}, "app")
+        mount = cluster.start_mount()
+        relay.is_cut = True
+        restart_with_clock_offset(mount, tmp_path, -86_400)
+        assert "ahead of this worker's clock" in run_probe(mount, "--max-age", "1h").stderr
+        assert not mount.get_status()["fresh"] and "origin_age_seconds" not in mount.get_status()
+        relay.is_cut = False
+        replica.wait_for_revision(cluster.publish({"file": "new"}, "app")["revision"])
+        wait_until(lambda: run_probe(mount, "--max-age", "1h").returncode == 0)
+
+
+def test_probe_does_not_accept_an_old_publish_in_place_of_a_timestamp(cluster, tmp_path):
+    with FaultRelay(cluster.start_origin().port) as relay:
+        relay.drops_zenith_headers = True
+        relay.rewrite = lambda path, status, body: (404 if "timestamp" in path else status, body)
+        mount = cluster.start_mount(sources=[relay])
+        restart_with_clock_offset(mount, tmp_path, 86_400)
+        assert "no source offers its timestamp" in run_probe(mount, "--max-age", "1h").stderr
+        assert run_probe(mount, "--max-age", "2d").returncode == 0
 
 
 def test_replaced_daemon_gets_a_manifest_before_its_first_long_poll(cluster):

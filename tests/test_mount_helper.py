@@ -10,6 +10,7 @@ import threading
 import pytest
 
 from harness import run_zenith, wait_until
+from harness.fault_relay import FaultRelay
 from harness.system_mount import SystemMount, start_reader
 
 CONTAINER = ["unshare", "--mount", "--propagation", "private"]
@@ -139,3 +140,38 @@ def test_socket_directory_of_another_user_is_not_used(mount):
     mount.run_helper()
     assert (mount.path / "app/file").read_text() == "content"
     assert not list(directory.iterdir())
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (5, 15), reason="FUSE cannot mount a connection again")
+@pytest.mark.parametrize("options", ["switch=manual", "switch=manual,tag=production"])
+def test_manual_mount_reuses_a_daemon_only_at_the_current_revision(cluster, mount, options):
+    cluster.run_publisher_command("tag", "production")
+    mount.run_helper(options)
+    first_pid = mount.get_status()["supervisor_pid"]
+    with start_reader(CONTAINER, mount.path / "app/file") as read_file:
+        assert mount.unmount() == 0
+        mount.run_helper(options)
+        assert mount.get_status()["supervisor_pid"] == first_pid
+        assert mount.unmount() == 0
+        cluster.publish({"file": "new"}, "/app", "--tag", "production", "--move-tag")
+        mount.run_helper(options)
+        assert (mount.path / "app/file").read_text() == "new"
+        assert read_file() == "content"
+
+
+def test_daemon_that_is_behind_its_cache_is_not_reused(cluster, mount):
+    with FaultRelay(cluster.origin.port) as relay:
+        def mount_from(url):
+            mount.url = url
+            mount.run_helper()
+            return mount.get_status()["revision"]
+
+        mount_from(relay.url)
+        with start_reader(CONTAINER, mount.path / "app/file") as read_file:
+            assert (mount.path / "app/file").read_text() == "content"
+            relay.is_cut = True
+            revision = cluster.publish({"file": "new"}, "/app")["revision"]
+            for url in (cluster.origin.url, relay.url):
+                assert mount.unmount() == 0
+                assert mount_from(url) == revision
+            assert read_file() == "content"

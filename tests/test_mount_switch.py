@@ -2,13 +2,17 @@
 
 import mmap
 import os
+import signal
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.cluster import sum_metric
+from harness.fault_relay import FaultRelay
+from harness.processes import TIMEOUT_SECONDS
 from harness.shell import Shell
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for bind mounts")
@@ -34,6 +38,41 @@ def test_manual_mount_and_its_jobs_move_only_on_switch(running_cluster):
     assert path.read_text() == run_zenith("run", mount.path, "--", "cat", path).stdout == "three"
     assert run_zenith("switch", mount.path).stdout == "already at revision 3\n"
     assert "switched from revision 1 to 3" in mount.read_log()
+
+
+@pytest.mark.parametrize("options", [[], ["--tag", "production"]])
+def test_interrupted_switch_changes_nothing(cluster, options):
+    def publish_release(content):
+        # The number of entries gives the release a nested catalog, which a switch has to fetch.
+        files = {"file": content, **{f"{index % 60}/{index}": "" for index in range(6000)}}
+        return cluster.publish(files, "/tree", "--tag", "production", "--move-tag")["revision"]
+
+    is_held, is_released = threading.Event(), threading.Event()
+
+    def hold_objects(path, status, body):
+        if "/objects/" in path:
+            is_held.set()
+            is_released.wait(TIMEOUT_SECONDS)
+        return status, body
+
+    with FaultRelay(cluster.start_origin().port) as relay:
+        old_revision = publish_release("old")
+        mount = cluster.start_mount("--switch", "manual", "--no-prefetch", *options,
+                                    sources=[relay])
+        assert (mount.path / "tree/file").read_text() == "old"
+        publish_release("new")
+        # Caches the revision index, so that only the switch fetches objects.
+        run_zenith("run", mount.path, "--tag", "production", "--", "true")
+        relay.rewrite = hold_objects
+        with subprocess.Popen([ZENITH_BINARY, "switch", mount.path]) as command:
+            assert is_held.wait(TIMEOUT_SECONDS)
+            command.send_signal(signal.SIGINT)
+        is_released.set()
+        wait_until(lambda: "has ended" in mount.read_log() or mount.get_revision() > old_revision)
+        assert (mount.path / "tree/file").read_text() == "old"
+        cluster.run_publisher_command("tag", "production", old_revision, "--force")
+        run_zenith("switch", mount.path)
+        assert (mount.get_revision() == old_revision) == bool(options)
 
 
 def test_mapped_file_keeps_its_bytes_when_replaced_with_equal_size_and_mtime(

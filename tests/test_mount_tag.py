@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from harness import run_zenith, wait_until
+from harness.fault_relay import FaultRelay
 from harness.system_mount import SystemMount
 
 
@@ -24,14 +25,17 @@ def change_tag(cluster, mount, *arguments):
     wait_until(lambda: mount.get_status()["adopted_revision"] == revision)
 
 
-def run_job(mount, *options):
-    return run_zenith("run", mount.path, *options, "--", "cat", mount.path / "app/file")
+def run_job(mount, *options, **run_options):
+    return run_zenith("run", mount.path, *options, "--", "cat", mount.path / "app/file",
+                      **run_options)
 
 
-def assert_revision(mount, revision):
+def assert_revision(mount, revision, is_withdrawn=False):
     status = mount.get_status()
     assert (status["revision"], status["job_revision"]) == (revision, revision)
-    assert (mount.path / "app/file").read_text() == run_job(mount).stdout == str(revision)
+    assert (mount.path / "app/file").read_text() == str(revision)
+    job = run_job(mount, expected_exit_code=int(is_withdrawn))
+    assert job.stdout == ("" if is_withdrawn else str(revision))
 
 
 def restart_daemon(mount):
@@ -70,8 +74,9 @@ def test_mount_keeps_its_revision_and_is_unhealthy_until_the_tag_advances(
     for restart in (lambda: restart_daemon(mount), mount.restart, restart_without_content):
         restart()
         wait_until(lambda: cause in mount.get_status()["problem"])
-        assert_revision(mount, 2)
-        assert cause in run_job(mount).stderr
+        assert_revision(mount, 2, is_withdrawn="--force" in arguments)
+        assert cause in run_job(mount, expected_exit_code=None).stderr
+        assert run_job(mount, "--revision=1").stdout == "1"
     assert cause in run_zenith("probe", mount.path, "--timeout=4s", expected_exit_code=1).stderr
     assert cause in run_zenith("switch", mount.path, expected_exit_code=1).stderr
     change_tag(cluster, mount, 3, "--force")
@@ -91,10 +96,11 @@ def test_manual_mount_skips_a_revision_that_the_tag_left_before_the_switch(clust
 
 def test_tag_of_a_reload_does_not_move_the_mount_back(cluster):
     mount = cluster.start_mount()
-    for tag, cause in (("absent", "no tag"), ("production", "never goes back from 3")):
-        run_zenith("reload", mount.path, f"--set=tag={tag}")
-        wait_until(lambda: cause in mount.get_status()["problem"])
-        assert_revision(mount, 3)
+    run_zenith("reload", mount.path, "--set=tag=absent", expected_exit_code=1)
+    assert "no tag" in mount.read_log() and mount.get_status()["tag"] == ""
+    run_zenith("reload", mount.path, "--set=tag=production")
+    wait_until(lambda: "never goes back from 3" in mount.get_status()["problem"])
+    assert_revision(mount, 3, is_withdrawn=True)
 
 
 def test_tag_in_fstab_options_or_configuration_file_must_exist(cluster, tmp_path):
@@ -109,3 +115,37 @@ def test_tag_in_fstab_options_or_configuration_file_must_exist(cluster, tmp_path
             assert_revision(mount, 2)
         finally:
             mount.unmount("--lazy")
+
+
+def erase_cache(mount):
+    mount.stop()
+    shutil.rmtree(mount.cache_directory)
+
+
+def assert_mount_is_refused(mount, revision):
+    error = run_zenith(*mount.arguments, expected_exit_code=1, timeout=60).stderr
+    assert f"used revision {revision} before it lost its cache" in error
+    return error
+
+
+def test_mount_that_lost_its_cache_does_not_follow_its_tag_back(cluster):
+    mount = cluster.start_mount("--tag", "production")
+    change_tag(cluster, mount, 1, "--force")
+    erase_cache(mount)
+    for _ in range(2):
+        assert_mount_is_refused(mount, 2)
+    cluster.run_publisher_command("tag", "production", 3, "--force")
+    assert_revision(mount.start(), 3)
+
+
+def test_mount_that_lost_its_cache_does_not_start_on_a_lagging_mirror(cluster):
+    with FaultRelay(cluster.origin.port) as relay:
+        mirror = cluster.start_replica(upstreams=[relay])
+        mirror.wait_for_revision(3)
+        mount = cluster.start_mount(sources=[cluster.origin, mirror])
+        relay.is_cut = True
+        mount.wait_for_revision(cluster.publish({"file": "4"}, "app", wait=False)["revision"])
+        cluster.origin.stop()
+        erase_cache(mount)
+        os.unlink(assert_mount_is_refused(mount, 4).split('"')[-2])
+        assert_revision(mount.start(), 3)

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -53,40 +52,24 @@ def test_targets_follow_only_the_mount_options(cluster, monkeypatch, options, ex
     assert read_targets(cluster.start_mount(*options).path / "sw/v1") == expected_targets
 
 
-def test_reload_changes_cached_links_in_live_and_pinned_trees(cluster, tmp_path):
+@pytest.mark.parametrize("next_config", ["", 'variant = ["ARCH=x86"]'])
+def test_reload_that_changes_a_variant_is_refused_under_a_job(cluster, tmp_path, next_config):
     config = tmp_path / "mount.toml"
-    config.write_text("")
+    config.write_text(f'variant = ["ARCH={LONG_NAME}"]')
     mount = cluster.start_mount("--config", config)
-    mount.wait_for_revision(cluster.publish({"file": "1"}, "other")["revision"])
-    trees = [".zenith/revisions/1", ".", ".zenith/revisions/2"]
-    for name in (None, "arm", LONG_NAME, "x86", "arm", None):
-        config.write_text(f'variant = ["ARCH={name}"]' if name else "")
-        run_zenith("reload", mount.path)
-        for tree in trees:
-            if name:
-                assert_variant(mount.path / tree / "sw/v1", name)
-            else:
-                assert read_targets(mount.path / tree / "sw/v1")[0] == TARGET
-
-
-def test_running_readers_see_the_old_or_the_new_target(cluster):
-    mount = cluster.start_mount("--variant=ARCH=arm")
     tool = mount.path / "sw/v1/bin/tool"
-
-    def change_variants():
-        for name in ["arm", LONG_NAME] * 5:
-            run_zenith("reload", mount.path, "--set", f"variant=ARCH={name}")
-
     script = f"cat {tool}; echo; read line; cat {tool}"
     command = [ZENITH_BINARY, "run", mount.path, "--", "sh", "-c", script]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
-        assert job.stdout.readline() == "arm\n"
-        with ThreadPoolExecutor() as executor:
-            changes = executor.submit(change_variants)
-            while not changes.done():
-                assert tool.read_text() in ("arm", LONG_NAME)
-            changes.result()
+        assert job.stdout.readline() == LONG_NAME + "\n"
+        run_zenith("reload", mount.path)
+        run_zenith("reload", mount.path, "--set", "variant=ARCH=arm", expected_exit_code=1)
+        config.write_text(next_config)
+        run_zenith("reload", mount.path, expected_exit_code=1)
+        assert mount.read_log().count("--variant of a running mount cannot change") == 2
         assert job.communicate("\n")[0] == LONG_NAME
+    for tree in (".", ".zenith/revisions/1"):
+        assert_variant(mount.path / tree / "sw/v1", LONG_NAME)
     run_zenith("reload", mount.path, "--set", "variant=ARCH", expected_exit_code=2)
 
 

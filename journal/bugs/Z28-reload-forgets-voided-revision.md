@@ -20,7 +20,7 @@ manifest's index can name any tree for any number.
 
 `SignerHistory`, in the padding of the shared state, has the highest adopted revision of each signing key. It is written before a manifest
 is used. If the current key list voids one of its entries, the whole mount is voided. It then starts only a job that names a revision whose
-trees in the inode table equal that of the genuine index, so that the steps of running jobs go on.
+trees in the inode table equal that of the genuine index.
 
 A daemon of 0.3.0 or older leaves no history. If its live revision is at or above a revocation, and the adopted revision is no successor of
 it, the next daemon records it as voided.

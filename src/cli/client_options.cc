@@ -39,8 +39,8 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
   return trust;
 }
 
-void AddClientOptions(Command& command, ClientOptions& options) {
-  AddSourceOptions(command, options.fetch, options.trusted_root);
+Option& AddClientOptions(Command& command, ClientOptions& options) {
+  Option& trust = AddSourceOptions(command, options.fetch, options.trusted_root);
   command
       .AddCustomOption("--cache", "DIR", "Directory of the disk cache",
                        [&options](const std::string& path) {
@@ -62,6 +62,7 @@ void AddClientOptions(Command& command, ClientOptions& options) {
                          "Fetch only what is read: no read-ahead, hints or access traces");
   command.AddNegatedFlag("--no-trace-reports", options.report_traces,
                          "Do not report which published files jobs read");
+  return trust;
 }
 
 }  // namespace zenith

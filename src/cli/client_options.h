@@ -10,7 +10,8 @@ namespace zenith {
 // --allow-direct and --timeout. Returns --trust.
 Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root);
 
-// Adds the source options, and --cache (made absolute), --cache-size and --no-prefetch.
-void AddClientOptions(Command& command, ClientOptions& options);
+// Adds the source options, and --cache (made absolute), --cache-size and --no-prefetch. Returns
+// --trust.
+Option& AddClientOptions(Command& command, ClientOptions& options);
 
 }  // namespace zenith

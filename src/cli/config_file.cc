@@ -77,6 +77,11 @@ StatusOr<toml::table> ParseToml(const std::string& path, std::string_view conten
 
 }  // namespace
 
+std::optional<std::string>& GetConfigText() {
+  static std::optional<std::string> text;
+  return text;
+}
+
 std::string GetConfigKey(const Option& option) {
   const size_t dashes = option.names.find("--");
   return NormalizeKey(dashes == std::string::npos ? option.names : option.names.substr(dashes + 2));
@@ -84,7 +89,13 @@ std::string GetConfigKey(const Option& option) {
 
 Status ApplyConfigFile(const std::string& path, const Command& command,
                        std::set<const Option*>& given_options) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string content, ReadFile(GetRealFileSystem(), path, kMiB));
+  // A mount passes the text on in one environment variable.
+  constexpr uint64_t kMaxFileBytes = 120 * kKiB;
+  std::optional<std::string>& text = GetConfigText();
+  if (!text) {
+    ZENITH_ASSIGN_OR_RETURN(text, ReadFile(GetRealFileSystem(), path, kMaxFileBytes));
+  }
+  const std::string& content = *text;
   ZENITH_ASSIGN_OR_RETURN(const toml::table table, ParseToml(path, content));
   std::set<const Option*> configured_options;
   for (const auto& [key, node] : table) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -9,6 +10,9 @@ namespace zenith {
 
 // Returns the key of `option` in a configuration file.
 std::string GetConfigKey(const Option& option);
+
+// The text that ApplyConfigFile has read. If it is set before, that function reads no file.
+std::optional<std::string>& GetConfigText();
 
 // Stores the values of the TOML file `path` in the options of `command`, except those already in
 // `given_options`, and adds them to that set. Errors name the file, line and key.

@@ -1,10 +1,11 @@
 #include <memory>
 
-#include "base/file_system.h"
 #include "catalog/revision_index.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
+#include "cli/config_file.h"
 #include "worker/daemon/mount_daemon.h"
+#include "worker/daemon/reload_check.h"
 #include "worker/job/node_mounts.h"
 
 namespace zenith {
@@ -15,10 +16,21 @@ std::string DescribeSettings(const ArgumentMap& arguments, const ClientOptions& 
   std::string text = client.trusted_root.ToHex() + Quote(client.cache_directory);
   for (const auto& [name, values] : arguments) {
     for (const std::string& value : values) text += name + Quote(value);
-    if (name == "--config")
-      text += ReadFile(GetRealFileSystem(), values.front(), kMiB).value_or("");
+    if (name == "--config") text += GetConfigText().value_or("");
   }
   return text;
+}
+
+// A supervisor that replaces a dead one must not depend on files, which may have changed or gone.
+void UseInheritedInputs(Option& trust_option, PublicKey& trusted_root) {
+  const std::optional<Handover> handover = ReadHandover();
+  if (!handover || !handover->keeps_inputs || handover->inputs.trusted_root.empty()) return;
+  GetConfigText() = handover->inputs.config_text;
+  trust_option.store = [&trusted_root,
+                        text = handover->inputs.trusted_root](const std::string&) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(trusted_root, PublicKey::FromHex(text));
+    return OkStatus();
+  };
 }
 
 const CommandRegistration kRegistration("mount", "Mount a repository", [](Command& command) {
@@ -29,7 +41,7 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.CaptureArguments(*arguments);
   LaunchOptions& launch = options->launch;
   launch.check_mount_point = CheckMountCanBePinned;
-  AddClientOptions(command, options->client);
+  UseInheritedInputs(AddClientOptions(command, options->client), options->client.trusted_root);
   command.AddOption("MOUNTPOINT", launch.mount_point, "An existing directory").SetRequired();
   command.AddChoiceOption(
       "--switch", *switch_mode, {"auto", "manual"},
@@ -77,6 +89,8 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.SetAction([options, switch_mode, flag_states, arguments] {
     options->arguments = *arguments;
     options->launch.settings = DescribeSettings(*arguments, options->client);
+    options->launch.inputs = DescribeInputs(options->client);
+    options->launch.inputs.config_text = GetConfigText().value_or("");
     for (size_t index = 0; index < kMountFlags.size(); ++index) {
       if ((*flag_states)[index]) options->launch.kernel.flags |= kMountFlags[index].value;
     }

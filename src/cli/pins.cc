@@ -10,6 +10,7 @@ namespace {
 
 struct PinsOptions {
   bool lists_own_pins = false;
+  bool is_running_job = false;
   std::string expected_pins;
   std::string watched_pins;
 };
@@ -25,8 +26,9 @@ Status RunPins(const PinsOptions& options) {
   if (!options.watched_pins.empty()) WatchMounts(ParsePins(options.watched_pins));
   if (!options.expected_pins.empty()) return ExpectPins(ParsePins(options.expected_pins));
   ZENITH_ASSIGN_OR_RETURN(const MountTable table, LoadMountTable());
-  ZENITH_ASSIGN_OR_RETURN(const Pins pins,
-                          options.lists_own_pins ? ListMountedPins(table) : SelectNodeRevisions());
+  ZENITH_ASSIGN_OR_RETURN(const Pins pins, options.lists_own_pins
+                                               ? ListMountedPins(table)
+                                               : SelectNodeRevisions(options.is_running_job));
   for (const auto& [mount_point, revision] : pins)
     fmt::print("{} {}\n", EscapeMountField(mount_point), FormatRevision(revision));
   return OkStatus();
@@ -38,6 +40,8 @@ const CommandRegistration kRegistration(
       auto options = std::make_shared<PinsOptions>();
       command.AddFlag("--own", options->lists_own_pins,
                       "List the revisions that the caller is pinned to");
+      command.AddFlag("--running-job", options->is_running_job,
+                      "For a later step of a job: accept a mount whose tag was moved back");
       command
           .AddOption(
               "--expect", options->expected_pins,

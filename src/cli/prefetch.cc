@@ -1,4 +1,5 @@
 #include <memory>
+#include <thread>
 
 #include "base/json.h"
 #include "base/text.h"
@@ -8,6 +9,7 @@
 #include "fetch/latest_manifest.h"
 #include "worker/job/cache_capacity.h"
 #include "worker/job/cache_warmer.h"
+#include "worker/job/control_client.h"
 #include "worker/job/mounted_path.h"
 
 namespace zenith {
@@ -58,6 +60,36 @@ StatusOr<ObjectRef> FindRoot(Fetcher& fetcher, const MountedPath& target) {
   return record->root;
 }
 
+// Returns once the mount has written what it has queued for its disk cache by now.
+Status WaitForCacheWrites(const std::string& mount_point) {
+  constexpr std::chrono::seconds kStallTimeout{30};
+  std::optional<uint64_t> target_bytes;
+  uint64_t last_written_bytes = 0;
+  for (MonotonicTime progress_time = GetMonotonicTime();
+       GetMonotonicTime() - progress_time < kStallTimeout;) {
+    ZENITH_ASSIGN_OR_RETURN(const nlohmann::json status, FetchMountStatus(mount_point));
+    const nlohmann::json cache = status.value("cache", nlohmann::json::object());
+    const uint64_t written_bytes = cache.value("written_bytes", uint64_t{0});
+    if (!target_bytes) target_bytes = written_bytes + cache.value("queued_bytes", uint64_t{0});
+    if (written_bytes >= *target_bytes || written_bytes < last_written_bytes) return OkStatus();
+    if (std::exchange(last_written_bytes, written_bytes) != written_bytes)
+      progress_time = GetMonotonicTime();
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return DeadlineExceededError("the cache disk of {} has completed no write in {} s",
+                               Quote(mount_point), kStallTimeout.count());
+}
+
+Status WarmMount(CacheWarmer& warmer, const WarmingTarget& target, const std::string& mount_point) {
+  ZENITH_ASSIGN_OR_RETURN(nlohmann::json before, FetchMountStatus(mount_point));
+  ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, mount_point));
+  ZENITH_RETURN_IF_ERROR(WaitForCacheWrites(mount_point));
+  ZENITH_ASSIGN_OR_RETURN(nlohmann::json after, FetchMountStatus(mount_point));
+  if (after["restart_count"] == before["restart_count"]) return OkStatus();
+  return UnavailableError("the daemon of {} was replaced, and may have lost writes; try again",
+                          Quote(mount_point));
+}
+
 Status Prefetch(const PrefetchOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const MountedPath located, LocateTarget(options));
   const bool has_proxies = !located.options.fetch.proxy_urls.empty();
@@ -79,7 +111,7 @@ Status Prefetch(const PrefetchOptions& options) {
     }
   }
   if (!warmed_mount.empty()) {
-    ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, located.mount_point));
+    ZENITH_RETURN_IF_ERROR(WarmMount(warmer, target, located.mount_point));
     if (!options.json) fmt::print("worker: {} read\n", FormatByteSize(result.read_bytes));
   }
   ZENITH_ASSIGN_OR_RETURN(const auto after, FetchCacheUsages(fetcher->sources(), warmed_mount));

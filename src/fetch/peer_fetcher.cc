@@ -79,16 +79,17 @@ class PeerFetcher final : public Fetcher {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fallback,
-                                                   const PeerOptions& options, DiskCache* cache) {
-  if (!options.listen_address || fallback->sources().proxy_count() == 0) return fallback;
+Status AddPeerExchange(std::unique_ptr<Fetcher>& fetcher, const PeerOptions& options,
+                       DiskCache* cache) {
+  if (!options.listen_address || fetcher->sources().proxy_count() == 0) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(auto server, PeerServer::Start(options, cache));
   const auto refuse_redirect = [](const Url&) {
     return PermissionDeniedError("a peer must not redirect");
   };
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 256,
                                                          .check_redirect = refuse_redirect}));
-  return std::make_unique<PeerFetcher>(std::move(fallback), std::move(http), std::move(server));
+  fetcher = std::make_unique<PeerFetcher>(std::move(fetcher), std::move(http), std::move(server));
+  return OkStatus();
 }
 
 }  // namespace zenith

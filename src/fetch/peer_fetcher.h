@@ -9,10 +9,11 @@
 
 namespace zenith {
 
-// Returns a fetcher that serves `cache` to peers, and fetches from them instead of `fallback` while
-// the site is loaded; or `fallback` itself if it has no proxy or `options` no listen address. Peers
-// are never trusted. `cache` is used until Stop(), and the caller writes fetched blocks to it.
-StatusOr<std::unique_ptr<Fetcher>> AddPeerExchange(std::unique_ptr<Fetcher> fallback,
-                                                   const PeerOptions& options, DiskCache* cache);
+// Wraps `fetcher` in one that serves `cache` to peers, and fetches from them while the site is
+// loaded. Leaves it unchanged on failure, or if it has no proxy or `options` no listen address.
+// Peers are never trusted. `cache` is used until Stop(), and the caller writes fetched blocks to
+// it.
+Status AddPeerExchange(std::unique_ptr<Fetcher>& fetcher, const PeerOptions& options,
+                       DiskCache* cache);
 
 }  // namespace zenith

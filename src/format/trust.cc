@@ -61,12 +61,6 @@ Status VerifyKeyListChain(const PublicKey& trusted_root, const VerifiedManifest*
                               kMaxChainLength);
 }
 
-bool IsVoidedBy(const Manifest& manifest, const KeyList& list) {
-  return std::ranges::any_of(list.revoked_signing_keys, [&](const RevokedSigningKey& revoked) {
-    return revoked.key == manifest.signing_key && manifest.revision > revoked.last_valid_revision;
-  });
-}
-
 // See VerifyNextManifest.
 bool MayReplaceKeyList(const VerifiedManifest& candidate, const VerifiedManifest& current) {
   const KeyList& list = current.key_list;
@@ -157,6 +151,12 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
   ZENITH_RETURN_IF_ERROR(EnforceRootRotation(
       is_rotation_lost ? previous->lost_rotation_chain : previous->key_list_chain, loader, fork));
   return fork;
+}
+
+bool IsVoidedBy(const Manifest& manifest, const KeyList& list) {
+  return std::ranges::any_of(list.revoked_signing_keys, [&](const RevokedSigningKey& revoked) {
+    return revoked.key == manifest.signing_key && manifest.revision > revoked.last_valid_revision;
+  });
 }
 
 ManifestOrder CompareManifests(const VerifiedManifest& candidate, const VerifiedManifest& current) {

@@ -44,6 +44,9 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
                                               const VerifiedManifest* previous,
                                               const ObjectLoader& loader);
 
+// True if `list` revokes the signing key of `manifest` for its revision.
+bool IsVoidedBy(const Manifest& manifest, const KeyList& list);
+
 enum class ManifestOrder {
   kOlder,
   kSame,

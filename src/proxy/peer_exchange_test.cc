@@ -42,11 +42,9 @@ class PeerExchangeTest : public ProxyFixture {
   Worker& AddWorker() {
     Worker& worker = workers_.emplace_back();
     worker.cache = DiskCache::Open({directory_.GetPath(std::to_string(++worker_count_))}).value();
-    auto fallback =
-        Fetcher::Create({.replica_urls = {first_.url()}, .proxy_urls = {proxy_->url()}});
     worker.fetcher =
-        AddPeerExchange(std::move(fallback).value(), {HostPort{"127.0.0.1", 0}}, worker.cache.get())
-            .value();
+        Fetcher::Create({.replica_urls = {first_.url()}, .proxy_urls = {proxy_->url()}}).value();
+    EXPECT_OK(AddPeerExchange(worker.fetcher, {HostPort{"127.0.0.1", 0}}, worker.cache.get()));
     EXPECT_OK(worker.fetcher->GetManifest({}));  // Identifies the proxy.
     return worker;
   }

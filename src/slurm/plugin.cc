@@ -139,7 +139,9 @@ void ExpectRevision(const char* zenith_path, const std::string& mount_point, uin
 std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
   std::string output;
   step.job_id = GetNumberItem(spank, kSpankItemJobId);
-  if (!RunCommand({zenith_path, "pins"}, {}, output)) {
+  std::vector<const char*> command = {zenith_path, "pins"};
+  if (!IsBatchStep(spank) && GetInheritedRecord(spank)) command.push_back("--running-job");
+  if (!RunCommand(command, {}, output)) {
     const size_t cause_index = output.find(kUnfitNodeMessage);
     if (cause_index != std::string::npos && DrainNode("zenith: " + output.substr(cause_index)) &&
         IsBatchStep(spank)) {

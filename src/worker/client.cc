@@ -13,6 +13,7 @@
 #include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
 #include "worker/revision/revision_finder.h"
+#include "worker/revision/revision_floor.h"
 #include "worker/revision/revision_tracker.h"
 #include "worker/revision/tag_follower.h"
 
@@ -43,6 +44,7 @@ class ClientImpl final : public Client {
     if (options_.enable_speculation) planner_.LoadIndex();
     ZENITH_RETURN_IF_ERROR(tracker_.Start());
     if (!options_.tag.empty()) ZENITH_RETURN_IF_ERROR(tag_follower_.Start());
+    if (options_.floor != nullptr) ZENITH_RETURN_IF_ERROR(ApplyFloor(*options_.floor));
     poller_.Start();
     return OkStatus();
   }
@@ -75,6 +77,10 @@ class ClientImpl final : public Client {
   std::vector<Revision> ListLoggedRevisions() override {
     return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());
   }
+  StatusOr<uint64_t> LoadRecordedNumber() override {
+    return options_.tag.empty() ? tracker_.LoadRecordedNumber()
+                                : tag_follower_.LoadRecordedNumber();
+  }
   TagFollower* GetTagFollower() override { return options_.tag.empty() ? nullptr : &tag_follower_; }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
   TreeReader MakeCacheReader(LoadContext& loads) override {
@@ -88,6 +94,12 @@ class ClientImpl final : public Client {
   const TreeReader& GetMemoryReader() const override { return catalogs_.memory_reader(); }
   Status Read(const Access& read, std::span<char> output, LoadContext& loads) override {
     return files_.Read(*read.entry, read.offset, output, loads);
+  }
+  StatusOr<bool> TryStoreBlocks(const Access& read, LoadContext& loads) override {
+    ZENITH_ASSIGN_OR_RETURN(
+        const std::vector<FileExtent> extents,
+        catalogs_.MakeReader(loads).GetExtents(*read.entry, read.offset, read.length));
+    return blocks_.TryStoreBlocks(ListBlocks(extents), loads);
   }
   Duration GetPinnedRetryTime() const override {
     const FetcherOptions& fetch = options_.fetch;
@@ -110,8 +122,8 @@ class ClientImpl final : public Client {
     return tracker_.CheckAdoption();
   }
   nlohmann::json GetStatus() const override {
-    return FormatClientStatus(
-        {options_, tracker_, *fetcher_, *disk_, files_.counters(), *errors_, io_errors_.value()});
+    return FormatClientStatus({options_, tracker_, *fetcher_, *disk_, writer_.GetStatistics(),
+                               files_.counters(), *errors_, io_errors_.value()});
   }
   void Stop() override {
     executor_.Stop();
@@ -120,6 +132,15 @@ class ClientImpl final : public Client {
   }
 
  private:
+  Status ApplyFloor(RevisionFloor& floor) {
+    const auto manifest = tracker_.GetManifest();
+    const uint64_t number =
+        options_.tag.empty() ? manifest->manifest.revision : tag_follower_.GetRevision().number;
+    // The cache's record may be from a version without a floor.
+    if (!tag_follower_.FindVoidedRevision()) floor.RecordRevision(number, *manifest);
+    return options_.start_from_record ? OkStatus() : floor.CheckRevision(number, *manifest);
+  }
+
   const ClientOptions options_;
   const std::unique_ptr<ErrorLog> errors_;
   const std::unique_ptr<ReadHealth> read_health_;
@@ -173,7 +194,11 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
                                                      options.allows_direct_cache_writes));
   options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);
-  ZENITH_ASSIGN_OR_RETURN(fetcher, AddPeerExchange(std::move(fetcher), options.peers, disk.get()));
+  if (const Status status = AddPeerExchange(fetcher, options.peers, disk.get()); !status.ok()) {
+    // The address may be absent, as while its link is down, and running jobs need the mount.
+    if (!options.start_from_record) return status;
+    errors->AddError(fmt::format("no blocks are exchanged with peers until a reload: {}", status));
+  }
   auto client =
       std::make_unique<ClientImpl>(std::move(options), std::move(errors), std::move(read_health),
                                    std::move(fetcher), std::move(disk));

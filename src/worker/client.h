@@ -61,6 +61,10 @@ class Client {
   // The revisions that this or an earlier client of the cache directory has used. Never blocks.
   virtual std::vector<Revision> ListLoggedRevisions() { return {}; }
 
+  // Returns the highest revision number that a client with this cache directory and tag has
+  // recorded. Blocks.
+  virtual StatusOr<uint64_t> LoadRecordedNumber() { return 0; }
+
   // Null unless ClientOptions::tag is set.
   virtual TagFollower* GetTagFollower() { return nullptr; }
 
@@ -77,6 +81,12 @@ class Client {
 
   // Copies the range of `read` to `output`, which has its length.
   virtual Status Read(const Access& read, std::span<char> output, LoadContext& loads) = 0;
+
+  // Makes sure that the disk cache holds the blocks of `read`, or is about to write them. Returns
+  // false if the call must be repeated because too many writes are waiting.
+  virtual StatusOr<bool> TryStoreBlocks(const Access& /*read*/, LoadContext& /*loads*/) {
+    return true;
+  }
 
   // How long the reads of a pinned job are repeated while no source answers.
   virtual Duration GetPinnedRetryTime() const = 0;

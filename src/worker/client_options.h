@@ -12,6 +12,7 @@
 namespace zenith {
 
 class AccessObserver;
+class RevisionFloor;
 class SignerHistory;
 
 struct ClientOptions {
@@ -29,11 +30,15 @@ struct ClientOptions {
   // If the cache directory records a revision, start from it without asking any replica first. For
   // the restart of a daemon whose readers are waiting.
   bool start_from_record = false;
+  // The first revision stays in use, so ask the replicas for it past the proxies' copies.
+  bool needs_current_revision = false;
   // For a restart, the revision that the live tree shows.
   uint64_t live_revision_number = 0;
   ObjectRef live_root;
   // If set, it holds the signers of the mount's earlier daemons. It must outlive the client.
   SignerHistory* signers = nullptr;
+  // If set, a new client refuses to start below it, and raises it. It must outlive the client.
+  RevisionFloor* floor = nullptr;
   // If set, it is told of every access. It must outlive the client.
   AccessObserver* recorder = nullptr;
 };

@@ -24,10 +24,14 @@ json FormatSources(const std::vector<SourceStatus>& sources, bool are_proxies) {
 
 json FormatCache(const ClientState& state) {
   const DiskCacheStatistics disk = state.disk.GetStatistics();
-  return {
-      {"directory", state.options.cache_directory},  {"used_bytes", disk.used_bytes},
-      {"capacity_bytes", disk.capacity_bytes},       {"evicted_bytes", disk.evicted_bytes},
-      {"damaged_entries", disk.corrupt_entry_count}, {"failed_writes", disk.failed_write_count}};
+  return {{"directory", state.options.cache_directory},
+          {"used_bytes", disk.used_bytes},
+          {"capacity_bytes", disk.capacity_bytes},
+          {"evicted_bytes", disk.evicted_bytes},
+          {"damaged_entries", disk.corrupt_entry_count},
+          {"failed_writes", disk.failed_write_count + state.writes.abandoned_write_count},
+          {"queued_bytes", state.writes.queued_bytes},
+          {"written_bytes", state.writes.finished_bytes}};
 }
 
 json FormatFetches(const FetchStatistics& statistics) {
@@ -72,7 +76,8 @@ json FormatClientStatus(const ClientState& state) {
           {"manifest_age_seconds", contact_time ? json(contact_age_seconds) : json()},
           {"online", state.tracker.IsOnline()},
           {"fresh", freshness.IsWithin(kDefaultMaxAge)},
-          {"origin_age_seconds", ToSeconds(freshness.age)},
+          {freshness.is_age_known ? "origin_age_seconds" : "min_origin_age_seconds",
+           ToSeconds(freshness.age)},
           {"has_timestamp", freshness.has_timestamp},
           {"replicas", FormatSources(sources.GetReplicaStatuses(), false)},
           {"preferred_replica", sources.replica_url(sources.RankReplicas().front())},

@@ -13,6 +13,7 @@ struct ClientState {
   const RevisionTracker& tracker;
   Fetcher& fetcher;
   const DiskCache& disk;
+  CacheWriterStatistics writes;
   const ReadCounters& reads;
   const ErrorLog& errors;
   uint64_t io_error_count = 0;

@@ -76,6 +76,7 @@ class Node(Process):
             path.mkdir(parents=True, exist_ok=True)
         self._clock_path.write_bytes(bytes(8))
         self.environment = make_clock_environment(clock_library, self._clock_path)
+        self.environment["XDG_STATE_HOME"] = str(self.data_directory)  # Lost with the disk.
         mount_tmpfs(self._disk)
 
     def start(self) -> "Node":

@@ -48,7 +48,6 @@ def test_job_never_gets_the_forged_tree_of_a_number_that_the_origin_issues(clust
         revoke_signing_key(cluster, relay, mount)
         assert cluster.origin.get_revision() == revision + 1
         assert_job_is_refused(mount, "--revision", revision + 1)
-    # The steps of a job on a genuine revision go on.
     assert run_zenith("run", mount.path, "--revision", revision, *command).stdout == "current"
 
 

@@ -234,7 +234,8 @@ void BlockStore::HandleFetchResult(const TransferPtr& transfer,
   if (const ObjectRef& object = transfer->blocks.front().pack; fetched->is_whole_object) {
     // Several transfers may have received the same pack.
     const MutexLock lock(mutex_);
-    if (window_.Find(object.hash) == nullptr) writer_.QueueObject(object, bytes);
+    const bool is_pack = transfer->blocks.front().hash != object.hash;
+    if (window_.Find(object.hash) == nullptr) writer_.QueueObject(object, bytes, is_pack);
   }
   FinishTransfer(transfer, bytes, fetched->is_whole_object);
   if (!fetched->is_whole_object) writer_.QueueBlocks(transfer->blocks, bytes);
@@ -278,6 +279,28 @@ void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<Shar
     Load({&waiter.block, 1}, waiter.priority,
          [waiter](size_t, const auto& result) { (*waiter.callback)(waiter.index, result); });
   }
+}
+
+StatusOr<bool> BlockStore::TryStoreBlocks(std::span<const BlockRef> blocks, LoadContext& loads) {
+  std::vector<StoredBlock> unstored_blocks;
+  std::vector<BlockRef> missing_blocks;
+  for (const BlockRef& block : blocks) {
+    // In this order, because an entry leaves the queue after it has reached the disk.
+    if (writer_.IsQueued(block.hash) || writer_.IsQueued(block.pack.hash) || IsOnDisk(block))
+      continue;
+    std::optional<StatusOr<SharedBytes>> outcome = loads.FindOutcome(block);
+    if (!outcome) outcome = FindInMemory(block);
+    if (!outcome) {
+      missing_blocks.push_back(block);
+      continue;
+    }
+    ZENITH_ASSIGN_OR_RETURN(SharedBytes bytes, *std::move(outcome));
+    unstored_blocks.push_back({block, std::move(bytes)});
+  }
+  if (missing_blocks.empty())
+    return unstored_blocks.empty() || writer_.TryQueueRequiredBlocks(unstored_blocks);
+  Load(std::move(missing_blocks), loads);
+  return MakePendingError();
 }
 
 void BlockStore::Stop() {

@@ -51,6 +51,9 @@ class BlockStore {
   // Makes `loads` wait for `blocks`.
   void Load(std::vector<BlockRef> blocks, LoadContext& loads);
 
+  // Implements Client::TryStoreBlocks. Returns a pending error while `loads` waits.
+  StatusOr<bool> TryStoreBlocks(std::span<const BlockRef> blocks, LoadContext& loads);
+
   // Call after Fetcher::Stop. Waits for the running callbacks; later ones run inside Load.
   void Stop();
 

@@ -96,7 +96,7 @@ TEST_F(BlockStoreTest, WritesAreDirectOnlyWhileTheDiskKeepsUp) {
   OpenStore(60s);
   const auto queue_object = [this](uint64_t size) {
     const SharedBytes bytes = SharedBytes::FromString(GenerateRandomBytes(size));
-    writer_.QueueObject(MakeObjectRef(bytes.view), bytes);
+    writer_.QueueObject(MakeObjectRef(bytes.view), bytes, /*is_pack=*/false);
   };
   queue_object(kMiB);
   ASSERT_TRUE(WaitUntil([&] { return hung_disk_.direct_write_count == 1; }));
@@ -115,7 +115,7 @@ TEST_F(BlockStoreTest, WritesAreBufferedWhileJobsReadBlocksBack) {
   ASSERT_OK(StartLoad(object).get());
   for (const int expected_direct_write_count : {0, 1}) {
     const SharedBytes bytes = SharedBytes::FromString(GenerateRandomBytes(kMiB));
-    writer_.QueueObject(MakeObjectRef(bytes.view), bytes);
+    writer_.QueueObject(MakeObjectRef(bytes.view), bytes, /*is_pack=*/false);
     ASSERT_TRUE(WaitUntil([&] { return writer_.GetQueuedBytes() == 0; }));
     EXPECT_EQ(hung_disk_.direct_write_count, expected_direct_write_count);
   }
@@ -213,7 +213,7 @@ TEST(CacheWriterTest, ABacklogLargerThanTheCacheEvictsNoCatalogInUse) {
     CacheWriter writer(hung_disk, decoded_catalogs, errors);
     for (int index = 0; index < 100; ++index) {
       const std::string bytes = GenerateRandomBytes(64 * kKiB);
-      writer.QueueObject(MakeObjectRef(bytes), SharedBytes::FromString(bytes));
+      writer.QueueObject(MakeObjectRef(bytes), SharedBytes::FromString(bytes), /*is_pack=*/false);
     }
     hung_disk.Resume();
   }

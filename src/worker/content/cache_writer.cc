@@ -20,6 +20,8 @@ constexpr std::chrono::milliseconds kDirectWritePause{250};
 constexpr uint64_t kBufferedBytesPerReadByte = 32;
 constexpr uint64_t kMaxRemainingBufferedBytes = 128 * kMiB;
 constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
+// No read waits for a disk that has finished no batch for this long.
+constexpr std::chrono::seconds kStallTimeout{5};
 // RetainCatalogs runs this often per turnover of the disk cache, because a use renews an entry only
 // during the last eighth of the entry's lifetime.
 constexpr uint64_t kRetentionsPerCacheTurnover = 32;
@@ -46,11 +48,41 @@ void CacheWriter::QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedB
   for (const BlockRef& block : adjacent_blocks) {
     write.entries.push_back({block.hash, block.stored_size});
   }
-  QueueWrite(std::move(write), /*is_urgent=*/false);
+  const MutexLock lock(mutex_);
+  if (HasCapacity(write.bytes.view.size(), 0)) QueueWrite(std::move(write), /*is_urgent=*/false);
 }
 
-void CacheWriter::QueueObject(const ObjectRef& object, SharedBytes bytes) {
-  QueueWrite({{object}, std::move(bytes)}, /*is_urgent=*/true);
+void CacheWriter::QueueObject(const ObjectRef& object, SharedBytes bytes, bool is_pack) {
+  const MutexLock lock(mutex_);
+  if (HasCapacity(bytes.view.size(), is_pack ? 0 : kUrgentReserveBytes)) {
+    QueueWrite({{object}, std::move(bytes)}, /*is_urgent=*/true);
+  } else if (!is_pack) {
+    ++abandoned_write_count_;
+  }
+}
+
+bool CacheWriter::TryQueueRequiredBlocks(std::span<const StoredBlock> blocks) {
+  const MutexLock lock(mutex_);
+  // Other blocks leave the reserve free, so they cannot starve these. Catalogs keep half of it.
+  if (!HasCapacity(0, kUrgentReserveBytes / 2)) {
+    if (GetMonotonicTime() - progress_time_ < kStallTimeout) return false;
+    abandoned_write_count_ += blocks.size();
+    return true;
+  }
+  for (const auto& [block, bytes] : blocks) {
+    QueueWrite({{{block.hash, block.stored_size}}, bytes}, /*is_urgent=*/false);
+  }
+  return true;
+}
+
+bool CacheWriter::IsQueued(const Hash& entry) const {
+  const MutexLock lock(mutex_);
+  return queued_entries_.contains(entry);
+}
+
+CacheWriterStatistics CacheWriter::GetStatistics() const {
+  const MutexLock lock(mutex_);
+  return {queued_bytes_, finished_bytes_, abandoned_write_count_};
 }
 
 void CacheWriter::RecordDemandRead(uint64_t byte_count) {
@@ -60,11 +92,15 @@ void CacheWriter::RecordDemandRead(uint64_t byte_count) {
                kMaxRemainingBufferedBytes);
 }
 
+bool CacheWriter::HasCapacity(uint64_t byte_count, uint64_t reserve_bytes) const {
+  return queued_bytes_ == 0 ||
+         queued_bytes_ + byte_count <= GetShareBytes(kWriteBacklogMemory) + reserve_bytes;
+}
+
 void CacheWriter::QueueWrite(Write write, bool is_urgent) {
-  const uint64_t max_bytes =
-      GetShareBytes(kWriteBacklogMemory) + (is_urgent ? kUrgentReserveBytes : 0);
-  const MutexLock lock(mutex_);
-  if (queued_bytes_ + write.bytes.view.size() > max_bytes) return;
+  const uint64_t max_bytes = GetShareBytes(kWriteBacklogMemory);
+  if (queued_bytes_ == 0) progress_time_ = GetMonotonicTime();
+  for (const ObjectRef& entry : write.entries) queued_entries_.insert(entry.hash);
   queued_bytes_ += write.bytes.view.size();
   batch_.push_back(std::move(write));
   is_batch_due_ |= is_urgent || queued_bytes_ >= std::min(kBatchBytes, max_bytes / 4);
@@ -74,10 +110,16 @@ void CacheWriter::QueueWrite(Write write, bool is_urgent) {
 void CacheWriter::RunWriter() {
   pthread_setname_np(pthread_self(), "cache-writer");
   for (std::vector<Write> batch; !(batch = TakeBatch()).empty();) {
-    const uint64_t batch_bytes = WriteBatch(std::exchange(batch, {}));
+    const uint64_t batch_bytes = WriteBatch(batch);
+    for (Write& write : batch) write.bytes = {};
     RetainCatalogs(batch_bytes);
     const MutexLock lock(mutex_);
+    for (const Write& write : batch) {
+      for (const ObjectRef& entry : write.entries) queued_entries_.erase(entry.hash);
+    }
     queued_bytes_ -= batch_bytes;
+    finished_bytes_ += batch_bytes;
+    progress_time_ = GetMonotonicTime();
   }
 }
 

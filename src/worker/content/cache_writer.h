@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <condition_variable>
 #include <deque>
 #include <thread>
@@ -10,9 +12,16 @@
 #include "base/shared_bytes.h"
 #include "catalog/tree_reader.h"
 #include "store/disk_cache.h"
+#include "worker/content/block_cache.h"
 #include "worker/content/error_log.h"
 
 namespace zenith {
+
+struct CacheWriterStatistics {
+  uint64_t queued_bytes = 0;
+  uint64_t finished_bytes = 0;         // No longer queued, whether or not their write succeeded.
+  uint64_t abandoned_write_count = 0;  // Of catalogs, and of TryQueueRequiredBlocks.
+};
 
 // Writes to the disk cache in batches, on a thread for which no read waits. Thread-safe.
 //
@@ -31,9 +40,14 @@ class CacheWriter {
 
   // `bytes` are verified. Neither method blocks. Beyond a backlog of kWriteBacklogMemory, writes
   // are dropped, which costs only a later fetch. An object may be a catalog, so it is written at
-  // once and may exceed the backlog a little.
+  // once and may exceed the backlog a little, unless it is known to be a pack.
   void QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedBytes bytes);
-  void QueueObject(const ObjectRef& object, SharedBytes bytes);
+  void QueueObject(const ObjectRef& object, SharedBytes bytes, bool is_pack);
+  // For blocks that must not be dropped. Returns false, and queues none, if the caller has to wait
+  // for the backlog. If the disk has stalled, it abandons them instead.
+  bool TryQueueRequiredBlocks(std::span<const StoredBlock> blocks);
+  bool IsQueued(const Hash& entry) const;
+  CacheWriterStatistics GetStatistics() const;
   // A job waits for a block of `byte_count` bytes from the disk cache.
   void RecordDemandRead(uint64_t byte_count);
   uint64_t GetQueuedBytes() {
@@ -47,7 +61,9 @@ class CacheWriter {
     SharedBytes bytes;
   };
 
-  void QueueWrite(Write write, bool is_urgent);
+  void QueueWrite(Write write, bool is_urgent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasCapacity(uint64_t byte_count, uint64_t reserve_bytes) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunWriter();
   // Waits for a batch. Returns none once the writer has stopped.
   std::vector<Write> TakeBatch();
@@ -63,10 +79,14 @@ class CacheWriter {
   uint64_t bytes_since_retention_ = 0;
   MonotonicTime next_direct_write_time_;
 
-  Mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable batch_changed_;
   std::deque<Write> batch_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Includes the batch that is being written.
+  absl::flat_hash_set<Hash> queued_entries_ ABSL_GUARDED_BY(mutex_);
+  uint64_t finished_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t abandoned_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  MonotonicTime progress_time_ ABSL_GUARDED_BY(mutex_);  // When a batch ended or the queue filled.
   uint64_t remaining_buffered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_batch_due_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

@@ -90,13 +90,14 @@ bool ControlServer::MayWaitForNetwork(const Request& request) {
          GetStringField(command, "command") == "switch";
 }
 
-void ControlServer::HandleRequest(const Request& request, const Node& node) {
+void ControlServer::HandleRequest(const Request& request, const Node& node,
+                                  Cancellation& cancellation) {
   auto message = request.GetArgument<ControlMessage>(sizeof(fuse_ioctl_in));
   const uint32_t user_id = request.header().uid;
   std::shared_ptr<const std::string> reply;
   if (message.reply_id == 0) {
     const StatusOr<nlohmann::json> result =
-        RunCommand(ParseCommand(message), node, request.header());
+        RunCommand(ParseCommand(message), node, request.header(), cancellation);
     reply = std::make_shared<const std::string>(SerializeJson(
         result.ok() ? *result : nlohmann::json{{"error", GetMessage(result.status())}}));
     message.reply_id = next_reply_id_++;
@@ -116,7 +117,8 @@ void ControlServer::HandleRequest(const Request& request, const Node& node) {
 }
 
 StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command, const Node& node,
-                                                   const fuse_in_header& caller) {
+                                                   const fuse_in_header& caller,
+                                                   Cancellation& cancellation) {
   const std::string name = GetStringField(command, "command");
   if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
@@ -134,7 +136,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
     if (argument.is_string()) arguments.push_back(argument);
   }
   ZENITH_RETURN_IF_ERROR(AuthorizeCommand(name, /*changes_options=*/!arguments.empty(), caller));
-  if (name == "switch") return SwitchRevision(node);
+  if (name == "switch") return SwitchRevision(node, cancellation);
   nlohmann::json status = GetStatus(node, caller);
   ZENITH_RETURN_IF_ERROR(hooks_.request_reload(arguments));
   return status;
@@ -177,7 +179,10 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
     warning = resolved.warning;
   } else {
     revision = policy_.GetJobRevision();
-    warning = GetMessage(policy_.CheckTag());
+    const Status tag_status = policy_.CheckTag();
+    // A tag is moved back to withdraw a release, and a job may not get less than the live tree.
+    if (absl::IsOutOfRange(tag_status) && !command.contains("running_job")) return tag_status;
+    warning = GetMessage(tag_status);
   }
   // The further steps of a running job name its revision.
   const Status revocation = context_.client().CheckRevocations();
@@ -195,11 +200,12 @@ bool ControlServer::IsTreeGenuine(uint64_t number, uint32_t user_id) const {
          });
 }
 
-StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node) {
+StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node,
+                                                       Cancellation& cancellation) {
   if (!node.is_live())
     return FailedPreconditionError("this mount is pinned to revision {}", node.revision.number);
   const Status refresh_status = context_.client().Refresh().status();
-  ZENITH_RETURN_IF_ERROR(policy_.SwitchToTarget());
+  ZENITH_RETURN_IF_ERROR(policy_.SwitchOnCommand(cancellation));
   ZENITH_RETURN_IF_ERROR(policy_.CheckTag());
   return nlohmann::json{{"previous_revision", node.revision.number},
                         {"revision", context_.table().GetLiveRevision().number},

@@ -36,19 +36,19 @@ class ControlServer {
   void ReportReady() { ready_.count_down(); }
 
   // Answers an IOCTL request for kControlIoctl. Blocks.
-  void HandleRequest(const Request& request, const Node& node);
+  void HandleRequest(const Request& request, const Node& node, Cancellation& cancellation);
   // False for the commands that must stay fast during an outage, such as a job's usual "pin".
   static bool MayWaitForNetwork(const Request& request);
 
  private:
   StatusOr<nlohmann::json> RunCommand(const nlohmann::json& command, const Node& node,
-                                      const fuse_in_header& caller);
+                                      const fuse_in_header& caller, Cancellation& cancellation);
   nlohmann::json GetStatus(const Node& node, const fuse_in_header& caller) const;
   StatusOr<nlohmann::json> PinRevision(const nlohmann::json& command, const Node& node,
                                        uint32_t user_id);
   // True if the adopted manifest names every tree that the mount has for revision `number`.
   bool IsTreeGenuine(uint64_t number, uint32_t user_id) const;
-  StatusOr<nlohmann::json> SwitchRevision(const Node& node);
+  StatusOr<nlohmann::json> SwitchRevision(const Node& node, Cancellation& cancellation);
 
   MountContext& context_;
   RevisionSwitcher& switcher_;

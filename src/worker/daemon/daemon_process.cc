@@ -25,6 +25,7 @@ DaemonProcess::DaemonProcess(Handover handover, SharedState* state, pid_t superv
       is_crash_looping_(is_crash_looping) {
   handover_.daemon_pid = getpid();
   handover_.previous_arguments.clear();
+  handover_.keeps_inputs = true;
   prctl(PR_SET_NAME, "zenith");
   // Memory reclaim in a daemon's thread must not evict inodes: from Linux 6.9 until a later fix, it
   // can wait for a page that this daemon has yet to read. Fails without CAP_SYS_RESOURCE.

@@ -14,17 +14,17 @@ namespace zenith {
 namespace {
 
 constexpr const char* kVariableName = "ZENITH_MOUNT_HANDOVER";
+// Separate and not encoded, because one variable holds at most 128 KiB.
+constexpr const char* kConfigVariableName = "ZENITH_MOUNT_CONFIG_TEXT";
 constexpr size_t kFieldCount = 7;
 
 }  // namespace
 
 // NOLINTBEGIN(concurrency-mt-unsafe): called before any thread starts.
-std::optional<Handover> TakeHandover() {
+std::optional<Handover> ReadHandover() {
   const char* variable = std::getenv(kVariableName);
   if (variable == nullptr) return std::nullopt;
   const std::string text = variable;
-  unsetenv(kVariableName);
-  // NOLINTEND(concurrency-mt-unsafe)
   const std::vector<std::string_view> fields = SplitText(text, ' ');
   if (fields.size() < kFieldCount) return std::nullopt;
   const auto get_number = [&](size_t index) {
@@ -36,10 +36,25 @@ std::optional<Handover> TakeHandover() {
   if (fields.size() > kFieldCount) handover.previous_arguments = get_path(kFieldCount);
   if (fields.size() > kFieldCount + 1)
     handover.device_number = ParseUint64(fields[kFieldCount + 1]).value_or(0);
-  fcntl(handover.device_descriptor, F_SETFD, FD_CLOEXEC);
-  fcntl(handover.state_descriptor, F_SETFD, FD_CLOEXEC);
+  if (const char* config_text = std::getenv(kConfigVariableName);
+      fields.size() > kFieldCount + 5 && config_text != nullptr) {
+    handover.keeps_inputs = get_number(kFieldCount + 2) != 0;
+    handover.inputs = {get_path(kFieldCount + 3), get_path(kFieldCount + 4),
+                       get_path(kFieldCount + 5), config_text};
+  }
   return handover;
 }
+
+std::optional<Handover> TakeHandover() {
+  std::optional<Handover> handover = ReadHandover();
+  unsetenv(kVariableName);
+  unsetenv(kConfigVariableName);
+  if (!handover) return std::nullopt;
+  fcntl(handover->device_descriptor, F_SETFD, FD_CLOEXEC);
+  fcntl(handover->state_descriptor, F_SETFD, FD_CLOEXEC);
+  return handover;
+}
+// NOLINTEND(concurrency-mt-unsafe)
 
 StatusOr<std::string> ReadOwnArguments() {
   ZENITH_ASSIGN_OR_RETURN(const std::string text,
@@ -63,7 +78,11 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover,
                   PercentEncode(handover.mount_point), PercentEncode(handover.program_path),
                   PercentEncode(handover.start_directory),
                   PercentEncode(handover.previous_arguments), handover.device_number);
-  std::vector<char*> environment = {variable.data()};
+  const MountInputs& inputs = handover.inputs;
+  variable += fmt::format(" {:d} {} {} {}", handover.keeps_inputs, inputs.trusted_root,
+                          PercentEncode(inputs.cache_directory), inputs.source_digest);
+  std::string config_variable = fmt::format("{}={}", kConfigVariableName, inputs.config_text);
+  std::vector<char*> environment = {variable.data(), config_variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);
 

@@ -11,6 +11,15 @@
 
 namespace zenith {
 
+// What a supervisor has derived from its options and the files that they name. All are empty after
+// version 0.3.0 and older.
+struct MountInputs {
+  std::string trusted_root;  // In hexadecimal.
+  std::string cache_directory;
+  std::string source_digest;  // Of the URLs, the proxies and the tag.
+  std::string config_text;
+};
+
 // What the executed program needs besides its command line. It travels in the environment.
 struct Handover {
   int device_descriptor = -1;   // /dev/fuse
@@ -20,13 +29,19 @@ struct Handover {
   std::string mount_point;      // Canonical.
   std::string program_path;     // Where an upgrade installs the program.
   std::string start_directory;  // Against which the command line's relative paths resolve.
-  // If a reload has changed the arguments, those to go back to should no daemon start.
+  // After a reload, the arguments to go back to should no daemon start.
   std::string previous_arguments;
   // The st_dev of the mount, where the daemon cannot change it. Version 0.1.0 passes none.
   dev_t device_number = 0;
+  MountInputs inputs;
+  // Use `inputs` instead of the files of --trust and --config, which only a reload reads again.
+  bool keeps_inputs = false;
+  MountInputs previous_inputs;  // Those of `previous_arguments`. The executed program sets it.
 };
 
-// Returns the handover that this process was executed with, and removes it from the environment.
+// Returns the handover that this process was executed with.
+std::optional<Handover> ReadHandover();
+// Like ReadHandover, and removes it from the environment.
 std::optional<Handover> TakeHandover();
 
 // Returns this process's arguments after the program name, each ending with a NUL.

@@ -16,8 +16,10 @@
 #include "worker/content/memory_budget.h"
 #include "worker/daemon/broker.h"
 #include "worker/daemon/reattachment.h"
+#include "worker/daemon/reload_check.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
+#include "worker/revision/revision_floor.h"
 
 namespace zenith {
 namespace {
@@ -122,6 +124,10 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
     if (!preload_process.ok()) LogWarning("preloading is off: {}", preload_process.status());
     options.server.preload.process = std::move(preload_process).value_or(nullptr);
   }
+  const StatusOr<std::unique_ptr<RevisionFloor>> floor = RevisionFloor::Open(options.client);
+  if (!floor.ok())
+    LogWarning("after a loss of its cache, this mount may go back: {}", floor.status());
+  options.client.floor = floor.ok() ? floor->get() : nullptr;
   ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
   StartLogWriterThread();  // The log is usually on the cache disk.
   const bool is_restart = process.state().has_started;
@@ -130,6 +136,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   // A LAN round trip takes several times as long as a job takes between two requests.
   options.client.fetch.max_poll_time = 4 * options.server.max_poll_time;
   options.client.start_from_record = is_restart;
+  options.client.needs_current_revision = !is_restart && !options.server.switch_automatically;
   options.client.live_revision_number = process.state().nodes.GetLiveRevision().number;
   options.client.live_root = process.state().nodes.GetLiveRevision().root;
   options.client.signers = &process.state().signers;
@@ -152,7 +159,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   health.SetCheck([&] { return server.CheckHealth(); });
   const ReattachmentServer reattachment_server(std::move(reattachment_socket),
                                                process.device_descriptor(),
-                                               [&] { return client->CheckRevocations().ok(); });
+                                               [&] { return server.IsReusable(); });
   LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
           Quote(process.mount_point()));
   process.WaitForUnmount([&] {
@@ -178,6 +185,8 @@ Status RunMountDaemon(MountOptions options) {
                                      ? "zenith"
                                      : options.client.fetch.replica_urls.front();
   const Identity identity = FindDaemonIdentity();
+  options.launch.check_reload =
+      std::bind_front(CheckReload, options.client, options.server.variants, identity);
   return AddResourceLimits(LaunchMount(options.launch, [&](const DaemonProcess& process) {
     return RunDaemon(options, identity, process);
   }));

@@ -64,7 +64,10 @@ Status ResumeMount(const LaunchOptions& options, Handover handover, const Daemon
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file,
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
+  if (!std::exchange(handover.keeps_inputs, false) && options.check_reload)
+    ZENITH_RETURN_IF_ERROR(options.check_reload(handover, state_file.state()));
   if (handover.is_trial) return OkStatus();
+  handover.previous_inputs = std::exchange(handover.inputs, options.inputs);
   if (handover.device_number == 0) handover.device_number = state_file.state().device_number;
   // Releases before 0.3.0 neither requested a timeout nor recorded it.
   if (uint64_t& seconds = state_file.state().journal.request_timeout_seconds; seconds == 0)
@@ -155,7 +158,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   if (const std::optional<Handover> inherited = TakeHandover())
     return ResumeMount(options, *inherited, daemon_main);
 
-  Handover handover;
+  Handover handover = {.inputs = options.inputs};
   std::error_code error;
   handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
   handover.start_directory = std::filesystem::current_path(error);

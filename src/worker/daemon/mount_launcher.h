@@ -13,6 +13,9 @@ struct LaunchOptions {
   KernelMountOptions kernel;
   // Stands for all options. A background mount reuses only a daemon with the same text.
   std::string settings;
+  MountInputs inputs;
+  // Runs in a reload and in its trial, before the running daemon is replaced.
+  std::function<Status(const Handover&, const SharedState&)> check_reload;
   std::string mount_point;
   // Gets the canonical mount point of a new mount, and refuses it with an error.
   std::function<Status(const std::string&)> check_mount_point;

@@ -8,23 +8,15 @@
 #include "base/metrics.h"
 #include "worker/fuse/mount_point.h"
 #include "worker/preload/mount_clone.h"
-#include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/page_cache_hold.h"
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
-namespace {
-
-// No settings have this digest, so a daemon that is killed in ApplyVariants leaves it to the next.
-constexpr uint32_t kMixedVariantsDigest = 2;
-
-}  // namespace
 
 MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor,
                          SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
       device_number_(state->device_number),
-      variant_digest_(state->variant_digest),
       inode_limit_(options_.max_inode_count),
       context_(client, options_.variants, device_descriptor, &state->nodes, first_revision,
                options_.max_inode_count),
@@ -41,12 +33,10 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
             *client, dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_(std::bind_front(&MountServer::RunInodeThread, this)) {
-  const bool have_variants_changed = variant_digest_ != options_.variants.ComputeDigest();
-  if (have_variants_changed) variant_digest_ = kMixedVariantsDigest;
+  state->variant_digest = options_.variants.ComputeDigest();
   if (options_.preload.process != nullptr) StartPreloading();
   loop_.Start(context_.table(), options_.fail_pending_requests);
   walk_thread_ = walks_.StartMonitor();
-  if (have_variants_changed) ApplyVariants();
   control_.ReportReady();
   client->SetAdoptionCallback([this](const Revision&) { ScheduleBackgroundWork(); });
   RunMaintenance();
@@ -68,14 +58,6 @@ void MountServer::StartPreloading() {
   context_.preloader().Start(std::move(preload), context_.table(),
                              context_.client().GetMemoryReader());
   context_.client().SetPreloadTarget(&context_.preloader());
-}
-
-void MountServer::ApplyVariants() {
-  switcher_.RunExclusively([this] {
-    const Status status = InvalidateSymlinks(context_);
-    if (!status.ok()) return LogError("variant symlinks may keep their old targets: {}", status);
-    variant_digest_ = options_.variants.ComputeDigest();
-  });
 }
 
 void MountServer::RunMaintenance() {

@@ -46,6 +46,7 @@ class MountServer {
   void RunMaintenance();
 
   RevisionSwitcher& switcher() { return switcher_; }
+  bool IsReusable() { return policy_.IsReusable(); }
   Status CheckHealth() const { return control_.CheckHealth(); }
   const InodeTable& table() const { return context_.table(); }
   const WalkGuard& walks() const { return walks_; }
@@ -53,7 +54,6 @@ class MountServer {
  private:
   StatusOr<FileDescriptor> OpenMount() const;
   void StartPreloading();
-  void ApplyVariants();
   void ScheduleBackgroundWork();
   bool HasExcessInodes();
   void CheckInodeCount();
@@ -62,7 +62,6 @@ class MountServer {
 
   const MountServerOptions options_;
   const dev_t device_number_;
-  const std::atomic_ref<uint32_t> variant_digest_;  // In the shared state.
   InodeLimit inode_limit_;
   std::atomic<bool> is_drop_requested_ = false;  // Wakes inode_thread_.
   MountContext context_;

@@ -8,7 +8,6 @@
 #include "worker/daemon/control_message.h"
 #include "worker/fuse/request_timeout.h"
 #include "worker/vfs/file_reader.h"
-#include "worker/vfs/link_invalidation.h"
 #include "worker/vfs/sparse_file.h"
 #include "worker/vfs/tuning.h"
 
@@ -37,6 +36,13 @@ fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* obs
   reply.max_pages = kMaxReadBytes / sysconf(_SC_PAGESIZE);
   RequestMaxTimeout(offer, reply);
   return reply;
+}
+
+// True if `node` is a symlink whose target a reload has changed, as version 0.3.0 allowed.
+bool IsOutdatedSymlink(const MountContext& context, const Node& node, const RequestContext& call) {
+  if (node.kind != NodeKind::kFile) return false;
+  const EntryPtr entry = context.GetTreeView(node, call).FindEntry(node.path).value_or(nullptr);
+  return entry != nullptr && entry->is_symlink() && ComputeFileKey(node.path, *entry) != node.key;
 }
 
 void CountRequest(uint32_t opcode) {
@@ -215,9 +221,9 @@ Status RequestDispatcher::RunControlCommand(const Request& request, const Node& 
   }
   const TaskKind kind = ControlServer::MayWaitForNetwork(request) ? TaskKind::kNetworkControl
                                                                   : TaskKind::kLocalControl;
-  const auto run_command = [this, node,
+  const auto run_command = [this, node, cancellation = call.GetCancellation(),
                             bytes = std::string(request.bytes().begin(), request.bytes().end())] {
-    control_.HandleRequest(Request(bytes), node);
+    control_.HandleRequest(Request(bytes), node, *cancellation);
   };
   return call.AwaitAction("a control command", kind, run_command);
 }
@@ -232,7 +238,8 @@ Status RequestDispatcher::GetAttributes(const Request& request, const Node& node
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           context_.GetTreeView(node, call).FindDirectoryOrObstacle(node.path));
-  const bool is_sent = walks_.TrySendDirectoryAttributes(request, node, entry);
+  ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
+                          walks_.TrySendDirectoryAttributes(request, node, entry, call));
   return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
 }
 

@@ -125,7 +125,10 @@ Status Supervisor::ReplaceDaemon(int wait_status) {
         !arguments.empty()) {
       LogWarning("going back to the previous options");
       ++std::atomic_ref(state_.failed_reload_count);
-      LogError("{}", ExecuteWithHandover("/proc/self/exe", handover_, arguments));
+      Handover handover = handover_;
+      handover.inputs = handover.previous_inputs;
+      handover.keeps_inputs = true;
+      LogError("{}", ExecuteWithHandover("/proc/self/exe", handover, arguments));
     }
     std::this_thread::sleep_for(daemon_tuning::kRestartDelay);
     return StartDaemon();
@@ -158,9 +161,7 @@ Status Supervisor::Reload() {
     return FailedPreconditionError("{} cannot take over the mount", Quote(handover_.program_path));
   }
   Handover handover = handover_;
-  if (!arguments.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(handover.previous_arguments, ReadOwnArguments());
-  }
+  ZENITH_ASSIGN_OR_RETURN(handover.previous_arguments, ReadOwnArguments());
   return ExecuteWithHandover(handover.program_path, handover, arguments);
 }
 

@@ -31,17 +31,40 @@ bool SwitchPolicy::NeedsUpdate() const {
 
 void SwitchPolicy::Update() {
   TagFollower* follower = context_.client().GetTagFollower();
-  if (is_automatic_) {
-    SwitchToTarget().IgnoreError();  // The switcher logs a failure.
-  } else if (follower != nullptr) {
-    follower->Update(/*may_advance=*/false);
-  }
+  if (follower != nullptr) follower->Update(/*may_advance=*/is_automatic_);
+  // The switcher logs a failure.
+  if (is_automatic_) switcher_.SwitchTo(GetTargetRevision(context_.client())).IgnoreError();
 }
 
-Status SwitchPolicy::SwitchToTarget() {
-  if (TagFollower* follower = context_.client().GetTagFollower())
-    follower->Update(/*may_advance=*/true);
-  return switcher_.SwitchTo(GetTargetRevision(context_.client()));
+Status SwitchPolicy::SwitchOnCommand(Cancellation& cancellation) {
+  TagFollower* follower = context_.client().GetTagFollower();
+  const std::optional<TagFollower::Step> step =
+      follower != nullptr ? follower->Update(/*may_advance=*/false) : std::nullopt;
+  const Status cancelled = CancelledError("the command has ended");
+  const auto record_tag = [&] {
+    if (cancellation.IsCancelled()) return cancelled;
+    return step ? follower->ApplyStep(*step) : OkStatus();
+  };
+  const auto commit = [&] { return cancellation.TryCommit() ? OkStatus() : cancelled; };
+  ZENITH_RETURN_IF_ERROR(
+      switcher_.SwitchTo(step ? step->revision : GetTargetRevision(context_.client()),
+                         {.on_fetched = record_tag, .on_invalidated = commit}));
+  return record_tag();  // In case the live tree had that revision already.
+}
+
+bool SwitchPolicy::IsReusable() {
+  Client& client = context_.client();
+  TagFollower* follower = client.GetTagFollower();
+  const uint64_t live_number = context_.table().GetLiveRevision().number;
+  if (!is_automatic_) {
+    // The mount would stay behind for good. Switching it would move the tree of its other users.
+    client.Refresh().IgnoreError();
+    if (follower != nullptr && follower->Update(/*may_advance=*/false)) return false;
+    if (GetTargetRevision(client).number > live_number) return false;
+  }
+  // Another mount of the cache directory may have shown a later revision meanwhile.
+  const StatusOr<uint64_t> recorded_number = client.LoadRecordedNumber();
+  return recorded_number.ok() && *recorded_number <= live_number && client.CheckRevocations().ok();
 }
 
 }  // namespace zenith

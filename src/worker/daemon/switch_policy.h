@@ -16,14 +16,17 @@ class SwitchPolicy {
 
   // The revision of a job that names none. It is never below that of the live tree.
   Revision GetJobRevision() const;
-  // An error if the mount has a tag and cannot follow it.
+  // An error if the mount has a tag and cannot follow it: kOutOfRange if the tag was moved back.
   Status CheckTag() const;
 
   bool NeedsUpdate() const;
   // Resolves the tag and, in automatic mode, switches. Blocks. NeedsUpdate stays true on failure.
   void Update();
-  // Switches to the target revision in either mode. Blocks.
-  Status SwitchToTarget();
+  // Switches to the target revision in either mode, unless `cancellation` comes first. Blocks.
+  Status SwitchOnCommand(Cancellation& cancellation);
+
+  // True if a new mount with the same options and cache may show this live tree. Blocks.
+  bool IsReusable();
 
  private:
   MountContext& context_;

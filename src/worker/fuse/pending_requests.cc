@@ -50,8 +50,8 @@ void PendingRequests::HandleRequest(const Request& request) {
   const std::optional<size_t> slot_index =
       admission == Admission::kRefuse ? std::nullopt : journal_.StoreRequest(request);
   if (!slot_index) {
-    call.CancelTasks();
-    return RefuseRequest(request);
+    if (call.TryCancelTasks()) RefuseRequest(request);  // Otherwise the task replies.
+    return;
   }
   if (admission == Admission::kQueue) return QueueRead(*slot_index, std::move(call));
   MutexLock lock(mutex_);
@@ -193,8 +193,7 @@ void PendingRequests::RunAttempt(const PendingPtr& pending) {
 void PendingRequests::CancelRequest(const PendingPtr& pending, std::initializer_list<State> states,
                                     CancelCause cause) {
   MutexLock lock(mutex_);
-  if (std::ranges::count(states, pending->state) == 0) return;
-  pending->call.CancelTasks();
+  if (std::ranges::count(states, pending->state) == 0 || !pending->call.TryCancelTasks()) return;
   // The lock keeps the continuation from releasing the slot before the reply.
   if (cause == CancelCause::kTimeout) {
     handler_.FailRequest(pending->request,

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <utility>
 #include <variant>
 
 #include "worker/client.h"
+#include "worker/fuse/cancellation.h"
 #include "worker/fuse/task_pool.h"
 
 namespace zenith {
@@ -21,16 +21,16 @@ class RequestContext {
   // Returns pending errors.
   const TreeReader& reader() const { return reader_; }
 
-  // LoadContext::AwaitTask in the queue of `kind` and the request's user. After CancelTasks, a
+  // LoadContext::AwaitTask in the queue of `kind` and the request's user. After TryCancelTasks, a
   // `function` that has not started does not run.
   template <typename Result>
   StatusOr<Result> AwaitTask(const std::string& name, TaskKind kind,
                              std::function<StatusOr<Result>()> function) {
-    if (is_cancelled_ == nullptr) is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
     return loads_->AwaitTask<Result>(
         name, std::bind_front(&TaskPool::TrySubmit, pool_, kind, user_id_),
-        [is_cancelled = is_cancelled_, function = std::move(function)] {
-          return *is_cancelled ? CancelledError("the request was cancelled") : function();
+        [cancellation = GetCancellation(), function = std::move(function)] {
+          return cancellation->IsCancelled() ? CancelledError("the request was cancelled")
+                                             : function();
         });
   }
   // AwaitTask for a function without a result.
@@ -50,8 +50,11 @@ class RequestContext {
     if (!pool_->TrySubmit(TaskKind::kDelay, user_id_, sleep)) sleep();
     return MakePendingError();
   }
-  void CancelTasks() {
-    if (is_cancelled_ != nullptr) *is_cancelled_ = true;
+  // Returns false if a task has committed to its effect. The request must then wait for that task.
+  bool TryCancelTasks() { return cancellation_ == nullptr || cancellation_->TryCancel(); }
+  std::shared_ptr<Cancellation> GetCancellation() {
+    if (cancellation_ == nullptr) cancellation_ = std::make_shared<Cancellation>();
+    return cancellation_;
   }
 
   // Forgets all outcomes, so that the next attempt repeats the loads that failed.
@@ -75,7 +78,7 @@ class RequestContext {
   Client* client_;
   TaskPool* pool_;
   uint32_t user_id_;
-  std::shared_ptr<std::atomic<bool>> is_cancelled_;  // Null until there is a task.
+  std::shared_ptr<Cancellation> cancellation_;  // Null until there is a task.
   std::shared_ptr<LoadContext> loads_ = LoadContext::Create();
   TreeReader reader_ = client_->MakeReader(*loads_);
   bool is_first_attempt_ = true;

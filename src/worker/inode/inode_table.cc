@@ -15,6 +15,8 @@ namespace {
 // the old revision, so the third is the first that is safe.
 constexpr int kSettlingRequestCount = 3;
 constexpr size_t kMaxAttributeRequestCounts = 65536;
+// A listing version that lasted this few switches is found almost as long by its first one.
+constexpr uint32_t kMaxUnrecordedVersionAge = 16;
 constexpr size_t kTypicalRecordBytes = 96;
 constexpr uint64_t kPageBytes = 4096;
 // After this many nodes, which take a few milliseconds, waiting requests get the mutex.
@@ -243,15 +245,16 @@ bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
   return !record.is_settling;
 }
 
-std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint32_t version,
-                                                        uint32_t version_mask) const {
+std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint16_t version) const {
   const MutexLock lock(mutex_);
   const NodeRecord& record = graph_.GetRecord(id);
-  uint32_t age = (storage_.sequence - version) & version_mask;
-  if (version == (record.listing_version & version_mask)) {
+  uint32_t age = static_cast<uint16_t>(storage_.sequence - version);
+  if (version == static_cast<uint16_t>(record.listing_version)) {
     age = 0;
-  } else if (version == (record.previous_listing_version & version_mask)) {
+  } else if (version == static_cast<uint16_t>(record.previous_listing_version)) {
     age = storage_.sequence - (record.listing_version - 1);
+  } else if (const auto last_sequence = last_listing_sequences_.Find({record.key, version})) {
+    age = storage_.sequence - *last_sequence;
   }
   // The oldest entry of the history is the one that the next switch overwrites.
   if (age >= NodeStorage::kHistorySize - 1 || age > storage_.sequence) return std::nullopt;
@@ -439,6 +442,10 @@ void InodeTable::MarkDirectoryChanged(NodeId id) {
   NodeRecord& record = graph_.GetRecord(id);
   record.is_settling = true;
   if (record.listing_version > storage_.sequence) return;
+  if (record.listing_version - record.previous_listing_version > kMaxUnrecordedVersionAge) {
+    last_listing_sequences_.Insert({record.key, record.previous_listing_version},
+                                   record.listing_version - 1, /*cost=*/1);
+  }
   record.previous_listing_version = record.listing_version;
   std::atomic_ref(record.listing_version).store(storage_.sequence + 1, std::memory_order_release);
 }

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "worker/inode/node_graph.h"
 
@@ -112,10 +113,9 @@ class InodeTable {
   // Returns true if the kernel may cache the attributes of `node` that are sent to `thread_id`.
   bool RecordAttributeRequest(const Node& node, uint32_t thread_id);
 
-  // Returns the revision in which live directory `id` had the listing of version `version`,
-  // compared under `version_mask`, or nullopt if that is too many switches ago.
-  std::optional<Revision> FindListingRevision(NodeId id, uint32_t version,
-                                              uint32_t version_mask) const;
+  // Returns the revision in which live directory `id` last had the listing whose version has the
+  // low 16 bits `version`, or nullopt if that is too many switches ago.
+  std::optional<Revision> FindListingRevision(NodeId id, uint16_t version) const;
 
   // Returns the revisions that nodes are read from, other than the live one.
   std::vector<Revision> ListRevisions() const;
@@ -170,6 +170,9 @@ class InodeTable {
   bool has_unlisted_path_node_ ABSL_GUARDED_BY(mutex_);  // See CommitSwitch.
   NodeGraph graph_ ABSL_GUARDED_BY(mutex_);
   bool is_caching_suspended_ ABSL_GUARDED_BY(mutex_) = false;
+  // By directory and listing version, the last sequence number of a version that its record no
+  // longer holds. Without an entry, the version's first sequence number serves.
+  mutable LruCache<std::pair<NodeKey, uint16_t>, uint32_t> last_listing_sequences_{16384};
   // By directory and thread, the GETATTR requests for settling directories since the last switch.
   absl::flat_hash_map<std::pair<NodeId, uint32_t>, int> attribute_request_counts_
       ABSL_GUARDED_BY(mutex_);

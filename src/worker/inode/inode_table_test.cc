@@ -137,8 +137,12 @@ TEST_F(InodeTableTest, PreviousListingIsFoundHoweverOldItIs) {
   for (size_t count = 0; count < 2 * NodeStorage::kHistorySize; ++count) RunSwitch(table, {}, {});
   const Revision last_unchanged = table.GetLiveRevision();
   RunSwitch(table, {}, {id});
-  EXPECT_EQ(table.FindListingRevision(id, 0, 0xffff), last_unchanged);
-  EXPECT_EQ(table.FindListingRevision(id, 5, 0xffff), std::nullopt);
+  EXPECT_EQ(table.FindListingRevision(id, 0), last_unchanged);
+  EXPECT_EQ(table.FindListingRevision(id, 5), std::nullopt);
+  for (int count = 0; count < 1000; ++count) RunSwitch(table, {}, {id});
+  EXPECT_EQ(table.FindListingRevision(id, 0), last_unchanged);
+  for (int count = 0; count < 30; ++count) RunSwitch(table, {}, {id});
+  EXPECT_EQ(table.FindListingRevision(id, 0), std::nullopt);
 }
 
 TEST_F(InodeTableTest, AbsentNamesAreBoundedAndReclaimed) {

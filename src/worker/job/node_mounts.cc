@@ -123,10 +123,10 @@ Status MakeOrphanError(const MountInfo& mount) {
 
 // Waits without a timeout for a daemon that does not answer: a slow one cannot be told from a
 // stopped one.
-StatusOr<uint64_t> SelectJobRevision(const std::string& mount_point) {
+StatusOr<uint64_t> SelectJobRevision(const std::string& mount_point, bool is_running_job) {
   StatusOr<uint64_t> revision;
   const auto is_answered = [&] {
-    revision = SelectRevision(mount_point, {});
+    revision = SelectRevision(mount_point, {.is_running_job = is_running_job});
     return revision.status().code() != StatusCode::kResourceExhausted;
   };
   PollUntil(is_answered, kBacklogTimeout, kBacklogRetryInterval);
@@ -148,7 +148,7 @@ StatusOr<MountTable> LoadMountTable() {
   return *std::move(table);
 }
 
-StatusOr<Pins> SelectNodeRevisions() {
+StatusOr<Pins> SelectNodeRevisions(bool is_running_job) {
   ZENITH_ASSIGN_OR_RETURN(MountTable table, LoadMountTable());
   const Automounts automounts = ListAutomounts(table);
   std::set<std::string> autofs_paths = automounts.mount_points;
@@ -169,7 +169,8 @@ StatusOr<Pins> SelectNodeRevisions() {
     if (!mount.is_zenith()) continue;
     mounted_paths.insert(mount.mount_point);
     if (IsReachableWholeMount(table, mount) && device_numbers.insert(mount.device_number).second) {
-      ZENITH_ASSIGN_OR_RETURN(pins[mount.mount_point], SelectJobRevision(mount.mount_point));
+      ZENITH_ASSIGN_OR_RETURN(pins[mount.mount_point],
+                              SelectJobRevision(mount.mount_point, is_running_job));
     }
   }
   for (const std::string& path : automounts.mount_points) {

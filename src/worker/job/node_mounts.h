@@ -17,7 +17,7 @@ StatusOr<MountTable> LoadMountTable();
 // mounted. Only an entry with `noauto` gets kNotMounted and a warning on standard error. An autofs
 // mount through which a live tree could arrive gets kNoRevision. Waits for a mount whose daemon
 // does not answer.
-StatusOr<Pins> SelectNodeRevisions();
+StatusOr<Pins> SelectNodeRevisions(bool is_running_job = false);
 
 // Returns the pin of one mount, and kNoRevision for each autofs mount through which its live tree
 // could arrive later. The entries that bind its directories are mounted first. Fails if a bind

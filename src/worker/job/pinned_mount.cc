@@ -118,6 +118,7 @@ StatusOr<uint64_t> SelectRevision(const std::string& mount_point,
   nlohmann::json request = {{"command", "pin"}};
   if (selector.number) request["revision"] = *selector.number;
   if (!selector.tag.empty()) request["tag"] = selector.tag;
+  if (selector.is_running_job) request["running_job"] = true;
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json reply, SendControlRequest(mount_point, request));
   if (const std::string warning = reply.value("warning", ""); !warning.empty())
     fmt::print(stderr, "zenith run: warning: {}\n", warning);

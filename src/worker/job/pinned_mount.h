@@ -15,6 +15,8 @@ namespace zenith {
 struct RevisionSelector {
   std::optional<uint64_t> number;
   std::string tag;
+  // The job has its revision already, so a tag that has withdrawn the mount's does not concern it.
+  bool is_running_job = false;
 };
 
 // Returns the number of the selected revision, whether or not the caller is pinned. Prints any

@@ -35,9 +35,12 @@ Duration GetDuration(const nlohmann::json& status, const char* key) {
 }
 
 std::string DescribeOriginAge(const nlohmann::json& status) {
-  return fmt::format("the origin has not vouched for revision {} in {:.0f} s",
-                     status.value("adopted_revision", uint64_t{0}),
-                     status.value("origin_age_seconds", 0.0));
+  if (status.contains("min_origin_age_seconds"))
+    return "the origin's last timestamp is ahead of this worker's clock, and has not advanced";
+  return fmt::format(
+      "the origin has not vouched for revision {} in {:.0f} s{}",
+      status.value("adopted_revision", uint64_t{0}), status.value("origin_age_seconds", 0.0),
+      status.value("has_timestamp", true) ? "" : ", and no source offers its timestamp");
 }
 
 Status CheckAge(const nlohmann::json& status, Duration max_age) {
@@ -49,7 +52,7 @@ Status CheckAge(const nlohmann::json& status, Duration max_age) {
   }
   const Freshness freshness{.age = GetDuration(status, "origin_age_seconds"),
                             .manifest_lifetime = GetDuration(status, "manifest_lifetime_seconds"),
-                            .has_timestamp = status.value("has_timestamp", false)};
+                            .is_age_known = !status.contains("min_origin_age_seconds")};
   if (freshness.IsWithin(max_age)) return OkStatus();
   return UnavailableError("{}; --max-age is {:.0f} s", DescribeOriginAge(status),
                           ToSeconds(max_age));

@@ -7,16 +7,16 @@ namespace {
 
 using std::chrono::seconds;
 
-// The maximum age if no source delivers timestamps. The last publish time is then the only signed
-// evidence, and a shorter limit would report a quiet repository as frozen.
-constexpr std::chrono::days kMaxAgeWithoutTimestamp{7};
+// The clocks may differ by this much without notice.
+constexpr seconds kMaxClockOffset{5};
+// A smaller advance may be the difference between two sources that are both cut off.
+constexpr seconds kMinAdvance{3};
 constexpr seconds kMaxRepresentableAge = std::chrono::years(100);
 
 }  // namespace
 
 bool Freshness::IsWithin(Duration max_age) const {
-  return age <= std::max(max_age, manifest_lifetime) ||
-         (!has_timestamp && age <= kMaxAgeWithoutTimestamp);
+  return is_age_known && age <= std::max(max_age, manifest_lifetime);
 }
 
 void FreshnessRecord::SetManifest(std::shared_ptr<const VerifiedManifest> manifest) {
@@ -39,8 +39,23 @@ void FreshnessRecord::SetVouchedTime(int64_t unix_seconds) {
   static Gauge& vouched_time = GetGauge("zenith_client_vouched_timestamp_seconds",
                                         "When the origin last vouched for the adopted revision.");
   vouched_time.Set(static_cast<double>(unix_seconds));
-  vouched_unix_seconds_ = unix_seconds;
   receive_time_ = GetMonotonicTime();
+  const auto get_difference = [](int64_t later, int64_t earlier) {
+    return std::clamp(seconds(later) - seconds(earlier), -kMaxRepresentableAge,
+                      kMaxRepresentableAge);
+  };
+  const seconds advance = get_difference(unix_seconds, first_unix_seconds_);
+  const Duration elapsed_time = receive_time_ - first_receive_time_;
+  const bool has_same_rate =
+      std::chrono::abs(advance - elapsed_time) <=
+      std::max(kMaxClockOffset, seconds(manifest_->manifest.lifetime_seconds));
+  if (!has_same_rate) {
+    first_unix_seconds_ = unix_seconds;
+    first_receive_time_ = receive_time_;
+  }
+  is_age_known_ = get_difference(unix_seconds, GetUnixSeconds()) <= kMaxClockOffset ||
+                  (has_same_rate && std::min<Duration>(advance, elapsed_time) >= kMinAdvance);
+  vouched_unix_seconds_ = unix_seconds;
 }
 
 Freshness FreshnessRecord::GetFreshness() const {
@@ -51,7 +66,8 @@ Freshness FreshnessRecord::GetFreshness() const {
   return {.vouched_unix_seconds = vouched_unix_seconds_,
           .age = std::max<Duration>(wall_clock_age, GetMonotonicTime() - receive_time_),
           .manifest_lifetime = seconds(manifest_->manifest.lifetime_seconds),
-          .has_timestamp = has_timestamp_};
+          .has_timestamp = has_timestamp_,
+          .is_age_known = is_age_known_};
 }
 
 }  // namespace zenith

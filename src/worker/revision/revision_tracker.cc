@@ -7,6 +7,7 @@
 #include "fetch/latest_manifest.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/index_lookup.h"
+#include "worker/revision/revision_floor.h"
 
 namespace zenith {
 namespace {
@@ -30,6 +31,10 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
 
 Status RevisionTracker::Start() {
   ZENITH_RETURN_IF_ERROR(AdoptFirstRevision());
+  // The first refresh accepts a cache's copy, which is all that a site has during an outage.
+  if (options_.needs_current_revision && GetLastContactTime() &&
+      fetcher_.sources().proxy_count() > 0)
+    Refresh(/*bypass_cache=*/true).IgnoreError();
   const MutexLock lock(mutex_);
   signers_ = options_.signers != nullptr ? options_.signers : &own_signers_;
   // A daemon that keeps no history may have put a voided revision in the live tree. The adopted
@@ -197,6 +202,8 @@ Status RevisionTracker::SaveManifest(const VerifiedManifest& manifest) {
   }
   FollowPublishedReplicas(manifest);
   Status status = trust_store_.Save(manifest);
+  if (status.ok() && options_.floor != nullptr && options_.tag.empty())
+    options_.floor->RecordRevision(manifest.manifest.revision, manifest);
   const MutexLock lock(mutex_);
   pending_write_failure_ = {};
   return status;
@@ -227,6 +234,12 @@ std::shared_ptr<const VerifiedManifest> RevisionTracker::GetManifest() const {
 }
 
 Revision RevisionTracker::GetRevision() const { return MakeRevision(GetManifest()->manifest); }
+
+StatusOr<uint64_t> RevisionTracker::LoadRecordedNumber() {
+  const MutexLock lock(adoption_mutex_);
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<VerifiedManifest> record, trust_store_.Load());
+  return record ? record->manifest.revision : 0;
+}
 
 std::optional<MonotonicTime> RevisionTracker::GetLastContactTime() const {
   const MutexLock lock(mutex_);

@@ -35,6 +35,8 @@ class RevisionTracker {
 
   std::shared_ptr<const VerifiedManifest> GetManifest() const;
   Revision GetRevision() const;
+  // Returns the highest number in the cache directory, which other mounts may share. Blocks.
+  StatusOr<uint64_t> LoadRecordedNumber();
   // When a replica last sent a trusted manifest; never, if the client has been offline throughout.
   std::optional<MonotonicTime> GetLastContactTime() const;
   // True if that was within the manifest lifetime.

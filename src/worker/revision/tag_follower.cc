@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "worker/revision/index_lookup.h"
+#include "worker/revision/revision_floor.h"
 
 namespace zenith {
 
@@ -14,7 +15,14 @@ Status TagFollower::Start() {
       ComputeHash(tracker_.GetManifest()->manifest.repository_name + "/" + options_.tag));
   ZENITH_RETURN_IF_ERROR(LoadRecord());
   const bool is_offline = !tracker_.GetLastContactTime();
-  if (options_.start_from_record || (is_offline && GetRevision().number != 0)) return OkStatus();
+  if (options_.start_from_record || (is_offline && GetRevision().number != 0)) {
+    // No job may start on a withdrawn revision before the first Update.
+    const auto tagged =
+        LookUpTag(catalogs_.local_reader(), tracker_.GetManifest()->manifest, options_.tag);
+    const MutexLock lock(mutex_);
+    if (tagged.ok()) tagged_revision_ = tagged;
+    return OkStatus();
+  }
   Update(/*may_advance=*/true);
   if (!NeedsUpdate() && GetRevision().number != 0) UpdateRoot().IgnoreError();
   return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
@@ -28,9 +36,8 @@ Status TagFollower::LoadRecord() {
        CompareManifests(*tracker_.GetManifest(), *record) == ManifestOrder::kVoidsCurrent)) {
     return RemoveRecordedNumbersBelow(UINT64_MAX);
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListRecordedNumbers());
-  if (numbers.empty()) return OkStatus();
-  const uint64_t number = std::ranges::max(numbers);
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t number, LoadRecordedNumber());
+  if (number == 0) return OkStatus();
   const auto revision = LookUpRevision(catalogs_.local_reader(), record->manifest, number);
   const MutexLock lock(mutex_);
   recorded_number_ = number;
@@ -39,7 +46,7 @@ Status TagFollower::LoadRecord() {
   return OkStatus();
 }
 
-void TagFollower::Update(bool may_advance) {
+std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   const MutexLock update_lock(update_mutex_);
   const ManifestPtr manifest = tracker_.GetManifest();
   const TreeReader& reader = catalogs_.blocking_reader();
@@ -47,6 +54,8 @@ void TagFollower::Update(bool may_advance) {
   MutexLock lock(mutex_);
   const uint64_t recorded_number = recorded_number_;
   const uint64_t followed_number = revision_.number;
+  // Before Advance, which would otherwise make the previous result look like a tag that went back.
+  if (tagged.ok()) tagged_revision_ = tagged;
   lock.unlock();
 
   StatusOr<Revision> next = tagged;
@@ -54,13 +63,30 @@ void TagFollower::Update(bool may_advance) {
       tagged.value_or(Revision()).number < recorded_number) {
     next = LookUpRevision(reader, manifest->manifest, recorded_number);
   }
-  if (may_advance && next.ok() && next->number > followed_number && !FindVoidedRevision()) {
+  const bool has_step = next.ok() && next->number > followed_number && !FindVoidedRevision();
+  if (has_step && may_advance) {
     if (const Status status = Advance(manifest, *next); !status.ok())
       tagged = UnavailableError("{}", status);
   }
   const MutexLock result_lock(mutex_);
   updated_manifest_ = IsConclusive(tagged.status()) ? manifest : nullptr;
-  tagged_revision_ = std::move(tagged);
+  // An outage does not undo the withdrawal of a revision.
+  const bool is_withdrawn =
+      tagged_revision_ && tagged_revision_->ok() && (*tagged_revision_)->number < recorded_number_;
+  if (updated_manifest_ != nullptr || !is_withdrawn) tagged_revision_ = std::move(tagged);
+  if (!has_step || may_advance) return std::nullopt;
+  return Step{manifest, *next};
+}
+
+Status TagFollower::ApplyStep(const Step& step) {
+  const MutexLock update_lock(update_mutex_);
+  if (step.revision.number <= GetRevision().number) return OkStatus();
+  return Advance(step.manifest, step.revision);
+}
+
+StatusOr<uint64_t> TagFollower::LoadRecordedNumber() const {
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListRecordedNumbers());
+  return numbers.empty() ? 0 : std::ranges::max(numbers);
 }
 
 Status TagFollower::UpdateRoot() {
@@ -80,6 +106,7 @@ Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revisio
   ZENITH_RETURN_IF_ERROR(file_system.OpenFile(path, OpenMode::kReadWrite).status());
   ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
   ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(options_.cache_directory));
+  if (options_.floor != nullptr) options_.floor->RecordRevision(revision.number, *manifest);
   RemoveRecordedNumbersBelow(revision.number).IgnoreError();
   tracker_.revision_log().AddRevision(revision, manifest);
   LogInfo("following tag {} to revision {}", Quote(options_.tag), revision.number);
@@ -104,11 +131,13 @@ bool TagFollower::NeedsUpdate() const {
 Status TagFollower::CheckTag(uint64_t live_number) const {
   const MutexLock lock(mutex_);
   if (!tagged_revision_) return OkStatus();
-  Status status = tagged_revision_->status();
+  Status status =
+      tagged_revision_->ok() ? OkStatus() : UnavailableError("{}", tagged_revision_->status());
   if (const uint64_t min_number = std::max(recorded_number_, live_number);
       status.ok() && (*tagged_revision_)->number < min_number) {
-    status = FailedPreconditionError("it names revision {}, and a mount never goes back from {}",
-                                     (*tagged_revision_)->number, min_number);
+    status = absl::OutOfRangeError(
+        fmt::format("it names revision {}, and a mount never goes back from {}",
+                    (*tagged_revision_)->number, min_number));
   }
   return AddContext(status, "cannot follow tag " + Quote(options_.tag));
 }

@@ -15,20 +15,31 @@ namespace zenith {
 // index serves an offline start, and an empty file whose name is the revision number. Thread-safe.
 class TagFollower {
  public:
+  // A revision to follow, and the manifest that names it.
+  struct Step {
+    std::shared_ptr<const VerifiedManifest> manifest;
+    Revision revision;
+  };
+
   TagFollower(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs)
       : options_(options), tracker_(tracker), catalogs_(catalogs) {}
 
   // Call once, after RevisionTracker::Start. Fails if there is no revision to follow, unless
   // `start_from_record` is set; GetRevision may then return number 0.
   Status Start();
-  // Resolves the tag in the adopted manifest. Blocks. CheckTag reports a failure.
-  void Update(bool may_advance);
+  // Resolves the tag in the adopted manifest. Blocks. CheckTag reports a failure. Without
+  // `may_advance`, it returns the step that it would have applied.
+  std::optional<Step> Update(bool may_advance);
+  // Does nothing if the followed revision has reached that of `step`. Blocks.
+  Status ApplyStep(const Step& step);
+  // Returns the highest number that a mount of the cache directory has followed the tag to.
+  StatusOr<uint64_t> LoadRecordedNumber() const;
 
   Revision GetRevision() const;
   // True until an Update has succeeded for the adopted manifest.
   bool NeedsUpdate() const;
-  // An error if the last Update failed, or found the tag absent, below the followed revision or
-  // below `live_number`.
+  // An error if the last Update failed, or found the tag absent. It is kOutOfRange if the tag is
+  // below the followed revision or below `live_number`.
   Status CheckTag(uint64_t live_number) const;
   // Returns the followed number if a key revocation has voided its manifest.
   std::optional<uint64_t> FindVoidedRevision() const;
@@ -50,7 +61,7 @@ class TagFollower {
   RevisionTracker& tracker_;
   CatalogStore& catalogs_;
   std::string directory_;  // Set by Start.
-  Mutex update_mutex_;     // Serializes Update.
+  Mutex update_mutex_;     // Serializes Update and ApplyStep.
 
   mutable Mutex mutex_;  // Never held across I/O.
   uint64_t recorded_number_ ABSL_GUARDED_BY(mutex_) = 0;

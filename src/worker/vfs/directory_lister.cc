@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "worker/vfs/listing_cookie.h"
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
@@ -65,14 +64,10 @@ class ListingReply {
   std::string bytes_;
 };
 
-// Returns the directory that `cookie` lists, or null if that listing is no longer known.
-StatusOr<EntryPtr> FindListedDirectory(const MountContext& context, const Node& node,
-                                       ListingCookie cookie, RequestContext& call) {
-  std::optional<Revision> revision = node.revision;
-  if (node.is_live() && !cookie.HasVersion(node.listing_version)) {
-    revision = context.table().FindListingRevision(node.id, cookie.version, cookie.version_mask);
-    if (!revision) return nullptr;
-  }
+// Returns null if `revision` is nullopt, or lacks the directory.
+StatusOr<EntryPtr> FindListedDirectory(const Node& node, const std::optional<Revision>& revision,
+                                       RequestContext& call) {
+  if (!revision) return nullptr;
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry,
                           TreeView(call.reader(), *revision, node.is_live()).FindEntry(node.path));
   return entry != nullptr && entry->is_directory() ? std::move(entry) : nullptr;
@@ -133,17 +128,33 @@ ListingCookie::Format ChooseCookieFormat(const Node& node, const Entry& director
 
 }  // namespace
 
+std::optional<Revision> DirectoryLister::FindListedRevision(const Node& node,
+                                                            const ListingCookie& cookie) const {
+  if (!node.is_live() || cookie.HasVersion(node.listing_version)) return node.revision;
+  if (cookie.nonce == 0) return context_.table().FindListingRevision(node.id, cookie.version);
+  // A compact offset has only as many bits as the history needs, so an older listing would get the
+  // sequence number of a later revision.
+  const uint32_t sequence =
+      node.sequence - ((node.sequence - cookie.version) & cookie.version_mask);
+  if (sequence > first_sequence_ && !nonce_listings_.Contains({node.id, sequence}))
+    return std::nullopt;
+  return context_.table().FindLiveRevision(sequence);
+}
+
 Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
                                       RequestContext& call) {
   const auto argument = request.GetArgument<fuse_read_in>();
   auto cookie = ListingCookie::Decode(argument.offset, node.is_live());
   const bool is_start = cookie.index == 0;
   if (is_start) cookie = {.version = node.listing_version & ListingCookie::kFullVersionMask};
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, FindListedDirectory(context_, node, cookie, call));
-  if (is_start && directory == nullptr) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr directory,
+                          FindListedDirectory(node, FindListedRevision(node, cookie), call));
+  uint32_t sequence = node.sequence;
+  if (is_start && directory == nullptr && node.is_live()) {
     // The directory was opened before a switch removed it.
-    cookie.version = node.previous_listing_version & ListingCookie::kFullVersionMask;
-    ZENITH_ASSIGN_OR_RETURN(directory, FindListedDirectory(context_, node, cookie, call));
+    sequence = node.listing_version - 1;
+    ZENITH_ASSIGN_OR_RETURN(
+        directory, FindListedDirectory(node, context_.table().FindLiveRevision(sequence), call));
   }
   if (directory == nullptr) {
     context_.channel().SendError(request, ESTALE);
@@ -153,10 +164,14 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
     context_.ObserveAccess(request, call,
                            MakeAccess(Access::Kind::kListing, request, node, directory));
   }
-  const bool is_current =
-      !node.is_live() || (!node.is_switching && cookie.HasVersion(node.listing_version));
+  const bool is_current = !node.is_live() || (!node.is_switching && sequence == node.sequence &&
+                                              cookie.HasVersion(node.listing_version));
   if (is_start) cookie.format = ChooseCookieFormat(node, *directory);
-  if (is_start && !is_current) cookie.nonce = 1 + next_nonce_++ % ListingCookie::kMaxNonce;
+  if (is_start && !is_current) {
+    cookie.nonce = 1 + next_nonce_++ % ListingCookie::kMaxNonce;
+    cookie.version = sequence & ListingCookie::kFullVersionMask;
+    nonce_listings_.Insert({node.id, sequence}, {}, /*cost=*/1);
+  }
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
   const bool adds_lookups = has_attributes && is_current &&

@@ -1,5 +1,7 @@
 #include "worker/vfs/file_reader.h"
 
+#include <fcntl.h>
+
 #include <memory>
 
 #include "worker/content/file_reader.h"
@@ -121,6 +123,12 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
     context.preloader().ObserveRead(node, request.GetArgument<fuse_read_in>());
     if (!is_preload) context.listing_preloader().ObserveRead();
     context.ObserveAccess(request, call, read);
+  }
+  // `zenith prefetch` reads with O_DIRECT, and relies on the disk cache afterwards.
+  if ((request.GetArgument<fuse_read_in>().flags & O_DIRECT) != 0) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_stored,
+                            context.client().TryStoreBlocks(read, call.loads()));
+    if (!is_stored) return call.DelayNextAttempt(vfs_tuning::kCacheWriteRetryDelay);
   }
   const auto buffer = std::make_unique_for_overwrite<char[]>(read.length);  // NOLINT(*-c-arrays)
   ZENITH_RETURN_IF_ERROR(context.client().Read(read, {buffer.get(), read.length}, call.loads()));

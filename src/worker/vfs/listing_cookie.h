@@ -23,7 +23,7 @@ struct ListingCookie {
   uint64_t Encode() const;
 
   bool HasVersion(uint32_t listing_version) const {
-    return version == (listing_version & version_mask);
+    return nonce == 0 && version == (listing_version & version_mask);
   }
 
   Format format = Format::kWide;
@@ -33,7 +33,9 @@ struct ListingCookie {
   // Not 0 if the kernel must not keep the listing. The kernel caches a chain of matching cookies,
   // so the value keeps two such listings from completing each other's chain.
   uint32_t nonce = 0;
-  uint32_t version = 0;  // The bits of the directory's listing version under `version_mask`.
+  // The bits under `version_mask` of the directory's listing version or, with a nonce, of the
+  // sequence number of the listed revision.
+  uint32_t version = 0;
   uint32_t version_mask = kFullVersionMask;
 };
 

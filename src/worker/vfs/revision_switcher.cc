@@ -7,18 +7,18 @@
 
 namespace zenith {
 
-Status RevisionSwitcher::SwitchTo(const Revision& next,
-                                  const std::function<void()>& on_invalidated) {
+Status RevisionSwitcher::SwitchTo(const Revision& next, const SwitchHooks& hooks) {
   Status status;
   RunExclusively([&] {
     const Revision live = context_.table().GetLiveRevision();
     status = context_.client().CheckRevocations();
     if (status.ok() && next.number > live.number) {
       status =
-          AddContext(RunSwitch(live, next, on_invalidated),
+          AddContext(RunSwitch(live, next, hooks),
                      fmt::format("cannot switch from revision {} to {}", live.number, next.number));
       walks_.EndSwitch();
     }
+    if (absl::IsCancelled(status)) return LogInfo("{}", status);
     if (!status.ok())
       GetCounter("zenith_mount_switch_failures_total", "Switches that failed.").Increment();
     const MutexLock lock(outcome_mutex_);
@@ -41,16 +41,17 @@ Status RevisionSwitcher::GetLastOutcome() const {
 }
 
 Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next,
-                                   const std::function<void()>& on_invalidated) {
+                                   const SwitchHooks& hooks) {
   const MonotonicTime start_time = GetMonotonicTime();
   // This plan only fetches the catalogs, so that caching is not suspended for a network round trip.
   ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, vfs_tuning::kMaxCatalogFetchThreads).status());
+  if (hooks.on_fetched) ZENITH_RETURN_IF_ERROR(hooks.on_fetched());
   walks_.BeginSwitch(next);
   context_.table().SuspendCaching();
   ZENITH_ASSIGN_OR_RETURN(const SwitchPlan plan, PlanSwitch(context_, next, /*max_threads=*/1));
   walks_.WaitForReplies(plan.changed_directory_ids);
   ZENITH_RETURN_IF_ERROR(ApplySwitchPlan(context_, plan));
-  if (on_invalidated) on_invalidated();
+  if (hooks.on_invalidated) ZENITH_RETURN_IF_ERROR(hooks.on_invalidated());
   walks_.CommitSwitch(plan.changed_links, [&] {
     return context_.table().CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids) ||
            plan.affects_walks;

@@ -6,6 +6,12 @@
 
 namespace zenith {
 
+// Either may be empty. An error ends the switch, which for kCancelled is not recorded as a failure.
+struct SwitchHooks {
+  std::function<Status()> on_fetched;      // Runs before the first phase.
+  std::function<Status()> on_invalidated;  // Runs between the two phases.
+};
+
 // Moves the live tree to a newer revision, atomically for every path walk, listing and open file.
 //
 // First, replies stop being cacheable and the kernel forgets all that differs, while every answer
@@ -16,9 +22,8 @@ class RevisionSwitcher {
   RevisionSwitcher(MountContext* context, WalkGuard* walks) : context_(*context), walks_(*walks) {}
 
   // Does nothing unless `next` is newer than the live revision. Waits for lookups and listings in
-  // progress, so it must not be called while answering one. `on_invalidated` runs between the
-  // two phases.
-  Status SwitchTo(const Revision& next, const std::function<void()>& on_invalidated = nullptr);
+  // progress, so it must not be called while answering one.
+  Status SwitchTo(const Revision& next, const SwitchHooks& hooks = {});
 
   // Runs `function` while no switch is running and no node ID is reused.
   void RunExclusively(const std::function<void()>& function);
@@ -27,8 +32,7 @@ class RevisionSwitcher {
   Status GetLastOutcome() const;
 
  private:
-  Status RunSwitch(const Revision& live, const Revision& next,
-                   const std::function<void()>& on_invalidated);
+  Status RunSwitch(const Revision& live, const Revision& next, const SwitchHooks& hooks);
 
   MountContext& context_;
   WalkGuard& walks_;

@@ -1,3 +1,4 @@
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -93,6 +94,63 @@ TEST_F(RevisionSwitchTest, ListingFinishesInTheRevisionInWhichItBegan) {
   }
 }
 
+TEST_F(RevisionSwitchTest, ListingThatBeginsDuringSwitchNeverContinuesInAnotherRevision) {
+  const FakeTree old_tree = MakeFiles("d/old", 500);
+  Mount(old_tree);
+  const std::array directories = {OpenPath("d"), OpenPath("d")};
+  std::array<std::multiset<std::string>, 2> names;
+  const auto repeat_switch = [&](size_t count) {
+    for (Revision next = mount_->server().table().GetLiveRevision(); count > 0; --count) {
+      ++next.number;
+      ASSERT_OK(mount_->server().switcher().SwitchTo(next));
+    }
+  };
+  // The old and the new listing version then have the same low bits.
+  repeat_switch(NodeStorage::kHistorySize - 1);
+  Revision next = client_.Publish(MakeFiles("d/new", 500));
+  next.number = GetLiveRevision() + 1;
+  const auto begin_listings = [&] {
+    for (const size_t index : {0, 1}) ReadDirectoryBatch(directories[index], names[index]);
+    return OkStatus();
+  };
+  ASSERT_OK(mount_->server().switcher().SwitchTo(next, {.on_invalidated = begin_listings}));
+  while (ReadDirectoryBatch(directories[0], names[0])) {
+  }
+  EXPECT_THAT(names[0], testing::ElementsAreArray(GetNames(old_tree)));
+
+  repeat_switch(NodeStorage::kHistorySize);
+  std::array<char, 4096> buffer{};
+  EXPECT_EQ(getdents64(directories[1].get(), buffer.data(), buffer.size()), -1);
+  EXPECT_EQ(errno, ESTALE);
+}
+
+TEST_F(RevisionSwitchTest, OpenDirectoryKeepsItsAttributesAfterItsRemoval) {
+  Mount({});
+  SwitchTo({{"d/file", ""}}, /*directory_mtime_seconds=*/7);
+  const FileDescriptor directory = OpenPath("d");
+  SwitchTo({});
+  struct stat attributes = {};
+  ASSERT_EQ(fstat(directory.get(), &attributes), 0) << strerrorname_np(errno);
+  EXPECT_EQ(attributes.st_mtime, 7);
+  EXPECT_EQ(fstatat(directory.get(), ".", &attributes, 0), -1);
+  EXPECT_EQ(ReadRelativePath(directory, "file"), "ENOENT");
+  EXPECT_EQ(ReadPath("d"), "ENOENT");
+}
+
+TEST_F(RevisionSwitchTest, CancelledSwitchLeavesTheOldRevisionAndNoFailure) {
+  Mount({{"d/file", "old"}});
+  EXPECT_EQ(ReadPath("d/file"), "old");
+  const Revision next = client_.Publish({{"d/file", "new"}});
+  const auto cancel = [] { return CancelledError("cancelled"); };
+  for (const SwitchHooks& hooks : {SwitchHooks{.on_fetched = cancel}, {.on_invalidated = cancel}}) {
+    EXPECT_FALSE(mount_->server().switcher().SwitchTo(next, hooks).ok());
+    EXPECT_EQ(ReadPath("d/file"), "old");
+    EXPECT_OK(mount_->server().CheckHealth());
+  }
+  ASSERT_OK(mount_->server().switcher().SwitchTo(next));
+  EXPECT_EQ(ReadPath("d/file"), "new");
+}
+
 TEST_F(RevisionSwitchTest, OldListingIsNotCutShortByNewOneThatEndsAtPageBoundary) {
   Mount(MakeFiles("d/old", 500));
   ListPath("d");
@@ -115,8 +173,9 @@ TEST_F(RevisionSwitchTest, NothingThatIsReadDuringSwitchStaysCached) {
     const auto seen =
         std::tuple(ReadPath("d/changed"), ReadPath("d/new"), ReadPath("d/old"), ListPath("d"));
     EXPECT_THAT(seen, testing::FieldsAre("one", "ENOENT", "old", ElementsAre("changed", "old")));
+    return OkStatus();
   };
-  ASSERT_OK(mount_->server().switcher().SwitchTo(next, read_old_revision));
+  ASSERT_OK(mount_->server().switcher().SwitchTo(next, {.on_invalidated = read_old_revision}));
   EXPECT_THAT(ListPath("d"), ElementsAre("changed", "new"));
   EXPECT_EQ(ReadPath("d/changed"), "two");
   EXPECT_EQ(ReadPath("d/new"), "new");

@@ -44,6 +44,9 @@ inline constexpr uint32_t kMaxPastLiveRevisionCount = 64;
 // The revisions for which one request loads catalogs or blocks at the same time.
 inline constexpr size_t kMaxPendingRevisionCount = 64;
 
+// A direct read that waits for the disk cache's backlog checks it this often.
+inline constexpr Duration kCacheWriteRetryDelay = 10ms;
+
 // The kernel's caches.
 
 // The lifetime of a negative dentry on a kernel that cannot invalidate it. A switch waits this

@@ -150,8 +150,34 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
   return true;
 }
 
-bool WalkGuard::TrySendDirectoryAttributes(const Request& request, const Node& node,
-                                           const EntryPtr& directory) {
+// An open directory outlives its removal like an open file: opendir(3) is open and then fstat.
+StatusOr<bool> WalkGuard::TrySendRemovedAttributes(const Request& request, const Node& node,
+                                                   const EntryPtr& obstacle,
+                                                   const RequestContext& call) {
+  const SystemCallKind kind = node.is_live() && !IsAnonymousRequest(request.header())
+                                  ? ReadSystemCallKind(request.header().pid, node.inode_number)
+                                  : SystemCallKind::kUnknown;
+  if (kind == SystemCallKind::kNotBlocked) return false;
+  const std::optional<Revision> revision =
+      kind == SystemCallKind::kDescriptor
+          ? context_.table().FindLiveRevision(node.listing_version - 1)
+          : std::nullopt;
+  if (revision) {
+    const StatusOr<EntryPtr> removed =
+        context_.GetTreeView(call.reader(), *revision, /*is_live=*/true).FindEntry(node.path);
+    if (IsPending(removed.status())) return removed.status();
+    if (removed.ok() && IsDirectory(removed->get())) {
+      SendDirectoryAttributes(request, node, **removed, /*may_cache=*/false);
+      return true;
+    }
+  }
+  SendRemovedDirectoryError(request, obstacle);
+  return true;
+}
+
+StatusOr<bool> WalkGuard::TrySendDirectoryAttributes(const Request& request, const Node& node,
+                                                     const EntryPtr& directory,
+                                                     const RequestContext& call) {
   const bool is_removed = !IsDirectory(directory.get());
   const EntryChanges changes = is_removed
                                    ? EntryChanges{node.sequence, node.sequence, node.sequence}
@@ -172,10 +198,7 @@ bool WalkGuard::TrySendDirectoryAttributes(const Request& request, const Node& n
       return true;
     }
   }
-  if (is_removed) {
-    SendRemovedDirectoryError(request, directory);
-    return true;
-  }
+  if (is_removed) return TrySendRemovedAttributes(request, node, directory, call);
   const bool may_cache = context_.table().RecordAttributeRequest(node, request.header().pid) &&
                          changes.attribute_sequence == 0 && !tracker_.IsRestartDirectory(node.id);
   SendDirectoryAttributes(request, node, *directory, may_cache);

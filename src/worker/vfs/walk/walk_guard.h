@@ -43,15 +43,15 @@ class WalkGuard {
     barrier_.ObserveRequest(request);
   }
 
-  // These answer a LOOKUP, and a GETATTR of a directory, without a fetch. If they return false,
-  // they have sent nothing, and the request must be handled from the start after kWalkRetryDelay.
+  // These answer a LOOKUP, and a GETATTR of a directory. If they return false, they have sent
+  // nothing, and the request must be handled from the start after kWalkRetryDelay.
   //
   // `directory` is the result of TreeView::FindDirectoryOrObstacle for the node of `request`, and
   // `entry` is the child that the LOOKUP names, or null.
   StatusOr<bool> TrySendLookupReply(const Request& request, const Node& parent,
                                     const EntryPtr& directory, const EntryPtr& entry);
-  bool TrySendDirectoryAttributes(const Request& request, const Node& node,
-                                  const EntryPtr& directory);
+  StatusOr<bool> TrySendDirectoryAttributes(const Request& request, const Node& node,
+                                            const EntryPtr& directory, const RequestContext& call);
 
   // Counts a lookup of `entry`, a child of `parent`, and returns its part of a READDIRPLUS reply.
   // The node ID is 0 if the inode table is full.
@@ -90,6 +90,8 @@ class WalkGuard {
   void SendRemovedDirectoryError(const Request& request, const EntryPtr& obstacle);
   void SendDirectoryAttributes(const Request& request, const Node& node, const Entry& directory,
                                bool may_cache);
+  StatusOr<bool> TrySendRemovedAttributes(const Request& request, const Node& node,
+                                          const EntryPtr& obstacle, const RequestContext& call);
   bool PassLinkGate(const Request& request, const Node& parent, const Entry& link);
   bool IsUntrackedOldWalk(const Request& request, const Node& parent);
 

@@ -1,0 +1,39 @@
+# Z34: A listing mixes two revisions, or fails after two switches
+
+## Found
+
+A model found it with `listing_mixes_two_revisions` and `listing_of_old_directory_fails` (mount).
+
+## Symptom
+
+A listing that began during a switch had names of both revisions. A listing of a directory that had been unchanged for 1,023 switches failed
+with `ESTALE` after two more.
+
+## Cause
+
+An offset names the switch at which its directory last changed. With a nonce it has only 10 bits of that, which can match the next version.
+And once two changes had replaced that version in the record, its age was counted from its first switch instead of its last.
+
+## Fix
+
+An offset with a nonce has the sequence number of the listed revision, which is resolved by age alone. The daemon remembers for which
+directories and sequence numbers it has begun such listings, so one that is 1,024 switches old gets `ESTALE` and no later revision.
+
+The inode table remembers the last switch of the 16,384 latest replaced versions that had lasted over 16 switches.
+
+## Failed attempts
+
+Wider offsets were rejected, because they fail 32-bit programs and need a new `kSharedStateVersion`.
+
+## Cost
+
+Up to about 3 MB. Both maps are lost with the daemon, so a listing of a long unchanged directory that spans two changes and a reload still
+gets `ESTALE`.
+
+Two ambiguities remain, and neither was reproduced: a directory whose inode the kernel has kept for exactly 65,536 switches between two
+changes, and a listing that began during a switch and continues both a reload and 1,024 switches later.
+
+## Tests
+
+`RevisionSwitchTest.ListingThatBeginsDuringSwitchNeverContinuesInAnotherRevision` and `InodeTableTest.PreviousListingIsFoundHoweverOldItIs`.
+Both scripts pass.

@@ -1,0 +1,75 @@
+#include "worker/daemon/reload_check.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "fetch/latest_manifest.h"
+#include "worker/privilege/broker_client.h"
+#include "worker/revision/index_lookup.h"
+#include "worker/revision/trust_store.h"
+
+namespace zenith {
+namespace {
+
+Status MakeFixedOptionError(std::string_view description) {
+  return FailedPreconditionError("{} of a running mount cannot change; unmount and mount again",
+                                 description);
+}
+
+// Another root key is accepted if it vouches for the recorded manifest, as after a rotation. If the
+// mount's inputs are unknown, that record also shows that the cache directory is the mount's.
+Status CheckRepository(const ClientOptions& options, const MountInputs& current) {
+  const bool is_known = !current.trusted_root.empty();
+  std::error_code error;
+  if (is_known && current.cache_directory != options.cache_directory &&
+      !std::filesystem::equivalent(current.cache_directory, options.cache_directory, error)) {
+    return MakeFixedOptionError("--cache");
+  }
+  if (current.trusted_root == options.trusted_root.ToHex()) return OkStatus();
+  const auto file_system = MakeCacheFileSystem(options.cache_directory);
+  const TrustStore store(*file_system, options.cache_directory + "/trust",
+                         PublicKey::FromHex(current.trusted_root).value_or(options.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<VerifiedManifest> record, store.Load());
+  if (record && DecodeTrustRecord(EncodeTrustRecord(*record), options.trusted_root).ok())
+    return OkStatus();
+  return MakeFixedOptionError(is_known ? "the repository in --trust" : "--trust or --cache");
+}
+
+Status CheckSources(const ClientOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options.fetch));
+  ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest latest,
+                          FetchLatestManifest(*fetcher, options.trusted_root));
+  if (options.tag.empty()) return OkStatus();
+  const TreeReader reader([&](const ObjectRef& object) { return fetcher->GetObject(object); });
+  return LookUpTag(reader, latest.manifest, options.tag).status();
+}
+
+}  // namespace
+
+MountInputs DescribeInputs(const ClientOptions& options) {
+  const FetcherOptions& fetch = options.fetch;
+  const std::string sources = fmt::format(
+      "{} {} {} {} {}", fmt::join(fetch.replica_urls, ","), fmt::join(fetch.proxy_urls, ","),
+      fmt::join(fetch.backup_proxy_urls, ","), fetch.allow_direct, options.tag);
+  return {.trusted_root = options.trusted_root.ToHex(),
+          .cache_directory = options.cache_directory,
+          .source_digest = ComputeHash(sources).ToHex()};
+}
+
+Status CheckReload(const ClientOptions& client, const VariantLinks& variants,
+                   const Identity& identity, const Handover& handover, const SharedState& state) {
+  // The trees of running jobs share their symlinks with the live tree.
+  if (variants.ComputeDigest() != state.variant_digest) return MakeFixedOptionError("--variant");
+  const MountInputs& current = handover.inputs;
+  ZENITH_RETURN_IF_ERROR(CheckRepository(client, current));
+  // Unchanged sources need not answer, so that an upgrade works during an outage.
+  if (!handover.is_trial || current.source_digest.empty() ||
+      current.source_digest == DescribeInputs(client).source_digest) {
+    return OkStatus();
+  }
+  ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
+  return AddContext(CheckSources(client), "the new URL, proxy or tag does not work");
+}
+
+}  // namespace zenith

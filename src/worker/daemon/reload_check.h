@@ -1,0 +1,19 @@
+// Decides whether the options of a reload can serve a running mount.
+#pragma once
+
+#include "worker/daemon/handover.h"
+#include "worker/daemon/mount_server.h"
+#include "worker/privilege/credentials.h"
+
+namespace zenith {
+
+// Returns the inputs of a mount with `options`, except the text of its configuration file.
+MountInputs DescribeInputs(const ClientOptions& options);
+
+// Fails if `client` or `variants` would change the repository, the cache or the variant symlinks of
+// the mount that `handover` and `state` describe. In a trial, it also fails if changed sources or a
+// changed tag do not work; it then drops the privileges of the process to `identity`.
+Status CheckReload(const ClientOptions& client, const VariantLinks& variants,
+                   const Identity& identity, const Handover& handover, const SharedState& state);
+
+}  // namespace zenith

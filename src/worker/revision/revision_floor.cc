@@ -1,0 +1,92 @@
+#include "worker/revision/revision_floor.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/confined_file_system.h"
+#include "base/logging.h"
+#include "base/text.h"
+
+namespace zenith {
+namespace {
+
+// A record has the number, the revision and signing key of the manifest that named it, and a
+// checksum. It has a fixed size below this, so a power loss leaves the old record or the new.
+constexpr size_t kSectorBytes = 512;
+
+std::string FormatRecord(uint64_t number, const Manifest& manifest) {
+  const std::string text =
+      fmt::format("{:020} {:020} {}", number, manifest.revision, manifest.signing_key.ToHex());
+  return fmt::format("{} {}\n", text, ComputeHash(text));
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe): called before any thread starts.
+StatusOr<std::string> FindStateDirectory() {
+  if (const char* path = std::getenv("XDG_STATE_HOME"); path != nullptr && path[0] == '/')
+    return fmt::format("{}/zenith-mount", path);
+  if (geteuid() == 0) return "/var/lib/zenith-mount";
+  if (const char* path = std::getenv("HOME"); path != nullptr && path[0] == '/')
+    return fmt::format("{}/.local/state/zenith-mount", path);
+  return NotFoundError("neither XDG_STATE_HOME nor HOME is set");
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+}  // namespace
+
+StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory());
+  const auto cache_path = (std::filesystem::path(options.cache_directory) / "").lexically_normal();
+  const std::string path =
+      fmt::format("{}/{}", directory,
+                  ComputeHash(fmt::format("{} {} {}", Quote(cache_path.string()),
+                                          options.trusted_root.ToHex(), options.tag)));
+  const auto file_system = MakeConfinedFileSystem(directory);
+  StatusOr<FileDescriptor> file = file_system->OpenDescriptor(path, O_RDWR, 0);
+  if (absl::IsNotFound(file.status())) {
+    ZENITH_RETURN_IF_ERROR(file_system->CreateDirectories(directory));
+    file = file_system->OpenDescriptor(path, O_RDWR | O_CREAT, 0600);
+    if (file.ok()) ZENITH_RETURN_IF_ERROR(file_system->SyncDirectory(directory));
+  }
+  ZENITH_RETURN_IF_ERROR(file.status());
+  return std::unique_ptr<RevisionFloor>(new RevisionFloor(path, *std::move(file)));
+}
+
+uint64_t RevisionFloor::LoadNumber(const KeyList& key_list) const {
+  std::string text(kSectorBytes, '\0');
+  text.resize(std::max<ssize_t>(pread(file_.get(), text.data(), text.size(), 0), 0));
+  const std::vector<std::string_view> fields = SplitText(text, ' ');
+  if (fields.size() < 3) return 0;
+  const uint64_t number = ParseUint64(fields[0]).value_or(0);
+  const Manifest manifest = {.revision = ParseUint64(fields[1]).value_or(0),
+                             .signing_key = PublicKey::FromHex(fields[2]).value_or(PublicKey())};
+  const bool is_intact = text.starts_with(FormatRecord(number, manifest));
+  return is_intact && !IsVoidedBy(manifest, key_list) ? number : 0;
+}
+
+Status RevisionFloor::CheckRevision(uint64_t number, const VerifiedManifest& adopted) const {
+  const uint64_t min_number = LoadNumber(adopted.key_list);
+  if (number >= min_number) return OkStatus();
+  return FailedPreconditionError(
+      "this mount used revision {} before it lost its cache, and would go back to {}; wait for a "
+      "current replica or for the tag to advance, or delete {}",
+      min_number, number, Quote(path_));
+}
+
+void RevisionFloor::RecordRevision(uint64_t number, const VerifiedManifest& manifest) {
+  const std::string text = FormatRecord(number, manifest.manifest);
+  TEMP_FAILURE_RETRY(flock(file_.get(), LOCK_EX));
+  if (number > LoadNumber(manifest.key_list) &&
+      (pwrite(file_.get(), text.data(), text.size(), 0) < 0 || fdatasync(file_.get()) != 0)) {
+    LogWarning("after a loss of its cache, this mount may go back from revision {}: {}", number,
+               PathError("write", path_));
+  }
+  flock(file_.get(), LOCK_UN);
+}
+
+}  // namespace zenith

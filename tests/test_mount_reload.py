@@ -1,0 +1,140 @@
+"""A successor needs only what the running mount holds, and a bad reload changes nothing."""
+
+import os
+import shutil
+import signal
+import socket
+
+import pytest
+
+from harness import ZENITH_BINARY, find_free_port, run_zenith, wait_until
+
+
+@pytest.fixture
+def config_path(tmp_path):
+    return tmp_path / "mount.toml"
+
+
+def write_config(path, **options):
+    path.write_text("".join(f'{name} = "{value}"\n' for name, value in options.items()))
+
+
+@pytest.fixture
+def options(cluster, tmp_path):
+    """The keys of the mount's configuration file."""
+    cluster.start_origin()
+    cluster.publish({"file": "first"}, "app")
+    return {"trust": shutil.copy(cluster.trust_key, tmp_path), "cache": tmp_path / "cache"}
+
+
+@pytest.fixture
+def mount(cluster, config_path, options):
+    mount = cluster.start_mount()
+    mount.stop()
+    write_config(config_path, **options)
+    mount.arguments = ["mount", cluster.origin.url, mount.path, "--foreground",
+                       "--config", config_path]
+    yield mount.start()
+    # After a takeover, the harness's process is no longer the supervisor.
+    os.killpg(mount.process.pid, signal.SIGKILL)
+    mount.kill()
+
+
+def assert_mount_follows(cluster, mount):
+    mount.wait_for_revision(cluster.publish({"file": "second"}, "app")["revision"])
+    assert run_zenith("run", mount.path, "--", "cat", mount.path / "app/file").stdout == "second"
+
+
+def kill_process(mount, role):
+    status = mount.get_status()
+    os.kill(status[f"{role}_pid"], signal.SIGKILL)
+    wait_until(lambda: mount.get_status()["restart_count"] > status["restart_count"], timeout=60)
+
+
+def create_other_repository(directory):
+    run_zenith("init", directory / "other", "--name", "test", "--keys", directory / "other-keys")
+    return directory / "other-keys/root.pub"
+
+
+@pytest.mark.parametrize("name", ["trust", "cache", "proxy", "peer-listen"])
+def test_reload_with_a_wrong_value_in_the_file_changes_nothing(
+        cluster, mount, config_path, options, tmp_path, name):
+    wrong_values = {"trust": create_other_repository(tmp_path), "cache": config_path / "cache",
+                    "proxy": "ftp://127.0.0.1", "peer-listen": "no-port"}
+    write_config(config_path, **{**options, name: wrong_values[name]})
+    assert "stays" in run_zenith("reload", mount.path, expected_exit_code=1).stderr
+    kill_process(mount, "supervisor")
+    assert_mount_follows(cluster, mount)
+
+
+def test_reload_whose_daemon_cannot_start_returns_to_the_previous_file(
+        cluster, mount, config_path, options):
+    write_config(config_path, **options, **{"allow-redirect": "no host"})
+    assert "stays" in run_zenith("reload", mount.path, expected_exit_code=1).stderr
+    assert "going back" in mount.read_log()
+    assert_mount_follows(cluster, mount)
+
+
+def test_reload_refuses_a_proxy_that_does_not_answer_but_works_in_an_outage(cluster, mount):
+    proxy_url = f"http://127.0.0.1:{find_free_port()}"
+    run_zenith("reload", mount.path, f"--set=proxy={proxy_url}", expected_exit_code=1)
+    assert_mount_follows(cluster, mount)
+    run_zenith("reload", mount.path, f"--set=proxy={cluster.start_proxy().url}")
+    cluster.origin.stop()
+    run_zenith("reload", mount.path, "--set=cache-size=1G")
+
+
+def test_reload_accepts_a_rotated_root_key_and_no_other(cluster, mount, options, tmp_path):
+    shutil.copy(create_other_repository(tmp_path), options["trust"])
+    run_zenith("reload", mount.path, expected_exit_code=1)
+    run_zenith("key", "generate", tmp_path / "root2.key")
+    run_zenith("key", "rotate", cluster.origin.url, cluster.trust_key, tmp_path / "root2.key",
+               "--key", cluster.keys / "root.key")
+    mount.wait_for_revision(cluster.origin.get_revision())
+    shutil.copy(tmp_path / "root2.pub", options["trust"])
+    run_zenith("reload", mount.path)
+    assert mount.get_status()["root_key"] in (tmp_path / "root2.pub").read_text()
+    assert_mount_follows(cluster, mount)
+
+
+def test_upgrade_refuses_the_key_of_another_repository(
+        cluster, mount, options, tmp_path, old_binary):
+    mount.stop()
+    mount.binary = shutil.copy(old_binary, tmp_path / "zenith")
+    mount.start()
+    os.unlink(mount.binary)
+    shutil.copy(ZENITH_BINARY, mount.binary)
+    shutil.copy(create_other_repository(tmp_path), options["trust"])
+    run_zenith("reload", mount.path, expected_exit_code=1)
+    shutil.copy(cluster.trust_key, options["trust"])
+    run_zenith("reload", mount.path)
+    assert_mount_follows(cluster, mount)
+
+
+def test_takeover_needs_neither_the_configuration_nor_the_trust_file(
+        cluster, mount, config_path, options):
+    config_path.unlink()
+    os.unlink(options["trust"])
+    for role in ("supervisor", "worker", "supervisor"):
+        kill_process(mount, role)
+    assert_mount_follows(cluster, mount)
+
+
+def test_daemon_is_replaced_although_its_peer_address_is_unavailable(cluster, options):
+    port = find_free_port()
+    cluster.start_proxy()
+    mount = cluster.start_mount("--peer-listen", f"127.0.0.1:{port}")
+    status = mount.get_status()
+    os.kill(status["supervisor_pid"], signal.SIGSTOP)
+    os.kill(status["worker_pid"], signal.SIGKILL)
+    with socket.socket() as listener:
+        def try_bind():
+            try:
+                return listener.bind(("127.0.0.1", port)) is None
+            except OSError:
+                return False
+
+        wait_until(try_bind)
+        listener.listen()
+        os.kill(status["supervisor_pid"], signal.SIGCONT)
+        assert_mount_follows(cluster, mount)
