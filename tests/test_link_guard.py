@@ -130,3 +130,15 @@ def test_link_in_an_overlay_conflicts_with_the_removal_of_its_target(
     assert f'symlink "/sw/app/{name}"' in result.stderr
     other_links = write_tree(tmp_path / "other", {"intact": Path("v2"), "dangling": Path("v9")})
     cluster.run_publisher_command("publish", other_links, *arguments)
+
+
+def test_rollback_of_a_release_does_not_read_its_catalogs(cluster):
+    request_counts = []
+    for path, file_count in (("small", 2000), ("large", 20_000)):
+        for build in "12":
+            files = {f"lib/{index // 1000}/{index}": Path(build) for index in range(file_count)}
+            revision = cluster.publish({**files, "bin/tool": build}, path)["revision"]
+        old_count = cluster.origin.get_metric("zenith_http_responses_total")
+        cluster.run_publisher_command("rollback", str(revision - 1), f"--path={path}")
+        request_counts.append(cluster.origin.get_metric("zenith_http_responses_total") - old_count)
+    assert request_counts[1] <= request_counts[0] + 5, request_counts

@@ -71,6 +71,21 @@ StatusOr<std::vector<Shard>> WriteShardLevel(const ObjectWriter& writer,
   return parents;
 }
 
+StatusOr<ListingPtr> WriteShardLevels(const ObjectWriter& writer, std::vector<Shard> shards) {
+  while (shards.size() > kMaxInlineShards) {
+    ZENITH_ASSIGN_OR_RETURN(shards, WriteShardLevel(writer, shards));
+  }
+  return Listing::FromShards(std::move(shards));
+}
+
+// Returns `listing` as a ListingBuilder would have cut it.
+StatusOr<ListingPtr> RebuildListing(const ObjectWriter& writer, const Listing& listing) {
+  if (!listing.shards().empty()) return WriteShardLevels(writer, listing.shards());
+  ListingBuilder builder(writer);
+  for (const Entry& entry : listing.entries()) ZENITH_RETURN_IF_ERROR(builder.AddEntry(entry));
+  return builder.Finish();
+}
+
 Status MoveExtentsToPages(const ObjectWriter& writer, Entry& file) {
   if (file.extents.size() <= kMaxInlineExtents) return OkStatus();
   if (file.extents.size() > kExtentsPerPage * kMaxExtentPages) {
@@ -104,7 +119,12 @@ Status ListingBuilder::AddEntry(Entry entry) {
     }
   }
   ZENITH_RETURN_IF_ERROR(MoveExtentsToPages(writer_, entry));
-  const uint64_t weight = GetWeight(entry);
+  uint64_t weight = GetWeight(entry);
+  // A publisher's catalog may inline so much that its parent would have no room for other names.
+  if (entry.is_directory() && weight >= kMinCatalogWeight) {
+    ZENITH_ASSIGN_OR_RETURN(entry.listing, RebuildListing(writer_, *entry.listing));
+    weight = GetWeight(entry);
+  }
   pending_weight_ += weight;
   const bool is_boundary = IsBoundary(entry.name, 0, weight, pending_weight_);
   pending_entries_.push_back(std::move(entry));
@@ -121,11 +141,7 @@ StatusOr<ListingPtr> ListingBuilder::Finish() {
     return Listing::FromEntries(std::move(pending_entries_));
   }
   if (!IsAtBoundary()) ZENITH_RETURN_IF_ERROR(WritePendingEntries());
-  std::vector<Shard> shards = std::move(leaves_);
-  while (shards.size() > kMaxInlineShards) {
-    ZENITH_ASSIGN_OR_RETURN(shards, WriteShardLevel(writer_, shards));
-  }
-  return Listing::FromShards(std::move(shards));
+  return WriteShardLevels(writer_, std::move(leaves_));
 }
 
 Status ListingBuilder::WritePendingEntries() {

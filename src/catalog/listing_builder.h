@@ -17,8 +17,8 @@ class ListingBuilder {
   // `writer` must outlive the builder.
   explicit ListingBuilder(const ObjectWriter& writer) : writer_(writer) {}
 
-  // Names must ascend in byte order. Moves a long extent list into extent pages. A directory's
-  // listing must come from a ListingBuilder or a catalog. An invalid entry is kInvalidArgument.
+  // Names must ascend in byte order. Moves a long extent list into extent pages, and a large inline
+  // listing into catalogs. An invalid entry is kInvalidArgument.
   Status AddEntry(Entry entry);
 
   // True if the next entry would start a catalog.

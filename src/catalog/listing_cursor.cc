@@ -1,5 +1,7 @@
 #include "catalog/listing_cursor.h"
 
+#include "catalog/walk_budget.h"
+
 namespace zenith {
 
 ListingCursor::ListingCursor(const TreeReader& reader, ListingPtr listing) : reader_(reader) {
@@ -35,6 +37,9 @@ const std::string& ListingCursor::GetName() const {
 
 Status ListingCursor::EnterShard() {
   ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader_.LoadShard(*GetShard()));
+  if (WalkBudget* budget = reader_.walk_budget()) {
+    ZENITH_RETURN_IF_ERROR(budget->ChargeCatalog(GetShard()->catalog, *listing));
+  }
   stack_.push_back({std::move(listing)});
   return OkStatus();
 }

@@ -20,6 +20,8 @@ using ExtentPagePtr = std::shared_ptr<const std::vector<Extent>>;
 // stored size.
 using CatalogCache = LruCache<ObjectRef, std::variant<ListingPtr, ExtentPagePtr>>;
 
+class WalkBudget;
+
 // An extent and the offset of its first byte in the file.
 struct FileExtent {
   uint64_t file_offset = 0;
@@ -42,8 +44,11 @@ class TreeReader {
   explicit TreeReader(
       ObjectLoader loader,
       std::shared_ptr<CatalogCache> cache = std::make_shared<CatalogCache>(kDefaultCacheBytes),
-      Relocator relocator = nullptr)
-      : loader_(std::move(loader)), cache_(std::move(cache)), relocator_(std::move(relocator)) {}
+      Relocator relocator = nullptr, WalkBudget* walk_budget = nullptr)
+      : loader_(std::move(loader)),
+        cache_(std::move(cache)),
+        relocator_(std::move(relocator)),
+        walk_budget_(walk_budget) {}
 
   // Returns the top listing of a catalog.
   StatusOr<ListingPtr> LoadCatalog(const ObjectRef& catalog) const;
@@ -69,6 +74,8 @@ class TreeReader {
 
   bool IsCached(const ObjectRef& object) const { return cache_->Contains(object); }
   const std::shared_ptr<CatalogCache>& cache() const { return cache_; }
+  // If not null, every ListingCursor charges it, so only one thread at a time may use cursors.
+  WalkBudget* walk_budget() const { return walk_budget_; }
 
  private:
   // Returns false once `visit` has.
@@ -78,6 +85,7 @@ class TreeReader {
   ObjectLoader loader_;
   std::shared_ptr<CatalogCache> cache_;
   Relocator relocator_;
+  WalkBudget* walk_budget_;
 };
 
 }  // namespace zenith

@@ -40,6 +40,13 @@ IndexEntry MakeFileMarker(const Entry& file) {
   return marker;
 }
 
+void AppendShards(const Listing& listing, std::vector<Shard>& shards) {
+  shards.insert(shards.end(), listing.shards().begin(), listing.shards().end());
+  for (const Entry& entry : listing.entries()) {
+    if (entry.is_directory()) AppendShards(*entry.listing, shards);
+  }
+}
+
 }  // namespace
 
 std::vector<const Entry*> ListFiles(const Listing& listing) {
@@ -52,10 +59,12 @@ std::vector<const Entry*> ListFiles(const Listing& listing) {
 }
 
 std::vector<Shard> ListShards(const Listing& listing) {
-  std::vector<Shard> shards = listing.shards();
-  for (const Entry& entry : listing.entries()) {
-    if (entry.is_directory()) std::ranges::copy(ListShards(*entry.listing), back_inserter(shards));
-  }
+  std::vector<Shard> shards;
+  AppendShards(listing, shards);
+  // Copies of a directory repeat its shards.
+  std::ranges::sort(shards, {}, &Shard::catalog);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
+  shards.shrink_to_fit();
   return shards;
 }
 
@@ -141,12 +150,16 @@ StatusOr<Hash> FileVerifier::HashLargeFile(const Entry& file) {
   const int thread_count = file.size >= kMinParallelFileBytes ? kLargeFileThreadCount : 1;
   Hasher hasher;
   std::vector<LoadedExtent> previous_window;
+  auto next_page = file.extent_pages.begin();
+  uint64_t page_end = file.extent_pages.empty() ? file.size : 0;
   for (uint64_t offset = 0; offset < file.size;) {
+    // A window stays within one extent page, which bounds the number of its extents.
+    while (page_end <= offset) page_end += next_page++->length;
     if (stop_token_.stop_requested()) return CancelledError("verification was cancelled");
     ZENITH_ASSIGN_OR_RETURN(
         const std::vector<FileExtent> extents,
         storage_.reader.GetExtents(file, offset,
-                                   std::min(kVerificationWindowBytes, file.size - offset)));
+                                   std::min(kVerificationWindowBytes, page_end - offset)));
     std::vector<LoadedExtent> window;
     std::set<BlockRef> window_blocks;
     for (uint64_t loaded_bytes = 0; const FileExtent& next : extents) {

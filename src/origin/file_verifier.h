@@ -24,7 +24,7 @@ struct ContentStorage {
 
 // Returns the files of `listing` and of the directories inlined below it, in depth-first order.
 std::vector<const Entry*> ListFiles(const Listing& listing);
-// Returns the shards of `listing` and of the directories inlined below it.
+// Returns the distinct shards of `listing` and of the directories inlined below it.
 std::vector<Shard> ListShards(const Listing& listing);
 
 // Only content that this class has hashed itself enters the index, so no publisher can make the

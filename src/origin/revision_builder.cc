@@ -7,6 +7,7 @@
 #include "catalog/directory_history.h"
 #include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
+#include "catalog/walk_budget.h"
 #include "publish/review/link_guard.h"
 
 namespace zenith {
@@ -22,7 +23,7 @@ class RevisionBuilder {
         head_(head),
         request_(request),
         draft_{head.manifest, head.key_list, {}, {}},
-        reader_(std::bind_front(&RevisionBuilder::LoadObject, this), cache),
+        reader_(std::bind_front(&RevisionBuilder::LoadObject, this), cache, nullptr, &walk_budget_),
         writer_(std::bind_front(&RevisionBuilder::KeepObject, this)),
         index_(RevisionIndex::CreateEmpty(reader_)) {}
 
@@ -222,6 +223,7 @@ class RevisionBuilder {
   const RepositoryHead& head_;
   const RevisionRequest& request_;
   RevisionDraft draft_;
+  WalkBudget walk_budget_;  // The caller holds the commit lock.
   const TreeReader reader_;
   const ObjectWriter writer_;
   RevisionIndex index_;

@@ -1,6 +1,7 @@
 #include "origin/tree_verifier.h"
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "origin/index_rebuilder.h"
@@ -11,6 +12,26 @@ namespace {
 
 // About two billion entries.
 constexpr size_t kMaxCatalogCount = size_t{1} << 21;
+// About twice what that many ordinary catalogs need.
+constexpr uint64_t kMaxReferenceBytes = 1536 * kMiB;
+// Hashing more would take longer than a session lasts.
+constexpr uint64_t kMaxVerifiedFileBytes = 4096 * kGiB;
+
+uint64_t GetReferenceBytes(std::span<const Shard> shards, std::span<const ObjectRef> packs) {
+  uint64_t bytes = shards.size_bytes() + packs.size_bytes();
+  for (const Shard& shard : shards) bytes += shard.first_name.size() + shard.last_name.size();
+  return bytes;
+}
+
+// A batch that either a thread of the shared pool or the thread of its catalog runs.
+struct BatchTask {
+  void RunUnlessStarted() {
+    if (!is_started.exchange(true)) task();
+  }
+
+  std::packaged_task<Status()> task;
+  std::atomic<bool> is_started = false;
+};
 
 std::vector<std::span<const Entry* const>> SplitIntoBatches(std::span<const Entry* const> files) {
   std::vector<std::span<const Entry* const>> batches;
@@ -91,7 +112,8 @@ StatusOr<bool> TreeVerifier::WaitUntilVerified(std::span<const ObjectRef> root_c
       })) {
     return false;
   }
-  ZENITH_RETURN_IF_ERROR(CheckTrees(root_catalogs).status());
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<ObjectRef> catalogs, CheckTrees(root_catalogs));
+  ZENITH_RETURN_IF_ERROR(CheckDepth(catalogs));
   return true;
 }
 
@@ -146,6 +168,38 @@ StatusOr<std::vector<ObjectRef>> TreeVerifier::CheckTrees(
   return reached;
 }
 
+Status TreeVerifier::CheckDepth(std::span<const ObjectRef> catalogs) const {
+  if (catalogs.size() <= kMaxPathDepth) return OkStatus();
+  struct Node {
+    uint32_t pending_parent_count = 0;
+    uint32_t depth = 0;  // The most catalogs of entries above it. Each holds a level of a path.
+  };
+  absl::flat_hash_map<ObjectRef, Node> nodes;
+  for (const ObjectRef& catalog : catalogs) {
+    for (const Shard& shard : catalogs_.at(catalog).shards) {
+      ++nodes[shard.catalog].pending_parent_count;
+    }
+  }
+  std::vector<std::pair<ObjectRef, uint32_t>> ready;
+  for (const ObjectRef& catalog : catalogs) {
+    if (!nodes.contains(catalog)) ready.emplace_back(catalog, 0);
+  }
+  while (!ready.empty()) {
+    const auto [catalog, depth] = ready.back();
+    ready.pop_back();
+    if (depth > kMaxPathDepth) {
+      return InvalidArgumentError("the tree is more than {} directory levels deep", kMaxPathDepth);
+    }
+    const CatalogState& state = catalogs_.at(catalog);
+    for (const Shard& shard : state.shards) {
+      Node& child = nodes.at(shard.catalog);
+      child.depth = std::max(child.depth, depth + (state.summary.level == 0 ? 1 : 0));
+      if (--child.pending_parent_count == 0) ready.emplace_back(shard.catalog, child.depth);
+    }
+  }
+  return OkStatus();
+}
+
 void TreeVerifier::RunCatalogTask(const ObjectRef& catalog) {
   std::optional<ObjectRef> absent_object;
   StatusOr<CatalogState> result = VerifyCatalog(catalog, absent_object);
@@ -154,7 +208,15 @@ void TreeVerifier::RunCatalogTask(const ObjectRef& catalog) {
     state.status = InvalidArgumentError("catalog {} is invalid: {}", catalog.hash, state.status);
   }
 
+  const uint64_t reference_bytes = GetReferenceBytes(state.shards, state.packs);
   const MutexLock lock(mutex_);
+  if (reference_bytes_ + reference_bytes > kMaxReferenceBytes) {
+    state = {false,
+             InvalidArgumentError("the catalogs of one publish may hold at most {} of references",
+                                  FormatByteSize(kMaxReferenceBytes))};
+  } else {
+    reference_bytes_ += reference_bytes;
+  }
   for (const Shard& shard : state.shards) state.status.Update(ScheduleCatalog(shard.catalog));
   catalogs_[catalog] = std::move(state);
   if (absent_object && present_objects_.contains(*absent_object)) {
@@ -203,17 +265,25 @@ Status TreeVerifier::VerifyFiles(std::span<const Entry* const> files) {
     }
     return OkStatus();
   };
+  for (const Entry* file : files) {
+    if (file->size <= kMaxVerifiedFileBytes) continue;
+    return InvalidArgumentError("file {} has {} bytes; the limit is {}", Quote(file->name),
+                                file->size, FormatByteSize(kMaxVerifiedFileBytes));
+  }
   const std::vector<std::span<const Entry* const>> batches = SplitIntoBatches(files);
   if (batches.size() == 1 && files.back()->size < origin_tuning::kVerificationBatchBytes)
     return verify_batch(files);
 
+  std::vector<std::shared_ptr<BatchTask>> tasks;
   std::vector<std::future<Status>> results;
   for (const std::span<const Entry* const> batch : batches) {
-    auto task =
-        std::make_shared<std::packaged_task<Status()>>(std::bind_front(verify_batch, batch));
-    results.push_back(task->get_future());
-    file_threads_.Submit([task] { (*task)(); });
+    const auto task = tasks.emplace_back(std::make_shared<BatchTask>());
+    task->task = std::packaged_task<Status()>(std::bind_front(verify_batch, batch));
+    results.push_back(task->task.get_future());
+    file_threads_.TrySubmit([task] { task->RunUnlessStarted(); });
   }
+  // The large files of another publish may occupy the whole pool.
+  for (const std::shared_ptr<BatchTask>& task : tasks) task->RunUnlessStarted();
   Status status;
   for (std::future<Status>& result : results) status.Update(result.get());
   return status;

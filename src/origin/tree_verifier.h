@@ -26,8 +26,8 @@ namespace zenith {
 // and 250 per pack. Thread-safe.
 class TreeVerifier {
  public:
-  // Files are verified on `file_threads`, which all publishes share. Every argument must outlive
-  // the verifier.
+  // Files are also verified on `file_threads`, which all publishes share. Every argument must
+  // outlive the verifier.
   TreeVerifier(Repository& repository, const ContentStorage& storage, ThreadPool& file_threads);
   // Cancels the verification and waits for its threads.
   ~TreeVerifier();
@@ -65,6 +65,9 @@ class TreeVerifier {
   Status ScheduleCatalog(const ObjectRef& catalog) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   StatusOr<std::vector<ObjectRef>> CheckTrees(std::span<const ObjectRef> root_catalogs) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Fails if `catalogs`, the result of CheckTrees, nest deeper than any path may.
+  Status CheckDepth(std::span<const ObjectRef> catalogs) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   void RunCatalogTask(const ObjectRef& catalog);
   // These set `absent_object` if they fail for the lack of one.
@@ -82,6 +85,7 @@ class TreeVerifier {
   Mutex mutex_;
   std::condition_variable became_idle_;
   size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t reference_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the shards and packs in catalogs_.
   absl::flat_hash_set<ObjectRef> present_objects_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<ObjectRef> reusable_objects_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<ObjectRef, CatalogState> catalogs_ ABSL_GUARDED_BY(mutex_);

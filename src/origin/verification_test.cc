@@ -74,6 +74,34 @@ TEST_F(VerificationTest, HashesTheZerosOfASparseFile) {
   EXPECT_OK(CommitRoot(upload_.AddDirectory({file})));
 }
 
+TEST_F(VerificationTest, RefusesAFileThatIsTooLargeToHash) {
+  const uint64_t size = uint64_t{1} << 62;
+  const Entry file{.name = "file", .size = size, .extents = {{std::nullopt, 0, size}}};
+  ExpectInvalid(upload_.AddDirectory({file}), "the limit is");
+}
+
+TEST_F(VerificationTest, RefusesCatalogsThatNestDeeperThanAPath) {
+  Entry entry = upload_.AddFile("d", {});
+  for (size_t depth = 0; depth < kMaxPathDepth; ++depth) {
+    const Shard shard = AddShard({entry});
+    entry = MakeDirectoryEntry("d");
+    entry.listing = Listing::FromShards({shard});
+  }
+  ExpectInvalid(AddUncheckedRoot(Listing::FromShards({AddShard({entry})})), "levels deep");
+}
+
+TEST_F(VerificationTest, OverfullCatalogLeavesRoomForOtherPaths) {
+  std::vector<Entry> links;
+  links.reserve(65'530);
+  for (int index = 0; index < 65'530; ++index) {
+    links.push_back(MakeSymlinkEntry(fmt::format("{:05}", index), "target"));
+  }
+  const ObjectRef overfull = AddUncheckedRoot(Listing::FromEntries(links));
+  ASSERT_OK(Begin()->Commit({Operation::MakePut({"team"}, overfull)}, upload_.objects()));
+  links.resize(20);
+  EXPECT_OK(CommitRoot(upload_.AddDirectory(links)));
+}
+
 TEST_F(VerificationTest, AWrongContentHashIsRefusedAndNeverIndexed) {
   const std::vector<std::vector<std::string>> layouts = {{}, {"other"}, {"oth", "er"}};
   for (const std::vector<std::string>& chunks : layouts) {

@@ -9,6 +9,11 @@
 namespace zenith {
 namespace {
 
+// These bound the search in directories without traces below them. Each level holds two decoded
+// catalogs, and copies can multiply the directories without limit.
+constexpr size_t kMaxSearchDepth = 32;
+constexpr size_t kMaxSearchedDirectoryCount = 4 * TreeChanges::kMaxListSize;
+
 // Returns the directory that the symlink at `link_path` names. An absolute target starts with the
 // mount point, which is unknown here, so its longest suffix that exists is taken.
 StatusOr<std::optional<std::string>> ResolveLink(PathLookup& lookup, std::string_view link_path,
@@ -37,6 +42,7 @@ StatusOr<TreeChanges> FindTreeChanges(const TreeReader& reader, const EntryPtr& 
   TreeChanges changes;
   PathLookup old_lookup(reader, old_root);
   PathLookup new_lookup(reader, new_root);
+  size_t searched_directory_count = 0;
   const auto visit = [&](const TreePath& names, const Entry* old_entry,
                          const Entry* new_entry) -> StatusOr<bool> {
     if (new_entry == nullptr || new_entry->is_file()) return false;
@@ -64,6 +70,10 @@ StatusOr<TreeChanges> FindTreeChanges(const TreeReader& reader, const EntryPtr& 
       return false;
     }
     if (!is_traced) AppendWithinLimit(changes.changed_directories, path);
+    if (names.size() >= kMaxSearchDepth ||
+        ++searched_directory_count > kMaxSearchedDirectoryCount) {
+      return false;
+    }
     ZENITH_ASSIGN_OR_RETURN(const bool is_install_prefix, IsInstallPrefix(reader, *new_entry));
     return !is_install_prefix;
   };

@@ -24,7 +24,7 @@ struct TreeChanges {
   std::vector<MovedLink> moved_links;            // Symlinks from one directory to another.
 };
 
-// The cost follows the difference, without the content of new directories.
+// The cost follows the difference, without the content of new directories, up to a bound.
 StatusOr<TreeChanges> FindTreeChanges(const TreeReader& reader, const EntryPtr& old_root,
                                       const EntryPtr& new_root, const ReleaseMap& releases);
 

@@ -104,7 +104,11 @@ class BrokenLinkFinder {
                            const Entry* after) -> StatusOr<bool> {
       const bool are_directories = IsDirectory(before) && IsDirectory(after);
       if (description_) return false;
-      if (are_directories && descends) return true;
+      if (are_directories && descends) {
+        ZENITH_ASSIGN_OR_RETURN(const bool is_release,
+                                IsInstallation(JoinTreePaths(written_path, suffix), *after));
+        if (!is_release) return true;
+      }
       if (before != nullptr && after != nullptr && !are_directories &&
           before->type == after->type && before->symlink_target == after->symlink_target) {
         return false;
@@ -159,6 +163,14 @@ class BrokenLinkFinder {
   }
 
  private:
+  // True if SearchAncestors would stop at `directory`, so that no change inside it matters.
+  StatusOr<bool> IsInstallation(const TreePath& path, const Entry& directory) const {
+    if (path.empty() || directory.listing->name_count() > kMaxLevelNameCount) return false;
+    ZENITH_ASSIGN_OR_RETURN(
+        const auto parts, CountSubdirectories(change_.reader, std::make_shared<Entry>(directory)));
+    return parts.IsOneInstallation();
+  }
+
   bool HasRemovedName(const Entry& link) const {
     return std::ranges::any_of(SplitText(link.symlink_target, '/'), [&](std::string_view name) {
       return removed_names_.contains(name);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "catalog/tree_diff.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
@@ -23,9 +24,11 @@ bool IsInstallationPart(std::string_view name) {
 StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry) {
   if (entry == nullptr) return false;
   bool has_files = GetSubtreeCounts(*entry).byte_count > 0;
+  uint64_t directory_count = 0;
   ZENITH_RETURN_IF_ERROR(
       DiffTrees(reader, nullptr, entry, [&](const TreePath&, const Entry*, const Entry* visited) {
-        has_files |= !visited->is_directory();
+        has_files |=
+            !visited->is_directory() || ++directory_count > publish_tuning::kMaxEmptyDirectoryCount;
         return !has_files;
       }));
   return has_files;
@@ -40,6 +43,8 @@ StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const Ent
       return true;
     }
     if (IsInstallationPart(child.name)) ++result.installation_part_count;
+    result.has_software_part |= child.name == "bin" || child.name == "include" ||
+                                child.name == "usr" || child.name.starts_with("lib");
     if (++result.count == 1) result.first = std::make_shared<Entry>(child);
     return true;
   }));

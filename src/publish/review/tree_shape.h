@@ -7,7 +7,8 @@
 
 namespace zenith {
 
-// True if `entry`, which may be null, is or has below it a file or symlink.
+// True if `entry`, which may be null, is or has below it a file or symlink, or too many
+// directories to tell.
 StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry);
 
 struct Subdirectories {
@@ -16,6 +17,7 @@ struct Subdirectories {
   uint64_t count = 0;
   uint64_t installation_part_count = 0;
   uint64_t other_entry_count = 0;
+  bool has_software_part = false;  // Such as bin or lib, as opposed to doc or tmp.
   EntryPtr first;
 };
 
