@@ -136,6 +136,8 @@ def test_removal_with_an_empty_path_component_needs_force(cluster):
 def test_removal_of_single_file_releases_with_an_empty_path_component_needs_force(cluster):
     cluster.publish({"v1.sif": "1", "v2.sif": "2"}, "images")
     assert "unset variable" in get_refusal(cluster, "rm", "images/")
+    cluster.publish({"checksums": "1"}, "images/doc")
+    assert "unset variable" in get_refusal(cluster, "rm", "images/")
     cluster.run_publisher_command("rm", "images")
 
 
@@ -203,6 +205,17 @@ def test_rollback_to_a_tag_does_not_revert_a_hotfix_elsewhere(cluster):
     cluster.publish(RELEASE, "b", "--tag", "b-v1")
     cluster.publish({"bin/tool": "fixed"}, "a", "--overlay")
     assert '"/a/"' in get_refusal(cluster, "rollback", "b-v1")
+
+
+@pytest.mark.parametrize("hotfix_path", ["gcc", "sw/gcc"])
+def test_revision_with_two_paths_does_not_hide_an_unrelated_hotfix(cluster, tmp_path, hotfix_path):
+    cluster.publish({"sw/app/tool": "1", f"{hotfix_path}/tool": "1", "modules/app": "1"}, "/")
+    for build in "23":
+        modulefile = write_tree(tmp_path / "modules", {"app": build}) / "app"
+        cluster.publish({"tool": build}, "sw/app", f"--add=modules/app={modulefile}")
+    cluster.run_publisher_command("rollback", "1", "--dry-run")
+    cluster.publish({"tool": "hotfix"}, hotfix_path, "--overlay")
+    assert "--path" in get_refusal(cluster, "rollback", "1")
 
 
 def test_rollback_across_expired_revisions_needs_force(cluster):

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import ZENITH_BINARY
 from harness.browsing import describe_published_tree, run_reader_command
 from harness.trees import describe_tree, write_tree
 
@@ -362,3 +363,11 @@ def test_padding_of_a_large_record_is_accepted(cluster, tmp_path, blocking_facto
                    check=True)
     cluster.publish(tmp_path / "a.tar", "sw")
     assert read_files(cluster) == {"a": "content"}
+
+
+def test_failed_writeback_of_the_unpacked_archive_publishes_nothing(cluster):
+    command = ["strace", "-f", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e",
+               "inject=fsync,fdatasync:error=EIO", ZENITH_BINARY, "publish", cluster.origin.url,
+               "-", "--path=sw", "--key", cluster.publisher_key]
+    result = subprocess.run(command, input=make_archive(make_file("a")), capture_output=True)
+    assert result.returncode == 1 and b"cannot unpack it in $TMPDIR" in result.stderr

@@ -60,6 +60,17 @@ def test_ignored_error_on_a_full_disk_publishes_nothing(cluster, release, small_
     assert_refused(cluster, release, script, "No space left on device")
 
 
+@pytest.mark.parametrize("last_command", ["true", "false"])
+def test_failed_writeback_publishes_nothing_even_after_a_resume(cluster, release, last_command):
+    injector = ["strace", "-o", "/dev/null", "-e", "trace=syncfs", "-e", "inject=syncfs:error=EIO"]
+    command = make_command(release, f"echo 1 >new; {last_command}")
+    errors = run_command([*injector, *make_transaction(cluster, release, "--", *command)], 1).stderr
+    assert "Input/output error" in errors
+    option = get_resume_option(errors)
+    assert_refused(cluster, release, "true", '"/sw/v1/new" may be incomplete', *option)
+    run_transaction(cluster, release, "echo 2 >new", *option)
+
+
 @pytest.mark.parametrize(
     "writer",
     [
@@ -106,6 +117,8 @@ def test_shell_that_loses_its_connection_publishes_nothing(cluster, release, wor
     [
         [],
         ["--", "env", "bash", "--norc"],
+        # This shell only reads from the terminal.
+        ["--", "setsid", "--wait", "bash", "--norc", "--noediting"],
         # Like tmux, this runs a shell on another terminal.
         ["--", sys.executable, "-c", "import pty; pty.spawn(['bash', '--norc'])"],
     ],

@@ -129,7 +129,10 @@ Status RunCommand(const TransactionOptions& options, const MountedPath& target,
                Quote(options.directory), work.base().revision,
                isatty(STDIN_FILENO) != 0 ? " and then `commit`" : "");
   }
-  ZENITH_ASSIGN_OR_RETURN(const int exit_code, RunInWritableView(work, command));
+  const StatusOr<int> result = RunInWritableView(work, command);
+  // Also after a failure, since a later process may not learn of a failed writeback.
+  if (!absl::IsCancelled(result.status())) ZENITH_RETURN_IF_ERROR(work.SyncContent());
+  ZENITH_ASSIGN_OR_RETURN(const int exit_code, result);
   if (exit_code == 0) return OkStatus();
   return FailedPreconditionError("{} failed with exit code {}; nothing was published",
                                  Quote(command.command_line.front()), exit_code);

@@ -10,6 +10,7 @@ namespace zenith {
 namespace {
 
 constexpr size_t kBufferBytes = kMiB;
+constexpr std::string_view kWriteContext = "cannot unpack it in $TMPDIR";
 
 }  // namespace
 
@@ -29,7 +30,7 @@ Status Spool::SubmitBuffer() {
     ZENITH_ASSIGN_OR_RETURN(file_, CreateSpoolFile());
   }
   writer_.Submit([this, offset = buffer_offset_, bytes = std::exchange(buffer_, {})] {
-    write_error_.Update(AddContext(file_->WriteAt(offset, bytes), "cannot unpack it in $TMPDIR"));
+    write_error_.Update(AddContext(file_->WriteAt(offset, bytes), kWriteContext));
   });
   return write_error_.GetStatus();
 }
@@ -37,6 +38,8 @@ Status Spool::SubmitBuffer() {
 Status Spool::Flush() {
   ZENITH_RETURN_IF_ERROR(SubmitBuffer());
   writer_.WaitUntilIdle();
+  // After a failed writeback, the kernel may evict the pages, and reads then return other bytes.
+  if (file_ != nullptr) write_error_.Update(AddContext(file_->Sync(), kWriteContext));
   return write_error_.GetStatus();
 }
 

@@ -6,24 +6,21 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <filesystem>
 #include <future>
-#include <thread>
 
 #include "base/process.h"
 #include "pin/mount_info.h"
 #include "transaction/command_control.h"
+#include "transaction/terminal_watcher.h"
 #include "transaction/view_server.h"
 #include "worker/inode/tree_view.h"
 #include "worker/job/pinned_mount.h"
 
 namespace zenith {
 namespace {
-
-constexpr Duration kTerminalPollInterval = std::chrono::milliseconds(20);
 
 Status MakeStartError(const Status& cause) { return CancelledError("{}", cause); }
 
@@ -100,17 +97,12 @@ class WritableView {
     const bool has_unmapped_groups = !ShowsRealOwners() && HasSupplementaryGroups();
     if (has_unmapped_groups && !command.depends_on_groups) HideSupplementaryGroups().IgnoreError();
     prctl(PR_SET_CHILD_SUBREAPER, 1);  // Background processes remain descendants.
-    const bool was_raw = IsTerminalRaw();
+    TerminalWatcher terminal_watcher;
     const StatusOr<pid_t> pid = SpawnProcess(command.command_line, spawn_options_);
     if (!pid.ok()) return MakeStartError(pid.status());
     RaiseFileDescriptorLimit();  // One descriptor is open for each file that is open in the view.
-    const std::jthread terminal_watcher([this, was_raw](const std::stop_token& stop_token) {
-      while (isatty(STDIN_FILENO) != 0 && !is_interactive_) {
-        is_interactive_ = IsTerminalOwnedByDescendant() || (!was_raw && IsTerminalRaw());
-        if (!SleepUnlessStopped(kTerminalPollInterval, stop_token)) return;
-      }
-    });
     ZENITH_ASSIGN_OR_RETURN(const int exit_code, WaitForExitCode(*pid));
+    is_interactive_ = terminal_watcher.Finish();
     if (exit_code != 0 && has_unmapped_groups) {
       fmt::print(
           stderr,
@@ -151,7 +143,7 @@ class WritableView {
     return OkStatus();
   }
 
-  std::atomic<bool> is_interactive_ = false;  // The command has taken control of the terminal.
+  bool is_interactive_ = false;  // See TerminalWatcher.
   bool has_daemons_ = false;
   std::optional<std::string> background_process_;
   uint64_t change_count_at_exit_ = 0;

@@ -1,6 +1,7 @@
 #include "transaction/work_directory.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -146,6 +147,22 @@ Status WorkDirectory::SetBase(TransactionBase base, const WorkLog& log, bool is_
   if (is_persistent) return SaveState(std::move(state));
   state_ = std::move(state);  // The next rebase overwrites the snapshot.
   return OkStatus();
+}
+
+Status WorkDirectory::SyncContent() const {
+  // Unlike an fsync of each file, this also reports the errors of inodes that have been evicted.
+  if (syncfs(directory_.get()) == 0) return OkStatus();
+  const Status error = PathError("write the work to the disk of", path_);
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, OpenLog());
+  for (auto& [id, node] : log->nodes()) {
+    if (!node.has_own_content) continue;
+    node.is_incomplete = true;
+    if (!log->SaveNode(node).ok()) {
+      return FailedPreconditionError("{}; nothing was published, and the work is corrupt", error);
+    }
+  }
+  return FailedPreconditionError(
+      "{}; nothing was published, and each file of the work must be written again", error);
 }
 
 Status WorkDirectory::SetPublishIds(std::vector<std::string> publish_ids) {

@@ -50,6 +50,9 @@ class WorkDirectory {
   // Replaces the base and the log, or neither. Unless `is_persistent`, that holds only for this
   // object, which must not be changed afterwards.
   Status SetBase(TransactionBase base, const WorkLog& log, bool is_persistent);
+  // Writes the work to its disk. If any write to that file system has failed since this object was
+  // created, it marks every written file as incomplete, and fails.
+  Status SyncContent() const;
   Status SetPublishIds(std::vector<std::string> publish_ids);
   Status Remove() const;
 

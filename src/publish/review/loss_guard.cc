@@ -80,14 +80,13 @@ StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& hea
                               : LosesMostSubdirectories(target, is_root));
   if (operation.type == Type::kRemove) {
     ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(target.reader, target.before));
-    // Each release may be one file, such as a container image.
-    const bool has_only_files = before.count == 0 && before.other_entry_count > 1;
     // Any subdirectory without a standard name may be a package.
-    const bool is_installation = before.count > 0 && before.installation_part_count == before.count;
-    if (!has_only_files && (!is_major || is_installation)) return "";
+    if (before.has_software_part && before.installation_part_count == before.count) return "";
+    // Each release may be one file, such as a container image.
+    if (!is_major && before.other_entry_count <= 1) return "";
     return fmt::format(
         "has several {}, and its trailing or doubled slash may come from an unset variable",
-        has_only_files ? "files" : "subdirectories");
+        is_major ? "subdirectories" : "files");
   }
   ZENITH_ASSIGN_OR_RETURN(const bool is_emptied,
                           IsEmptied(target.reader, target.before.get(), target.after.get()));

@@ -4,9 +4,12 @@
 
 #include "catalog/directory_history.h"
 #include "catalog/tree_diff.h"
+#include "publish/review/tree_shape.h"
 
 namespace zenith {
 namespace {
+
+constexpr size_t kMaxScopeCount = 256;
 
 // Returns the deepest path at or below which all of `change` lies, or nullopt if it is empty.
 StatusOr<std::optional<TreePath>> FindScope(const TreeChange& change) {
@@ -23,6 +26,55 @@ StatusOr<std::optional<TreePath>> FindScope(const TreeChange& change) {
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));
   return scope;
+}
+
+// Returns the names of the directories in which `change` lies, or none if it concerns its top
+// directory as a whole. That holds for one installation, and if another entry changes, unless
+// `is_shared`.
+StatusOr<std::vector<std::string>> ListSeparateParts(const TreeChange& change, bool is_shared) {
+  std::vector<std::string> names;
+  if (!IsDirectory(change.before.get()) || !IsDirectory(change.after.get())) return names;
+  ZENITH_ASSIGN_OR_RETURN(const auto subdirectories,
+                          CountSubdirectories(change.reader, change.after));
+  if (subdirectories.IsOneInstallation()) return names;
+  bool is_whole = false;
+  const auto visit = [&](const TreePath& path, const Entry* before, const Entry* after) {
+    if (path.empty()) return true;
+    is_whole |= !is_shared && !IsDirectory(before) && !IsDirectory(after);
+    names.push_back(path.front());
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));
+  if (is_whole) names.clear();
+  return names;
+}
+
+// Returns the releases and other paths that `change` touches. A revision may write several, whose
+// common ancestor also holds the work of others.
+StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change) {
+  std::vector<TreePath> scopes;
+  for (std::vector<TreePath> pending = {{}}; !pending.empty();) {
+    const TreePath top = std::move(pending.back());
+    pending.pop_back();
+    ZENITH_ASSIGN_OR_RETURN(TreeChange subtree, change.SelectSubtree(top));
+    ZENITH_ASSIGN_OR_RETURN(const std::optional<TreePath> suffix, FindScope(subtree));
+    if (!suffix) continue;
+    TreePath scope = JoinTreePaths(top, *suffix);
+    ZENITH_ASSIGN_OR_RETURN(const TreeChange scoped, subtree.SelectSubtree(*suffix));
+    ZENITH_ASSIGN_OR_RETURN(const auto names, ListSeparateParts(scoped, scope.empty()));
+    if (names.size() < 2 || scopes.size() + pending.size() + names.size() > kMaxScopeCount) {
+      scopes.push_back(std::move(scope));
+      continue;
+    }
+    for (const std::string& name : names) pending.push_back(JoinTreePaths(scope, {&name, 1}));
+  }
+  return scopes;
+}
+
+bool CoversScopes(const std::vector<TreePath>& outer, const std::vector<TreePath>& inner) {
+  return std::ranges::all_of(inner, [&](const TreePath& path) {
+    return std::ranges::any_of(outer, [&](const auto& top) { return HasPathPrefix(path, top); });
+  });
 }
 
 StatusOr<bool> RemovesDirectory(const TreeChange& change) {
@@ -45,7 +97,7 @@ StatusOr<bool> UndoesUnrelatedWork(const TreeChange& target, const Manifest& hea
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records,
                           index.ListRevisions(head.revision - *rollback.revision + 2));
-  TreePath widest_scope;
+  std::vector<TreePath> widest_scopes;
   uint64_t change_count = 0;
   for (size_t end = records.size(); end > 0 && records[end - 1].revision >= first_revision; --end) {
     const auto later_records = std::span(records).subspan(end - 1);
@@ -57,13 +109,14 @@ StatusOr<bool> UndoesUnrelatedWork(const TreeChange& target, const Manifest& hea
     ZENITH_ASSIGN_OR_RETURN(commit.before, reader.LoadRoot(records[end - 2].root));
     ZENITH_ASSIGN_OR_RETURN(commit.after, reader.LoadRoot(records[end - 1].root));
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, commit.SelectSubtree(rollback.path));
-    ZENITH_ASSIGN_OR_RETURN(const std::optional<TreePath> scope, FindScope(subtree));
-    if (!scope) continue;
+    ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> scopes, FindScopes(subtree));
+    if (scopes.empty()) continue;
     // The difference is then the sum of any number of changes.
     if (MayFollowExpiredRevisions(records[end - 2].revision, later_records)) return true;
-    if (++change_count == 1 || HasPathPrefix(widest_scope, *scope)) {
-      widest_scope = *scope;
-    } else if (!HasPathPrefix(*scope, widest_scope)) {
+    ++change_count;
+    if (CoversScopes(scopes, widest_scopes)) {
+      widest_scopes = std::move(scopes);
+    } else if (!CoversScopes(widest_scopes, scopes)) {
       return true;
     }
   }
