@@ -72,7 +72,7 @@ would lose a directory that was reinstalled identically. For the other order, wh
 only a heuristic: no name of the directory has survived. It first also matched an emptied directory, which mixes nothing, and it missed any
 reinstallation that kept one name. The origin now also finds that copy in the revision log, as `replace PATH`. If a description there is truncated,
 every directory whose mtime changed counts as replaced. A directory id in the catalogs would have changed their format, and "no file has survived
-unchanged" would match any edit in a directory of one file. The heuristic remains for replacements by `publish`.
+unchanged" would match any edit in a directory of one file. Both heuristics were later [replaced](bugs/Z17-transaction-merges-into-replaced-release.md).
 
 A merge gave a directory the transaction's mtime, which could precede the one that a concurrent commit had published. It now keeps the origin's in that case.
 

@@ -1,0 +1,31 @@
+# Z22: A link and the removal of its target are both confirmed
+
+## Found
+
+A model, while testing publishers: `link_in_directory_races_with_removal`.
+
+## Symptom
+
+A link in a transaction or overlay dangled after a concurrent `rm`.
+
+## Cause
+
+The origin checked only a link at the written path itself, and links above it.
+
+## Fix
+
+If the head is not the base, the origin resolves every link that the change adds or retargets. One that leads nowhere, but did in the tree
+that the publisher reviewed, is a conflict. For a merge or overlay, it also searches beside the removed entries below the written path.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+More work under the commit lock after a concurrent commit. The search stops after 100,000 entries of new directories.
+
+## Tests
+
+`test_link_in_an_overlay_conflicts_with_the_removal_of_its_target` in `tests/test_link_guard.py`, and
+`test_new_link_conflicts_with_the_removal_of_its_target` in `tests/test_transaction_merges.py`.

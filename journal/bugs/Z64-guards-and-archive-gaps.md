@@ -1,0 +1,37 @@
+# Z64: The guards miss some removals, and archives lose a stream or global records
+
+## Found
+
+Models, in journal/caveat-review.md, publish-guards.md and assumption-review.md. The tests below reproduced all but the distant link.
+
+## Symptom
+
+`rm sw/$UNSET` passed if most subdirectories had standard names. A second lzma stream and global pax records were ignored. A distant link
+can be left dangling.
+
+## Cause
+
+A majority of standard names made a directory one release. libarchive stops after one lzma stream, and skips global headers. The search for
+links is bounded.
+
+## Fix
+
+A trailing slash is accepted only if every subdirectory has a standard name, and one holds software. `rm app/v1/$UNSET` remains the same
+command as a tab-completed `rm app/v1/`. Data after an lzma stream is an error. Global owners and times apply, and a global name or size is
+an error.
+
+The distant link stays open. A complete search needs a walk of the whole tree for each removal, or an index of link targets in the stored
+format.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+A release with a subdirectory of another name must be removed without the trailing slash.
+
+## Tests
+
+`test_package_beside_standard_directories_is_not_taken_for_a_release` in `tests/test_publish_guards.py`;
+`test_second_lzma_stream_is_not_dropped` and `test_global_pax_header_applies_to_members_without_own_records` in `tests/test_publish_tar.py`.
