@@ -100,5 +100,14 @@ def test_bind_entry_shows_the_revision_of_the_job(cluster, master_key, map_text,
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", path])
 
 
+def test_entry_does_not_expire_under_a_background_process_of_its_job(entry):
+    # The process inherits none of the descriptors that keep the mount busy.
+    program = "import subprocess; subprocess.Popen(['sh'])"
+    with Shell(ZENITH_BINARY, "run", entry, "--", "/usr/bin/python3", "-c", program) as job:
+        job.process.wait()
+        time.sleep(3 * IDLE_TIMEOUT_SECONDS)
+        assert job.run(f"ls {entry}/.zenith") == "revision"
+
+
 def test_entry_expires_after_its_job(entry):
     subprocess.check_call([ZENITH_BINARY, "run", entry, "--", "cat", entry / "app/file"])

@@ -89,33 +89,59 @@ def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(node):
     assert wait_for_output() == "wrapped two revision revisions batch physics /mnt/sw/app two"
 
 
+def run_parallel_job(node, commands, settings=PARALLEL_CONFIGURATION):
+    """Runs /mnt/shared/job in two slots. The starter of slot 2 gets revision 1 instead of 2, as
+    on a worker that lags behind."""
+    node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
+    node.run("mkdir /run/zenith-htcondor; mount -t tmpfs -o noexec tmpfs /run/zenith-htcondor")
+    node.write_script("starter", """
+        case $* in *slot2*) mkdir /run/lagging && prefix="zenith run /mnt/sw --revision 1 --" ;; esac
+        exec $prefix /usr/sbin/condor_starter "$@"
+    """)
+    # Unlike dash, bash passes on a variable whose name has a dot.
+    node.run("sed -i 1s/sh/bash/ starter")
+    start_htcondor(node, settings)
+    wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed Unclaimed")
+    (node.shared_directory / "job.submit").write_text(
+        f'+ParallelShutdownPolicy = "WAIT_FOR_ALL"\nshould_transfer_files = no\n{commands}\n'
+    )
+    node.run("""
+        $AS_USER condor_submit universe=parallel executable=job log=job.log \\
+            'output=$(Node).out' 'error=$(Node).err' job.submit
+        condor_wait job.log; test -d /run/lagging
+    """)
+
+
 @pytest.mark.parametrize("queue_statements", [
     "machine_count=2\nqueue", "machine_count=1\nqueue\nmachine_count=1\nqueue",
 ], ids=["one_process", "two_processes"])
 def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node, queue_statements):
-    node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
     node.run("echo 'url /mnt/absent zenith noauto' >/etc/fstab")
-    node.run("mkdir /run/zenith-htcondor; mount -t tmpfs -o noexec tmpfs /run/zenith-htcondor")
-    # One of the two starters gets the old revision, as on a worker that lags behind.
-    node.write_script("starter", """
-        [ "$1" != -classad ] && mkdir /run/lagging && prefix="zenith run /mnt/sw --revision 1 --"
-        exec $prefix /usr/sbin/condor_starter "$@"
-    """)
-    # The job ends with node 0.
-    node.write_script("job", """
-        cat /mnt/sw/app/file; touch /mnt/shared/done-$_CONDOR_PROCNO
-        until [ -e /mnt/shared/done-1 ]; do sleep 0.1; done
-    """)
-    start_htcondor(node, PARALLEL_CONFIGURATION)
-    wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed Unclaimed")
-    (node.shared_directory / "job.submit").write_text(queue_statements + "\n")
-    node.run("""
-        $AS_USER condor_submit universe=parallel executable=job log=job.log \\
-            should_transfer_files=no 'output=$(Node).out' 'error=$(Node).err' job.submit
-        condor_wait job.log; test -d /run/lagging
-    """)
+    node.write_script("job", "cat /mnt/sw/app/file")
+    run_parallel_job(node, queue_statements)
     assert node.run("cat 0.out") == node.run("cat 1.out") in ("wrapped one", "wrapped two")
     assert "/etc/fstab is not mounted" in node.run("cat 1.err")
+
+
+def test_nodes_of_a_parallel_job_agree_if_the_settings_have_subsystem_prefixes(node):
+    node.write_script("job", "cat /mnt/sw/app/file")
+    node.write_script("prefixed", 'echo prefixed; exec "$@"')
+    settings = PARALLEL_CONFIGURATION.replace("\nDedicated", "\nSTARTD.Dedicated")
+    settings += "STARTER.USER_JOB_WRAPPER = /mnt/shared/prefixed\n"
+    run_parallel_job(node, "machine_count=2\nqueue", settings)
+    assert node.run("cat 0.out") == node.run("cat 1.out") in ("prefixed one", "prefixed two")
+
+
+@pytest.mark.parametrize("commands", [
+    'should_transfer_files=yes\ntransfer_output_files=""\n'
+    "transfer_input_files=file:///mnt/sw/app/file\narguments=file",
+    "input=/mnt/sw/app/file\narguments=-",
+], ids=["file_url", "standard_input"])
+def test_node_with_input_of_another_revision_does_not_start(node, commands):
+    node.write_script("job", "cat $1 /mnt/sw/app/file")
+    run_parallel_job(node, f"{commands}\nmachine_count=2\nqueue")
+    assert node.run("cat 0.out 1.out") in ("wrapped one one", "wrapped two two")
+    assert "input from another revision" in node.run("cat 1.err")
 
 
 def test_worker_with_a_dead_mount_leaves_the_pool_and_its_job_stays_in_the_queue(node):
@@ -162,7 +188,8 @@ def test_mount_that_node_0_lacks_is_unreadable(start_worker_node):
 def run_mock_starter(node, script, prefix="", enforces_disk_limits=False):
     node.write_script("starter", script)
     node.write_script("condor_config_val", f"""
-        case $1 in
+        for name; do :; done
+        case $name in
           STARTER) echo /mnt/shared/starter ;;
           STARTD_ENFORCE_DISK_LIMITS) echo {enforces_disk_limits} ;;
           *) exit 1 ;;

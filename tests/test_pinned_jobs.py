@@ -150,6 +150,21 @@ def test_job_that_starts_without_a_mount_receives_no_later_one(node, caller):
         assert job.run("ls -A /mnt/sw") == ""
 
 
+@for_each_caller
+def test_nested_job_never_reads_the_files_below_an_inner_mount(node, caller):
+    node.wait_for_revision(node.cluster.publish({"file": "published"}, "/added")["revision"])
+    node.run("mount -t tmpfs tmpfs /mnt/sw/added")
+    with start_job(node, caller, "/mnt/sw --tag stable") as job:
+        assert "hides the mount at /mnt/sw/added" in job.run("zenith run /mnt/sw -- true")
+        assert job.run("zenith run /mnt/sw --revision 1 -- cat /mnt/sw/app/file") == "one"
+
+
+def test_root_without_cap_sys_admin_starts_a_job_with_sigchld_ignored(node):
+    prefix = "setpriv --bounding-set -sys_admin env --ignore-signal=CHLD"
+    show = "grep SigIgn /proc/self/status"
+    assert node.run(f"{prefix} zenith run /mnt/sw -- {show}") == node.run(f"{prefix} {show}")
+
+
 def test_empty_tag_is_refused(node):
     assert "--tag" in node.run("zenith run /mnt/sw --tag '' -- true", expected_exit_code=2)
 

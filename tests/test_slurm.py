@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -33,6 +34,10 @@ PartitionName=all Nodes=ALL Default=YES
 """
 THIRD_NODE = "NodeName=third NodeAddr=127.0.0.1 Port=7003 RealMemory=1000\n"
 READ = "cat /mnt/sw/app/file"
+STOP_SLURMD = """
+pid=$(cat /run/slurmd.pid); kill $pid
+while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.1; done
+"""
 
 
 @pytest.fixture
@@ -57,6 +62,19 @@ def nodes(start_worker_node, request):
         """)
     wait_until(lambda: login.run("sinfo --noheader --format '%D %t'") == f"{len(daemons) - 1} idle")
     return tuple(daemons)
+
+
+def start_allocation(login, options, script):
+    """Returns once `script`, which runs in the shell of salloc, is in `wait_for_publish`."""
+    login.write_script("job", script)
+    job = login.start(f"$AS_USER salloc --quiet {options} ./job 2>errors")
+    wait_until(lambda: (login.shared_directory / "waiting").exists() or job.poll() is not None)
+    return job
+
+
+def publish_and_read_output(job, *workers):
+    publish_during_job(*workers, process=job)
+    return job.communicate(timeout=TIMEOUT_SECONDS)[0].split()
 
 
 def test_batch_job_has_one_revision_in_all_steps_and_a_job_that_it_submits_has_its_own(nodes):
@@ -97,6 +115,44 @@ def test_node_that_joins_an_allocation_late_gets_its_revision(nodes, allocation,
     job = login.start(f"$AS_USER salloc --quiet {allocation} ./job")
     publish_during_job(*workers, process=job)
     assert job.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["one"] * 2
+
+
+def test_nodes_agree_although_they_list_a_mount_under_different_paths(nodes):
+    login, first, second = nodes
+    for worker in (first, second):
+        worker.run("mkdir /mnt/alias; mount --bind /mnt/sw /mnt/alias")
+    first.run("umount /mnt/sw; mount --bind /mnt/alias /mnt/sw")
+    assert first.run("zenith pins") != second.run("zenith pins")
+    second.run("umount /mnt/alias")
+    login.write_script("job", f"wait_for_publish; srun {READ} >job.out")
+    job = login.start("$AS_USER sbatch --quiet --wait -N2 ./job")
+    publish_and_read_output(job, first, second)
+    assert login.run("cat job.out") == "one one"
+
+
+@pytest.mark.parametrize("late_step", ["srun", "env -i /usr/bin/srun --jobid=$SLURM_JOB_ID"],
+                         ids=["salloc", "jobid_option"])
+def test_allocation_keeps_its_revision_after_its_first_node_fails(nodes, late_step):
+    login, first, second = nodes
+    script = f"srun -N1 -w first {READ}; wait_for_publish; {late_step} -N1 -w second /bin/{READ}"
+    job = start_allocation(login, "--no-kill -N2", script)
+    login.run("scontrol update nodename=first state=down reason=failure")
+    assert publish_and_read_output(job, second) == ["one", "one"]
+
+
+def test_node_selects_no_revision_in_place_of_a_failed_first_node(nodes):
+    login, first, second = nodes
+    script = f"srun -N1 -w first {READ}; wait_for_publish; srun -N1 -w second {READ}"
+    job = start_allocation(login, "--no-kill -N2", script)
+    second.run("rm -f /run/zenith-slurm/*")
+    login.run("scontrol update nodename=first state=down reason=failure")
+    assert publish_and_read_output(job, second) == ["one"]
+    assert "this node lacks the job's revisions" in login.run("cat errors")
+
+
+def test_srun_works_with_sigchld_ignored(nodes):
+    command = f"$AS_USER env --ignore-signal=CHLD srun --quiet -N2 {READ}"
+    assert nodes[0].run(command) == "one one"
 
 
 @pytest.mark.parametrize("arguments", ["-N2", f"-w first {READ} : -w second"])
@@ -204,6 +260,110 @@ def test_steps_see_the_mounts_of_their_job_and_the_later_ones_of_the_node(nodes)
     job.communicate(timeout=TIMEOUT_SECONDS)
     assert login.run("cat job.out") == "one data one two app"
     wait_until(lambda: not first.run("ls /run/zenith-slurm-namespaces"))
+    assert "namespaces" not in first.run("cat /proc/self/mountinfo")
+
+
+@pytest.mark.parametrize("has_own_mount", [False, True])
+def test_step_writes_to_the_mount_that_has_replaced_another(nodes, has_own_mount):
+    login, first, _ = nodes
+    first.run("""
+        cd /mnt; mkdir scratch own
+        for path in scratch sw/app/site; do mount -t tmpfs tmpfs $path; done
+    """)
+    own_path = "/mnt/scratch/own" if has_own_mount else "/mnt/own"
+    login.write_script("job", f"""
+        mkdir -p {own_path}; mount -t tmpfs tmpfs {own_path}; touch {own_path}/own
+        wait_for_publish
+        srun sh -c 'touch /mnt/scratch/result /mnt/sw/app/site/result; ls /mnt/own' >job.out
+    """)
+    job = login.start("sbatch --quiet --wait -w first ./job")
+    wait_until(lambda: (login.shared_directory / "waiting").exists())
+    first.run("for path in /mnt/scratch /mnt/sw/app/site; do umount $path\n"
+              "mount -t tmpfs tmpfs $path; done")
+    (login.shared_directory / "published").touch()
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    assert first.run("ls /mnt/scratch; ls /mnt/sw/app/site") == "result result"
+    assert login.run("cat job.out") == ("" if has_own_mount else "own")
+
+
+def test_step_has_an_inner_mount_that_the_revision_of_an_earlier_step_lacks(nodes):
+    login, first, second = nodes
+    revision = first.cluster.publish({"file": "published"}, "/added")["revision"]
+    for worker in (first, second):
+        worker.wait_for_revision(revision)
+    first.run("mount -t tmpfs tmpfs /mnt/sw/added; echo local >/mnt/sw/added/file")
+    login.write_script("job", f"""
+        zenith run /mnt/sw --tag stable -- srun {READ}
+        srun cat /mnt/sw/added/file
+    """)
+    assert second.run("$AS_USER salloc --quiet -w first ./job") == "one local"
+
+
+def test_step_runs_after_its_mount_point_was_removed_between_two_steps(nodes):
+    login, first, _ = nodes
+    # As after an autofs expiry, the next mount has the device number of the previous one.
+    job = start_allocation(login, "-w first", f"srun {READ}; wait_for_publish; srun {READ}")
+    first.run("""
+        mkdir /run/same; mount --bind /mnt/sw /run/same
+        umount --lazy /mnt/sw; rmdir /mnt/sw; mkdir /mnt/sw
+        mount --bind /run/same /mnt/sw; umount /run/same
+    """)
+    assert publish_and_read_output(job, first) == ["one", "one"]
+
+
+def test_step_enters_its_working_directory_in_the_revision_of_its_job(nodes):
+    login, first, second = nodes
+
+    def publish_releases(*names):
+        tree = {f"{name}/file": name for name in names} | {"latest": Path(names[-1])}
+        revision = first.cluster.publish(tree, "/releases")["revision"]
+        for worker in (first, second):
+            worker.wait_for_revision(revision)
+
+    publish_releases("v1")
+    job = start_allocation(login, "-N2", """
+        srun -N1 -w first true; wait_for_publish
+        srun -N1 -w second --chdir /mnt/sw/releases/latest cat file; echo
+        for node in first second; do srun -N1 -w $node --chdir /mnt/sw/releases/v2 pwd; done
+    """)
+    publish_releases("v1", "v2")
+    assert publish_and_read_output(job, second) == ["v1"]
+    assert login.run("cat errors").count("lacks the working directory") == 2
+
+
+def test_task_does_not_start_with_input_of_another_revision(nodes):
+    login, first, _ = nodes
+    job = "$AS_USER sbatch --wait -w first --input /mnt/sw/app/file --output job.out --wrap cat"
+    login.run(job)
+    assert login.run("cat job.out") == "one"
+    # The job selects revision 1, as if the publish came just after that.
+    login.write_script("lagging-zenith", "echo /mnt/sw 1")
+    first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
+    first.run("mount --bind lagging-zenith /usr/bin/zenith")
+    login.run(job, expected_exit_code=1)
+    assert "standard input in another revision" in login.run("cat job.out")
+
+
+def test_attached_step_gets_the_revision_of_a_batch_script_on_the_second_node(nodes):
+    login, first, second = nodes
+    login.write_script("job", "echo $SLURMD_NODENAME; touch waiting; exec sleep infinity")
+    login.run("""
+        for name in first second; do
+          scontrol update nodename=$name availablefeatures=$name activefeatures=$name
+        done
+        $AS_USER sbatch -N2 --constraint 'first|second' --batch second --output job.out job
+    """)
+    publish_during_job(first, second)
+    assert login.run(f"cat job.out; $AS_USER srun --jobid 1 --overlap {READ}") == "second one one"
+
+
+def test_jobs_leave_no_namespace_if_slurmd_started_before_the_installation(nodes):
+    login, first, _ = nodes
+    configure = "/usr/libexec/zenith/configure-schedulers"
+    first.run(f"{configure} disable\n{STOP_SLURMD}\nslurmd -N first")
+    login.run("$AS_USER srun --quiet -w first true")  # slurmd has read its configuration.
+    first.run(f"{configure} enable")
+    assert login.run("$AS_USER srun --quiet -w first ls /mnt/sw/.zenith") == "revision"
     assert "namespaces" not in first.run("cat /proc/self/mountinfo")
 
 
@@ -368,10 +528,9 @@ def test_environment_selects_neither_paths_nor_the_record_or_namespace_of_anothe
 def test_job_runs_in_a_working_directory_that_root_cannot_enter(nodes):
     login, first, _ = nodes
     # Without these capabilities, root has the permissions that it has on NFS with root_squash.
-    first.run("""
+    first.run(f"""
         install -d -o batch -m 700 /mnt/home
-        pid=$(cat /run/slurmd.pid); kill $pid
-        while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.1; done
+        {STOP_SLURMD}
         setpriv --bounding-set -dac_override,-dac_read_search slurmd -N first
     """)
     output = login.run(f"$AS_USER srun --quiet -w first --chdir /mnt/home sh -c 'pwd -P; {READ}'")

@@ -107,3 +107,20 @@ def test_payload_in_a_container_gets_one_new_revision_or_is_refused(start_worker
         assert pilot.run(f"unshare --mount ./container whole {payload}") == "two"
         output = pilot.run(f"unshare --mount ./container parts {payload}")
         assert output.startswith("zenith run: /mnt/app would keep the caller's revision 1")
+
+
+def test_job_keeps_a_whole_mount_that_lies_on_a_removed_bound_directory(start_worker_node):
+    node = start_worker_node()
+    node.run("cd /mnt; mkdir both; mount --bind sw/app/site both; mount --make-private both")
+    node.run("mount --bind /mnt/sw /mnt/both")
+    with start_job(node, CALLERS["launcher"]) as job:
+        node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
+        assert job.run("cat /mnt/both/app/file") == "one"
+
+
+def test_relative_path_is_pinned_in_a_job_that_shares_its_mounts(start_worker_node):
+    node = start_worker_node()
+    node.run("mkdir -p /mnt/opt/app; mount --bind /mnt/sw/app /mnt/opt/app")
+    publish_file(node, "two")
+    job = "zenith run --share-mounts /mnt/sw --revision 1 -- cat app/file"
+    assert node.run(f"cd /mnt/opt; {job}") == "one"

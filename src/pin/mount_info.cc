@@ -97,6 +97,10 @@ const MountInfo* FindMountOfDescriptor(const MountTable& table, int descriptor) 
   return FindMountById(table, static_cast<int>(attributes.mount_id));
 }
 
+const MountInfo* FindWorkingDirectoryMount(const MountTable& table) {
+  return FindMountOfDescriptor(table, AT_FDCWD);
+}
+
 const MountInfo* FindTopMount(const MountTable& table, std::string_view mount_point) {
   const MountInfo* top = nullptr;
   for (const MountInfo& mount : table) {
@@ -129,6 +133,11 @@ const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount
   return *bottom;
 }
 
+bool IsAutomounted(const MountTable& table, const MountInfo& mount) {
+  const MountInfo* parent = FindMountById(table, FindBottomMount(table, mount).parent_id);
+  return parent != nullptr && parent->type == "autofs";
+}
+
 std::string_view GetMarker(const MountTable& table, const MountInfo& mount) {
   const MountInfo* marker = FindMountById(table, FindBottomMount(table, mount).parent_id);
   if (marker == nullptr || marker->type != "tmpfs") return "";
@@ -148,8 +157,7 @@ std::optional<std::string> GetLivePath(const MountTable& table, const MountInfo&
   }
   // A container's copy of a pin lacks the mounts below it, but has the one inside it.
   const auto is_revisions_mount = [&](const MountInfo& inner) {
-    return inner.parent_id == mount.id && inner.device_number == mount.device_number &&
-           inner.root == kRevisionsRoot &&
+    return inner.device_number == mount.device_number && inner.root == kRevisionsRoot &&
            inner.mount_point == mount.mount_point + std::string(kRevisionsRoot);
   };
   if (std::ranges::any_of(table, is_revisions_mount)) return "/";

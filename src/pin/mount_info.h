@@ -24,6 +24,10 @@ inline constexpr std::string_view kReplacedMountPrefix = "zenith-bind:";
 // In a job, a mount of the job's revision that the administrator has made by number lies on a tmpfs
 // with this source.
 inline constexpr std::string_view kNumberedMountMarker = "zenith-revision";
+// In the pin of an autofs entry, `.zenith/revisions` lies on a tmpfs whose source is this prefix
+// and the ID of the process that has made the pin. Every process of that job has it in its mount
+// table.
+inline constexpr std::string_view kJobMarkerPrefix = "zenith-job:";
 
 // A line of /proc/self/mountinfo.
 struct MountInfo {
@@ -57,6 +61,7 @@ MountTable ParseMountTable(std::string_view text);
 // These return null if `table` has no such mount.
 const MountInfo* FindMountById(const MountTable& table, int id);
 const MountInfo* FindMountOfDescriptor(const MountTable& table, int descriptor);
+const MountInfo* FindWorkingDirectoryMount(const MountTable& table);
 // Returns the last mount at `mount_point` that no other mount there covers.
 const MountInfo* FindTopMount(const MountTable& table, std::string_view mount_point);
 // Returns the top mount at `path`, or else at its nearest ancestor that is a mount point.
@@ -64,6 +69,9 @@ const MountInfo* FindEnclosingMount(const MountTable& table, std::string_view pa
 
 // Returns the first mount of the same file system at the mount point of `mount`.
 const MountInfo& FindBottomMount(const MountTable& table, const MountInfo& mount);
+
+// Returns true if an automounter has made the mount at the mount point of `mount`.
+bool IsAutomounted(const MountTable& table, const MountInfo& mount);
 
 // Returns the source of the tmpfs on which the mounts at the mount point of `mount` lie, or "".
 std::string_view GetMarker(const MountTable& table, const MountInfo& mount);

@@ -1,6 +1,6 @@
 #include "pin/pin_verification.h"
 
-#include <fcntl.h>
+#include <algorithm>
 
 #include "pin/mount_calls.h"
 
@@ -20,8 +20,7 @@ bool IsReachableLiveMount(const MountTable& table, const MountInfo& mount) {
 }
 
 std::optional<std::string> VerifyPins(const MountTable& table, const DeviceRevisions& revisions) {
-  const FileDescriptor working_directory(open("/proc/self/cwd", O_PATH | O_CLOEXEC));
-  const MountInfo* working_mount = FindMountOfDescriptor(table, working_directory.get());
+  const MountInfo* working_mount = FindWorkingDirectoryMount(table);
   for (const MountInfo& mount : table) {
     const auto expected = revisions.find(mount.device_number);
     if (expected == revisions.end() || !GetLivePath(table, mount) ||
@@ -51,6 +50,25 @@ std::optional<std::string> VerifyOuterPinIsReplaceable(const MountTable& table,
         OpenMount(table, mount).is_valid()) {
       return mount.mount_point + " would keep the caller's revision " + FormatRevision(*revision) +
              "; bind only " + outer.mount_point + " into the container, with the mounts inside it";
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> VerifyInnerMountsAreReachable(const MountTable& table,
+                                                         const MountInfo& outer,
+                                                         const FileDescriptor& tree) {
+  const MountInfo& live = FindBottomMount(table, outer);
+  for (const MountInfo& inner : table) {
+    if (&live == &outer || inner.parent_id != live.id || inner.mount_point == live.mount_point)
+      continue;
+    const auto is_copy = [&](const MountInfo& other) {
+      return other.parent_id == outer.id && other.mount_point == inner.mount_point;
+    };
+    const std::string path = GetRelativePath(inner.mount_point, live.mount_point).value_or("");
+    if (std::ranges::none_of(table, is_copy) && OpenPath(tree.get(), path).is_valid()) {
+      return "the caller's revision hides the mount at " + inner.mount_point +
+             "; start this job from outside the pinned one";
     }
   }
   return std::nullopt;

@@ -1,11 +1,12 @@
-// Checks that every path of a job leads to its own revisions. The checks access no mount below its
-// root. Each returns an error message, or nullopt.
+// Checks that every path of a job leads to its own revisions. Each check returns an error message,
+// or nullopt.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "pin/pins.h"
 
 namespace zenith {
@@ -30,5 +31,12 @@ bool IsUnmarkedRevisionMount(const MountTable& table, const MountInfo& mount, de
 // the pin's marker, and so cannot be told from a mount by number. Fails if there is one.
 std::optional<std::string> VerifyOuterPinIsReplaceable(const MountTable& table,
                                                        const MountInfo& outer);
+
+// For a job whose caller has the pin `outer`, and whose revision has the root `tree`. A mount
+// inside the live tree is out of reach if the caller's revision lacks its mount point. Fails if
+// `tree` has that path, at which the job would read the published files instead.
+std::optional<std::string> VerifyInnerMountsAreReachable(const MountTable& table,
+                                                         const MountInfo& outer,
+                                                         const FileDescriptor& tree);
 
 }  // namespace zenith

@@ -71,6 +71,14 @@ bool MakeSlave(const MountTable& table, const MountInfo* mount) {
   return false;
 }
 
+// Returns true if `top`, or a mount of its file system below it, shows less than the whole tree.
+bool HasSubdirectoryLayer(const MountTable& table, const MountInfo& top) {
+  const MountInfo* layer = &top;
+  while (layer->root == "/" && layer != &FindBottomMount(table, top))
+    layer = FindMountById(table, layer->parent_id);
+  return layer->root != "/" && !GetMountedRevision(*layer);
+}
+
 // Detaches `top` and the mounts of its file system below it, in this namespace only. Returns the
 // mount point, which the caller must cover, or no descriptor on failure.
 FileDescriptor DetachMounts(const MountTable& table, const MountInfo& top) {
@@ -88,14 +96,13 @@ FileDescriptor DetachMounts(const MountTable& table, const MountInfo& top) {
   }
 }
 
-// See kReplacedMountPrefix.
-bool MountMarker(const FileDescriptor& target, const std::string& live_path) {
-  return MountEmptyDirectory(target, std::string(kReplacedMountPrefix) + live_path);
+std::string GetReplacedMountMarker(const std::string& live_path) {
+  return std::string(kReplacedMountPrefix) + live_path;
 }
 
 struct InnerMount {
   FileDescriptor clone;
-  std::optional<std::string> pinned_path;  // Set for a pin, whose clone needs a marker below it.
+  std::string marker;  // The source of a tmpfs that goes below the clone, or empty.
 };
 using InnerMounts = std::map<std::string, InnerMount>;  // By relative path.
 
@@ -119,9 +126,13 @@ std::optional<InnerMounts> CloneInnerMounts(const MountTable& table, const Mount
     copy.clone = CloneMount(inner);
     if (!copy.clone.is_valid()) return std::nullopt;
     const MountInfo* top = FindMountOfDescriptor(table, inner.get());
-    if (top != nullptr && GetRelativePath(top->root, kRevisionsRoot) && IsDirectory(inner))
-      copy.pinned_path = GetLivePath(table, *top);
-    if (path == kRevisionsPath) copy.pinned_path.reset();
+    if (path == kRevisionsPath) {
+      if (IsAutomounted(table, mount))
+        copy.marker = std::string(kJobMarkerPrefix) + std::to_string(getpid());
+    } else if (top != nullptr && GetRelativePath(top->root, kRevisionsRoot) && IsDirectory(inner)) {
+      if (const std::optional<std::string> pinned_path = GetLivePath(table, *top))
+        copy.marker = GetReplacedMountMarker(*pinned_path);
+    }
   }
   return clones;
 }
@@ -157,9 +168,10 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
 
   // The kernel detaches what is mounted on a directory that a switch removes. So the mount of a
   // live subdirectory is replaced, not covered. A user namespace gets EINVAL.
-  if (is_directory && live_path != "/" && mount.root == live_path) {
+  if (is_directory && mount.root == live_path && HasSubdirectoryLayer(table, mount)) {
     target = DetachMounts(table, mount);
-    if (!target.is_valid() || !MountMarker(target, live_path)) return false;
+    if (!target.is_valid() || !MountEmptyDirectory(target, GetReplacedMountMarker(live_path)))
+      return false;
   }
   if (!tree.is_valid()) return MountUnreadableDirectory(target);
   const FileDescriptor new_root = CloneMount(source);
@@ -170,7 +182,7 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
   return std::ranges::all_of(*inner_mounts, [&](const auto& inner) {
     const auto& [path, copy] = inner;
     const FileDescriptor mount_point = OpenPath(new_root.get(), path);
-    return (!copy.pinned_path || MountMarker(mount_point, *copy.pinned_path)) &&
+    return (copy.marker.empty() || MountEmptyDirectory(mount_point, copy.marker)) &&
            AttachMount(copy.clone, mount_point);
   });
 }
@@ -247,8 +259,8 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   }
 
   if (GetMountedRevision(*named) != revision) {
-    if (std::optional<std::string> error = VerifyOuterPinIsReplaceable(*table, *named))
-      return error;
+    if (auto error = VerifyOuterPinIsReplaceable(*table, *named)) return error;
+    if (auto error = VerifyInnerMountsAreReachable(*table, *named, tree)) return error;
   }
 
   const dev_t device_number = named->device_number;
@@ -259,7 +271,7 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
   const MountChange cover = [&](const MountTable& mounts,
                                 const MountInfo& mount) -> std::optional<std::string> {
     if (!CoverMount(mounts, mount, tree)) {
-      const bool is_locked = errno == EINVAL && mount.root != "/";
+      const bool is_locked = errno == EINVAL && HasSubdirectoryLayer(mounts, mount);
       return DescribeErrno(operation + mount.mount_point) +
              (is_locked ? "; a user namespace cannot replace this bind mount, so unmount it, or "
                           "use the set-user-ID launcher"

@@ -8,12 +8,12 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <tuple>
+#include <fstream>
 
 #include "pin/mount_calls.h"
-#include "pin/mount_isolation.h"
 #include "pin/pin_verification.h"
 #include "pin/revision_mount.h"
+#include "slurm/mount_import.h"
 
 namespace zenith {
 namespace {
@@ -62,7 +62,7 @@ std::string ComputeNamespaceName(const MountTable& table, Pins pins) {
 }
 
 // Returns true if the caller's namespace has each of `pins`, and no mount of their live trees, such
-// as a bind mount that has arrived since the namespace was created.
+// as one that an automounter has made since the namespace was created.
 bool ShowsOnlyPins(const Pins& pins) {
   const std::optional<MountTable> table = ReadMountTable();
   return table && std::ranges::includes(ListMountedPins(*table), pins) &&
@@ -73,7 +73,6 @@ bool ShowsOnlyPins(const Pins& pins) {
 // chroot.
 bool IsRootOfNamespace() {
   const FileDescriptor root = OpenFile("/", O_PATH);
-  const FileDescriptor working_directory = OpenFile("/proc/self/cwd", O_PATH);
   if (!root.is_valid() || setns(OpenOwnNamespace().get(), CLONE_NEWNS) != 0) return false;
   const MountTable table = ReadMountTable().value_or(MountTable());
   const MountInfo* mount = FindMountOfDescriptor(table, root.get());
@@ -82,8 +81,6 @@ bool IsRootOfNamespace() {
                        mount == FindMountOfDescriptor(table, OpenFile("/", O_PATH).get()) &&
                        std::filesystem::equivalent("/", GetDescriptorPath(root), error);
   if (fchdir(root.get()) != 0 || chroot(".") != 0) _exit(EXIT_FAILURE);
-  // Root may lack the permission, as on NFS. Slurm enters the directory again as the job's user.
-  std::ignore = fchdir(working_directory.get());
   return is_root;
 }
 
@@ -92,11 +89,17 @@ std::optional<std::string> CreateNamespace(const Pins& pins) {
   return MountRevisions(pins, {.covers_all_mounts = true});
 }
 
+void ReleaseNamespace(const std::string& path) {
+  while (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
+  unlink(path.c_str());
+}
+
 // Binds the caller's namespace to `path` in the namespace `node`, which keeps it alive. If that
 // fails, each task has its own. Returns false if the caller is not back in its namespace.
 bool SaveNamespace(const FileDescriptor& node, const std::string& path) {
   const FileDescriptor job = OpenOwnNamespace();
   if (!job.is_valid() || setns(node.get(), CLONE_NEWNS) != 0) return true;
+  ReleaseNamespace(path);
   // The kernel binds a namespace only on a mount that does not propagate.
   if (OpenFile(path, O_CREAT).is_valid() &&
       mount(path.c_str(), path.c_str(), nullptr, MS_BIND, nullptr) == 0 &&
@@ -106,75 +109,65 @@ bool SaveNamespace(const FileDescriptor& node, const std::string& path) {
   return setns(job.get(), CLONE_NEWNS) == 0;
 }
 
-// Returns the mount of `table` that has the file system and mount point of `mount`, or null.
-const MountInfo* FindCounterpart(const MountTable& table, const MountInfo* mount) {
-  const auto found = std::ranges::find_if(table, [&](const MountInfo& other) {
-    return mount != nullptr && other.device_number == mount->device_number &&
-           other.mount_point == mount->mount_point;
-  });
-  return found != table.end() ? &*found : nullptr;
-}
-
-// Returns false if a copy of `mount` with the mounts inside it could show a live tree, or keep a
-// namespace alive.
-bool CanImportMount(const MountTable& table, const MountInfo& mount) {
-  return std::ranges::none_of(table, [&](const MountInfo& inner) {
-    return (inner.is_zenith() || inner.type == "autofs" || inner.type == "nsfs") &&
-           GetRelativePath(inner.mount_point, mount.mount_point);
-  });
-}
-
-// The job's namespace, which the caller has joined, receives only an automounter's mounts. This
-// copies the others that it lacks from the namespace `node`. Returns false if the caller is not
-// back in its namespace.
-bool ImportMounts(const FileDescriptor& node, const MountTable& node_table) {
-  const FileDescriptor job = OpenOwnNamespace();
-  const MountTable job_table = ReadMountTable().value_or(MountTable());
-  for (const MountInfo& mount : node_table) {
-    if (FindCounterpart(job_table, &mount) != nullptr || !CanImportMount(node_table, mount))
-      continue;
-    const MountInfo* parent =
-        FindCounterpart(job_table, FindMountById(node_table, mount.parent_id));
-    if (parent == nullptr || parent->is_shared || parent->is_zenith()) continue;
-    const FileDescriptor target = OpenPath(AT_FDCWD, mount.mount_point);
-    if (FindMountOfDescriptor(job_table, target.get()) != parent) continue;
-    if (!job.is_valid() || setns(node.get(), CLONE_NEWNS) != 0) return true;
-    const FileDescriptor clone = CloneMount(OpenMount(node_table, mount));
-    if (setns(job.get(), CLONE_NEWNS) != 0) return false;
-    AttachMount(clone, target);
+// slurmd runs the plugin's epilog, which releases a saved namespace, only if it has loaded the
+// plugin at its start.
+bool HasSlurmdLoadedPlugin() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
+       process.increment(error)) {
+    std::string line;
+    if (!std::getline(std::ifstream(process->path() / "comm"), line) || line != "slurmd") continue;
+    for (std::ifstream mappings(process->path() / "maps"); std::getline(mappings, line);) {
+      if (line.find("/zenith-slurm.so") != std::string::npos) return true;
+    }
   }
-  return true;
+  return false;
+}
+
+std::optional<std::string> JoinOrCreateNamespace(uint32_t job_id, const MountTable& table,
+                                                 const Pins& pins, bool has_job_pins) {
+  const std::string directory = GetJobDirectory(job_id);
+  if (access(directory.c_str(), F_OK) != 0 && !HasSlurmdLoadedPlugin())
+    return CreateNamespace(pins);
+  mkdir(kNamespaceDirectory, 0700);
+  mkdir(directory.c_str(), 0700);
+  const FileDescriptor lock = OpenFile(directory, O_DIRECTORY);
+  const FileDescriptor node = OpenOwnNamespace();
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0 || !IsRootOfNamespace())
+    return CreateNamespace(pins);
+
+  const std::string path = directory + "/" + ComputeNamespaceName(table, pins);
+  const std::string inherited_mounts_path = path + ".mounts";
+  if (setns(OpenFile(path).get(), CLONE_NEWNS) == 0) {
+    const Pins readable = GetReadablePins(pins);
+    if (ImportNodeMounts(node, table, inherited_mounts_path) &&
+        (ShowsOnlyPins(readable) || !CreateNamespace(readable))) {
+      return std::nullopt;
+    }
+    // For example, an automounter has removed a mount point while no step ran.
+    if (setns(node.get(), CLONE_NEWNS) != 0)
+      return DescribeErrno("leave the job's mount namespace");
+  }
+  if (auto error = CreateNamespace(pins)) return error;
+  // Another revision may lack the directory of a mount that the job's later steps need.
+  if (has_job_pins && StoreInheritedMounts(table, inherited_mounts_path) &&
+      !SaveNamespace(node, path)) {
+    return DescribeErrno("enter the job's mount namespace");
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins) {
+std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins, bool has_job_pins) {
   const std::optional<MountTable> table = ReadMountTable();
   if (!table) return DescribeErrno("read /proc/self/mountinfo");
   ReplaceAbsentMounts(*table, pins);
-
-  const std::string directory = GetJobDirectory(job_id);
-  mkdir(kNamespaceDirectory, 0700);
-  mkdir(directory.c_str(), 0700);
-  std::error_code path_error;
-  const std::string working_directory = std::filesystem::current_path(path_error);
-  const FileDescriptor lock = OpenFile(directory, O_DIRECTORY);
-  const FileDescriptor node = OpenOwnNamespace();
-  if (path_error || TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0 || !IsRootOfNamespace())
-    return CreateNamespace(pins);
-
-  const std::string path = directory + "/" + ComputeNamespaceName(*table, pins);
-  if (setns(OpenFile(path).get(), CLONE_NEWNS) != 0) {
-    if (auto error = CreateNamespace(pins)) return error;
-    if (!SaveNamespace(node, path)) return DescribeErrno("enter the job's mount namespace");
-  } else {
-    if (!ImportMounts(node, *table)) return DescribeErrno("enter the job's mount namespace");
-    if (!IsolateAllMounts()) return DescribeErrno("stop the propagation of mounts");
-    if (const Pins readable = GetReadablePins(pins); !ShowsOnlyPins(readable)) {
-      if (auto error = CreateNamespace(readable)) return error;
-    }
-  }
-  std::filesystem::current_path(working_directory, path_error);  // Otherwise it is the root.
+  std::error_code ignored_error;
+  const std::string working_directory = std::filesystem::current_path(ignored_error);
+  if (chdir("/") != 0) return DescribeErrno("change the working directory to /");
+  if (auto error = JoinOrCreateNamespace(job_id, *table, pins, has_job_pins)) return error;
+  std::filesystem::current_path(working_directory, ignored_error);
   return std::nullopt;
 }
 
@@ -182,8 +175,7 @@ void ReleaseJobNamespaces(uint32_t job_id) {
   std::error_code error;
   for (std::filesystem::directory_iterator file(GetJobDirectory(job_id), error), end; file != end;
        file.increment(error)) {
-    while (umount2(file->path().c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
-    unlink(file->path().c_str());
+    ReleaseNamespace(file->path());
   }
   rmdir(GetJobDirectory(job_id).c_str());
 }

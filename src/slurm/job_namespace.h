@@ -13,10 +13,11 @@ namespace zenith {
 // Moves the calling task, which must be root and have one thread, to a namespace that shows `pins`.
 // Returns an error message, or nullopt. Several processes may call this at once.
 //
-// The first task creates the job's namespace. A task that needs other revisions, or finds a
-// new bind mount in it, gets a copy. A task that finds other Zenith mounts on the node creates
-// another.
-std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins);
+// The first task that has the job's own revisions (`has_job_pins`) creates the job's namespace. A
+// task that needs other revisions gets a copy. A task that finds other Zenith mounts on the node,
+// or the namespace unfit, creates another. The working directory stays if the namespace has its
+// path, and is otherwise the root.
+std::optional<std::string> EnterJobNamespace(uint32_t job_id, Pins pins, bool has_job_pins);
 
 // The namespaces end with their last process.
 void ReleaseJobNamespaces(uint32_t job_id);

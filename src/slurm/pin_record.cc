@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kRecordDirectory = "/run/zenith-slurm/";
 
 std::string GetRecordPath(uint32_t job_id) { return kRecordDirectory + std::to_string(job_id); }
+std::string GetBatchMarkerPath(uint32_t job_id) { return GetRecordPath(job_id) + ".batch"; }
 
 }  // namespace
 
@@ -39,6 +40,25 @@ Pins ParsePinListing(const std::string& text) {
   return pins;
 }
 
+std::optional<uint64_t> FindPin(const Pins& pins, const std::vector<std::string>& mount_points) {
+  std::optional<uint64_t> found;
+  for (const std::string& mount_point : mount_points) {
+    const auto pin = pins.find(mount_point);
+    if (pin == pins.end()) continue;
+    if (!IsRevision(found.value_or(kNoRevision))) found = pin->second;
+    if (IsRevision(pin->second) && pin->second != found) return kNoRevision;
+  }
+  return found;
+}
+
+RecordSource GetNodeRecordSource(uint32_t job_id) {
+  if (access(GetRecordPath(job_id).c_str(), F_OK) != 0) return RecordSource::kThisStep;
+  return access(GetBatchMarkerPath(job_id).c_str(), F_OK) == 0 ? RecordSource::kBatchStep
+                                                               : RecordSource::kEarlierStep;
+}
+
+bool MarkBatchNode(uint32_t job_id) { return std::ofstream(GetBatchMarkerPath(job_id)).good(); }
+
 std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite) {
   if (mkdir(kRecordDirectory, 0700) != 0 && errno != EEXIST) return std::nullopt;
   const std::string path = GetRecordPath(record.job_id);
@@ -54,6 +74,9 @@ std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite
   return ParsePinRecord(text);
 }
 
-void RemoveNodeRecord(uint32_t job_id) { unlink(GetRecordPath(job_id).c_str()); }
+void RemoveNodeRecord(uint32_t job_id) {
+  unlink(GetBatchMarkerPath(job_id).c_str());
+  unlink(GetRecordPath(job_id).c_str());
+}
 
 }  // namespace zenith

@@ -27,6 +27,7 @@
 #include "slurm/slurm_release.h"
 #include "slurm/spank_api.h"
 #include "slurm/subprocess.h"
+#include "slurm/task_start_check.h"
 
 namespace zenith {
 namespace {
@@ -38,9 +39,11 @@ constexpr int kMaxVariableBytes = 128 << 10;
 struct Step {
   uint32_t job_id = 0;
   std::optional<Pins> pins;  // Absent if the step is not pinned.
+  bool has_job_pins = true;  // False if srun has other revisions than the job.
+  TaskStartCheck start_check;
   std::optional<std::string> error;
   std::vector<std::string> warnings;
-  std::vector<FileDescriptor> mount_roots;  // Keep the host's mounts from being unmounted.
+  std::vector<FileDescriptor> mount_roots;  // Keep the host's automounts from expiring.
   BackgroundCommand watcher;  // Ends the reads of a mount whose processes were all killed.
 } step;
 
@@ -87,21 +90,45 @@ Pins GetCallerPins(spank_t spank) {
   return IsBatchStep(spank) ? Pins() : ParsePins(GetJobVariable(spank, kCallerPinsVariable));
 }
 
-// Runs in slurmstepd, whose own environment names the node.
-bool IsLastNode(spank_t spank) {
-  const char* name = std::getenv("SLURMD_NODENAME");
-  return name != nullptr && GetJobVariable(spank, kLastNodeVariable) == name;
+// Returns true if the job's `variable` names the node of this slurmstepd.
+bool IsOwnNode(spank_t spank, const char* variable) {
+  const std::string name = GetOwnVariable("SLURMD_NODENAME");
+  return !name.empty() && GetJobVariable(spank, variable) == name;
 }
 
-// Stores the job's record on this node. `node_pins` apply to the mounts that the job has no
+// Returns false if a node that has not answered srun may have the only record of the job.
+bool MaySelectRevisions(spank_t spank) {
+  return IsBatchStep(spank) || GetInheritedRecord(spank) ||
+         GetJobVariable(spank, kSilentNodeVariable).empty() ||
+         IsOwnNode(spank, kSilentNodeVariable);
+}
+
+// Returns `mount_point`, and the other paths that show the whole tree of its Zenith file system.
+std::vector<std::string> ListAliases(const MountTable& table, const std::string& mount_point) {
+  std::vector<std::string> aliases = {mount_point};
+  const MountInfo* named = FindTopMount(table, mount_point);
+  for (const MountInfo& mount : table) {
+    if (named != nullptr && mount.device_number == named->device_number &&
+        GetLivePath(table, mount) == "/" && FindTopMount(table, mount.mount_point) == &mount) {
+      aliases.push_back(mount.mount_point);
+    }
+  }
+  return aliases;
+}
+
+// Stores the job's record on this node. `listed_pins` apply to the mounts that the job has no
 // revision for. Returns the record, or nullopt with errno set.
-std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
-  for (auto& [mount_point, revision] : node_pins) {
-    if (revision == kNotMounted) revision = kNoRevision;  // Version 0.1.0 parses no other word.
+std::optional<PinRecord> UpdateRecord(spank_t spank, const MountTable& table,
+                                      const Pins& listed_pins) {
+  Pins node_pins;
+  for (const auto& [mount_point, revision] : listed_pins) {
+    // Version 0.1.0 parses no other word than that of kNoRevision.
+    for (const std::string& alias : ListAliases(table, mount_point))
+      node_pins[alias] = IsRevision(revision) ? revision : kNoRevision;
   }
   // Nodes cannot agree on a mount that the job's record lacks, so only one of them may read it.
   Pins late_pins = node_pins;
-  if (!IsLastNode(spank)) {
+  if (!IsOwnNode(spank, kLastNodeVariable)) {
     for (auto& [mount_point, revision] : late_pins) revision = kNoRevision;
   }
   // A batch step starts the job, also when that is requeued.
@@ -109,11 +136,17 @@ std::optional<PinRecord> UpdateRecord(spank_t spank, Pins node_pins) {
       IsBatchStep(spank) ? std::nullopt : GetInheritedRecord(spank);
   const auto make_record = [&](const Pins& stored_pins) {
     PinRecord record = {step.job_id, inherited ? inherited->pins : Pins()};
-    for (const auto& pin : stored_pins) {
-      // The user controls `inherited`, so its paths must not accumulate from step to step.
-      if (!inherited || node_pins.contains(pin.first)) record.pins.insert(pin);
-    }
-    record.pins.insert(late_pins.begin(), late_pins.end());
+    const auto add_pins = [&](const Pins& added_pins, bool is_any_path_allowed) {
+      const Pins earlier_pins = record.pins;
+      for (const auto& [mount_point, revision] : added_pins) {
+        if (!is_any_path_allowed && !node_pins.contains(mount_point)) continue;
+        record.pins.emplace(
+            mount_point, FindPin(earlier_pins, ListAliases(table, mount_point)).value_or(revision));
+      }
+    };
+    // The user controls `inherited`, so its paths must not accumulate from step to step.
+    add_pins(stored_pins, /*is_any_path_allowed=*/!inherited);
+    add_pins(late_pins, /*is_any_path_allowed=*/false);
     return record;
   };
   const std::optional<PinRecord> stored =
@@ -151,34 +184,45 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   }
   if (IsBatchStep(spank)) ReleaseJobNamespaces(step.job_id);
   const Pins node_pins = ParsePinListing(output);
-  const std::optional<PinRecord> record = UpdateRecord(spank, node_pins);
-  if (!record) return std::string("cannot store the job's revisions: ") + std::strerror(errno);
+  const std::optional<MountTable> table = ReadMountTable();
+  if (!table) return DescribeErrno("read /proc/self/mountinfo");
+  const RecordSource source = GetNodeRecordSource(step.job_id);
+  if (source == RecordSource::kThisStep && !MaySelectRevisions(spank)) {
+    if (IsAuxiliaryStep(spank)) return std::nullopt;  // Another node may have the record.
+    return "the job's first node has not answered, and this node lacks the job's revisions";
+  }
+  if (IsAuxiliaryStep(spank))
+    spank_setenv(spank, kRecordSourceVariable, std::to_string(static_cast<int>(source)).c_str(), 1);
+  const std::optional<PinRecord> record = UpdateRecord(spank, *table, node_pins);
+  if (!record || (IsBatchStep(spank) && !MarkBatchNode(step.job_id)))
+    return DescribeErrno("cannot store the job's revisions");
   if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*record).c_str(), 1) != kSpankSuccess)
     return std::string("cannot set ") + kRecordVariable;
   if (IsAuxiliaryStep(spank)) return std::nullopt;  // It only prints the record.
 
   if (output.find("warning: ") != std::string::npos)
     step.warnings.push_back(output.substr(0, output.find("\n/")));
-  Pins selected = GetCallerPins(spank);
-  selected.insert(record->pins.begin(), record->pins.end());
-  // The user controls `selected`, so it provides revisions but never paths.
+  // The user controls both sets of pins, so they provide revisions but never paths.
+  const Pins caller_pins = GetCallerPins(spank);
   Pins& pins = step.pins.emplace(node_pins);
   for (auto& [mount_point, revision] : pins) {
-    if (IsRevision(revision) && selected[mount_point] != revision) {
-      revision = IsRevision(selected[mount_point]) ? selected[mount_point] : kNoRevision;
+    const std::vector<std::string> aliases = ListAliases(*table, mount_point);
+    const uint64_t job_revision = FindPin(record->pins, aliases).value_or(kNoRevision);
+    const uint64_t selected = FindPin(caller_pins, aliases).value_or(job_revision);
+    if (selected != job_revision) step.has_job_pins = false;
+    if (IsRevision(revision) && selected != revision) {
+      revision = IsRevision(selected) ? selected : kNoRevision;
       ExpectRevision(zenith_path, mount_point, revision);
     }
-    if (IsRevision(revision))
-      step.mount_roots.emplace_back(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+    if (IsRevision(revision)) step.start_check.AddMount(*table, mount_point, revision);
   }
-  const std::optional<MountTable> table = ReadMountTable();
-  if (!table) return DescribeErrno("read /proc/self/mountinfo");
   for (const std::string& path : ListExpiringMounts(*table, pins))
     step.mount_roots.emplace_back(open(path.c_str(), O_PATH | O_CLOEXEC));
   if (const Pins readable = GetReadablePins(pins); !readable.empty())
     step.watcher.Start({zenith_path, "pins", "--watch", FormatPins(readable).c_str()});
   spank_unsetenv(spank, kCallerPinsVariable);
   spank_unsetenv(spank, kLastNodeVariable);
+  spank_unsetenv(spank, kSilentNodeVariable);
   spank_unsetenv(spank, "ZENITH_REVISION");
   if (const Pins readable = GetReadablePins(pins); readable.size() == 1)
     spank_setenv(spank, "ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
@@ -189,7 +233,8 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
 std::optional<std::string> PinTask() {
   for (const std::string& warning : step.warnings) slurm_error("%s", warning.c_str());
   if (step.error || !step.pins) return step.error;
-  return EnterJobNamespace(step.job_id, *step.pins);
+  step.start_check.RecordWorkingDirectory();
+  return EnterJobNamespace(step.job_id, *step.pins, step.has_job_pins);
 }
 
 void InitializeStep(spank_t spank, const char* zenith_path) {
@@ -244,6 +289,12 @@ void LogFailure(const std::string& message) {
               message.c_str());
 }
 
+int ExitTaskOnError(const std::optional<std::string>& error) {
+  if (!error) return kSpankSuccess;
+  LogFailure(*error);
+  _exit(EXIT_FAILURE);
+}
+
 }  // namespace
 }  // namespace zenith
 
@@ -270,11 +321,11 @@ int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** argument
 }
 
 int slurm_spank_task_init_privileged(spank_t, int, char**) {
-  if (const std::optional<std::string> error = zenith::PinTask()) {
-    zenith::LogFailure(*error);
-    _exit(EXIT_FAILURE);
-  }
-  return zenith::kSpankSuccess;
+  return zenith::ExitTaskOnError(zenith::PinTask());
+}
+
+int slurm_spank_task_init(spank_t, int, char**) {
+  return zenith::ExitTaskOnError(zenith::step.start_check.Verify());
 }
 
 // An srun that creates the job, or has --jobid, knows the job only now, when it has already copied

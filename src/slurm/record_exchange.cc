@@ -43,16 +43,22 @@ std::vector<std::string> ListJobNodeNames() {
   return names;
 }
 
+struct NodeRecords {
+  PinRecord merged;  // The union, in which the batch step wins, and then the lowest task ID.
+  std::set<std::string> texts;
+  bool is_new = false;  // A node has selected its revisions in this step.
+};
+
+std::string GetAllComponents() { return "0-" + std::to_string(GetComponentCount() - 1); }
+
 // Runs a task on each node that `node_options` select in the components `components`, as "0-2".
-// Adds their records to `records`, and exports their union, in which the lowest task ID wins.
-std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
-                                          const std::string& components,
-                                          std::set<std::string>& records) {
+std::optional<std::string> ReadRecords(std::vector<const char*> node_options,
+                                       const std::string& components, NodeRecords& records) {
   const std::string group_option = "--het-group=" + components;
   if (GetComponentCount() > 1) node_options.push_back(group_option.c_str());
   // The marker tells the line from the output of a task prolog.
-  const std::string script =
-      std::string(R"(printf 'zenith-pin %s %s\n' $SLURM_PROCID "$)") + kRecordVariable + '"';
+  const std::string script = std::string(R"(printf 'zenith-pin %s %s %s\n' $SLURM_PROCID ${)") +
+                             kRecordSourceVariable + ":-0} \"$" + kRecordVariable + '"';
   node_options.insert(node_options.end(), {"/bin/sh", "-c", script.c_str()});
   std::string output;
   if (!RunAuxiliaryStep(GetOwnVariable("SLURM_JOB_ID"), node_options, output))
@@ -63,22 +69,32 @@ std::optional<std::string> CollectRecords(std::vector<const char*> node_options,
     std::istringstream fields(line);
     std::string marker, record;
     int task_id = 0;
-    if (!(fields >> marker >> task_id) || marker != "zenith-pin") continue;
+    int source_number = 0;
+    if (!(fields >> marker >> task_id >> source_number) || marker != "zenith-pin") continue;
     std::getline(fields >> std::ws, record);
-    records_by_task[task_id] = ParsePinRecord(record);
-    records.insert(record);
+    const auto source = static_cast<RecordSource>(source_number);
+    records_by_task[source == RecordSource::kBatchStep ? -1 : task_id] = ParsePinRecord(record);
+    records.texts.insert(record);
+    records.is_new |= source == RecordSource::kThisStep;
   }
-  PinRecord merged;
   for (auto& [task_id, record] : records_by_task) {
-    if (merged.job_id == 0) merged.job_id = record.job_id;
-    merged.pins.merge(record.pins);
+    if (records.merged.job_id == 0) records.merged.job_id = record.job_id;
+    records.merged.pins.merge(record.pins);
   }
-  if (merged.job_id != 0) setenv(kRecordVariable, FormatPinRecord(merged).c_str(), 1);
   return std::nullopt;
 }
 
-std::optional<std::string> CollectNodeRecord(const std::string& node_name, int component_index) {
-  std::set<std::string> records;
+// Like ReadRecords, and exports the union.
+std::optional<std::string> CollectRecords(const std::vector<const char*>& node_options,
+                                          const std::string& components, NodeRecords& records) {
+  if (auto error = ReadRecords(node_options, components, records)) return error;
+  if (records.merged.job_id != 0)
+    setenv(kRecordVariable, FormatPinRecord(records.merged).c_str(), 1);
+  return std::nullopt;
+}
+
+std::optional<std::string> CollectNodeRecord(const std::string& node_name, int component_index,
+                                             NodeRecords& records) {
   return CollectRecords({"--nodes=1", "--ntasks=1", "--nodelist", node_name.c_str()},
                         std::to_string(component_index), records);
 }
@@ -93,23 +109,30 @@ std::string GetLastNodeName() {
 std::optional<std::string> FetchRecord() {
   const std::vector<std::string> names = ListNodeNames("SLURM_JOB_NODELIST");
   if (names.empty() || HasOneNode()) return std::nullopt;
-  return CollectNodeRecord(names.front(), 0);
+  NodeRecords records;
+  if (auto error = CollectNodeRecord(names.front(), 0, records)) {
+    setenv(kSilentNodeVariable, names.front().c_str(), 1);
+    return error;
+  }
+  NodeRecords copies;
+  return records.is_new ? ReadRecords({}, GetAllComponents(), copies) : std::nullopt;
 }
 
 std::optional<std::string> FetchLastNodeRecord() {
   const std::vector<std::string> names = ListJobNodeNames();
   if (names.size() <= 2) return std::nullopt;
-  return CollectNodeRecord(names.back(), GetComponentCount() - 1);
+  NodeRecords records;
+  return CollectNodeRecord(names.back(), GetComponentCount() - 1, records);
 }
 
 std::optional<std::string> SynchronizeRecords() {
   if (HasOneNode()) return std::nullopt;
-  std::set<std::string> records;
-  const std::string components = "0-" + std::to_string(GetComponentCount() - 1);
+  NodeRecords records;
   // By default each node gets one task. With --ntasks-per-node, Slurm 22.05 would use one node.
-  std::optional<std::string> error = CollectRecords({}, components, records);
-  if (error || records.size() <= 1) return error;
-  return CollectRecords({}, components, records);
+  std::optional<std::string> error = CollectRecords({}, GetAllComponents(), records);
+  if (error || records.texts.size() <= 1) return error;
+  NodeRecords copies;
+  return CollectRecords({}, GetAllComponents(), copies);
 }
 
 }  // namespace zenith

@@ -11,7 +11,9 @@ namespace zenith {
 // Returns "" outside an allocation.
 std::string GetLastNodeName();
 
-// For an srun in the shell of salloc. Runs a step on the first node.
+// For an srun in the shell of salloc. Runs a step on the first node. If that selects the revisions,
+// a second step stores them on all nodes, so that they outlive the first. A failure sets
+// kSilentNodeVariable.
 std::optional<std::string> FetchRecord();
 
 // For an srun whose record has no mount, because the job's first node had none. Runs a step on the

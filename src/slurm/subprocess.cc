@@ -11,6 +11,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "pin/child_signal.h"
+
 namespace zenith {
 namespace {
 
@@ -35,6 +37,7 @@ bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> env
                 std::string& output) {
   arguments.push_back(nullptr);
   environment.push_back(nullptr);
+  const ScopedWaitableChildren waitable_children;
   std::array<int, 2> pipe_ends = {};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return false;
   const FileDescriptor reader(pipe_ends[0]);

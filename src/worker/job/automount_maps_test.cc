@@ -10,6 +10,15 @@
 namespace zenith {
 namespace {
 
+// Returns a Zenith mount at `mount_point`, and the indirect map `map_path` at /auto.
+MountTable MakeMountTable(const std::string& mount_point, const std::string& map_path) {
+  return {{.mount_point = mount_point, .type = "fuse.zenith"},
+          {.mount_point = "/auto",
+           .type = "autofs",
+           .source = map_path,
+           .file_system_options = "rw,indirect"}};
+}
+
 TEST(AutomountMapsTest, ListsTheKeysOfAWildcardAndTellsWhetherOtherEntriesExist) {
   const TemporaryDirectory directory;
   const std::string map_path = directory.GetPath("map");
@@ -36,11 +45,7 @@ TEST(AutomountMapsTest, ListsOnlyTheBindEntriesThatLeadIntoAZenithMount) {
   const TemporaryDirectory directory;
   const std::string map_path = directory.GetPath("map");
   const std::string source = directory.GetPath("sw");
-  const MountTable table = {{.mount_point = source, .type = "fuse.zenith"},
-                            {.mount_point = "/auto",
-                             .type = "autofs",
-                             .source = map_path,
-                             .file_system_options = "rw,indirect"}};
+  const MountTable table = MakeMountTable(source, map_path);
   std::filesystem::create_directories(source + "/apps/gcc");
   std::filesystem::create_directories(source + "/app");
   std::ofstream(map_path) << "app localhost:" << source << "/app\ngcc -fstype=bind :" << source
@@ -103,11 +108,7 @@ TEST(AutomountMapsTest, FindsBindEntriesBehindLinksWildcardsAndVariables) {
   const TemporaryDirectory directory;
   const std::string map_path = directory.GetPath("map");
   const std::string source = directory.GetPath("sw");
-  const MountTable table = {{.mount_point = source, .type = "fuse.zenith"},
-                            {.mount_point = "/auto",
-                             .type = "autofs",
-                             .source = map_path,
-                             .file_system_options = "rw,indirect"}};
+  const MountTable table = MakeMountTable(source, map_path);
   std::filesystem::create_directories(source + "/app");
   std::filesystem::create_directory_symlink("sw", directory.GetPath("link"));
   std::ofstream(map_path) << "app :" << directory.GetPath("link/app")

@@ -5,11 +5,15 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "base/text.h"
 #include "worker/fuse/abandoned_mount.h"
 #include "worker/inode/tree_view.h"
 
@@ -40,6 +44,23 @@ void StartAbortThreads(const MountTable& table, const Pins& pins) {
   }
 }
 
+// Returns a pidfd of a process that has the marker of the job `job_pid`, or no descriptor.
+FileDescriptor FindJobProcess(pid_t job_pid) {
+  const std::string marker = fmt::format(" - tmpfs {}{} ", kJobMarkerPrefix, job_pid);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    const std::optional<uint64_t> pid = ParseUint64(entry->path().filename().string());
+    FileDescriptor process(pid ? syscall(kPidfdOpenCall, *pid, 0) : -1);
+    if (!process.is_valid()) continue;
+    std::ifstream mounts(entry->path() / "mountinfo");
+    for (std::string line; std::getline(mounts, line);) {
+      if (line.find(marker) != std::string::npos) return process;
+    }
+  }
+  return {};
+}
+
 // The job has the other end of `pipe_reader`, and closes it along with its other descriptors.
 void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_path,
                int pipe_reader) {
@@ -55,11 +76,24 @@ void RunHolder(const Pins& pins, pid_t job_pid, const std::string& job_mounts_pa
     files.emplace_back(open(path.c_str(), O_PATH));
   StartAbortThreads(table, pins);
   WaitUntilReadable(STDIN_FILENO);
+  const auto hold_pinned_mounts = [&] {
+    for (const auto& [mount_point, revision] : GetReadablePins(pins))
+      files.push_back(OpenFileInMount(mount_point));
+  };
   // An exiting process has left its mount namespace by the time that its pipes are released.
-  if (!FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid()) return;
-  for (const auto& [mount_point, revision] : GetReadablePins(pins))
-    files.push_back(OpenFileInMount(mount_point));
-  WaitUntilReadable(job.get());
+  const bool is_job_running = FileDescriptor(open(job_mounts_path.c_str(), O_RDONLY)).is_valid();
+  if (is_job_running) {
+    hold_pinned_mounts();
+    WaitUntilReadable(job.get());
+  }
+  // An automounter would remove the mount point under the job's background processes.
+  const auto is_automounted = [&](const MountInfo& mount) {
+    return mount.is_zenith() && pins.contains(mount.mount_point) && IsAutomounted(table, mount);
+  };
+  if (std::ranges::none_of(table, is_automounted)) return;
+  FileDescriptor process = FindJobProcess(job_pid);
+  if (process.is_valid() && !is_job_running) hold_pinned_mounts();
+  for (; process.is_valid(); process = FindJobProcess(job_pid)) WaitUntilReadable(process.get());
 }
 
 // The holder is no child of the job, which may wait for all its children.

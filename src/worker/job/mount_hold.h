@@ -10,8 +10,9 @@ namespace zenith {
 // autofs does with an idle mount, and the kernel would detach the job's mount too.
 //
 // The job inherits a descriptor on each mount, so the mounts are free the moment that it ends. A
-// detached process, "zenith-hold", takes over if the job closes these descriptors. It also holds
-// the mounts of ListExpiringMounts and, as root, aborts a mount that is abandoned.
+// detached process, "zenith-hold", takes over if the job closes these descriptors, and holds an
+// automount until the job's last process has ended. It also holds the mounts of ListExpiringMounts
+// and, as root, aborts a mount that is abandoned.
 //
 // The process must have one thread, and must not have left the host's mount namespace.
 Status HoldMounts(const Pins& pins);

@@ -17,6 +17,7 @@
 #include "base/file_descriptor.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "pin/child_signal.h"
 #include "pin/launcher_protocol.h"
 #include "pin/mount_calls.h"
 #include "worker/job/control_client.h"
@@ -41,6 +42,7 @@ std::string MakeIdentityMap(const std::string& name) {
 // job's user. Only a process outside the new namespace can map other IDs into it.
 Status EnterUserNamespaceWithAllIds() {
   const pid_t pid = getpid();
+  const ScopedWaitableChildren waitable_children;
   std::array<int, 2> pipe_ends = {};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
   const FileDescriptor reader(pipe_ends[0]);

@@ -46,7 +46,11 @@ Status ShareSiblingDirectories(const Pins& pins) {
   }
   // A directory that is removed meanwhile, or cannot be bound, merely stays private.
   for (const auto& [path, clone] : clones) AttachMount(clone, OpenPath(AT_FDCWD, path));
-  return OkStatus();
+  // Otherwise relative paths would lead to the covered mounts, which are not pinned.
+  std::error_code error;
+  const std::filesystem::path working_directory = std::filesystem::current_path(error);
+  if (!error) std::filesystem::current_path(working_directory, error);
+  return error ? ErrnoError(error.value(), "enter the working directory again") : OkStatus();
 }
 
 }  // namespace zenith

@@ -1,0 +1,22 @@
+// A job's mount namespace receives only an automounter's mounts. Each task that joins it applies
+// the node's other changes.
+#pragma once
+
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "pin/mount_info.h"
+
+namespace zenith {
+
+// Writes to the file `path` which mounts a job's namespace has inherited from `node_table`.
+[[nodiscard]] bool StoreInheritedMounts(const MountTable& node_table, const std::string& path);
+
+// Runs in the job's namespace. Detaches its copies of the mounts that the namespace `node` no
+// longer has, and copies those that it lacks. The job's own mounts stay. Reads and updates the file
+// `path` of StoreInheritedMounts. Returns false if the job's namespace is unfit for the task, and
+// the caller may then be in either namespace.
+[[nodiscard]] bool ImportNodeMounts(const FileDescriptor& node, const MountTable& node_table,
+                                    const std::string& path);
+
+}  // namespace zenith
