@@ -95,10 +95,10 @@ def run_parallel_job(node, commands, settings=PARALLEL_CONFIGURATION):
     node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
     node.run("mkdir /run/zenith-htcondor; mount -t tmpfs -o noexec tmpfs /run/zenith-htcondor")
     node.write_script("starter", """
-        case $* in *slot2*) mkdir /run/lagging && prefix="zenith run /mnt/sw --revision 1 --" ;; esac
+        [[ $* == *slot2* ]] && mkdir /run/lagging && prefix="zenith run /mnt/sw --revision 1 --"
         exec $prefix /usr/sbin/condor_starter "$@"
     """)
-    # Unlike dash, bash passes on a variable whose name has a dot.
+    # Only bash passes on a variable whose name has a dot.
     node.run("sed -i 1s/sh/bash/ starter")
     start_htcondor(node, settings)
     wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed Unclaimed")
