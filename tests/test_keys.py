@@ -1,15 +1,17 @@
 """`zenith key`, while a client stays mounted."""
 
+import hashlib
 import json
 import shutil
 
 import pytest
 
-from harness import run_zenith, write_tree
+from harness import run_zenith, wait_until, write_tree
 from harness.browsing import run_reader_command
+from harness.fault_relay import FaultRelay
 from harness.keys import change_keys, generate_key, list_keys
-from harness.replication import start_group
-from harness.repositories import wait_for_voters
+from harness.replication import assert_converges, publish_unconfirmed, start_group
+from harness.repositories import destroy_disk, save_disk, wait_for_voters
 
 
 def expect_publish_reaches_mount(cluster, mount, content):
@@ -151,3 +153,65 @@ def test_servers_restart_after_a_long_history_of_key_lists(cluster, root, old_bi
         server.restart()
     cluster.publish({"file": "confirmed"}, "/app")
     wait_for_voters(cluster.replicas)
+
+
+def test_servers_start_from_backups_that_predate_the_trusted_root_key(cluster):
+    replica, *_ = start_group(cluster)
+    cluster.publish({"file": "old"}, "/a")
+    restore_functions = {server: save_disk(server) for server in (replica, cluster.origin)}
+    new_key, new_public_key = generate_key(cluster, "root2")
+    change_keys(cluster, "rotate", cluster.trust_key, new_key)
+    revision = cluster.publish({"file": "new"}, "/b")["revision"]
+    shutil.copy(new_public_key, cluster.trust_key)
+    cluster.origin.arguments += ["--trust", str(cluster.trust_key)]
+    for server, restore_disk in restore_functions.items():
+        restore_disk()
+        assert wait_until(server.start().get_revision) >= revision
+        wait_for_voters(cluster.replicas)
+    cluster.publish({"file": "later"}, "/c")
+    assert_converges(cluster, ["a", "b", "c"])
+
+
+def test_replacing_a_lost_signing_key_spares_the_mount_of_a_lost_revision(cluster):
+    (replica,) = start_group(cluster, 1)
+    cluster.publish({"file": "confirmed"}, "/app")
+    replica.stop()
+    lost_revision = publish_unconfirmed(cluster, "lost")
+    mount = cluster.start_mount(sources=[cluster.origin])
+    assert mount.get_revision() == lost_revision
+    destroy_disk(cluster.origin)
+    replica.start()
+    new_key, new_public_key = generate_key(cluster, "new")
+    new_key.replace(cluster.keys / "signing.key")
+    cluster.origin.arguments += [
+        "--trust", str(cluster.trust_key), "--allow-unlisted-key", "--force-recovery"]
+    cluster.origin.start()
+    change_keys(cluster, "rotate", cluster.keys / "signing.pub", new_public_key)
+    revision = cluster.publish({"file": "new"}, "/app")["revision"]
+    wait_until(lambda: mount.get_revision() >= revision or mount.get_status()["voided"])
+    assert (mount.path / "app/file").read_text() == "new"
+    run_zenith("probe", mount.path)
+
+
+def test_a_forged_status_cannot_keep_a_revoked_key_valid(cluster):
+    cluster.start_origin()
+    new_key, new_public_key = generate_key(cluster, "new")
+    new_key.replace(cluster.keys / "signing.key")
+
+    def raise_first_revision(path, status, body):
+        if not path.startswith("/status?nonce="):
+            return status, body
+        fields = json.loads(body)
+        del fields["checksum"]
+        fields["epoch"] = {"id": 1, "first_revision": 5000, "limit": 6000,
+                           "replaceable_limit": 6000, "last_revision": None}
+        text = json.dumps(fields, separators=(",", ":"), sort_keys=True)
+        fields["checksum"] = hashlib.sha256(f"{path.split('=')[1]}\n{text}".encode()).hexdigest()
+        return status, json.dumps(fields).encode()
+
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.rewrite = raise_first_revision
+        keys = [cluster.keys / "signing.pub", new_public_key, "--key", cluster.keys / "root.key"]
+        result = run_zenith("key", "rotate", relay.url, *keys, expected_exit_code=1)
+    assert "after revision 4999 would keep it valid" in result.stderr
+    assert cluster.origin.get_revision() == 0

@@ -3,7 +3,9 @@
 import concurrent.futures
 import contextlib
 import json
+import os
 import random
+import subprocess
 
 import pytest
 
@@ -172,3 +174,15 @@ def test_check_refuses_other_root_key(history, tmp_path):
     run_zenith("init", tmp_path / "other", "--name", "test", "--keys", tmp_path / "keys")
     arguments = [history.origin.directory, "--trust", tmp_path / "keys/root.pub"]
     assert "root key" in run_zenith("check", *arguments, expected_exit_code=1).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
+def test_repair_and_gc_refuse_the_directory_of_another_user(history):
+    origin = history.origin
+    origin.stop()
+    subprocess.run(["chown", "-R", "4321", origin.directory], check=True)
+    repair = ["check", origin.directory, "--repair-from", history.replicas[0].url]
+    for arguments in (repair, ["gc", origin.directory]):
+        assert "run it as that user" in run_zenith(*arguments, expected_exit_code=1).stderr
+    assert check_directory(history, origin)["damaged"] == 0
+    assert {path.stat().st_uid for path in origin.directory.rglob("*")} == {4321}

@@ -161,11 +161,21 @@ def test_refuses_other_root_key(cluster, replica, tmp_path):
     finally:
         other.close()
     replica.stop()
-    options = ["--listen", "127.0.0.1:0", "--upstream", cluster.origin.url]
-    result = run_zenith(
-        "replica", replica.directory, "--trust", other.trust_key, *options, expected_exit_code=1
-    )
-    assert "does not match --trust" in result.stderr
+    revision = cluster.origin.get_revision()
+    replica.arguments[replica.arguments.index("--trust") + 1] = str(other.trust_key)
+    wait_for_problem(replica.start(), "does not match --trust")
+    assert replica.get_revision() is None
+    # The trusted repository has the same name, and must not replace the directory's content.
+    try:
+        other.start_origin()
+        for index in range(revision + 1):
+            other.publish({"file": str(index)}, "other")
+        replica.arguments += ["--upstream", other.origin.url]
+        replica.restart()
+        wait_until(lambda: "match --trust" in get_status(replica)["upstreams"][1]["problem"])
+        assert replica.get_revision() is None and get_status(replica)["revision"] == revision
+    finally:
+        other.close()
 
 
 def test_directory_is_locked_and_state_is_not_served(cluster, replica):

@@ -244,6 +244,15 @@ Status RevisionIndex::SetPurgeList(const ObjectWriter& writer, const ObjectRef& 
   return OkStatus();
 }
 
+StatusOr<std::optional<ObjectRef>> RevisionIndex::FindPurgeList() const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree, FindEntry({kPurgeListDirectory}));
+  if (tree == nullptr) return std::nullopt;
+  if (!tree->is_directory() || tree->listing->shards().size() != 1) {
+    return DataLossError("the purge list in the revision index is malformed");
+  }
+  return tree->listing->shards().front().catalog;
+}
+
 Status RevisionIndex::RetainReplacedObjects(const ObjectLoader& loader, const ObjectWriter& writer,
                                             uint64_t last_revision,
                                             const std::set<ObjectRef>& objects) {

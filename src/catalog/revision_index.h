@@ -71,6 +71,7 @@ class RevisionIndex {
 
   // Makes the index reach the root catalog `purge_list`, so that every version replicates it.
   Status SetPurgeList(const ObjectWriter& writer, const ObjectRef& purge_list);
+  StatusOr<std::optional<ObjectRef>> FindPurgeList() const;
   // Keeps the catalogs and extent pages `objects`, but not what they refer to, for as long as a
   // revision up to `last_revision` is retained. Running jobs still load them after a purge.
   Status RetainReplacedObjects(const ObjectLoader& loader, const ObjectWriter& writer,

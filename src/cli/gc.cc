@@ -8,6 +8,7 @@
 #include "cli/record_output.h"
 #include "cli/repository_options.h"
 #include "origin/gc_client.h"
+#include "replica/directory_owner.h"
 
 namespace zenith {
 namespace {
@@ -55,7 +56,10 @@ void PrintText(const GcResult& result, bool is_dry_run) {
 
 StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
   const std::string& target = options.gc.client.url;
-  if (!IsUrl(target)) return RunLocalGc(target, options.gc);
+  if (!IsUrl(target)) {
+    ZENITH_RETURN_IF_ERROR(CheckDirectoryOwner(target));
+    return RunLocalGc(target, options.gc);
+  }
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
   return RunRemoteGc(options.gc, key);
 }

@@ -91,7 +91,7 @@ std::shared_ptr<KeyOptions> DefineKeyChange(Command& command, KeyEdit edit) {
   if (edit != EditForAdd) {
     command.AddOption(
         "--after", options->last_valid_revision,
-        "Void what a signing key signed after this revision (default: the current one)");
+        "Void what a signing key signed after this revision (default: the last one issued)");
   }
   command.SetActionWithExitCode(
       [options, edit] { return ChangeKeyList(options->commit, std::bind_front(edit, *options)); });

@@ -2,13 +2,26 @@
 
 #include <algorithm>
 
+#include "http/url.h"
 #include "origin/key_list_edits.h"
+#include "replica/status_query.h"
 
 namespace zenith {
 namespace {
 
 // A revocation names the current revision, so a concurrent commit makes it start over.
 constexpr int kMaxAttemptCount = 20;
+
+// An origin that has recovered skips numbers which workers may have seen. It refuses a revocation
+// after its next revision, so a forged status cannot spare later forgeries.
+StatusOr<uint64_t> FetchLastIssuedRevision(const OriginClientOptions& options,
+                                           const Manifest& manifest) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string url, NormalizeUrl(options.url));
+  ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
+  const StatusOr<NodeStatus> status = FetchNodeStatus(*http, url, {}, options.stop_token);
+  ZENITH_RETURN_IF_ERROR(AddContext(status.status(), "cannot read the origin's next revision"));
+  return std::max(manifest.revision + 1, status->epoch.value_or(Epoch()).first_revision) - 1;
+}
 
 // Returns the signed successor of `current_list`, the key list of `manifest`.
 StatusOr<std::string> SignNextKeyList(const CommitOptions& options, const KeyListEdit& edit,
@@ -21,7 +34,16 @@ StatusOr<std::string> SignNextKeyList(const CommitOptions& options, const KeyLis
                                  Quote(options.key_path), list.repository_name);
   }
   KeyListChange change{MakeNextKeyList(list, manifest.key_list), manifest.revision, std::nullopt};
+  KeyListChange repeated_change = change;
   ZENITH_RETURN_IF_ERROR(edit(change));
+  const auto& revoked_keys = change.list.revoked_signing_keys;
+  if (revoked_keys != list.revoked_signing_keys &&
+      revoked_keys.back().last_valid_revision == manifest.revision) {
+    ZENITH_ASSIGN_OR_RETURN(repeated_change.revision,
+                            FetchLastIssuedRevision(options.client, manifest));
+    ZENITH_RETURN_IF_ERROR(edit(repeated_change));
+    change = std::move(repeated_change);
+  }
   return change.new_root_key ? EncodeKeyList(change.list, *change.new_root_key, &root_key)
                              : EncodeKeyList(change.list, root_key);
 }

@@ -11,7 +11,7 @@ namespace zenith {
 
 struct KeyListChange {
   KeyList list;           // Initially the unchanged successor of the current list.
-  uint64_t revision = 0;  // The current one.
+  uint64_t revision = 0;  // The highest that a genuine manifest may have so far.
   std::optional<PrivateKey> new_root_key;
 };
 using KeyListEdit = std::function<Status(KeyListChange&)>;

@@ -29,8 +29,8 @@ StatusOr<std::optional<CommitReply>> Committer::CheckRequest(const CommitRequest
 }
 
 StatusOr<CommitReply> Committer::Commit(const CommitRequest& request) {
+  const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
   const MutexLock lock(mutex_);
-  const SweepBlocker sweep_blocker(&repository_.leases());
   ZENITH_ASSIGN_OR_RETURN(const Principal principal,
                           AuthenticateSigner(repository_.GetHead()->key_list, request.signer));
   ZENITH_ASSIGN_OR_RETURN(const std::optional<CommitReply> earlier_reply,
@@ -40,8 +40,8 @@ StatusOr<CommitReply> Committer::Commit(const CommitRequest& request) {
 }
 
 Status Committer::CommitEmptyRevision() {
+  const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
   const MutexLock lock(mutex_);
-  const SweepBlocker sweep_blocker(&repository_.leases());
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(repository_.GetHead()->manifest));
   return ApplyChangeSet({}, Principal{"origin", {}}).status();
 }
@@ -56,7 +56,7 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
   const auto build_purge = [&](const Manifest& manifest) {
     return BuildPurge(load_object, repository_.objects(), manifest, request, copies);
   };
-  const SweepBlocker sweep_blocker(&repository_.leases());
+  const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
   if (request.dry_run) {
     ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, build_purge(repository_.GetHead()->manifest));
     return draft.report;

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "origin/purge/purge_list_restorer.h"
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
 #include "replica/repository.h"
@@ -43,6 +44,11 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
       PublishService::Dependencies{*server->repository_, *server->index_, *server->committer_,
                                    *server->replication_, *server->traces_});
   ZENITH_RETURN_IF_ERROR(server->StartHttpServer(options));
+  server->purge_list_thread_ = std::jthread([&self = *server](const std::stop_token& stop_token) {
+    CommitDroppedPurgeList(
+        *self.repository_, [&] { return self.replication_->CheckReady(); },
+        [&] { return self.committer_->CommitEmptyRevision(); }, stop_token);
+  });
   return server;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "http/server.h"
@@ -61,6 +62,7 @@ class OriginServer {
   std::unique_ptr<TraceLearner> traces_;
   std::unique_ptr<PublishService> publish_service_;
   std::unique_ptr<HttpServer> http_server_;
+  std::jthread purge_list_thread_;
 };
 
 }  // namespace zenith

@@ -206,6 +206,12 @@ class RevisionBuilder {
     }
     // Mounts that have adopted a void manifest must be mounted again.
     for (const RevokedSigningKey& revoked : list.revoked_signing_keys) {
+      if (revoked.last_valid_revision >= request_.revision &&
+          std::ranges::count(draft_.key_list.revoked_signing_keys, revoked) == 0) {
+        return InvalidArgumentError(
+            "revoking key {} after revision {} would keep it valid in the new revision {}",
+            revoked.key.ToHex(), revoked.last_valid_revision, request_.revision);
+      }
       if (revoked.key == head_.manifest.signing_key &&
           revoked.last_valid_revision < head_.manifest.revision) {
         return AbortedError(

@@ -1,8 +1,10 @@
 #include "replica/check_target.h"
 
 #include "base/thread_pool.h"
+#include "catalog/purge_list.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
+#include "replica/directory_owner.h"
 #include "replica/repository.h"
 #include "replica/synchronizer.h"
 #include "replica/tuning.h"
@@ -16,6 +18,7 @@ class DirectoryRepairer {
  public:
   static StatusOr<std::unique_ptr<DirectoryRepairer>> Create(const std::string& directory,
                                                              const std::vector<std::string>& urls) {
+    ZENITH_RETURN_IF_ERROR(CheckDirectoryOwner(directory));
     auto repairer = std::make_unique<DirectoryRepairer>();
     FileSystem& file_system = GetRealFileSystem();
     const std::string staging_directory = directory + "/state/check-staging";
@@ -29,11 +32,20 @@ class DirectoryRepairer {
     return repairer;
   }
 
-  Status Repair(const ObjectRef& object) {
+  // Leaves nothing stored unless `check_no_purge` succeeds after the store, in which case a later
+  // purge sees the object.
+  Status Repair(const ObjectRef& object, const std::function<Status()>& check_no_purge) {
     ZENITH_ASSIGN_OR_RETURN(const std::string bytes, fetcher_->GetObject(object));
+    ZENITH_RETURN_IF_ERROR(check_no_purge());
     const uint64_t lost_object_count = objects_->GetLostObjectCount();
     ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, bytes));
-    return objects_->Sync(lost_object_count);
+    ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
+    Status status = check_no_purge();
+    // A catalog holds no content of files.
+    if (!absl::IsAborted(status) || IsMetadataObject(bytes)) return status;
+    ZENITH_RETURN_IF_ERROR(objects_->Remove(object.hash));
+    ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
+    return status;
   }
 
  private:
@@ -42,10 +54,36 @@ class DirectoryRepairer {
   std::unique_ptr<Fetcher> fetcher_;
 };
 
-StatusOr<CheckResult> CheckManifest(std::string_view text, const CheckTargetOptions& options,
-                                    const CheckOptions& check) {
+struct CheckTarget {
+  std::function<StatusOr<std::string>()> load_manifest;
+  // Its second argument fails with kAborted once a purge has followed the checked manifest.
+  std::function<Status(const ObjectRef&, const std::function<Status()>&)> repair;
+};
+
+// Fails with kAborted if a purge has deleted objects that the manifest reaches.
+StatusOr<CheckResult> CheckCurrentManifest(const CheckTarget& target,
+                                           const CheckTargetOptions& options, CheckOptions check) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string text, target.load_manifest());
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
-  ZENITH_ASSIGN_OR_RETURN(const CheckReport report, CheckObjects(manifest, check));
+  std::stop_source stop_source;
+  const auto check_no_purge = [&]() -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const std::string current_text, target.load_manifest());
+    ZENITH_ASSIGN_OR_RETURN(const Manifest current, DecodeManifest(current_text));
+    if (current.purge_revision == manifest.purge_revision) return OkStatus();
+    stop_source.request_stop();
+    return AbortedError("revision {} is a purge", current.purge_revision);
+  };
+  check.handle_error = [&](const ObjectRef& object, const Status& error) {
+    Status repair = check_no_purge();
+    if (repair.ok()) repair = target.repair(object, check_no_purge);
+    if (!absl::IsAborted(repair)) options.report_error(object.hash, error, repair);
+    return repair;
+  };
+  check.stop_token = stop_source.get_token();
+  check.report_progress = options.report_progress;
+  const StatusOr<CheckReport> result = CheckObjects(manifest, check);
+  if (stop_source.stop_requested()) return AbortedError("a purge has interrupted the check");
+  ZENITH_ASSIGN_OR_RETURN(const CheckReport report, result);
   // After the objects, because a key list may have needed repair.
   ZENITH_ASSIGN_OR_RETURN(const std::string key_list_bytes, check.load_object(manifest.key_list));
   ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(key_list_bytes));
@@ -55,13 +93,24 @@ StatusOr<CheckResult> CheckManifest(std::string_view text, const CheckTargetOpti
   return CheckResult{manifest.revision, report};
 }
 
+StatusOr<CheckResult> CheckManifest(const CheckTarget& target, const CheckTargetOptions& options,
+                                    const CheckOptions& check) {
+  while (true) {
+    StatusOr<CheckResult> result = CheckCurrentManifest(target, options, check);
+    if (!absl::IsAborted(result.status())) return result;
+  }
+}
+
 }  // namespace
 
 StatusOr<CheckResult> CheckDirectory(const std::string& directory,
                                      const CheckTargetOptions& options) {
   FileSystem& file_system = GetRealFileSystem();
-  ZENITH_ASSIGN_OR_RETURN(const std::string text,
-                          ReadFile(file_system, GetManifestPath(directory), kMaxManifestBytes));
+  CheckTarget target;
+  target.load_manifest = [&] {
+    return ReadFile(file_system, GetManifestPath(directory), kMaxManifestBytes);
+  };
+  ZENITH_RETURN_IF_ERROR(target.load_manifest().status());
   std::unique_ptr<DirectoryRepairer> repairer;
   if (!options.repair_urls.empty()) {
     ZENITH_ASSIGN_OR_RETURN(repairer, DirectoryRepairer::Create(directory, options.repair_urls));
@@ -82,15 +131,12 @@ StatusOr<CheckResult> CheckDirectory(const std::string& directory,
     if (size != pack.size) return DataLossError("it has {} bytes instead of {}", size, pack.size);
     return options.skip_pack_content ? OkStatus() : VerifyObjectFile(*file, pack.hash);
   };
-  check.handle_error = [&](const ObjectRef& object, const Status& error) {
-    Status repair =
-        repairer ? repairer->Repair(object) : NotFoundError("no --repair-from is given");
-    options.report_error(object.hash, error, repair);
-    return repair;
+  target.repair = [&](const ObjectRef& object, const std::function<Status()>& check_no_purge) {
+    return repairer ? repairer->Repair(object, check_no_purge)
+                    : NotFoundError("no --repair-from is given");
   };
-  check.report_progress = options.report_progress;
   check.thread_count = replica_tuning::kCheckDirectoryThreadCount;
-  return CheckManifest(text, options, check);
+  return CheckManifest(target, options, check);
 }
 
 StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptions& options) {
@@ -99,21 +145,21 @@ StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptio
   }
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(MakeBulkFetcherOptions(
                                                   {url}, kDefaultParallelRequestCount)));
-  ZENITH_ASSIGN_OR_RETURN(const FetchedManifest manifest,
-                          fetcher->GetManifest({.bypass_cache = true}));
+  CheckTarget target;
+  target.load_manifest = [&]() -> StatusOr<std::string> {
+    ZENITH_ASSIGN_OR_RETURN(const auto manifest, fetcher->GetManifest({.bypass_cache = true}));
+    return manifest.text;
+  };
+  target.repair = [](const ObjectRef&, const std::function<Status()>&) {
+    return UnavailableError("the server has no intact source");
+  };
   CheckOptions check;
   check.load_object = [&](const ObjectRef& object) { return fetcher->GetObject(object); };
   if (options.skip_pack_content) {
     check.check_pack = [](const ObjectRef&) { return OkStatus(); };
   }
-  check.handle_error = [&](const ObjectRef& object, const Status& error) {
-    Status repair = UnavailableError("the server has no intact source");
-    options.report_error(object.hash, error, repair);
-    return repair;
-  };
-  check.report_progress = options.report_progress;
   check.thread_count = kDefaultParallelRequestCount;
-  return CheckManifest(manifest.text, options, check);
+  return CheckManifest(target, options, check);
 }
 
 }  // namespace zenith

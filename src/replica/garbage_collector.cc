@@ -111,15 +111,19 @@ class GarbageCollector {
   Status MarkRecentManifests() {
     ZENITH_ASSIGN_OR_RETURN(const auto stored_manifest, repository_.ReadStoredManifest());
     if (stored_manifest) ZENITH_RETURN_IF_ERROR(Mark(ListReferences(*stored_manifest)));
+    // Every successor of `head` is replaced after this time, so the next call needs no earlier
+    // manifest. Reading all again would fall ever further behind continuous commits.
+    const MonotonicTime start_time = GetMonotonicTime();
     const auto head = repository_.GetHead();
     if (head == marked_head_) return OkStatus();
     ZENITH_ASSIGN_OR_RETURN(auto manifests,
-                            repository_.retired_manifests().ListSince(retirement_cutoff_));
+                            repository_.retired_manifests().ListSince(unmarked_since_));
     manifests.push_back(head->manifest);
     for (const Manifest& manifest : manifests) {
       ZENITH_RETURN_IF_ERROR(Mark(ListReferences(manifest)));
     }
     marked_head_ = head;
+    unmarked_since_ = start_time;
     return OkStatus();
   }
 
@@ -190,6 +194,7 @@ class GarbageCollector {
   const CollectOptions& options_;
   const std::stop_token stop_token_;
   const MonotonicTime retirement_cutoff_;
+  MonotonicTime unmarked_since_ = retirement_cutoff_;
   const int64_t mtime_cutoff_ns_;
   const TreeReader reader_{
       [this](const ObjectRef& object) { return repository_.objects().Get(object); }};

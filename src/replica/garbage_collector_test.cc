@@ -123,8 +123,6 @@ TEST_F(GarbageCollectorTest, NeverRemovesWhatConcurrentCommitsReach) {
   for (int round = 0; round < 200 || collection_count < 10; ++round) {
     ASSERT_OK(Publish({{"a", random() % 6}, {"b", random() % 6}}));
     ASSERT_OK(VerifyHead(*repository_));
-    // The commit lock is not fair, so uninterrupted commits can starve the collector for good.
-    if (round >= 200) std::this_thread::sleep_for(std::chrono::milliseconds(round - 199));
   }
 }
 

@@ -29,10 +29,14 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
 }
 
 Status ObjectRepairer::Repair(const Hash& hash) {
-  return FetchObject(hash, /*should_store=*/true, std::nullopt).status();
+  return FetchObject(hash, StorePolicy::kAlways, std::nullopt).status();
 }
 
-StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, bool should_store,
+Status ObjectRepairer::RepairMarked(const Hash& hash) {
+  return FetchObject(hash, StorePolicy::kIfMarked, std::nullopt).status();
+}
+
+StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy policy,
                                                std::optional<uint64_t> after_revision) {
   static Counter& repair_count =
       GetCounter("zenith_object_repairs_total", "Absent or corrupt objects fetched again.");
@@ -44,16 +48,17 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, bool should_sto
       if (!absl::IsNotFound(bytes.status())) error = bytes.status();
       continue;
     }
-    if (!should_store) return HttpBody::FromString(*std::move(bytes));
+    if (policy == StorePolicy::kNever) return HttpBody::FromString(*std::move(bytes));
     const bool was_corrupt = objects_.IsCorrupt(hash);
     const uint64_t lost_object_count = objects_.GetLostObjectCount();
-    ZENITH_RETURN_IF_ERROR(objects_.Put(hash, *bytes));
+    ZENITH_RETURN_IF_ERROR(policy == StorePolicy::kIfMarked ? objects_.PutIfMarked(hash, *bytes)
+                                                            : objects_.Put(hash, *bytes));
     ZENITH_RETURN_IF_ERROR(objects_.Sync(lost_object_count));
     repair_count.Increment();
     if (was_corrupt) LogInfo("repaired object {} from {}", hash, url);
     return HttpBody::FromString(*std::move(bytes));
   }
-  if (!should_store) return error;
+  if (policy == StorePolicy::kNever) return error;
   objects_.SetIrreparable(hash, is_origin_ ? absl::IsNotFound(error) : is_irreparable);
   return error;
 }
@@ -83,7 +88,8 @@ void ObjectRepairer::StartDownload(const Hash& hash, std::optional<uint64_t> hea
     const bool is_mark_reliable = is_startup_check_finished_;
     const bool is_needed = objects_.IsCorrupt(hash);
     const auto after_revision = is_mark_reliable && !is_needed ? head_revision : std::nullopt;
-    FinishDownload(hash, FetchObject(hash, /*should_store=*/is_needed, after_revision));
+    const StorePolicy policy = is_needed ? StorePolicy::kIfMarked : StorePolicy::kNever;
+    FinishDownload(hash, FetchObject(hash, policy, after_revision));
   };
   if (!pool_.TrySubmit(download)) {
     FinishDownload(hash, UnavailableError("too many repairs are queued"));

@@ -48,6 +48,9 @@ class ObjectRepairer {
   // Durably stores a verified copy. Returns kNotFound only if every source denies having one.
   // After a failure, the store knows whether a corrupt object is irreparable.
   Status Repair(const Hash& hash);
+  // Like Repair, for a caller that does not know whether the object is still needed. Stores nothing
+  // if a sweep has cleared its corruption mark meanwhile.
+  Status RepairMarked(const Hash& hash);
 
   // Downloads an object for a reader, and calls `callback` on another thread unless too many are
   // queued. Concurrent calls for one hash share a download. Anybody can cause these calls, so the
@@ -63,10 +66,12 @@ class ObjectRepairer {
   bool TakeUnexplainedAbsence() { return has_unexplained_absence_.exchange(false); }
 
  private:
+  enum class StorePolicy { kNever, kIfMarked, kAlways };
+
   StatusOr<std::string> Download(const std::string& url, const Hash& hash,
                                  std::optional<uint64_t> after_revision, bool& is_irreparable);
-  // With `should_store`, this is Repair. `after_revision` is the value of kAfterRevisionHeader.
-  StatusOr<HttpBody> FetchObject(const Hash& hash, bool should_store,
+  // `after_revision` is the value of kAfterRevisionHeader.
+  StatusOr<HttpBody> FetchObject(const Hash& hash, StorePolicy policy,
                                  std::optional<uint64_t> after_revision);
   bool ShouldAskSources(const Hash& hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body);

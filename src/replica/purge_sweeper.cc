@@ -35,20 +35,27 @@ StatusOr<std::vector<Hash>> ListUnscannedPacks(Repository& repository, const Man
 
 Status RemovePurgedPacks(Repository& repository, const Manifest& manifest,
                          const std::stop_token& stop_token) {
+  if (manifest.purge_revision == 0) return OkStatus();
   ObjectStore& objects = repository.objects();
   const TreeReader reader = MakeReader(repository);
+  // A scrub of an earlier manifest marks no object after this. A marked object is no longer marked
+  // only once it is present.
+  ZENITH_RETURN_IF_ERROR(repository.leases().RunSweep([](const auto&) { return OkStatus(); }));
+  std::vector<Hash> marked_objects = objects.ListCorruptObjects();
+  std::ranges::sort(marked_objects);
   ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> packs, ListPurgedPacks(reader, manifest));
   std::erase_if(packs, [&](const Hash& hash) {
-    return !objects.IsCorrupt(hash) && absl::IsNotFound(objects.GetObjectInfo(hash).status());
+    return !std::ranges::binary_search(marked_objects, hash) &&
+           absl::IsNotFound(objects.GetObjectInfo(hash).status());
   });
-  const std::string record_path = repository.state_directory() + "/purge-inventory";
+  const std::string record_path = repository.GetPurgeRecordPath();
   ZENITH_ASSIGN_OR_RETURN(const std::string inventory_id, GetInventoryId(reader, manifest));
   const bool is_inventory_new =
       !inventory_id.empty() &&
       inventory_id != ReadFile(repository.file_system(), record_path, kKiB).value_or("");
   if (packs.empty() && !is_inventory_new) return OkStatus();
-  // This also flushes the staged objects, which Remove does not see.
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> stored_objects, objects.ListAllObjects());
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> stored_objects, objects.ListAllObjects());
+  std::ranges::copy(marked_objects, back_inserter(stored_objects));
 
   ObjectWalker walker(kMarkThreadCount);
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {

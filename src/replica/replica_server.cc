@@ -17,7 +17,7 @@
 namespace zenith {
 namespace {
 
-// Refuses a directory that belongs to a repository with another root key.
+// Fails for a directory of another repository, or from before the rotation to `trusted_root`.
 Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_root) {
   const auto head = repository.GetHead();
   if (head == nullptr) return OkStatus();
@@ -144,13 +144,14 @@ class ReplicaServerImpl final : public ReplicaServer {
   Status RepairObjects(const Manifest& manifest) {
     // The publish that made `manifest` may have uploaded a lost object again.
     for (const Hash& hash : repository_->objects().ListCorruptObjects()) {
-      if (repository_->objects().IsIrreparable(hash)) repairer_.Repair(hash).IgnoreError();
+      if (repository_->objects().IsIrreparable(hash)) repairer_.RepairMarked(hash).IgnoreError();
     }
     return scrubber_.RepairReachable(ListReferences(manifest),
                                      Scrubber::IrreparablePolicy::kIgnore);
   }
 
   Status TryToCatchUp(const FollowerProgress& progress) {
+    ZENITH_RETURN_IF_ERROR(ValidateStoredManifest(*repository_, options_.trusted_root));
     // An origin admits only a replica that holds every confirmed revision.
     if (!membership_.IsAdmitted()) {
       ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus()));
@@ -278,7 +279,6 @@ StatusOr<std::unique_ptr<ReplicaServer>> ReplicaServer::Start(ReplicaOptions opt
   }
   ZENITH_ASSIGN_OR_RETURN(auto repository,
                           Repository::Open(&GetRealFileSystem(), options.directory));
-  ZENITH_RETURN_IF_ERROR(ValidateStoredManifest(*repository, options.trusted_root));
   if (repository->GetHead() == nullptr)
     ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kFirstSyncMarker));
   // A replica with a full disk must still serve and collect.

@@ -205,6 +205,11 @@ Status Repository::DetectRestoredCopy() {
       RecordManifestFingerprint(head->manifest.revision);
     return OkStatus();
   }
+  // A restore over the existing files brings purged packs back, and keeps the newer record.
+  if (is_restored_copy_) {
+    const Status removal = file_system_.RemoveFile(GetPurgeRecordPath());
+    if (!absl::IsNotFound(removal)) ZENITH_RETURN_IF_ERROR(removal);
+  }
   // A commit takes a present object for durable, but cp, tar and rsync do not flush what they copy.
   ZENITH_ASSIGN_OR_RETURN(const auto buckets, file_system_.ListDirectory(directory_ + "/objects"));
   if (!buckets.empty()) ZENITH_RETURN_IF_ERROR(file_system_.SyncFileSystem(directory_));
@@ -273,8 +278,8 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
 Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
   if (const auto head = GetHead(); head && head->text != manifest_text) WaitForStartupCheck();
+  const SweepBlocker sweep_blocker(&leases_, SweepBlocker::Mode::kYield);
   const MutexLock commit_lock(commit_mutex_);
-  const SweepBlocker sweep_blocker(&leases_);
   const uint64_t lost_object_count = objects_->GetLostObjectCount();
 
   Mutex completed_mutex;

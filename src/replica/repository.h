@@ -64,6 +64,9 @@ class Repository {
   CompleteSet& complete_set() { return *complete_set_; }
   RetiredManifests& retired_manifests() { return retired_manifests_; }
 
+  // The file that names the last inventory that a purge has swept. A restore removes it.
+  std::string GetPurgeRecordPath() const { return state_directory_ + "/purge-inventory"; }
+
   // Null while there is no manifest.
   std::shared_ptr<const RepositoryHead> GetHead() const;
   // Returns the manifest file, unless it is absent or malformed. It differs from the head after a

@@ -5,7 +5,6 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "replica/object_walker.h"
-#include "replica/purge_sweeper.h"
 #include "replica/tuning.h"
 
 namespace zenith {
@@ -38,6 +37,14 @@ void Scrubber::WaitForStartupCheck() const { repository_.WaitForStartupCheck(); 
 
 StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs,
                                                 const std::function<void(const Hash&)>& on_loaded) {
+  while (true) {
+    StatusOr<CheckReport> report = CheckHead(verify_packs, on_loaded);
+    if (!absl::IsAborted(report.status())) return report;
+  }
+}
+
+StatusOr<CheckReport> Scrubber::CheckHead(bool verify_packs,
+                                          const std::function<void(const Hash&)>& on_loaded) {
   const auto head = repository_.GetHead();
   if (head == nullptr) return UnavailableError("no manifest is stored");
   ObjectStore& objects = repository_.objects();
@@ -59,19 +66,30 @@ StatusOr<CheckReport> Scrubber::CheckRepository(bool verify_packs,
     const bool has_changed = change_time_ns >= repository_.initial_commit_time_ns();
     return has_changed ? objects.Verify(pack.hash) : OkStatus();
   };
-  // A purge that is newer than `head` deletes packs despite the lease.
-  options.check_pack = [&](const ObjectRef& pack) {
-    const Status status = check_pack(pack);
-    return status.ok() || IsPurged(repository_, pack.hash) ? OkStatus() : status;
-  };
-  options.handle_error = [&](const ObjectRef& object, const Status& error) {
-    objects.MarkCorrupt(object.hash, error);
+  options.check_pack = check_pack;
+  std::stop_source stop_source;
+  const std::stop_callback on_stop(stop_token_, [&] { stop_source.request_stop(); });
+  options.handle_error = [&](const ObjectRef& object, const Status& error) -> Status {
+    {
+      // A purge that is newer than `head` deletes packs despite the lease. Its sweep either
+      // precedes this, or sees the mark.
+      const SweepBlocker sweep_blocker(&repository_.leases());
+      if (repository_.GetHead()->manifest.purge_revision != head->manifest.purge_revision) {
+        stop_source.request_stop();
+        return error;
+      }
+      objects.MarkCorrupt(object.hash, error);
+    }
     objects.SetUnreachable(object.hash, false);
-    return repairer_.Repair(object.hash);
+    return repairer_.RepairMarked(object.hash);
   };
   options.thread_count = kScrubThreadCount;
-  options.stop_token = stop_token_;
-  ZENITH_ASSIGN_OR_RETURN(const CheckReport report, CheckObjects(head->manifest, options));
+  options.stop_token = stop_source.get_token();
+  const StatusOr<CheckReport> result = CheckObjects(head->manifest, options);
+  if (stop_source.stop_requested() && !stop_token_.stop_requested()) {
+    return AbortedError("a purge has deleted objects of revision {}", head->manifest.revision);
+  }
+  ZENITH_ASSIGN_OR_RETURN(const CheckReport report, result);
   LogInfo("checked the {} of {} objects: {} repaired, {} still corrupt",
           verify_packs ? "content" : "presence", report.object_count, report.repaired_count,
           report.corrupt_count);
@@ -91,7 +109,7 @@ Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePo
     const Hash& hash = reference.object.hash;
     if (objects.IsCorrupt(hash) && !objects.Verify(hash).ok()) {
       objects.SetUnreachable(hash, false);
-      const Status repair = is_ignored(hash) ? OkStatus() : repairer_.Repair(hash);
+      const Status repair = is_ignored(hash) ? OkStatus() : repairer_.RepairMarked(hash);
       if (is_ignored(hash)) return std::vector<Reference>();
       ZENITH_RETURN_IF_ERROR(AddContext(repair, fmt::format("cannot repair object {}", hash)));
     }
@@ -117,7 +135,7 @@ void Scrubber::DetectCorruption() {
   const MonotonicTime deadline = GetMonotonicTime() + kScrubTickInterval;
   for (const Hash& hash : changes.hashes) {
     if (GetMonotonicTime() >= deadline) break;
-    if (repository_.objects().IsCorrupt(hash)) repairer_.Repair(hash).IgnoreError();
+    if (repository_.objects().IsCorrupt(hash)) repairer_.RepairMarked(hash).IgnoreError();
   }
   if (!changes.hashes.empty()) ClassifyCorruption();
   SaveCorruptionMarks();
@@ -150,7 +168,10 @@ void Scrubber::LoadCorruptionMarks() {
   const MutexLock lock(marks_mutex_);
   saved_marks_ = ReadFile(repository_.file_system(), marks_path_, kMaxMarksFileBytes).value_or("");
   for (const std::string_view line : SplitText(saved_marks_, '\n')) {
-    if (const StatusOr<Hash> hash = Hash::FromHex(line); hash.ok()) VerifyHeldObject(*hash);
+    // An absent object may have been purged since. The check marks it again if it is needed.
+    if (const StatusOr<Hash> hash = Hash::FromHex(line); hash.ok()) {
+      repository_.objects().Verify(*hash).IgnoreError();
+    }
   }
 }
 
@@ -169,7 +190,7 @@ bool Scrubber::RetryRepairs() {
   for (const Hash& hash : repository_.objects().ListCorruptObjects()) {
     if (stop_token_.stop_requested()) return false;
     // `zenith check` may have replaced it.
-    has_repaired |= repository_.objects().Verify(hash).ok() || repairer_.Repair(hash).ok();
+    has_repaired |= repository_.objects().Verify(hash).ok() || repairer_.RepairMarked(hash).ok();
   }
   if (!has_repaired) return false;
   // A repaired catalog may reach further corruption that no check could see so far.

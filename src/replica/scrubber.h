@@ -61,6 +61,9 @@ class Scrubber {
   // each intact object that is no pack.
   StatusOr<CheckReport> CheckRepository(bool verify_packs,
                                         const std::function<void(const Hash&)>& on_loaded = {});
+  // One attempt of CheckRepository. Fails with kAborted if a purge has outdated its manifest.
+  StatusOr<CheckReport> CheckHead(bool verify_packs,
+                                  const std::function<void(const Hash&)>& on_loaded);
 
   Repository& repository_;
   ObjectRepairer& repairer_;

@@ -132,11 +132,21 @@ StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
   }
   ZENITH_ASSIGN_OR_RETURN(const PublicKey root, GetTrustedRoot(manifest));
   if (head == nullptr) return VerifyManifest(manifest_text, root, nullptr, loader);
-  ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest current,
-                          VerifyHeadManifest(repository_, *head, root, loader));
+  StatusOr<VerifiedManifest> current = VerifyHeadManifest(repository_, *head, root, loader);
+  if (absl::IsUnauthenticated(current.status())) {
+    // A backup may predate the rotation to `root`. Its key list is then in the candidate's chain.
+    const PublicKey& stored_root = head->key_list.root_key;
+    ZENITH_ASSIGN_OR_RETURN(auto candidate, VerifyManifest(manifest_text, root, nullptr, loader));
+    ZENITH_ASSIGN_OR_RETURN(current, VerifyManifest(head->text, stored_root, nullptr, loader));
+    ZENITH_RETURN_IF_ERROR(
+        AddContext(VerifyManifest(manifest_text, stored_root, &*current, loader).status(),
+                   "the stored manifest does not match --trust"));
+    return candidate;
+  }
+  ZENITH_RETURN_IF_ERROR(current.status());
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest candidate,
-                          VerifyNextManifest(manifest_text, root, &current, loader));
-  const ManifestOrder order = CompareManifests(candidate, current);
+                          VerifyNextManifest(manifest_text, root, &*current, loader));
+  const ManifestOrder order = CompareManifests(candidate, *current);
   if (order == ManifestOrder::kConflicting && manifest.root != head->manifest.root) {
     return FailedPreconditionError("revision {} names another tree than the stored revision {}",
                                    manifest.revision, head->manifest.revision);

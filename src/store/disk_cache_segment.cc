@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -126,23 +127,50 @@ Status CacheSegment::Append(CacheAppend& append) {
 Status CacheSegment::EraseIf(absl::FunctionRef<bool(const CacheKey&)> should_erase) {
   const std::string index_path = path_prefix_ + kIndexSuffix;
   StatusOr<std::string> index = ReadFile(file_system_, index_path, kMaxIndexBytes);
-  if (!index.ok()) return absl::IsNotFound(index.status()) ? OkStatus() : index.status();
+  if (absl::IsNotFound(index.status())) index = "";
+  ZENITH_RETURN_IF_ERROR(index.status());
   bool has_erased = false;
+  std::vector<DataRange> recorded_ranges;
   for (uint64_t offset = GetRecordOffset(0); offset + sizeof(CacheRecord) <= index->size();
        offset += sizeof(CacheRecord)) {
     CacheRecord record;
     std::memcpy(&record, index->data() + offset, sizeof record);
-    if (uint64_t{record.offset} + record.size > data_bytes_ || !should_erase(record.key)) continue;
+    const uint64_t end_offset = uint64_t{record.offset} + record.size;
+    if (end_offset > data_bytes_) continue;
+    recorded_ranges.push_back({record.offset, end_offset});
+    if (!should_erase(record.key)) continue;
     ZENITH_RETURN_IF_ERROR(data_->WriteAt(record.offset, std::string(record.size, '\0')));
     // Open skips a record that ends beyond the data file.
     std::memset(index->data() + offset, 0xff, sizeof record);
     has_erased = true;
   }
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, data_->GetSize());
+  recorded_ranges.push_back({file_size, file_size});
+  std::ranges::sort(recorded_ranges, {}, &DataRange::begin_offset);
+  bool has_erased_gap = false;
+  uint64_t position = 0;
+  for (const DataRange& range : recorded_ranges) {
+    ZENITH_ASSIGN_OR_RETURN(const bool has_written,
+                            EraseNonZeroBytes({position, std::min(range.begin_offset, file_size)}));
+    has_erased_gap |= has_written;
+    position = std::max(position, range.end_offset);
+  }
+  if (has_erased || has_erased_gap) ZENITH_RETURN_IF_ERROR(data_->Sync());
   if (!has_erased) return OkStatus();
-  ZENITH_RETURN_IF_ERROR(data_->Sync());
   ZENITH_ASSIGN_OR_RETURN(const auto file,
                           file_system_.OpenFile(index_path, OpenMode::kReadWrite, 0600));
   return file->WriteAt(0, *index);
+}
+
+StatusOr<bool> CacheSegment::EraseNonZeroBytes(DataRange range) {
+  bool has_written = false;
+  for (uint64_t offset = range.begin_offset; offset < range.end_offset; offset += kMiB) {
+    const std::string zeros(std::min(kMiB, range.end_offset - offset), '\0');
+    if (Read(offset, zeros.size()) == zeros) continue;
+    ZENITH_RETURN_IF_ERROR(data_->WriteAt(offset, zeros));
+    has_written = true;
+  }
+  return has_written;
 }
 
 StatusOr<CacheSegment::DataRange> CacheSegment::WriteBuffered(const CacheAppend& append) {

@@ -58,6 +58,7 @@ class CacheSegment {
   Status Append(CacheAppend& append);
 
   // Durably overwrites the entries that `should_erase` accepts with zeros, and then their records.
+  // Does the same to data without a record, which a crash or a failed append leaves.
   Status EraseIf(absl::FunctionRef<bool(const CacheKey&)> should_erase);
 
   // Releases the descriptors that only Append needs.
@@ -96,6 +97,8 @@ class CacheSegment {
   StatusOr<DataRange> WriteBuffered(const CacheAppend& append);
   StatusOr<DataRange> WriteDirect(const CacheAppend& append);
   Status OpenDirectData();
+  // Returns whether it has written.
+  StatusOr<bool> EraseNonZeroBytes(DataRange range);
 
   FileSystem& file_system_;
   const std::string path_prefix_;

@@ -74,6 +74,29 @@ TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
   EXPECT_EQ(cache_->Get(MakeHash(3)), MakeContent(3));
 }
 
+TEST_F(DiskCacheTest, ErasesDataWhoseRecordWasLost) {
+  const auto lose_last_record = [&] {
+    cache_.reset();
+    for (const fs::path& path : ListFiles()) {
+      if (path.extension() == ".cache-index") fs::resize_file(path, fs::file_size(path) - 24);
+    }
+    Reopen();
+  };
+  PutRange(1, 3);
+  lose_last_record();
+  PutRange(3, 5);
+  lose_last_record();
+  ASSERT_OK(cache_->EraseIf([](HashPrefix) { return false; }));
+  for (const int index : {1, 2, 3, 4}) {
+    const bool is_stored = std::ranges::any_of(ListFiles(), [&](const fs::path& path) {
+      return ReadFile(GetRealFileSystem(), path, kMiB)->find(MakeContent(index)) !=
+             std::string::npos;
+    });
+    EXPECT_EQ(is_stored, index % 2 == 1) << index;
+    EXPECT_EQ(cache_->Get(MakeHash(index)).has_value(), is_stored) << index;
+  }
+}
+
 TEST_F(DiskCacheTest, EntriesSurviveARestartButNeedVerificationBeforeSendfile) {
   PutRange(0, 50);
   EXPECT_TRUE(cache_->FindVerified(MakeHash(7)));

@@ -1,12 +1,25 @@
 #include "store/object_leases.h"
 
+#include <utility>
+
 namespace zenith {
+namespace {
+
+thread_local int thread_blocker_count = 0;
+
+}  // namespace
 
 Status ObjectLeases::RunSweep(const std::function<Status(const LeaseCounts&)>& sweep) {
   MutexLock lock(mutex_);
+  ++waiting_sweep_count_;
   unblocked_.wait(lock,
                   [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return blocker_count_ == 0; });
-  return sweep(lease_counts_);
+  --waiting_sweep_count_;
+  Status status = sweep(lease_counts_);
+  ++finished_sweep_count_;
+  blocker_count_ += std::exchange(yielding_count_, 0);
+  unblocked_.notify_all();
+  return status;
 }
 
 ObjectLease::~ObjectLease() {
@@ -22,12 +35,24 @@ void ObjectLease::Add(const Hash& hash) {
   if (hashes_.insert(hash).second) ++leases_->lease_counts_[hash];
 }
 
-SweepBlocker::SweepBlocker(ObjectLeases* leases) : leases_(leases) {
-  const MutexLock lock(leases_->mutex_);
+SweepBlocker::SweepBlocker(ObjectLeases* leases, Mode mode) : leases_(leases) {
+  const bool is_outermost = thread_blocker_count++ == 0;
+  MutexLock lock(leases_->mutex_);
+  if (mode == Mode::kYield && is_outermost && leases_->waiting_sweep_count_ > 0) {
+    const uint64_t sweep_count = leases_->finished_sweep_count_;
+    const auto has_swept = [&] {
+      leases_->mutex_.AssumeHeld();
+      return leases_->finished_sweep_count_ != sweep_count;
+    };
+    ++leases_->yielding_count_;
+    if (leases_->unblocked_.wait_for(lock, kMaxYieldTime, has_swept)) return;
+    --leases_->yielding_count_;
+  }
   ++leases_->blocker_count_;
 }
 
 SweepBlocker::~SweepBlocker() {
+  --thread_blocker_count;
   const MutexLock lock(leases_->mutex_);
   if (--leases_->blocker_count_ == 0) leases_->unblocked_.notify_all();
 }

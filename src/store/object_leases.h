@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/clock.h"
 #include "base/hash.h"
 #include "base/mutex.h"
 #include "base/status.h"
@@ -32,6 +33,10 @@ class ObjectLeases {
   std::condition_variable unblocked_;
   LeaseCounts lease_counts_ ABSL_GUARDED_BY(mutex_);
   int blocker_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  int waiting_sweep_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The end of a sweep turns these into blockers, so that sweeps cannot starve them either.
+  int yielding_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t finished_sweep_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 // A set of objects that no sweep deletes until this is destroyed. A lease on a complete catalog
@@ -51,10 +56,17 @@ class ObjectLease {
   absl::flat_hash_set<Hash> hashes_;  // Guarded by leases_->mutex_.
 };
 
-// Nothing is deleted while one of these exists. They may nest, and never wait for each other.
+// Nothing is deleted while one of these exists. They may nest. The thread that creates one must
+// destroy it.
 class SweepBlocker {
  public:
-  explicit SweepBlocker(ObjectLeases* leases);
+  // With kYield, a thread's outermost blocker first lets a waiting sweep run, so that overlapping
+  // blockers do not starve it. The caller must hold no lock that the owner of a blocker may need.
+  enum class Mode { kImmediate, kYield };
+  // A blocker that lasts, such as the dry run of a purge, delays others only for this long.
+  static constexpr Duration kMaxYieldTime = std::chrono::seconds(10);
+
+  explicit SweepBlocker(ObjectLeases* leases, Mode mode = Mode::kImmediate);
   SweepBlocker(const SweepBlocker&) = delete;
   SweepBlocker& operator=(const SweepBlocker&) = delete;
   ~SweepBlocker();

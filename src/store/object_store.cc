@@ -82,6 +82,14 @@ auto ObjectStore::AccessObject(const Hash& hash, const Function& access) {
 }
 
 Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
+  return Stage(hash, bytes, /*needs_mark=*/false);
+}
+
+Status ObjectStore::PutIfMarked(const Hash& hash, std::string_view bytes) {
+  return Stage(hash, bytes, /*needs_mark=*/true);
+}
+
+Status ObjectStore::Stage(const Hash& hash, std::string_view bytes, bool needs_mark) {
   if (const auto existing = OpenObject(hash); existing.ok()) {
     if (VerifyObjectFile(**existing, hash).ok()) {
       ClearCorruptionMark(hash);
@@ -92,13 +100,17 @@ Status ObjectStore::Put(const Hash& hash, std::string_view bytes) {
   const std::string path = GetStagingPath(sequence_number);
   ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<File> file,
                           file_system_.OpenFile(path, OpenMode::kTruncate));
-  const Status status = file->WriteAt(0, bytes);
+  Status status = file->WriteAt(0, bytes);
   bool is_staged = false;
   if (status.ok()) {
     const MutexLock lock(mutex_);
-    is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
-    if (is_staged) staged_sequence_numbers_.insert(sequence_number);
-    staged_repairs_.insert(corrupt_objects_.extract(hash));
+    if (!needs_mark || corrupt_objects_.contains(hash) || staged_objects_.contains(hash)) {
+      is_staged = staged_objects_.try_emplace(hash, sequence_number).second;
+      if (is_staged) staged_sequence_numbers_.insert(sequence_number);
+      staged_repairs_.insert(corrupt_objects_.extract(hash));
+    } else if (!file_system_.GetFileInfo(GetFinalPath(hash)).ok()) {
+      status = NotFoundError("it was deleted during its repair");
+    }
   }
   if (is_staged) {
     flush_pool_.Submit([this, hash, sequence_number, file = std::move(file)]() mutable {
@@ -347,10 +359,17 @@ StatusOr<std::vector<Hash>> ObjectStore::ListAllObjects() {
 }
 
 Status ObjectStore::Remove(const Hash& hash) {
+  MutexLock lock(mutex_);
+  flush_finished_.wait(lock, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return !staged_objects_.contains(hash);
+  });
+  auto mark = corrupt_objects_.extract(hash);
+  lock.unlock();
   Status status =
       watcher_.RunUnreported(hash, [&] { return file_system_.RemoveFile(GetFinalPath(hash)); });
-  if (status.ok() || absl::IsNotFound(status)) ClearCorruptionMark(hash);
-  const MutexLock lock(mutex_);
+  lock.lock();
+  corrupt_objects_.erase(hash);
+  if (!status.ok() && !absl::IsNotFound(status)) corrupt_objects_.insert(std::move(mark));
   dirty_buckets_[hash.bytes[0]] = true;
   return status;
 }

@@ -45,6 +45,9 @@ class ObjectStore {
   // `hash` must be the SHA-256 of `bytes`. Replaces a corrupt copy and leaves an intact one alone.
   // Blocks while too many objects wait to be flushed.
   Status Put(const Hash& hash, std::string_view bytes);
+  // Like Put, but fails with kNotFound if the object is not intact and has no corruption mark. So a
+  // repair does not bring back an object that Remove has deleted during its download.
+  Status PutIfMarked(const Hash& hash, std::string_view bytes);
 
   // Makes every present object durable in two rounds of parallel flushes, however many there are.
   // An object whose flush fails is absent again, so take `lost_object_count` from
@@ -123,6 +126,7 @@ class ObjectStore {
   template <typename Function>
   auto AccessObject(const Hash& hash, const Function& access);
 
+  Status Stage(const Hash& hash, std::string_view bytes, bool needs_mark);
   bool HasVerification(const Hash& hash, int64_t change_time_ns, MonotonicTime min_time);
   Status MoveToBucket(const Hash& hash, const std::string& staging_path);
   void Flush(const Hash& hash, uint64_t sequence_number, std::shared_ptr<File> file);

@@ -6,6 +6,8 @@
 #include "base/compression.h"
 #include "base/mutex.h"
 #include "catalog/purge_list.h"
+#include "publish/chunker.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
@@ -13,6 +15,12 @@ namespace {
 constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
 // Shorter windows of common file formats would match most packs.
 constexpr size_t kMinPartialPageBytes = 64;
+// With the smallest --block-size, a chunk of 2 KiB still holds one such window. Larger content gets
+// longer windows, because their number is limited.
+constexpr size_t kShortWindowBytes = 1024;
+constexpr size_t kMaxShortWindowContentBytes = kMiB;
+constexpr size_t kRunEndWindowBytes = 32;
+constexpr size_t kMinRunEndWindowBytes = 8;
 constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
 
 uint64_t AppendByte(uint64_t hash, char byte) {
@@ -42,7 +50,9 @@ bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints) {
 }
 
 void AddWindows(std::string_view content, Fingerprints& fingerprints) {
-  const size_t length = std::bit_floor(std::min(content.size(), kFingerprintBytes));
+  const size_t max_length =
+      content.size() <= kMaxShortWindowContentBytes ? kShortWindowBytes : kFingerprintBytes;
+  const size_t length = std::bit_floor(std::min(content.size(), max_length));
   for (size_t offset = 0; offset < content.size(); offset += length) {
     const std::string_view window =
         content.substr(std::min(offset, content.size() - length), length);
@@ -51,10 +61,29 @@ void AddWindows(std::string_view content, Fingerprints& fingerprints) {
   }
 }
 
+// The publisher's last chunk before a run of zeros, or before the end of a segment, may have any
+// size, and may be the only chunk of the file in its pack.
+void AddRunEnds(std::string_view segment, Fingerprints& fingerprints) {
+  for (const Chunk& chunk : SplitIntoChunks(segment, publish_tuning::kSegmentBytes)) {
+    std::string_view run = segment.substr(0, chunk.size);
+    segment.remove_prefix(chunk.size);
+    const size_t last_index = run.find_last_not_of(run.back());
+    if (last_index == std::string_view::npos) continue;
+    run = run.substr(0, last_index + 2);  // Padding would match any pack.
+    const size_t length = std::bit_floor(std::min(run.size(), kRunEndWindowBytes));
+    if (length >= kMinRunEndWindowBytes) AddWindows(run.substr(run.size() - length), fingerprints);
+  }
+}
+
 }  // namespace
 
 void AddFingerprints(std::string_view content, Fingerprints& fingerprints) {
   AddWindows(content, fingerprints);
+  // A file of one page is one chunk.
+  for (size_t offset = 0; content.size() > kFingerprintBytes && offset < content.size();
+       offset += publish_tuning::kSegmentBytes) {
+    AddRunEnds(content.substr(offset, publish_tuning::kSegmentBytes), fingerprints);
+  }
   // The last, partial page may be stored without the page before it.
   const size_t partial_page_bytes = content.size() % kFingerprintBytes;
   if (partial_page_bytes >= kMinPartialPageBytes) {

@@ -36,8 +36,9 @@ class Fingerprints {
   std::vector<bool> filter_ = std::vector<bool>(size_t{1} << kFilterIndexBits);
 };
 
-// Adds the windows of `content`, which starts at a multiple of kFingerprintBytes in its file.
-// Shorter content gets windows of a power of two. A window of one repeated byte is omitted.
+// Adds the windows of `content`, which starts at a multiple of kFingerprintBytes in its file, and
+// at one of the publisher's segments if it spans several. Shorter content gets windows of a power
+// of two. A window of one repeated byte is omitted.
 void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
 
 // Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.

@@ -6,6 +6,7 @@
 #include "format/catalog_codec.h"
 #include "origin/file_verifier.h"
 #include "origin/purge/pack_rewriter.h"
+#include "origin/purge/purge_list_restorer.h"
 #include "origin/purge/tree_rewriter.h"
 #include "replica/object_walker.h"
 
@@ -54,7 +55,11 @@ StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWrite
                                    const PurgeRequest& request, const StoredCopies& copies,
                                    PurgeReport& report) {
   std::map<ObjectRef, PackRanges> packs;
-  for (const ObjectRef& pack : copies.packs) packs.try_emplace(pack);
+  // A listed pack may not be deleted yet. No revision uses it, so it would lose its relocations.
+  for (const ObjectRef& pack : copies.packs) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
+    if (!is_listed) packs.try_emplace(pack);
+  }
   for (const Extent& extent : copies.extents) {
     const ObjectRef pack = extent.block.value_or(BlockRef()).pack;
     ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
@@ -121,12 +126,14 @@ StatusOr<std::vector<HashPrefix>> TakeInventory(ObjectStore& objects) {
 }  // namespace
 
 StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
-                                const Manifest& manifest, const PurgeRequest& request,
+                                const Manifest& head, const PurgeRequest& request,
                                 const StoredCopies& copies) {
   const TreeReader reader(loader);
   const ObjectWriter writer = [&](const ObjectRef& object, const std::string& bytes) {
     return request.dry_run ? OkStatus() : objects.Put(object.hash, bytes);
   };
+  Manifest manifest = head;
+  if (!request.dry_run) ZENITH_RETURN_IF_ERROR(RestorePurgeList(loader, writer, manifest));
   PurgeDraft draft;
   // A new pack may have the bytes of one that this or an earlier purge has listed.
   std::vector<Hash> new_packs;
@@ -165,11 +172,15 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects
 Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& repository,
                           uint64_t base_revision, RevisionDraft& draft) {
   Manifest& manifest = draft.manifest;
-  if (manifest.purge_revision == 0) return OkStatus();
   const auto load_object = [&](const ObjectRef& object) -> StatusOr<std::string> {
     const auto found = draft.new_objects.find(object);
     return found == draft.new_objects.end() ? loader(object) : found->second;
   };
+  const auto keep_object = [&](const ObjectRef& object, std::string bytes) {
+    draft.new_objects.try_emplace(object, std::move(bytes));
+    return OkStatus();
+  };
+  if (manifest.purge_revision == 0) return RestorePurgeList(load_object, keep_object, manifest);
   const TreeReader reader(load_object);
   std::vector<Hash> packs;
   const auto visit = [&](const Reference& next) -> StatusOr<std::vector<Reference>> {
@@ -194,10 +205,6 @@ Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& reposito
         base_revision, packs.front(), manifest.purge_revision);
   }
   manifest.purge_revision = manifest.revision;
-  const auto keep_object = [&](const ObjectRef& object, std::string bytes) {
-    draft.new_objects.try_emplace(object, std::move(bytes));
-    return OkStatus();
-  };
   return EditPurgeList(reader, keep_object, {}, packs, {}, manifest);
 }
 

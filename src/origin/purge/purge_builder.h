@@ -26,7 +26,7 @@ struct PurgeDraft {
 // them. Reads all catalogs three times, and only adds to `objects`. `loader` reads `objects`, and
 // must be thread-safe.
 StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
-                                const Manifest& manifest, const PurgeRequest& request,
+                                const Manifest& head, const PurgeRequest& request,
                                 const StoredCopies& copies);
 
 // Keeps the rule that a manifest reaches no pack of its purge list. If `draft` reaches one, a

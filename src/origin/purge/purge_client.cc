@@ -7,6 +7,7 @@
 #include "fetch/server_status.h"
 #include "format/key_list.h"
 #include "http/url.h"
+#include "origin/purge/purge_list_restorer.h"
 #include "replica/status_query.h"
 #include "trace/file_aligner.h"
 
@@ -135,7 +136,15 @@ StatusOr<PurgeProgress> WaitForPurge(const OriginClientOptions& options, OriginC
   const MonotonicTime deadline = GetMonotonicTime() + timeout;
   const Manifest& manifest = origin.base_manifest();
   PurgeProgress progress{manifest.purge_revision};
-  if (manifest.purge_revision == 0) return progress;
+  if (manifest.purge_revision == 0) {
+    const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+    ZENITH_ASSIGN_OR_RETURN(const auto purge_list, FindDroppedPurgeList(reader, manifest));
+    if (!purge_list) return progress;
+    return FailedPreconditionError(
+        "an origin before 0.3.0 has dropped the purge list from revision {}; an upgraded origin "
+        "restores it after its start",
+        manifest.revision);
+  }
   ZENITH_ASSIGN_OR_RETURN(const std::string origin_url, NormalizeUrl(options.url));
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,

@@ -10,6 +10,7 @@
 #include "origin/purge/pack_rewriter.h"
 #include "origin/purge/purge_messages.h"
 #include "origin/testing/test_origin.h"
+#include "publish/chunker.h"
 #include "replica/check_target.h"
 
 namespace zenith {
@@ -251,6 +252,20 @@ TEST(PackRewriterTest, KeepsExactlyTheUsedBytes) {
       ASSERT_EQ(DecodeBlock(relocation.extent.block.value_or(block), new_pack).value(), expected);
     }
   }
+}
+
+TEST(ContentScannerTest, FindsEveryChunkOfAFile) {
+  std::string content = GenerateRandomBytes(20'000) + std::string(kMinZeroRunBytes, '\0') +
+                        GenerateRandomBytes(20'000);
+  Fingerprints fingerprints;
+  AddFingerprints(content, fingerprints);
+  for (const size_t run_end : {size_t{20'000}, content.size()}) {
+    EXPECT_TRUE(ContainsFingerprint(content.substr(run_end - 40, 40), fingerprints));
+    for (size_t offset = run_end - 20'000; offset + 2048 <= run_end; offset += 333) {
+      EXPECT_TRUE(ContainsFingerprint(content.substr(offset, 2048), fingerprints)) << offset;
+    }
+  }
+  EXPECT_FALSE(ContainsFingerprint(std::string(10'000, '\0'), fingerprints));
 }
 
 }  // namespace

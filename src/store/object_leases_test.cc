@@ -1,0 +1,42 @@
+#include "store/object_leases.h"
+
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "base/testing/status_matchers.h"
+
+namespace zenith {
+namespace {
+
+using Mode = SweepBlocker::Mode;
+
+TEST(ObjectLeasesTest, OverlappingBlockersAndSweepsBothMakeProgress) {
+  ObjectLeases leases;
+  std::atomic<int> active_count = 0;
+  std::atomic<int> finished_count = 0;
+  std::array<std::jthread, 16> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); ++finished_count) {
+        const SweepBlocker blocker(&leases, Mode::kYield);
+        ++active_count;
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+        const SweepBlocker nested_blocker(&leases, Mode::kYield);
+        std::jthread([&] { const SweepBlocker worker_blocker(&leases); }).join();
+        --active_count;
+      }
+    });
+  }
+  const MonotonicTime deadline = GetMonotonicTime() + 6 * SweepBlocker::kMaxYieldTime;
+  for (int sweep_count = 0; sweep_count < 50 || finished_count < 500; ++sweep_count) {
+    ASSERT_OK(leases.RunSweep([&](const ObjectLeases::LeaseCounts&) {
+      EXPECT_EQ(active_count, 0);
+      return OkStatus();
+    }));
+    ASSERT_LT(GetMonotonicTime(), deadline);
+  }
+}
+
+}  // namespace
+}  // namespace zenith

@@ -1,0 +1,205 @@
+"""Purged content stays deleted across checks, repairs, restores, crashes and downgrades."""
+
+import contextlib
+import os
+import random
+import subprocess
+
+import pytest
+
+from harness import ZENITH_BINARY, wait_until, write_tree
+from harness.fault_relay import FaultRelay
+from harness.repositories import check_directory, get_status, list_objects, wait_until_ready
+from harness.stored_copies import list_copies
+from test_purge import (
+    KEPT_FILES, RELEASE, SECRET, assert_no_copies, purge, read_files, start_job,
+)
+
+
+def expire_secret(cluster, source):
+    """Returns the arguments of a purge that finds no pack, since the origin has collected it."""
+    cluster.run_publisher_command("rm", "app")
+    for _ in range(2):
+        cluster.run_publisher_command("gc", "--keep=0", "--grace=0")
+    return ["--content", source / "etc/licence"]
+
+
+@contextlib.contextmanager
+def hold_download(server, pack):
+    """Yields a relay to `server`, and a function that delivers its delayed responses for `pack`."""
+    read_end, write_end = os.pipe()
+
+    def wait_for_release(path, status, body):
+        if pack.name in path:
+            os.read(read_end, 1)
+        return status, body
+
+    with FaultRelay(server.port) as relay, open(write_end, "wb") as release:
+        relay.rewrite = wait_for_release
+        yield relay, release.close
+
+
+def wait_for_request(relay, pack):
+    wait_until(lambda: any(pack.name in path for path in relay.paths), "the download")
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_repair_command_that_overlaps_a_purge_stores_nothing(cluster, tmp_path, is_expired):
+    origin = cluster.start_origin()
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(1)
+    mirror.arguments[mirror.arguments.index("--upstream") + 1] = mirror.url
+    cluster.replicas.clear()
+    [(pack, _)] = list_copies(origin.directory, SECRET)
+    content = pack.read_bytes()
+    try:
+        with hold_download(mirror.restart(), pack) as (relay, release):
+            pack.unlink()
+            command = [ZENITH_BINARY, "check", origin.directory, "--repair-from", relay.url]
+            with subprocess.Popen(command) as check:
+                wait_for_request(relay, pack)
+                pack.write_bytes(content)
+                arguments = expire_secret(cluster, source) if is_expired else ["app/etc/licence"]
+                purge(cluster, *arguments)
+                release()
+            assert check.returncode == 0
+    finally:
+        mirror.stop()
+    assert_no_copies([origin], SECRET)
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_repair_that_overlaps_a_purge_stores_nothing(cluster, tmp_path, is_expired):
+    origin = cluster.start_origin()
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    [(pack, _)] = list_copies(origin.directory, SECRET)
+    content = pack.read_bytes()
+    with FaultRelay(origin.port) as relay:
+        replica = cluster.start_replica(upstreams=[relay])
+        replica.wait_for_revision(1)
+        # The upstream is out of the replica's reach for this pack, and later has not purged it.
+        relay.rewrite = lambda path, status, body: (503 if pack.name in path else status, body)
+        (replica.directory / pack.relative_to(origin.directory)).unlink()
+        cluster.replicas.clear()
+        try:
+            with pytest.raises(OSError):
+                replica.fetch(pack.relative_to(origin.directory))
+            wait_until(lambda: get_status(replica)["damaged_objects"], "the corruption mark")
+            arguments = expire_secret(cluster, source) if is_expired else ["app/etc/licence"]
+            purge(cluster, *arguments, "--server", replica.url, "--timeout=2m")
+            relay.rewrite = lambda path, *reply: (200, content) if pack.name in path else reply
+            with contextlib.suppress(OSError):
+                replica.fetch(pack.relative_to(origin.directory))
+            assert_no_copies([replica], SECRET)
+        finally:
+            replica.stop()
+
+
+def test_check_that_overlaps_a_purge_reports_no_damage(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    [(pack, _)] = list_copies(origin.directory, SECRET)
+    with hold_download(origin, pack) as (relay, release):
+        wait_for_release = relay.rewrite
+        relay.rewrite = lambda path, *reply: (
+            (404, wait_for_release(path, *reply)[1]) if pack.name in path else reply)
+        with subprocess.Popen([ZENITH_BINARY, "check", relay.url]) as check:
+            wait_for_request(relay, pack)
+            purge(cluster, "app/etc/licence")
+            release()
+        assert check.returncode == 0
+
+
+def test_restore_over_the_directory_purges_again(running_cluster, tmp_path):
+    cluster = running_cluster
+    (replica,) = cluster.replicas
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    replica.stop()
+    subprocess.run(["tar", "-C", replica.directory, "-cf", tmp_path / "backup", "."], check=True)
+    replica.start()
+    purge(cluster, *expire_secret(cluster, source), "--timeout=2m")
+    replica.stop()
+    subprocess.run(["tar", "-C", replica.directory, "-xf", tmp_path / "backup"], check=True)
+    replica.start()
+    purge(cluster, "--timeout=2m")
+    assert_no_copies([replica], SECRET)
+
+
+def test_proxy_erases_a_pack_whose_cache_record_was_lost(running_cluster):
+    cluster = running_cluster
+    (proxy,) = cluster.proxies
+    cluster.publish(RELEASE, "app")
+    mount = cluster.start_mount()
+    assert (mount.path / "app/etc/licence").read_bytes() == SECRET
+    mount.stop()
+    wait_until(lambda: list_copies(proxy.directory, SECRET), "the cached pack")
+    proxy.kill()
+    for path in proxy.directory.rglob("*.cache-index"):
+        os.truncate(path, len(b"zenith cache index v1\n"))
+    proxy.start()
+    purge(cluster, "app/etc/licence", "--timeout=2m")
+    assert_no_copies([proxy], SECRET)
+
+
+KEY = random.Random(7).randbytes(1700)
+SEGMENT_BYTES = 8 << 20
+
+
+@pytest.mark.parametrize("prefix_size, zero_count, suffix_size", [
+    (0, 128 << 10, 0), (0, 128 << 10, 5000), (SEGMENT_BYTES, 3000, 0)])
+@pytest.mark.parametrize("key_size", [40, 1700])
+def test_short_chunk_of_an_expired_file_is_purged(
+        cluster, tmp_path, prefix_size, zero_count, suffix_size, key_size):
+    origin = cluster.start_origin()
+    generator, key = random.Random(8), KEY[:key_size]
+    content = (generator.randbytes(prefix_size) + key + bytes(zero_count)
+               + generator.randbytes(suffix_size))
+    source = write_tree(tmp_path / "release", {**KEPT_FILES, "etc/keys": content})
+    cluster.publish(source, "app", "--pack-size=256K")
+    cluster.run_publisher_command("rm", "app/etc/keys")
+    cluster.run_publisher_command("gc", "--keep=0")  # The grace period keeps the packs.
+    assert list_copies(origin.directory, key)
+    purge(cluster, "--content", source / "etc/keys")
+    assert_no_copies([origin], key)
+    assert read_files(cluster.start_mount().path / "app") == KEPT_FILES
+
+
+def test_repeated_purge_keeps_the_relocations_of_the_first(cluster, tmp_path):
+    origin = cluster.start_origin()
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    [(pack, _)] = list_copies(origin.directory, SECRET)
+    content = pack.read_bytes()
+    with start_job(cluster.start_mount("--no-prefetch"), 1) as read_file:
+        purge(cluster, "--content", source / "etc/licence")
+        pack.write_bytes(content)  # As if the origin had not deleted it yet.
+        purge(cluster, "--content", source / "etc/licence")
+        assert pack not in list_objects(origin.directory)
+        assert {name: read_file(f"app/{name}") for name in KEPT_FILES} == KEPT_FILES
+
+
+@pytest.mark.parametrize("is_published_again", [False, True])
+def test_upgraded_origin_restores_the_purge_list(cluster, old_binary, is_published_again):
+    origin = cluster.start_origin()
+    replica = cluster.start_replica()
+    cluster.publish({"licence": SECRET * 3}, "app")
+    replica.stop()
+    revision = purge(cluster, "app/licence")["origin_revision"]
+    origin.binary = old_binary
+    origin.restart()
+    files = {"licence": SECRET * 3 if is_published_again else b"other"}
+    source = write_tree(cluster.directory / "again", files)
+    subprocess.run([old_binary, "publish", origin.url, source, "--path=again",
+                    "--key", cluster.publisher_key], check=True)
+    origin.binary = ZENITH_BINARY
+    wait_until_ready(origin.restart())
+    wait_until(lambda: get_status(origin)["purge_revision"], "the restored purge list")
+    purge(cluster, "--revision", revision, "--server", replica.start().url, "--timeout=2m")
+    assert bool(list_copies(replica.directory, SECRET)) == is_published_again
+    assert check_directory(cluster, replica)["damaged"] == 0
+    cluster.start_proxy()
+    assert read_files(cluster.start_mount().path / "again") == files
