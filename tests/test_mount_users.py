@@ -138,11 +138,16 @@ def test_ordinary_user_changes_a_release_of_root_in_a_transaction(run_script, cl
     assert output[-5:] == ["1", "2", "bin/tool 0", "lib64/library 0", "share/new 65534"]
 
 
-def test_ordinary_user_keeps_groups_in_a_transaction(run_script, cluster, tmp_path):
-    source = write_tree(tmp_path / "app", {"shared/config": "1\n", "other/config": "1\n"})
-    script = "chown -R 2001:3000 .; chmod 2750 shared; chmod 640 */config"
+def publish_private_release(cluster, tmp_path, names, script):
+    """Publishes the files `names` at /app, with the owners and modes that `script` sets."""
+    source = write_tree(tmp_path / "app", dict.fromkeys(names, "1\n"))
     subprocess.run(["sh", "-ec", script], cwd=source, check=True)
     cluster.publish(source, "/app", "--keep-modes")
+
+
+def test_ordinary_user_keeps_groups_in_a_transaction(run_script, cluster, tmp_path):
+    publish_private_release(cluster, tmp_path, ["shared/config", "other/config"],
+                            "chown -R 2001:3000 .; chmod 2750 shared; chmod 640 */config")
     output = run_script(f"""
         PATH=/nonexistent $MOUNT
         install -o 2001 -m 600 {cluster.publisher_key} key
@@ -162,10 +167,8 @@ def test_ordinary_user_keeps_groups_in_a_transaction(run_script, cluster, tmp_pa
 
 
 def test_ordinary_user_changes_a_group_or_publishes_nothing(run_script, cluster, tmp_path):
-    source = write_tree(tmp_path / "app", {"solver/program": "1\n", "shared/data/file": "1\n"})
-    script = "chown -R 2001:100 .; chmod 2755 shared; chmod 750 shared/data"
-    subprocess.run(["sh", "-ec", script], cwd=source, check=True)
-    cluster.publish(source, "/app", "--keep-modes")
+    publish_private_release(cluster, tmp_path, ["solver/program", "shared/data/file"],
+                            "chown -R 2001:100 .; chmod 2755 shared; chmod 750 shared/data")
     output = run_script(f"""
         PATH=/nonexistent $MOUNT
         install -o 2001 -m 600 {cluster.publisher_key} key
