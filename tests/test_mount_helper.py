@@ -175,3 +175,13 @@ def test_daemon_that_is_behind_its_cache_is_not_reused(cluster, mount):
                 assert mount.unmount() == 0
                 assert mount_from(url) == revision
             assert read_file() == "content"
+
+
+def test_remount_keeps_a_url_that_a_reload_has_set(cluster, mount):
+    mount.run_helper()
+    with FaultRelay(cluster.origin.port) as relay:
+        run_zenith("reload", mount.path, f"--set=url={relay.url}")
+        mount.run_helper("remount,cache-size=1G")
+        assert mount.get_status()["preferred_replica"] == relay.url
+    run_zenith("reload", mount.path, f"--set=url={mount.url}")
+    assert mount.get_status()["preferred_replica"] == mount.url

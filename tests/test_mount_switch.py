@@ -43,8 +43,9 @@ def test_manual_mount_and_its_jobs_move_only_on_switch(running_cluster):
 @pytest.mark.parametrize("options", [[], ["--tag", "production"]])
 def test_interrupted_switch_changes_nothing(cluster, options):
     def publish_release(content):
-        # The number of entries gives the release a nested catalog, which a switch has to fetch.
-        files = {"file": content, **{f"{index % 60}/{index}": "" for index in range(6000)}}
+        # The new `lib` has a nested catalog, which a switch fetches for a name that was absent.
+        count = 6000 if content == "new" else 0
+        files = {"file": content, "lib": None, **{f"lib/{index}": "" for index in range(count)}}
         return cluster.publish(files, "/tree", "--tag", "production", "--move-tag")["revision"]
 
     is_held, is_released = threading.Event(), threading.Event()
@@ -60,6 +61,7 @@ def test_interrupted_switch_changes_nothing(cluster, options):
         mount = cluster.start_mount("--switch", "manual", "--no-prefetch", *options,
                                     sources=[relay])
         assert (mount.path / "tree/file").read_text() == "old"
+        assert not (mount.path / "tree/lib/3000").exists()
         publish_release("new")
         # Caches the revision index, so that only the switch fetches objects.
         run_zenith("run", mount.path, "--tag", "production", "--", "true")
@@ -238,3 +240,36 @@ def test_revision_number_with_the_key_of_another_node_is_absent(running_cluster,
             os.stat(mount.path / f".zenith/revisions/{number}")
         publish_and_wait(running_cluster, mount, {"file": version})
         assert (mount.path / "tree/file").read_text() == version
+
+
+@needs_root
+def test_switch_does_not_detach_a_file_that_covers_a_published_one(running_cluster, tmp_path):
+    running_cluster.publish({"site.conf": "default", "file": "old"}, "/tree")
+    mount = running_cluster.start_mount()
+    path = mount.path / "tree/site.conf"
+    (tmp_path / "local").write_text("local")
+    subprocess.run(["mount", "--bind", tmp_path / "local", path], check=True)
+    publish_and_wait(running_cluster, mount, {"file": "new"}, "--overlay")
+    revision = running_cluster.publish({"site.conf": "changed"}, "/tree", "--overlay")["revision"]
+    wait_until(lambda: "would detach" in mount.get_status()["problem"]
+               or mount.get_revision() == revision)
+    assert path.read_text() == run_zenith("run", mount.path, "--", "cat", path).stdout == "local"
+    subprocess.run(["umount", path], check=True)
+    mount.wait_for_revision(revision)
+
+
+@needs_root
+def test_failed_manual_switch_leaves_the_mount_healthy(running_cluster):
+    running_cluster.publish({"file": "old"}, "/tree")
+    mount = running_cluster.start_mount("--switch", "manual")
+    subprocess.run(["mount", "--bind", __file__, mount.path / "tree/file"], check=True)
+    running_cluster.publish({"file": "new"}, "/tree")
+    run_zenith("switch", mount.path, expected_exit_code=1)
+    subprocess.run(["umount", mount.path / "tree/file"], check=True)
+    run_zenith("probe", mount.path)
+
+
+def test_revision_file_has_no_hole(running_cluster):
+    with open(running_cluster.start_mount().path / ".zenith/revision") as file:
+        assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 0
+        assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == os.fstat(file.fileno()).st_size

@@ -1,5 +1,6 @@
 """Requests that wait for an unreachable source."""
 
+import ctypes
 import os
 import signal
 import subprocess
@@ -12,6 +13,7 @@ import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.cluster import sum_metric
+from harness.fault_relay import FaultRelay
 from harness.processes import TIMEOUT_SECONDS
 
 FILES = {f"lib/{index}": f"content {index}" for index in range(3000)}
@@ -71,6 +73,20 @@ def test_fatal_signal_ends_a_waiting_job(mount, operation, signal_number):
     job.send_signal(signal_number)
     assert job.wait(TIMEOUT_SECONDS) == -signal_number
     assert mount.get_status()["io_errors"] == 0
+
+
+def test_signal_that_a_debugger_discards_does_not_fail_a_waiting_job(cluster, mount):
+    ptrace_seize, ptrace_detach = 0x4206, 17
+    ptrace = ctypes.CDLL(None).ptrace
+    job = subprocess.Popen(["stat", mount.path / "app/lib/77"], stdout=subprocess.DEVNULL)
+    wait_for_pending_requests(mount, 1)
+    assert ptrace(ptrace_seize, job.pid, None, None) == 0
+    job.send_signal(signal.SIGINT)
+    time.sleep(1)  # The mount daemon inspects the job several times.
+    cluster.origin.send_signal(signal.SIGCONT)
+    os.waitpid(job.pid, 0)
+    assert ptrace(ptrace_detach, job.pid, None, None) == 0
+    assert job.wait(TIMEOUT_SECONDS) == 0
 
 
 @pytest.mark.parametrize("operation", OPERATIONS)
@@ -147,3 +163,24 @@ def test_mount_survives_an_outage_longer_than_the_kernel_s_timeout(cluster, kind
     cluster.origin.send_signal(signal.SIGCONT)
     assert job.wait(TIMEOUT_SECONDS) == exit_code
     assert run_zenith("run", mount.path, "--", "cat", path).stdout == "data"
+
+
+def test_lookup_reaches_the_only_replica_of_five_that_answers(cluster):
+    cluster.start_origin()
+    replicas = [cluster.start_replica() for _ in range(5)]
+    cluster.publish(FILES, "app")
+
+    def delay_reply(path, status, body):
+        time.sleep(0.1)  # Ranks the replica last.
+        return status, body
+
+    with FaultRelay(replicas[-1].port) as relay:
+        relay.rewrite = delay_reply
+        sources = [*replicas[:-1], relay]
+        for _ in range(2):
+            cluster.start_proxy(allowed=sources)
+        mount = cluster.start_mount("--no-prefetch", sources=sources)
+        for replica in replicas[:-1]:
+            replica.send_signal(signal.SIGSTOP)
+        os.stat(mount.path / "app/lib/77")
+        assert mount.get_status()["io_errors"] == 0

@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <memory>
 #include <thread>
 
@@ -80,9 +81,24 @@ Status WaitForCacheWrites(const std::string& mount_point) {
                                Quote(mount_point), kStallTimeout.count());
 }
 
+// Lists every directory below `path`, whose catalogs reading the files would miss if they hold only
+// links, empty files and empty directories.
+Status WarmCatalogs(const std::string& path) {
+  namespace filesystem = std::filesystem;
+  std::error_code error;
+  if (!filesystem::is_directory(filesystem::symlink_status(path, error))) return OkStatus();
+  filesystem::recursive_directory_iterator entry(
+      path, filesystem::directory_options::skip_permission_denied, error);
+  while (!error && entry != end(entry)) entry.increment(error);
+  return error ? ErrnoError(error.value(), "list " + Quote(path)) : OkStatus();
+}
+
 Status WarmMount(CacheWarmer& warmer, const WarmingTarget& target, const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(nlohmann::json before, FetchMountStatus(mount_point));
   ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, mount_point));
+  if (!target.only_profiles)
+    ZENITH_RETURN_IF_ERROR(
+        WarmCatalogs(fmt::format("{}/{}", mount_point, fmt::join(target.path, "/"))));
   ZENITH_RETURN_IF_ERROR(WaitForCacheWrites(mount_point));
   ZENITH_ASSIGN_OR_RETURN(nlohmann::json after, FetchMountStatus(mount_point));
   if (after["restart_count"] == before["restart_count"]) return OkStatus();

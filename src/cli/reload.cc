@@ -51,7 +51,6 @@ StatusOr<nlohmann::json> ReloadWithChanges(const std::string& mount_point,
   const auto current_arguments = status["arguments"].get<ArgumentMap>();
   ArgumentMap arguments = current_arguments;
   for (const auto& [name, values] : changes) {
-    if (name == "URL" && status["source"] == values.front()) continue;
     arguments[name] = values;
   }
   ZENITH_RETURN_IF_ERROR(CheckFixedOptions(current_arguments, arguments));

@@ -105,6 +105,8 @@ void RoutePolicy::StartAttempt(Route route) {
     driver_.ScheduleTimer(kFirstResponseTimeout);
   attempt->call = driver_.StartRequest(attempt, std::move(request));
   attempts_.push_back(attempt);
+  asked_replicas_.insert(route.replica);
+  asked_proxies_.insert(route.proxy);
 }
 
 // `attempt` is a copy, because the argument may be the element that this erases.
@@ -177,8 +179,19 @@ void RoutePolicy::HandleTransportError(const AttemptPointer& attempt, const Stat
     planner_.RecordRouteFailure(attempt->route, error);
   }
   round_had_transient_error_ |= !absl::IsPermissionDenied(error);
+  BypassTruncatedCopy(*attempt);
   FailAttempt(attempt, error);
   RetryOrFail();
+}
+
+// A body that ends or stalls twice after the same byte comes from a truncated copy. One such body
+// may come from a failing replica, and bypassing the cache for that would defeat its collapsing.
+void RoutePolicy::BypassTruncatedCopy(const RouteAttempt& attempt) {
+  const uint64_t size = attempt.call->GetProgress().body_bytes;
+  if (size == 0 || selector_.IsZenithProxy(attempt.route.proxy)) return;
+  if (std::exchange(truncated_sizes_[attempt.route.proxy], size) != size) return;
+  request_.cache_bypass =
+      std::max(request_.cache_bypass, EscalateCacheBypass(attempt.cache_bypass));
 }
 
 void RoutePolicy::HandleErrorResponse(const AttemptPointer& attempt,
@@ -204,11 +217,22 @@ void RoutePolicy::HandleErrorResponse(const AttemptPointer& attempt,
   // If every replica has returned 404, skip the remaining proxies.
   if (absl::IsNotFound(error) && request_.IsObject() &&
       std::ranges::includes(denying_replicas_, selector_.ListReplicasInUse())) {
-    if (request_.cache_bypass == CacheBypass::kUniqueUrl) return FailCallers(error);
+    if (request_.cache_bypass == CacheBypass::kUniqueUrl) {
+      if (!StartAttemptAtUnaskedProxy()) FailCallers(error);
+      return;
+    }
     request_.cache_bypass = CacheBypass::kUniqueUrl;
     return ScheduleRound();
   }
   RetryOrFail();
+}
+
+// A proxy that resolves the replicas' names wrongly gets 404 from other servers.
+bool RoutePolicy::StartAttemptAtUnaskedProxy() {
+  planner_.AllowBackupProxies();
+  std::vector<int> proxies = planner_.RankProxies();
+  std::erase_if(proxies, [&](int proxy) { return asked_proxies_.contains(proxy); });
+  return StartNextAttempt(proxies, planner_.RankReplicas());
 }
 
 void RoutePolicy::HandleInvalidBody(const AttemptPointer& attempt, const Status& cause) {
@@ -264,6 +288,8 @@ void RoutePolicy::FailAttempt(const AttemptPointer& attempt, const Status& error
   if (progress_time > past_progress_time_ && ++failed_progress_count_ <= kMaxFailedProgressCount) {
     past_progress_time_ = progress_time;
   }
+  max_failed_body_bytes_ =
+      std::max(max_failed_body_bytes_, attempt->call->GetProgress().body_bytes);
   RemoveAttempt(attempt);
 }
 
@@ -325,6 +351,7 @@ void RoutePolicy::HandleTimer() {
     }
     if (!attempt->is_hedged && !attempt->is_verifying) HedgeIfNeeded(*attempt, now);
   }
+  if (request_.IsObject()) HedgeAtUnaskedReplica();
   if (selector_.HasBackupProxies()) HedgeAtBackupProxyIfDue(now);
   if (comparison_ && now >= comparison_->end_time) EndComparison(comparison_->route, now);
 }
@@ -367,6 +394,7 @@ void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
   }
   if (!attempt.is_stalled) return CompareIfSlow(attempt, now);
   attempt.is_hedged = true;
+  BypassTruncatedCopy(attempt);
   StartHedge({&attempt.route.proxy, 1}, planner_.RankReplicas());
   StartHedge(planner_.RankProxies(), {&attempt.route.replica, 1});
 }
@@ -374,6 +402,18 @@ void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
 void RoutePolicy::StartHedge(std::span<const int> proxies, std::span<const int> replicas) {
   if (attempts_.size() < (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts))
     StartUnlimitedHedge(proxies, replicas);
+}
+
+void RoutePolicy::HedgeAtUnaskedReplica() {
+  if (attempts_.empty() || !std::ranges::all_of(attempts_, &RouteAttempt::is_stalled)) return;
+  std::vector<int> replicas = planner_.RankReplicas();
+  std::erase_if(replicas, [&](int replica) { return asked_replicas_.contains(replica); });
+  if (replicas.empty()) return;
+  const AttemptPointer oldest = attempts_.front();
+  planner_.AddSuspectRoute(oldest->route, MakeStallError(oldest->route));
+  past_progress_time_ = GetProgressTime(context_.GetTime());
+  RemoveAttempt(oldest);
+  StartUnlimitedHedge(planner_.RankProxies(), replicas);
 }
 
 bool RoutePolicy::StartUnlimitedHedge(std::span<const int> proxies, std::span<const int> replicas) {
@@ -463,11 +503,20 @@ void RoutePolicy::EndComparison(Route slow_route, MonotonicTime now) {
 
 // Timeouts.
 
+// After several attempts have failed despite progress, only bytes that none of them had count.
+MonotonicTime RoutePolicy::GetNewProgressTime(const RouteAttempt& attempt,
+                                              MonotonicTime now) const {
+  const bool is_repetition = failed_progress_count_ >= kMaxFailedProgressCount &&
+                             !attempt.is_verifying &&
+                             attempt.call->GetProgress().body_bytes <= max_failed_body_bytes_;
+  return is_repetition ? MonotonicTime() : GetAttemptProgressTime(attempt, now);
+}
+
 // Returns when a source last made progress towards this transfer.
 MonotonicTime RoutePolicy::GetProgressTime(MonotonicTime now) const {
   MonotonicTime time = is_running_ ? past_progress_time_ : context_.GetQueueProgressTime(now);
   for (const AttemptPointer& attempt : attempts_)
-    time = std::max(time, GetAttemptProgressTime(*attempt, now));
+    time = std::max(time, GetNewProgressTime(*attempt, now));
   return time;
 }
 

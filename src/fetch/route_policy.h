@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <set>
 
 #include "fetch/route_planner.h"
@@ -90,6 +91,7 @@ class RoutePolicy {
 
   void HandleTransportError(const AttemptPointer& attempt, const Status& error);
   void HandleErrorResponse(const AttemptPointer& attempt, const HttpClientResponse& response);
+  bool StartAttemptAtUnaskedProxy();
   void FailAttempt(const AttemptPointer& attempt, const Status& error);
   void RetryOrFail();
   void FailCallers(Status error);
@@ -98,7 +100,10 @@ class RoutePolicy {
   bool IsStalled(const RouteAttempt& attempt, MonotonicTime now) const;
   bool HasSilentProxy(const RouteAttempt& attempt, MonotonicTime now) const;
   void HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now);
+  void BypassTruncatedCopy(const RouteAttempt& attempt);
   void StartHedge(std::span<const int> proxies, std::span<const int> replicas);
+  // If all attempts have stalled, replaces the oldest by one to a replica that has had none.
+  void HedgeAtUnaskedReplica();
   // Ignores the limit on concurrent attempts. Returns false if no route is left.
   bool StartUnlimitedHedge(std::span<const int> proxies, std::span<const int> replicas);
   void HedgeAtBackupProxyIfDue(MonotonicTime now);
@@ -107,6 +112,7 @@ class RoutePolicy {
   bool DemoteIfSlower(Route other_route, double other_bytes_per_second);
   void EndComparison(Route slow_route, MonotonicTime now);
 
+  MonotonicTime GetNewProgressTime(const RouteAttempt& attempt, MonotonicTime now) const;
   MonotonicTime GetProgressTime(MonotonicTime now) const;
   bool HasTimedOut(MonotonicTime start_time, MonotonicTime now);
   Status MakeRouteError(Route route, const Status& cause) const;
@@ -125,7 +131,11 @@ class RoutePolicy {
   bool is_running_ = false;           // Neither queued nor suspended.
   MonotonicTime past_progress_time_;  // Of the queue, or of attempts that have failed.
   size_t failed_progress_count_ = 0;
-  Status error_;  // The latest error other than kNotFound, if there was one.
+  std::map<int, uint64_t> truncated_sizes_;  // By proxy, the bytes after which a body last ended.
+  std::set<int> asked_replicas_;
+  std::set<int> asked_proxies_;
+  uint64_t max_failed_body_bytes_ = 0;  // The most that a failed attempt had received.
+  Status error_;                        // The latest error other than kNotFound, if there was one.
   // Callers that started up to `failure_time_` fail with `failure_`.
   Status failure_;
   MonotonicTime failure_time_ = MonotonicTime::min();

@@ -46,6 +46,43 @@ TEST_F(RouteTimeoutTest, SourcesThatAlwaysFailAfterSomeBytesCannotPostponeTheTim
   EXPECT_THAT(error_, HasError(StatusCode::kUnavailable, "truncated"));
 }
 
+TEST_F(RouteTimeoutTest, SourcesThatAlwaysStallAfterTheSameBytesCannotPostponeTheTimeout) {
+  StartTransfer();
+  const Duration wait_time = RunUntilFailure([&] {
+    for (size_t index = 0; index < attempts_.size(); ++index) {
+      if (attempts_[index]->has_ended) continue;
+      if (GetCall(index).progress.body_bytes == 0) ReceiveBytes(index, 1000);
+      if (now_ - GetCall(index).progress.body_time >= kTimeout / 2)
+        Respond(index, DeadlineExceededError("no data"));
+    }
+  });
+  EXPECT_LT(wait_time, 3 * kTimeout);
+}
+
+TEST_F(RouteTimeoutTest, NewBytesPostponeTheTimeoutAfterAnyNumberOfFailures) {
+  StartTransfer();
+  for (int count = 0; count < 10; ++count) {
+    AdvanceTime(2s, [&] {
+      if (!attempts_.back()->has_ended) ReceiveBytes(attempts_.size() - 1, 1);
+    });
+    Respond(attempts_.size() - 1, UnavailableError("reset"));
+  }
+  AdvanceTime(1min, [&] {
+    if (!attempts_.back()->has_ended) ReceiveBytes(attempts_.size() - 1, 1000);
+    ASSERT_OK(policy_->CheckCaller(start_time_));
+  });
+}
+
+TEST_F(RouteTimeoutTest, ACopyThatEndsTwiceAfterTheSameByteIsBypassed) {
+  StartTransfer();
+  for (size_t index = 0; index < 3; ++index) {
+    GetCall(index).progress.time_to_first_byte = 1ms;
+    EXPECT_EQ(GetCall(index).request.headers.Contains("Cache-Control"), index == 2);
+    ReceiveBytes(index, 1000);
+    Respond(index, UnavailableError("truncated"));
+  }
+}
+
 TEST_F(RouteTimeoutTest, AQueuedTransferTimesOutOnlyIfTheTransfersAheadOfItStall) {
   QueueTransfer();
   link_.is_idle = true;
@@ -403,14 +440,18 @@ TEST_F(RouteBackupTest, WaitsUntilAReportingPrimaryHasStalledAtASecondReplica) {
   EXPECT_TRUE(IsBackupAsked());
 }
 
-TEST_F(RouteBackupTest, IsNotComparedWithASlowPrimaryOrAskedForAnAbsentObject) {
+TEST_F(RouteBackupTest, IsNotComparedWithASlowPrimary) {
   link_.bytes_per_second = 1000;
   StartTransfer();
   AdvanceTime(1min, [&] { ReceiveBytes(0, 100); });
   EXPECT_FALSE(IsBackupAsked());
+}
+
+TEST_F(RouteBackupTest, IsAskedOnceBeforeAnObjectCountsAsAbsent) {
   StartTransfer();
   RunUntilFailure([&] { RespondToAll(404); });
-  EXPECT_FALSE(IsBackupAsked());
+  EXPECT_THAT(error_, HasError(StatusCode::kNotFound, ""));
+  EXPECT_EQ(std::ranges::count(ListStartedRoutes(), kBackup, &Route::proxy), 1);
 }
 
 TEST_F(RouteBackupTest, IsAskedAfterEveryPrimaryRouteHasFailed) {

@@ -76,7 +76,7 @@ Status ControlServer::CheckHealth() const {
   static Gauge& is_healthy = GetGauge("zenith_mount_healthy", "1 if /health reports no problem.");
   Status status = context_.client().CheckRevocations();
   status.Update(context_.client().CheckHealth());
-  status.Update(switcher_.GetLastOutcome());
+  status.Update(policy_.CheckSwitches());
   status.Update(policy_.CheckTag());
   is_healthy.Set(status.ok() ? 1 : 0);
   return status;

@@ -22,7 +22,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                options_.max_inode_count),
       walks_(&context_, options_.mount_point, options_.drain_time,
              [this] { return loop_.ListPendingRequests(); }),
-      switcher_(&context_, &walks_),
+      switcher_(&context_, &walks_, device_number_),
       policy_(&context_, &switcher_, options_.switch_automatically),
       root_shards_(client),
       reaper_(client->GetAdoptedRevision().number),

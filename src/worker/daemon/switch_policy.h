@@ -19,6 +19,9 @@ class SwitchPolicy {
   // An error if the mount has a tag and cannot follow it: kOutOfRange if the tag was moved back.
   Status CheckTag() const;
 
+  // An error while an automatic switch fails. A manual one has told its caller, and is not retried.
+  Status CheckSwitches() const { return is_automatic_ ? switcher_.GetLastOutcome() : OkStatus(); }
+
   bool NeedsUpdate() const;
   // Resolves the tag and, in automatic mode, switches. Blocks. NeedsUpdate stays true on failure.
   void Update();

@@ -82,6 +82,9 @@ uint64_t ParseStatusMask(std::string_view status, std::string_view name) {
 bool HasFatalSignal(ThreadId thread_id) {
   const std::string status = ReadProcessFile(thread_id, "status");
   uint64_t signals = ParseStatusMask(status, "SigPnd") | ParseStatusMask(status, "ShdPnd");
+  // A tracer gets every other signal first, and may discard it.
+  if (ParseUint64(GetProcessStatusField(status, "TracerPid")).value_or(0) != 0)
+    signals &= uint64_t{1} << (SIGKILL - 1);
   for (const std::string_view name : {"SigBlk", "SigIgn", "SigCgt"}) {
     signals &= ~ParseStatusMask(status, name);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "worker/content/catalog_renewal.h"
 #include "worker/revision/index_lookup.h"
 #include "worker/revision/revision_floor.h"
 
@@ -101,6 +102,8 @@ Status TagFollower::UpdateRoot() {
 Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revision) {
   FileSystem& file_system = tracker_.cache_file_system();
   ZENITH_RETURN_IF_ERROR(catalogs_.WaitForObject(revision.root).status());
+  if (const Revision followed = GetRevision(); IsResolved(followed))
+    RenewCachedCatalogs(catalogs_, followed.root, revision.root);
   ZENITH_RETURN_IF_ERROR(OpenTrustStore().Save(*manifest));
   const std::string path = fmt::format("{}/{}", directory_, revision.number);
   ZENITH_RETURN_IF_ERROR(file_system.OpenFile(path, OpenMode::kReadWrite).status());

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "worker/vfs/covered_files.h"
 #include "worker/vfs/switch_plan.h"
 #include "worker/vfs/tuning.h"
 
@@ -43,6 +44,7 @@ Status RevisionSwitcher::GetLastOutcome() const {
 Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next,
                                    const SwitchHooks& hooks) {
   const MonotonicTime start_time = GetMonotonicTime();
+  ZENITH_RETURN_IF_ERROR(CheckCoveredFiles(context_, device_number_, next));
   // This plan only fetches the catalogs, so that caching is not suspended for a network round trip.
   ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, vfs_tuning::kMaxCatalogFetchThreads).status());
   if (hooks.on_fetched) ZENITH_RETURN_IF_ERROR(hooks.on_fetched());

@@ -19,7 +19,8 @@ struct SwitchHooks {
 // before that store leaves the old revision in place. Thread-safe; switches run one at a time.
 class RevisionSwitcher {
  public:
-  RevisionSwitcher(MountContext* context, WalkGuard* walks) : context_(*context), walks_(*walks) {}
+  RevisionSwitcher(MountContext* context, WalkGuard* walks, dev_t device_number)
+      : context_(*context), walks_(*walks), device_number_(device_number) {}
 
   // Does nothing unless `next` is newer than the live revision. Waits for lookups and listings in
   // progress, so it must not be called while answering one.
@@ -36,6 +37,7 @@ class RevisionSwitcher {
 
   MountContext& context_;
   WalkGuard& walks_;
+  const dev_t device_number_;
   Mutex switch_mutex_;
   mutable Mutex outcome_mutex_;
   Status last_outcome_ ABSL_GUARDED_BY(outcome_mutex_);

@@ -38,6 +38,10 @@ Status SendSeekReply(const Channel& channel, const Request& request, const TreeR
   const uint64_t offset = request.GetArgument<fuse_lseek_in>().offset;
   const uint32_t whence = request.GetArgument<fuse_lseek_in>().whence;
   std::optional<uint64_t> result = FindInExtents(file.extents, 0, offset, whence);
+  // The files in `.zenith` have data, but no extents.
+  if (file.extents.empty() && file.extent_pages.empty() && whence == SEEK_DATA &&
+      offset < file.size)
+    result = offset;
   uint64_t position = 0;
   for (const ExtentPageRef& page : file.extent_pages) {
     if (!result && position + page.length > offset) {

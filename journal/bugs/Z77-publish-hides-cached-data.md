@@ -1,0 +1,35 @@
+# Z77: After a publish or a power loss, cached files give `EIO` in an outage
+
+## Found
+
+A model found it with `publish_hides_cached_release` (mount), `manual_mount_loses_cache_offline` (jobs) and
+`power_loss_breaks_offline_mount` (known).
+
+## Symptom
+
+A release that was completely cached was unreadable offline, after the publish of a sibling or a loss of power.
+
+## Cause
+
+An adoption fetched only the root catalog, and a switch only the catalogs of names that the live tree had shown. The record of the revision
+is synced, but the cached catalogs are not.
+
+## Fix
+
+Before it records a revision, the mount fetches each catalog that replaces a cached one (`RenewCachedCatalogs`), nearest to the root first.
+A missing catalog is skipped. A mount with `--tag` does so when the tag advances.
+
+The case of the power loss is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+Up to 4 MiB of catalogs per adoption, and one round trip per level, for at most 2 s. Beyond that size, the deepest catalogs of a rebuilt
+release stay uncached.
+
+## Tests
+
+`test_publish_of_a_sibling_does_not_hide_a_cached_release` fails without the fix. The first two scripts pass.

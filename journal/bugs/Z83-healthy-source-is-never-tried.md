@@ -1,0 +1,35 @@
+# Z83: A healthy replica or proxy is never tried
+
+## Found
+
+A model found it with `proxy_404_defeats_failover`, `hedge_limit_blocks_failover` and `nginx_lock_defeats_failover` (sites).
+
+## Symptom
+
+Reads failed or waited for 20 s while a source could deliver.
+
+## Cause
+
+A 404 of every replica was final, even through a proxy that had asked the wrong servers. Stalled requests filled the limit on hedges. And
+nginx makes a request for a healthy replica wait behind the lock of one for a paused replica.
+
+## Fix
+
+Before an object counts as absent, every proxy is asked once, including the backups. While all requests are stalled and a replica has had
+none, the oldest is replaced by one to that replica.
+
+The case of nginx is open. A worker cannot tell that lock from a congested WAN, in which a bypass by every waiting worker would multiply the
+traffic. No fix for it was built.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+One more request per further proxy for an absent object.
+
+## Tests
+
+`RouteBackupTest.IsAskedOnceBeforeAnObjectCountsAsAbsent`, which replaces the opposite expectation, and
+`test_lookup_reaches_the_only_replica_of_five_that_answers`. The first two scripts pass.
