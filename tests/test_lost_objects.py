@@ -16,6 +16,7 @@ from harness.replication import (
     publish,
     publish_unconfirmed,
     start_group,
+    start_relayed_group,
 )
 from harness.repositories import (
     check_directory,
@@ -154,10 +155,8 @@ def test_forced_recovery_loses_only_the_object_that_no_replica_has(cluster, disk
 
 
 def test_forced_recovery_waits_for_an_object_that_a_replica_cannot_read(cluster):
-    port = find_free_port()
-    with FaultRelay(port) as relay:
-        cluster.origin = create_origin(cluster, [relay.url]).start()
-        replica = cluster.start_replica(port=port)
+    with start_relayed_group(cluster) as relay:
+        (replica,) = cluster.replicas
         pack = publish_large_release(cluster, "first")
         destroy_disk(cluster.origin)
         cluster.origin.arguments.append("--force-recovery")

@@ -1,14 +1,16 @@
 """A replica follows its upstreams, writes the manifest last, and repairs itself."""
 
+import contextlib
 import hashlib
 import itertools
 import signal
 import subprocess
+import time
 import urllib.error
 
 import pytest
 
-from harness import Cluster, run_zenith, wait_until
+from harness import Cluster, find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
 from harness.repositories import (
     check_directory,
@@ -269,3 +271,32 @@ def test_full_disk_keeps_old_revision_until_there_is_space(cluster):
         subprocess.run(["mount", "-o", "remount,size=64m", directory], check=True)
         replica.wait_for_revision(2)
         assert check_directory(cluster, replica)["damaged"] == 0
+
+
+def test_replica_withholds_its_manifest_while_a_source_may_have_a_lost_object(cluster):
+    cluster.start_origin()
+    with FaultRelay(cluster.origin.port) as relay:
+        replica = cluster.start_replica(upstreams=[relay.url])
+        cluster.publish(generate_release(1), "one")
+        pack = find_largest_object(replica)
+
+        def request_pack():
+            with contextlib.suppress(OSError):
+                replica.fetch(pack.relative_to(replica.directory))
+            return replica.get_revision()
+
+        relay.is_cut = True
+        pack.unlink()
+        assert request_pack() is None
+        assert "absent or corrupt" in get_status(replica)["problem"]
+        wait_until(lambda: replica.get_metric("zenith_repository_serving") == 0)
+        relay.rewrite = lambda path, status, body: (404 if pack.name in path else status, body)
+        relay.is_cut = False
+        assert wait_until(request_pack) == 1 and not pack.exists()
+        wait_until(lambda: replica.get_metric("zenith_repository_serving") == 1)
+
+
+def test_replica_that_reaches_no_upstream_exports_a_sync_time(cluster):
+    start_time = time.time()
+    replica = cluster.start_replica(upstreams=[f"http://127.0.0.1:{find_free_port()}"])
+    assert replica.get_metric("zenith_replica_last_sync_timestamp_seconds") >= start_time - 1

@@ -4,7 +4,9 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
+import threading
 import time
 
 import pytest
@@ -20,6 +22,7 @@ from harness.replication import (
     publish,
     publish_unconfirmed,
     start_group,
+    start_relayed_group,
 )
 from harness.repositories import (
     copy_live_directory,
@@ -88,6 +91,29 @@ def test_revisions_are_consecutive_across_graceful_restarts(cluster, replica_cou
         server.start()
     assert publish(cluster, "first") == 1
     assert publish(cluster, "second") == 2
+
+
+def test_graceful_stop_during_recovery_skips_no_revision_number(cluster):
+    with start_relayed_group(cluster) as relay:
+        publish(cluster, "first")
+        cluster.origin.stop()
+        has_offer = threading.Event()
+
+        def stop_origin_at_first_offer(path, status, body):
+            if "epoch" in path and not has_offer.is_set():
+                has_offer.set()
+                has_started.wait()
+                cluster.origin.send_signal(signal.SIGTERM)
+                time.sleep(0.3)
+            return status, body
+
+        has_started = threading.Event()
+        relay.rewrite = stop_origin_at_first_offer
+        cluster.origin.start()
+        has_started.set()
+        wait_until(lambda: not cluster.origin.is_running())
+        cluster.origin.start()
+        assert publish(cluster, "second") == 2
 
 
 @pytest.mark.sanitizers
@@ -212,6 +238,7 @@ def test_second_origin_fences_the_first(cluster):
             cluster.origin = create_origin(cluster, replicas, "new-origin").start()
             wait_until_ready(cluster.origin)
         wait_for_problem(old_origin, "another origin has taken over")
+        wait_until(lambda: old_origin.get_metric("zenith_repository_serving") == 0)
         for replica in replicas:
             replica.arguments += ["--upstream", cluster.origin.url]
             replica.restart()
@@ -226,10 +253,7 @@ def get_vouched_time(origin):
 
 
 def test_origin_that_is_cut_off_vouches_for_no_revision_and_no_purge(cluster):
-    port = find_free_port()
-    with FaultRelay(port) as relay:
-        cluster.origin = create_origin(cluster, [relay.url]).start()
-        cluster.start_replica(port=port)
+    with start_relayed_group(cluster) as relay:
         publish(cluster, "first")
         start_time = time.time()
         wait_until(lambda: get_vouched_time(cluster.origin) > start_time)
@@ -275,10 +299,8 @@ def test_forced_recovery_without_quorum_skips_unknown_revision_numbers(cluster):
 
 
 def test_forced_recovery_waits_for_a_revision_that_it_has_seen(cluster):
-    port = find_free_port()
-    with FaultRelay(port) as relay:
-        cluster.origin = origin = create_origin(cluster, [relay.url]).start()
-        cluster.start_replica(port=port)
+    with start_relayed_group(cluster) as relay:
+        origin = cluster.origin
         publish(cluster, "first")
         restore_disk = save_disk(origin)
         publish(cluster, "second")

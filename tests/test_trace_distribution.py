@@ -6,6 +6,8 @@ import subprocess
 import pytest
 
 from harness import find_free_port, run_zenith, wait_until
+from harness.replication import start_group
+from harness.repositories import destroy_disk, save_disk
 from harness.third_party import run_nginx_cache, run_squid
 from harness.traces import (
     encode_report,
@@ -197,3 +199,23 @@ def test_a_storm_of_one_program_does_not_starve_a_rare_one(site):
     assert post_report(replica, steps[-1:], proxy)[0] == 202
     wait_for_release(site, "/app/v1", lambda item: len(item["traces"]) == 2)
     assert replica.get_metric("zenith_trace_reports_total") < 10
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_origin_recovers_the_traces_from_its_replicas(cluster, disk):
+    (replica,) = start_group(cluster, 1)
+
+    def learn_trace(name):
+        files = {f"{name}{index}": random.randbytes(20_000) for index in range(40)}
+        cluster.publish(files, f"/{name}/v1")
+        post_report(cluster.origin, list_reads(f"{name}/v1", files))
+        wait_for_release(cluster, f"/{name}/v1", server=replica)
+
+    learn_trace("first")
+    restore_disk = save_disk(cluster.origin)
+    learn_trace("second")
+    restore_disk() if disk == "old" else destroy_disk(cluster.origin)
+    cluster.origin.start()
+    learn_trace("third")
+    for server in (cluster.origin, replica):
+        assert sorted(list_releases(cluster, server)) == ["/first/v1", "/second/v1", "/third/v1"]

@@ -28,4 +28,4 @@ One more durable write of a small file for each commit without replicas.
 
 ## Tests
 
-`TheNumberOfAVisibleManifestIsNeverIssuedAgain` in src/origin/fault_test.cc fails the disk at each step, with and without a power loss.
+`TheNumberOfAVisibleManifestIsNeverIssuedAgain` in src/origin/fault_test.cc fails the disk right after the rename, with and without a power loss.

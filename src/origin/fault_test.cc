@@ -81,24 +81,27 @@ TEST_F(FaultTest, APowerLossAtAnyStepLosesNoConfirmedPublish) {
 
 // A web server on the origin's directory serves the manifest as soon as it is renamed.
 TEST_F(FaultTest, TheNumberOfAVisibleManifestIsNeverIssuedAgain) {
+  int64_t step = 0;
   for (const bool has_power_loss : {false, true}) {
-    for (int64_t step = 0;; ++step) {
-      SCOPED_TRACE(step);
-      ASSERT_LT(step, 1000);
-      const int64_t publish_index = 2 * step + (has_power_loss ? 10'000 : 0);
-      file_system_.FailAfter(step, ErrnoError(EIO, "injected"));
-      const bool is_committed = PublishStep(publish_index).ok();
-      const uint64_t visible_revision = ReadManifest().revision;
-      if (has_power_loss) {
-        server_.reset();
-        file_system_.SimulatePowerLoss(0);
-        ASSERT_OK(RestartOrigin());
-      }
-      file_system_.SetFaultHook(nullptr);
-      ASSERT_OK_AND_ASSIGN(const CommitReply reply, PublishStep(publish_index + 1));
-      ASSERT_GT(reply.revision, visible_revision);
-      if (is_committed) break;
+    SCOPED_TRACE(has_power_loss);
+    const uint64_t visible_revision = ReadManifest().revision + 1;
+    file_system_.SetFaultHook(
+        [is_renamed = false](std::string_view operation, const std::string& path) mutable {
+          if (is_renamed) return ErrnoError(EIO, "injected");
+          is_renamed = operation == "rename" && path.ends_with("/manifest");
+          return OkStatus();
+        });
+    ASSERT_FALSE(PublishStep(step++).ok());
+    ASSERT_EQ(ReadManifest().revision, visible_revision);
+    if (has_power_loss) {
+      server_.reset();
+      file_system_.SimulatePowerLoss(0);
+      ASSERT_LT(ReadManifest().revision, visible_revision);
+      ASSERT_OK(RestartOrigin());
     }
+    file_system_.SetFaultHook(nullptr);
+    ASSERT_OK_AND_ASSIGN(const CommitReply reply, PublishStep(step++));
+    EXPECT_EQ(reply.revision, visible_revision + 1);
   }
 }
 

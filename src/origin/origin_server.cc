@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "origin/next_revision.h"
 #include "origin/purge/purge_list_restorer.h"
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
@@ -38,8 +39,12 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
                                                             const OriginOptions& options) {
   std::unique_ptr<OriginServer> server(new OriginServer(options));
   ZENITH_RETURN_IF_ERROR(server->OpenRepository(file_system, options));
+  const bool is_intact = IsDirectoryIntact(*server->repository_);
   ZENITH_RETURN_IF_ERROR(server->StartReplication(options));
-  server->traces_ = std::make_unique<TraceLearner>(*server->repository_, options.trace_lifetime);
+  server->traces_ = std::make_unique<TraceLearner>(
+      *server->repository_, options.trace_lifetime,
+      is_intact ? std::vector<std::string>() : options.replica_urls,
+      [&replication = *server->replication_] { return replication.CheckReady().ok(); });
   server->publish_service_ = std::make_unique<PublishService>(
       PublishService::Dependencies{*server->repository_, *server->index_, *server->committer_,
                                    *server->replication_, *server->traces_});

@@ -160,6 +160,13 @@ class ReplicationImpl final : public Replication {
   }
 
   void Stop() override {
+    if (stop_token_.stop_requested()) return;
+    // Only an established epoch can be closed, and an open one makes the next start skip numbers.
+    const auto has_no_proposal = [&] {
+      return CheckReady().ok() || epochs_.GetEpoch() == initial_epoch_;
+    };
+    if (monitor_.CheckEpochIsCurrent().ok())
+      PollUntil(has_no_proposal, kRecoveryStopTimeout, kFirstReplicaRetryDelay);
     if (!stop_source_.request_stop()) return;
     if (thread_.joinable()) thread_.join();
     monitor_.Stop();
@@ -357,6 +364,7 @@ class ReplicationImpl final : public Replication {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{&repository_};
+  const std::optional<Epoch> initial_epoch_ = epochs_.GetEpoch();
   ConfirmedRevision confirmed_revision_{repository_};
   ReplicaMonitor monitor_{http_.get(), options_.replica_urls, make_offer_, stop_token_};
   ObjectRepairer repairer_{&repository_.objects(), http_.get(),

@@ -51,6 +51,8 @@ inline constexpr Duration kEpochExtensionTimeout = 3000ms;
 inline constexpr Duration kGapRevisionDelay = 10s;
 // Between two attempts to recover from the replicas or to maintain the epoch.
 inline constexpr Duration kRecoveryRetryDelay = 200ms;
+// How long a shutdown waits for a recovery that has proposed an epoch.
+inline constexpr Duration kRecoveryStopTimeout = 5s;
 // How long an unreachable replica can delay the origin's shutdown.
 inline constexpr std::chrono::milliseconds kEpochCloseTimeout{1'000};
 // How often the origin checks whether a new timestamp is due.

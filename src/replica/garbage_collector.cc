@@ -16,10 +16,11 @@ namespace {
 class GarbageCollector {
  public:
   GarbageCollector(Repository& repository, const CollectOptions& options,
-                   std::stop_token stop_token)
+                   std::stop_token stop_token, std::shared_ptr<const RepositoryHead> reduced_head)
       : repository_(repository),
         options_(options),
         stop_token_(std::move(stop_token)),
+        reduced_head_(std::move(reduced_head)),
         retirement_cutoff_(GetMonotonicTime() - options.grace_period),
         mtime_cutoff_ns_(GetUnixNanoseconds() - options.grace_period.count()) {}
 
@@ -88,7 +89,35 @@ class GarbageCollector {
     return roots;
   }
 
+  // Marks the retained trees first, so that whatever remains to be visited belongs to the index.
+  Status MarkReducedHead() {
+    const Manifest& manifest = reduced_head_->manifest;
+    ZENITH_ASSIGN_OR_RETURN(const auto index,
+                            RevisionIndex::Open(reader_, manifest.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
+    const absl::flat_hash_set<uint64_t> expiring(options_.expiring_revisions.begin(),
+                                                 options_.expiring_revisions.end());
+    std::vector<Reference> retained_roots;
+    absl::flat_hash_set<ObjectRef> roots;
+    for (const RevisionRecord& record : records) {
+      roots.insert(record.root);
+      if (!expiring.contains(record.revision))
+        retained_roots.push_back({ObjectKind::kCatalog, record.root});
+    }
+    ZENITH_RETURN_IF_ERROR(Mark(retained_roots));
+    ZENITH_RETURN_IF_ERROR(Mark(ListReferences(manifest), nullptr, [&](const Reference& next) {
+      if (walker_.HasVisited(next) || roots.contains(next.object)) return true;
+      index_catalogs_.insert(next.object.hash);
+      return false;
+    }));
+    report_.live_objects = walker_.visited_count();
+    report_.live_bytes = walker_.visited_bytes();
+    marked_head_ = reduced_head_;
+    return OkStatus();
+  }
+
   Status MarkAll() {
+    if (reduced_head_ != nullptr) return MarkReducedHead();
     const auto head = repository_.GetHead();
     if (head == nullptr) return FailedPreconditionError("the repository has no manifest");
     ZENITH_ASSIGN_OR_RETURN(const auto expiring_roots, FindExpiringRoots(head->manifest));
@@ -110,6 +139,13 @@ class GarbageCollector {
   // began.
   Status MarkRecentManifests() {
     ZENITH_ASSIGN_OR_RETURN(const auto stored_manifest, repository_.ReadStoredManifest());
+    if (reduced_head_ != nullptr) {
+      // Marking from another manifest would stop at the pages that it shares with the index.
+      const bool has_changed =
+          repository_.GetHead()->text != reduced_head_->text ||
+          stored_manifest.value_or(Manifest()).revision != reduced_head_->manifest.revision;
+      return has_changed ? AbortedError("the replica has stored another manifest") : OkStatus();
+    }
     if (stored_manifest) ZENITH_RETURN_IF_ERROR(Mark(ListReferences(*stored_manifest)));
     // Every successor of `head` is replaced after this time, so the next call needs no earlier
     // manifest. Reading all again would fall ever further behind continuous commits.
@@ -140,8 +176,9 @@ class GarbageCollector {
     ZENITH_RETURN_IF_ERROR(Mark(leased_catalogs));
     pruned_head_ = marked_head_;
     if (options_.dry_run) return OkStatus();
-    return repository_.complete_set().RetainOnly(
-        [&](const Reference& member) { return walker_.HasVisited(member); });
+    return repository_.complete_set().RetainOnly([&](const Reference& member) {
+      return walker_.HasVisited(member) && !index_catalogs_.contains(member.object.hash);
+    });
   }
 
   Status SweepObject(const Hash& hash, bool is_leased) {
@@ -193,6 +230,9 @@ class GarbageCollector {
   Repository& repository_;
   const CollectOptions& options_;
   const std::stop_token stop_token_;
+  // Set by CollectExpiredRevisions, with the catalogs that may reach what it deletes.
+  const std::shared_ptr<const RepositoryHead> reduced_head_;
+  absl::flat_hash_set<Hash> index_catalogs_;
   const MonotonicTime retirement_cutoff_;
   MonotonicTime unmarked_since_ = retirement_cutoff_;
   const int64_t mtime_cutoff_ns_;
@@ -205,10 +245,9 @@ class GarbageCollector {
   CollectReport report_;
 };
 
-}  // namespace
-
-StatusOr<CollectReport> CollectGarbage(Repository* repository, const CollectOptions& options,
-                                       const std::stop_token& stop_token) {
+StatusOr<CollectReport> RunCollector(Repository* repository, const CollectOptions& options,
+                                     const std::stop_token& stop_token,
+                                     std::shared_ptr<const RepositoryHead> reduced_head) {
   static Counter& removed_bytes =
       GetCounter("zenith_gc_removed_bytes_total", "Bytes deleted by garbage collection.");
   const StatusOr<FileDescriptor> lock = LockFile(repository->state_directory() + "/gc.lock");
@@ -216,10 +255,27 @@ StatusOr<CollectReport> CollectGarbage(Repository* repository, const CollectOpti
     return FailedPreconditionError("another garbage collection is running");
   }
   ZENITH_RETURN_IF_ERROR(lock.status());
-  ZENITH_ASSIGN_OR_RETURN(const CollectReport report,
-                          GarbageCollector(*repository, options, stop_token).Run());
+  ZENITH_ASSIGN_OR_RETURN(
+      const CollectReport report,
+      GarbageCollector(*repository, options, stop_token, std::move(reduced_head)).Run());
   if (!options.dry_run) removed_bytes.Increment(static_cast<double>(report.removed_bytes));
   return report;
+}
+
+}  // namespace
+
+StatusOr<CollectReport> CollectGarbage(Repository* repository, const CollectOptions& options,
+                                       const std::stop_token& stop_token) {
+  return RunCollector(repository, options, stop_token, nullptr);
+}
+
+StatusOr<CollectReport> CollectExpiredRevisions(Repository* repository,
+                                                std::shared_ptr<const RepositoryHead> head,
+                                                std::vector<uint64_t> revisions,
+                                                const std::stop_token& stop_token) {
+  return RunCollector(repository,
+                      {.grace_period = Duration(0), .expiring_revisions = std::move(revisions)},
+                      stop_token, std::move(head));
 }
 
 StatusOr<std::string> RunCollectRequest(Repository* repository, std::string_view request,

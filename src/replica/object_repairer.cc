@@ -59,6 +59,7 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
     return HttpBody::FromString(*std::move(bytes));
   }
   if (policy == StorePolicy::kNever) return error;
+  objects_.SetDenied(hash, absl::IsNotFound(error));
   objects_.SetIrreparable(hash, is_origin_ ? absl::IsNotFound(error) : is_irreparable);
   return error;
 }

@@ -9,9 +9,11 @@
 namespace zenith {
 
 ReplicaCollector::ReplicaCollector(Repository* repository, Duration interval, Duration grace_period,
-                                   std::function<bool()> can_collect, std::stop_token stop_token)
+                                   std::function<bool()> can_collect, CollectFunction collect,
+                                   std::stop_token stop_token)
     : repository_(*repository),
       can_collect_(std::move(can_collect)),
+      collect_(std::move(collect)),
       stop_token_(std::move(stop_token)),
       nonce_(GenerateNonce()),
       periodic_thread_([=, this] { RunPeriodically(interval, grace_period); }) {}
@@ -41,8 +43,7 @@ void ReplicaCollector::HandleRequest(const HttpRequest& request, const HttpRespo
   // A dropped responder answers 503.
   request_pool_.TrySubmit([this, message = request.body, responder] {
     const StatusOr<CollectOptions> options = AuthorizeRequest(message);
-    const StatusOr<CollectReport> report =
-        options.ok() ? CollectGarbage(&repository_, *options, stop_token_) : options.status();
+    const StatusOr<CollectReport> report = options.ok() ? collect_(*options) : options.status();
     responder.Send(report.ok() ? MakeJsonResponse(200, EncodeCollectReport(*report))
                                : MakeErrorResponse(report.status()));
   });

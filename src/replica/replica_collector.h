@@ -18,9 +18,13 @@ namespace zenith {
 // Thread-safe. Request a stop through `stop_token` before destroying this.
 class ReplicaCollector {
  public:
-  // A periodic collection waits until `can_collect`. An `interval` of zero disables it.
+  using CollectFunction = std::function<StatusOr<CollectReport>(const CollectOptions&)>;
+
+  // A request runs `collect`. A periodic collection waits until `can_collect`. An `interval` of
+  // zero disables it.
   ReplicaCollector(Repository* repository, Duration interval, Duration grace_period,
-                   std::function<bool()> can_collect, std::stop_token stop_token);
+                   std::function<bool()> can_collect, CollectFunction collect,
+                   std::stop_token stop_token);
 
   // Answers a request for kCollectUrlPath. Never blocks.
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
@@ -31,6 +35,7 @@ class ReplicaCollector {
 
   Repository& repository_;
   const std::function<bool()> can_collect_;
+  const CollectFunction collect_;
   const std::stop_token stop_token_;
   Mutex mutex_;
   std::string nonce_ ABSL_GUARDED_BY(mutex_);

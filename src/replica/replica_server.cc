@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "replica/catch_up.h"
 #include "replica/directory_marker.h"
+#include "replica/garbage_collector.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
 #include "replica/trace_mirror.h"
@@ -65,7 +66,7 @@ class ReplicaServerImpl final : public ReplicaServer {
         }
       }
     });
-    lag_thread_ = std::jthread([this] { ReportLag(); });
+    gauge_thread_ = std::jthread([this] { UpdateGauges(); });
     return OkStatus();
   }
 
@@ -122,7 +123,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   }
 
   Status GetCatchUpStatus() const {
-    if (service_.IsServing()) return OkStatus();
+    if (service_.IsServing()) return service_.CheckHeadIsComplete();
     const MutexLock lock(mutex_);
     return catch_up_status_;
   }
@@ -133,6 +134,49 @@ class ReplicaServerImpl final : public ReplicaServer {
     return repository_->GetHead() != nullptr &&
            (progress.is_disk_full ||
             (service_.IsServing() && progress.lag < std::chrono::seconds(1)));
+  }
+
+  // Returns the revisions of the head that an upstream's newer manifest no longer retains.
+  std::vector<uint64_t> FetchExpiredRevisions() {
+    for (const std::string& url : upstreams_.ListUrls()) {
+      const StatusOr<std::string> text = http_->FetchBody(
+          {.url = url + std::string(kManifestUrlPath), .max_response_bytes = kMaxManifestBytes},
+          stop_token_);
+      const auto revisions =
+          text.ok() ? synchronizer_.ListExpiredRevisions(*text, url) : text.status();
+      if (revisions.ok() && !revisions->empty()) return *revisions;
+    }
+    return {};
+  }
+
+  // A replica learns of an expiry by adopting a manifest, for which a full disk has no space.
+  StatusOr<CollectReport> CollectOnRequest(const CollectOptions& options) {
+    const auto head = repository_->GetHead();
+    std::vector<uint64_t> revisions;
+    if (!options.dry_run && options.grace_period == Duration(0) &&
+        follower_.GetProgress().is_disk_full) {
+      revisions = FetchExpiredRevisions();
+    }
+    if (!revisions.empty()) {
+      LogWarning(
+          "the disk is full: deleting {} expired revisions, and serving no manifest until the next "
+          "one",
+          revisions.size());
+      service_.WithholdManifest(head->text);
+      has_reduced_head_ = true;
+      StatusOr<CollectReport> report =
+          CollectExpiredRevisions(repository_.get(), head, std::move(revisions), stop_token_);
+      if (!absl::IsAborted(report.status())) return report;
+    }
+    return CollectGarbage(repository_.get(), options, stop_token_);
+  }
+
+  void HandleNewHead() {
+    service_.NotifyHeadChanged();
+    // A collection could not mark from the incomplete manifest during its grace period.
+    if (has_reduced_head_.exchange(false)) {
+      repository_->retired_manifests().RemoveBefore(MonotonicTime::max()).IgnoreError();
+    }
   }
 
   void NotifyProgress() {
@@ -207,11 +251,12 @@ class ReplicaServerImpl final : public ReplicaServer {
     }
   }
 
-  void ReportLag() const {
+  void UpdateGauges() const {
     Gauge& lag = GetGauge("zenith_replica_lag_seconds",
                           "For how long an upstream has offered a revision that is not stored.");
     do {
       lag.Set(ToSeconds(follower_.GetProgress().lag));
+      service_.UpdateServingGauge();
     } while (SleepUnlessStopped(std::chrono::seconds(1), stop_token_));
   }
 
@@ -222,6 +267,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::atomic<bool> is_stale_ =
       repository_->IsRestoredCopy() || HasMarker(*repository_, kFirstSyncMarker);
+  std::atomic<bool> has_reduced_head_ = false;
   std::atomic<bool> is_store_checked_ = false;
 
   mutable Mutex mutex_;
@@ -238,7 +284,7 @@ class ReplicaServerImpl final : public ReplicaServer {
       {.trusted_root = options_.trusted_root,
        .parallel_request_count = options_.parallel_request_count,
        .stop_token = stop_token_,
-       .on_head_changed = [this] { service_.NotifyHeadChanged(); },
+       .on_head_changed = [this] { HandleNewHead(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairObjects, this)}};
   CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_,
                     &membership_,      http_.get(),    &upstreams_};
@@ -256,14 +302,18 @@ class ReplicaServerImpl final : public ReplicaServer {
                              options_.sync_interval,
                              [this] { NotifyProgress(); },
                              stop_token_};
-  ReplicaCollector collector_{repository_.get(), options_.gc_interval, options_.gc_grace_period,
-                              [this] { return CanCollectGarbage(); }, stop_token_};
+  ReplicaCollector collector_{repository_.get(),
+                              options_.gc_interval,
+                              options_.gc_grace_period,
+                              [this] { return CanCollectGarbage(); },
+                              std::bind_front(&ReplicaServerImpl::CollectOnRequest, this),
+                              stop_token_};
   TraceMirror traces_{*repository_, *http_, upstreams_, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;
   std::jthread catch_up_thread_;
   std::jthread upstream_thread_;
-  std::jthread lag_thread_;
+  std::jthread gauge_thread_;
 };
 
 }  // namespace

@@ -85,17 +85,41 @@ void RepositoryService::StartServing() {
   if (!is_serving_.exchange(true)) NotifyHeadChanged();
 }
 
+void RepositoryService::StopServing() {
+  is_serving_ = false;
+  UpdateServingGauge();
+}
+
+void RepositoryService::WithholdManifest(std::string manifest_text) {
+  const MutexLock lock(withheld_mutex_);
+  withheld_manifest_ = std::move(manifest_text);
+}
+
+Status RepositoryService::CheckHeadIsComplete() const {
+  const auto head = repository_.GetHead();
+  if (const MutexLock lock(withheld_mutex_); head != nullptr && head->text == withheld_manifest_) {
+    return UnavailableError("gc has deleted expired revisions; waiting for the next manifest");
+  }
+  if (role_ == kOriginRole || !repository_.objects().HasPendingRepair()) return OkStatus();
+  return UnavailableError("waiting for a source of {} absent or corrupt objects",
+                          repository_.objects().GetCorruptCount());
+}
+
+void RepositoryService::UpdateServingGauge() const {
+  static Gauge& serving = GetGauge("zenith_repository_serving", "1 if the manifest is served.");
+  serving.Set(is_serving_ && CheckHeadIsComplete().ok() ? 1 : 0);
+}
+
 void RepositoryService::NotifyHeadChanged() {
   static Gauge& revision = GetGauge("zenith_repository_revision", "The stored revision.");
   static Gauge& publish_time = GetGauge("zenith_repository_publish_timestamp_seconds",
                                         "When the stored revision was published.");
-  static Gauge& serving = GetGauge("zenith_repository_serving", "1 if the manifest is served.");
   MutexLock lock(mutex_);
   if (const auto head = repository_.GetHead()) {
     revision.Set(static_cast<double>(head->manifest.revision));
     publish_time.Set(static_cast<double>(head->manifest.publish_unix_seconds));
   }
-  serving.Set(is_serving_ ? 1 : 0);
+  UpdateServingGauge();
   const std::map<uint64_t, Waiter> waiters = std::exchange(waiters_, {});
   lock.unlock();
   for (const auto& [id, waiter] : waiters) RespondToWaiter(waiter);
@@ -115,6 +139,8 @@ NodeStatus RepositoryService::GetStatus() const {
     status.repository = head->identity;
   }
   add_status_(status);
+  // It stays a voter, since a recovering origin may be the only source of the object.
+  status.is_serving &= CheckHeadIsComplete().ok();
   return status;
 }
 
@@ -130,6 +156,7 @@ HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) co
   if (!is_serving_) {
     return MakeErrorResponse(UnavailableError("this {} has not caught up since its start", role_));
   }
+  if (const Status status = CheckHeadIsComplete(); !status.ok()) return MakeErrorResponse(status);
   // Read before the head, which must include all that made this node a voter.
   const uint64_t quorum_size = GetQuorumSize();
   const auto head = repository_.GetHead();

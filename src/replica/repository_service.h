@@ -45,8 +45,14 @@ class RepositoryService {
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
 
   void StartServing();
-  void StopServing() { is_serving_ = false; }
+  void StopServing();
   bool IsServing() const { return is_serving_; }
+  // Declares that the objects of `manifest_text` are about to be deleted.
+  void WithholdManifest(std::string manifest_text);
+  // Fails while a replica withholds its manifest: after WithholdManifest, or because it lacks an
+  // object that a source may have.
+  Status CheckHeadIsComplete() const;
+  void UpdateServingGauge() const;
 
   // Answers the waiting long polls. Call it after every commit.
   void NotifyHeadChanged();
@@ -78,6 +84,9 @@ class RepositoryService {
   std::atomic<bool> is_serving_ = false;
   TimestampStore timestamps_{&repository_};
   PurgeSweeper purge_sweeper_{&repository_};
+
+  mutable Mutex withheld_mutex_;
+  std::string withheld_manifest_ ABSL_GUARDED_BY(withheld_mutex_);
 
   Mutex mutex_;
   std::map<uint64_t, Waiter> waiters_ ABSL_GUARDED_BY(mutex_);

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "catalog/revision_index.h"
 #include "replica/epoch_store.h"
 #include "replica/tuning.h"
 #include "replica/verified_head.h"
@@ -303,6 +304,35 @@ Status Synchronizer::CompleteHead(const std::vector<std::string>& source_urls) {
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
   return AddContext(FetchAndCommit(head->text),
                     fmt::format("revision {} is incomplete", head->manifest.revision));
+}
+
+StatusOr<std::vector<uint64_t>> Synchronizer::ListExpiredRevisions(std::string_view manifest_text,
+                                                                   const std::string& source_url) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
+  const MutexLock lock(mutex_);
+  ZENITH_RETURN_IF_ERROR(SelectSources({source_url}));
+  const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
+  ZENITH_ASSIGN_OR_RETURN(const auto candidate, VerifyCandidate(manifest_text, manifest, {}));
+  const auto head = repository_.GetHead();
+  if (!candidate || head == nullptr) {
+    return FailedPreconditionError("revision {} follows no stored revision", manifest.revision);
+  }
+  const TreeReader reader([this](const ObjectRef& object) {
+    StatusOr<std::string> bytes = repository_.objects().Get(object);
+    return bytes.ok() ? bytes : fetcher_->GetObject(object);
+  });
+  ZENITH_ASSIGN_OR_RETURN(const auto own_index,
+                          RevisionIndex::Open(reader, head->manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto next_index,
+                          RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto records, own_index.ListRevisions());
+  std::vector<uint64_t> revisions;
+  for (const RevisionRecord& record : records) {
+    ZENITH_ASSIGN_OR_RETURN(const auto retained, next_index.FindRevision(record.revision));
+    if (!retained && record.revision != head->manifest.revision)
+      revisions.push_back(record.revision);
+  }
+  return revisions;
 }
 
 Status Synchronizer::ResetTo(std::string_view manifest_text,

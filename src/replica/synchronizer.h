@@ -66,6 +66,12 @@ class Synchronizer {
   // catalogs. That is a full check for a restored copy, and nearly free otherwise.
   Status CompleteHead(const std::vector<std::string>& source_urls);
 
+  // Returns the revisions, other than the head, that the repository retains and `manifest_text`
+  // does not. Fails unless SyncTo would adopt that manifest. Reads from `source_url`, and stores
+  // nothing.
+  StatusOr<std::vector<uint64_t>> ListExpiredRevisions(std::string_view manifest_text,
+                                                       const std::string& source_url);
+
   // Replaces the manifest by an earlier one of this repository, whose key list must be stored.
   Status ResetTo(std::string_view manifest_text, const std::vector<std::string>& source_urls);
 

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "http/protocol.h"
+#include "replica/bundle_copier.h"
 #include "replica/tuning.h"
 #include "trace/service/index_follower.h"
 #include "trace/service/report_forwarding.h"
@@ -60,21 +61,6 @@ void TraceMirror::FollowUpstream(const std::string& url) {
   }
 }
 
-Status TraceMirror::CopyBundles(const std::string& url, const VersionedIndex& index) {
-  const std::vector<ObjectRef> absent = store_.MarkAbsentBundles(index);
-  return RunInParallel(absent.size(), kParallelBundleRequestCount, [&](size_t position) -> Status {
-    const ObjectRef& bundle = absent[position];
-    if (store_.HasBundle(bundle)) return OkStatus();
-    const StatusOr<std::string> bytes = http_.FetchBody(
-        {.url = url + MakeObjectUrlPath(bundle.hash), .max_response_bytes = kMaxTraceMessageBytes},
-        stop_token_);
-    // A bundle that the upstream has lost must not hold back the others.
-    if (absl::IsNotFound(bytes.status())) return OkStatus();
-    ZENITH_RETURN_IF_ERROR(bytes.ok() ? VerifyObject(bundle, *bytes) : bytes.status());
-    return store_.WriteBundle(*bytes).status();
-  });
-}
-
 Status TraceMirror::CopyIndex(const std::string& url, const VersionedIndex& offered,
                               bool is_from_origin) {
   // An origin that has lost its disk may number its versions from an earlier time.
@@ -85,7 +71,7 @@ Status TraceMirror::CopyIndex(const std::string& url, const VersionedIndex& offe
            (is_from_origin && offered.version > 0 && version == first_version);
   };
   if (!is_acceptable()) return OkStatus();
-  ZENITH_RETURN_IF_ERROR(CopyBundles(url, offered));
+  ZENITH_RETURN_IF_ERROR(CopyBundles(http_, url, offered, store_, stop_token_));
   // Proxies fetch a bundle's packs as soon as they see it.
   const auto has_revision = [&] {
     const auto head = repository_.GetHead();

@@ -34,7 +34,6 @@ class TraceMirror {
  private:
   void FollowUpstream(const std::string& url);
   Status CopyIndex(const std::string& url, const VersionedIndex& offered, bool is_from_origin);
-  Status CopyBundles(const std::string& url, const VersionedIndex& index);
   void ForwardReport(const HttpRequest& request);
 
   Repository& repository_;

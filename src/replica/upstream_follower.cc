@@ -16,6 +16,13 @@ using namespace replica_tuning;
 
 using std::chrono::seconds;
 
+void RecordSyncTime() {
+  static Gauge& sync_time = GetGauge(
+      "zenith_replica_last_sync_timestamp_seconds",
+      "When this replica last held all that an upstream offered, or else when it started.");
+  sync_time.SetToCurrentTime();
+}
+
 }  // namespace
 
 UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps,
@@ -30,7 +37,9 @@ UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* t
       own_instance_(std::move(own_instance)),
       sync_interval_(sync_interval),
       on_attempt_finished_(std::move(on_attempt_finished)),
-      stop_token_(std::move(stop_token)) {}
+      stop_token_(std::move(stop_token)) {
+  RecordSyncTime();
+}
 
 void UpstreamFollower::StartNewUpstreams() {
   const std::vector<std::string> urls = list_.ListUrls();
@@ -100,8 +109,6 @@ StatusOr<HttpClientResponse> UpstreamFollower::PollManifest(
 
 StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
                                                     const HttpClientResponse& response) {
-  static Gauge& sync_time = GetGauge("zenith_replica_last_sync_timestamp_seconds",
-                                     "When this replica last held all that an upstream offered.");
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(response.body));
   MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
@@ -120,7 +127,7 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   reached_revision_ = std::max(reached_revision_, std::optional(manifest.revision));
   const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
   (is_origin ? has_reached_origin_ : has_reached_copy_) = true;
-  sync_time.SetToCurrentTime();
+  RecordSyncTime();
   return manifest.revision;
 }
 

@@ -298,6 +298,19 @@ bool ObjectStore::IsIrreparable(const Hash& hash) const {
   return found != corrupt_objects_.end() && found->second.is_irreparable;
 }
 
+void ObjectStore::SetDenied(const Hash& hash, bool is_denied) {
+  const MutexLock lock(mutex_);
+  const auto found = corrupt_objects_.find(hash);
+  if (found != corrupt_objects_.end()) found->second.is_denied = is_denied;
+}
+
+bool ObjectStore::HasPendingRepair() const {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(corrupt_objects_, [](const auto& entry) {
+    return !entry.second.is_unreachable && !entry.second.is_irreparable && !entry.second.is_denied;
+  });
+}
+
 StatusOr<bool> ObjectStore::Contains(const ObjectRef& object) {
   if (IsCorrupt(object.hash)) return false;
   const StatusOr<FileInfo> info = GetObjectInfo(object.hash);

@@ -79,6 +79,10 @@ class ObjectStore {
   void SetUnreachable(const Hash& hash, bool is_unreachable);
   void SetIrreparable(const Hash& hash, bool is_irreparable);
   bool IsIrreparable(const Hash& hash) const;
+  // Notes whether every source has denied having the object at its last repair.
+  void SetDenied(const Hash& hash, bool is_denied);
+  // Whether some marked object has none of these three notes.
+  bool HasPendingRepair() const;
 
   // Once started, it reports the changes that other processes make.
   ObjectWatcher& watcher() { return watcher_; }
@@ -107,6 +111,7 @@ class ObjectStore {
   struct CorruptionMark {
     bool is_unreachable = false;
     bool is_irreparable = false;
+    bool is_denied = false;
   };
   struct Verification {
     int64_t change_time_ns = 0;

@@ -6,6 +6,7 @@ import signal
 
 from harness import Server, find_free_port, wait_until, write_tree
 from harness.cluster import repeat_option
+from harness.fault_relay import FaultRelay
 from harness.repositories import check_directory, generate_release, list_root, wait_for_voters
 
 EXIT_UNCONFIRMED = 3
@@ -24,6 +25,16 @@ def start_group(cluster, replica_count=3):
     cluster.origin.start()
     wait_for_voters(replicas)
     return replicas
+
+
+@contextlib.contextmanager
+def start_relayed_group(cluster):
+    """Starts an origin, and one replica that it reaches through the yielded FaultRelay."""
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        cluster.origin = create_origin(cluster, [relay.url]).start()
+        cluster.start_replica(port=port)
+        yield relay
 
 
 def publish(cluster, name, *options, expected_exit_code=0):

@@ -26,8 +26,12 @@ ReleaseTable::ReleaseTable(TraceStore& store, const TracedTree& tree, LearnerSta
       tree_(tree),
       state_(state),
       lifetime_seconds_(lifetime_seconds),
-      index_(*store.GetIndex()),
       histories_(kMaxHistoryBytes) {
+  LoadIndex();
+}
+
+void ReleaseTable::LoadIndex() {
+  index_ = *store_.GetIndex();
   std::erase_if(state_.releases, [&](const auto& item) {
     const auto found = index_.releases.find(item.first);
     return found == index_.releases.end() || found->second.bundle != item.second.bundle;

@@ -27,6 +27,9 @@ class ReleaseTable {
   ReleaseTable(TraceStore& store, const TracedTree& tree, LearnerState& state,
                int64_t lifetime_seconds);
 
+  // Continues from the store's index. No history may have been opened.
+  void LoadIndex();
+
   // As of the last Flush.
   const ReleaseMap& releases() const { return index_.releases; }
   bool HasChanges() const { return !changes_.empty() || is_index_changed_; }

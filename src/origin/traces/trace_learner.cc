@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "http/protocol.h"
+#include "origin/traces/trace_recovery.h"
 #include "origin/tuning.h"
 #include "trace/release_splitter.h"
 #include "trace/report_validation.h"
@@ -40,14 +41,21 @@ void CountLearnedReport(const char* result) {
 
 }  // namespace
 
-TraceLearner::TraceLearner(Repository& repository, Duration lifetime)
+TraceLearner::TraceLearner(Repository& repository, Duration lifetime,
+                           std::vector<std::string> recovery_urls, std::function<bool()> is_ready)
     : repository_(repository),
       lifetime_(std::max(std::chrono::ceil<seconds>(lifetime), seconds(1))),
+      recovery_urls_(std::move(recovery_urls)),
+      is_ready_(std::move(is_ready)),
       tree_{[&repository](const ObjectRef& object) { return repository.objects().Get(object); }},
       state_(LoadStateFile(GetRealFileSystem(), state_path_, DecodeLearnerState)),
       thread_([this](const std::stop_token& stop_token) { RunUntilStopped(stop_token); }) {}
 
 bool TraceLearner::TryHandleRequest(HttpRequest& request, const HttpResponder& responder) {
+  if (is_recovering_ && request.method == "GET" && request.path == kTracesUrlPath) {
+    responder.Send(MakeErrorResponse(UnavailableError("the origin is recovering its traces")));
+    return true;
+  }
   return intake_.TryHandleRequest(request, responder) ||
          store_.TryHandleRequest(request, responder);
 }
@@ -123,6 +131,13 @@ StatusOr<size_t> TraceLearner::DeleteTraces(const std::string& directory, std::s
 Status TraceLearner::FollowHead() {
   static Histogram& inheritance_seconds = GetLatencyHistogram(
       "zenith_trace_inheritance_seconds", "Time to bring the traces up to a new revision.");
+  if (is_recovering_) {
+    if (!is_ready_()) return OkStatus();
+    LogFailure("recover the traces",
+               RecoverTraces(recovery_urls_, store_, stop_source_.get_token()));
+    table_.LoadIndex();
+    is_recovering_ = false;
+  }
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
   if (head == nullptr || followed_revision_ == head->manifest.revision) return OkStatus();
   const MonotonicTime start_time = GetMonotonicTime();

@@ -1,6 +1,8 @@
 // The origin's part in access traces: it learns from reports, and passes traces to new releases.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <set>
 #include <thread>
 
@@ -13,8 +15,12 @@ namespace zenith {
 // because of it. Thread-safe. The HTTP server must stop before this is destroyed.
 class TraceLearner {
  public:
-  // A trace expires `lifetime` after its last report.
-  TraceLearner(Repository& repository, Duration lifetime);
+  // A trace expires `lifetime` after its last report. If there are `recovery_urls`, it waits until
+  // `is_ready`, and recovers the traces from those replicas before it learns or serves any.
+  TraceLearner(Repository& repository, Duration lifetime, std::vector<std::string> recovery_urls,
+               std::function<bool()> is_ready);
+
+  ~TraceLearner() { stop_source_.request_stop(); }
 
   // Answers `request` and returns true if it concerns traces. Never blocks.
   bool TryHandleRequest(HttpRequest& request, const HttpResponder& responder);
@@ -42,6 +48,10 @@ class TraceLearner {
 
   Repository& repository_;
   const std::chrono::seconds lifetime_;
+  const std::vector<std::string> recovery_urls_;
+  const std::function<bool()> is_ready_;
+  std::atomic<bool> is_recovering_ = !recovery_urls_.empty();
+  std::stop_source stop_source_;
   TraceStore store_{repository_, /*is_origin=*/true};
   const std::string state_path_ = store_.directory() + "/learner";
 
