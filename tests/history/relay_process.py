@@ -7,6 +7,7 @@ import os
 import random
 import sys
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Iterator, Optional
 
 from .network_faults import apply_link_fault
@@ -18,8 +19,10 @@ RELAY_NICENESS = -15
 def _configure_scheduling() -> None:
     """The relays stand in for the network, which the load of the nodes must not slow down."""
     sys.setswitchinterval(0.001)
-    with contextlib.suppress(PermissionError):
+    os.setsid()  # With autogroups, the kernel shares the CPUs between sessions first.
+    with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PROCESS, 0, RELAY_NICENESS)
+        Path("/proc/self/autogroup").write_text(str(RELAY_NICENESS))
 
 
 class _RelayTable:
