@@ -80,7 +80,9 @@ def test_key_changes_can_be_repeated_while_they_are_in_effect(cluster):
             result = json.loads(run_command(index).stdout)
             assert (result["revision"], result["already_applied"]) == (index + 2, is_repeated)
     add_publisher(cluster, alice_key, "alice")
-    assert "does not have this change" in run_command(2, expected_exit_code=1).stderr
+    change_keys(cluster, "revoke", cluster.keys / "spare.pub")
+    for index in (1, 2):
+        assert "does not have this change" in run_command(index, expected_exit_code=1).stderr
 
 
 def publish_with_failed_commit(cluster, source, handle_commit, **options):
@@ -90,9 +92,11 @@ def publish_with_failed_commit(cluster, source, handle_commit, **options):
         raise ConnectionResetError()
 
     with FaultRelay(cluster.origin.port) as relay:
-        relay.intercept_once(COMMIT_REQUEST_TYPE, lose_reply)
+        was_intercepted = relay.intercept_once(COMMIT_REQUEST_TYPE, lose_reply)
         arguments = [source, "--path", "app", "--key", cluster.publisher_key, *REUSED_ID]
-        return run_zenith("publish", relay.url, *arguments, **options)
+        result = run_zenith("publish", relay.url, *arguments, **options)
+    assert was_intercepted()
+    return result
 
 
 def test_retry_does_not_confirm_the_content_of_a_concurrent_command(cluster, tmp_path):
@@ -172,3 +176,10 @@ def test_tag_of_the_current_revision_can_be_repeated(cluster):
         cluster.run_publisher_command("tag", "stable", *REUSED_ID)
     cluster.run_publisher_command("tag", "other", *REUSED_ID, expected_exit_code=1)
     assert list_tags(cluster) == {"stable": 1}
+
+
+def test_id_of_a_tag_on_an_older_revision_does_not_tag_the_current_one(cluster):
+    for build in ("first", "second"):
+        cluster.publish({"tool": build}, "app")
+    cluster.run_publisher_command("tag", "stable", "1", *REUSED_ID)
+    cluster.run_publisher_command("tag", "stable", "--force", *REUSED_ID, expected_exit_code=1)

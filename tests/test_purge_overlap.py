@@ -18,9 +18,11 @@ LIBRARY = random.Random(2).randbytes(1 << 20)
 def run_around(cluster, request_type, handle_request, command, *arguments, **options):
     """Runs `command`, whose first request of `request_type` goes to handle_request(forward)."""
     with FaultRelay(cluster.origin.port) as relay:
-        relay.intercept_once(request_type, handle_request)
+        was_intercepted = relay.intercept_once(request_type, handle_request)
         key_option = ["--key", cluster.publisher_key]
-        return run_zenith(command, relay.url, *arguments, *key_option, **options)
+        result = run_zenith(command, relay.url, *arguments, *key_option, **options)
+    assert was_intercepted()
+    return result
 
 
 def purge_secret(cluster, restarts_origin):
@@ -36,16 +38,19 @@ def list_secret_paths(cluster):
 
 def test_publish_does_not_start_over_after_a_purge(cluster, tmp_path):
     cluster.start_origin()
-    cluster.publish({"etc/licence": SECRET, "tool.so": LIBRARY}, "app")
-    source = write_tree(tmp_path / "source", {"etc/licence": SECRET, "tool.so": LIBRARY + b"fix"})
+    # A library of this size shares a pack with the licence, and its chunks with the next build.
+    library = LIBRARY[:400_000]
+    cluster.publish({"etc/licence": SECRET, "tool.so": library}, "app")
+    source = write_tree(tmp_path / "source", {"etc/licence": SECRET, "tool.so": library + b"fix"})
 
     def purge_after_reply(forward):
         response = forward()
         purge_secret(cluster, restarts_origin=False)
         return response
 
-    run_around(cluster, QUERY_REQUEST_TYPE, purge_after_reply, "publish", source, "--path=next",
-               expected_exit_code=EXIT_CONFLICT)
+    result = run_around(cluster, QUERY_REQUEST_TYPE, purge_after_reply, "publish", source,
+                        "--path=next", expected_exit_code=EXIT_CONFLICT)
+    assert "starting over" in result.stderr
     assert list_secret_paths(cluster) == []
 
 
@@ -83,3 +88,15 @@ def test_committed_publish_is_confirmed_after_a_purge_and_a_restart(cluster, tmp
     source = write_tree(tmp_path / "source", {"tool.so": LIBRARY})
     result = run_around(cluster, COMMIT_REQUEST_TYPE, lose_reply, "publish", source, "--path=next")
     assert "revision 2 confirmed" in result.stdout
+
+
+def test_copy_from_before_a_purge_needs_force(cluster, tmp_path):
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", {"etc/licence": SECRET, "tool.so": LIBRARY})
+    cluster.publish(source, "app")
+    purge_secret(cluster, restarts_origin=True)
+    arguments = ["publish", write_tree(source, {"hotfix": "1"}), "--path=app", "--base-revision=1"]
+    cluster.run_publisher_command(*arguments, expected_exit_code=EXIT_CONFLICT)
+    (source / "etc/licence").unlink()
+    cluster.run_publisher_command(*arguments, "--force")
+    assert list_secret_paths(cluster) == []

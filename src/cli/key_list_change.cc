@@ -71,16 +71,33 @@ std::optional<bool> DoesEditProduce(const KeyListEdit& edit, const KeyList& list
   return status.ok() && NormalizeKeyList(std::move(change.list)) == NormalizeKeyList(successor);
 }
 
+// Returns whether `current` still has the keys that `successor` has added to `list`.
+bool HasAddedKeys(const KeyList& current, const KeyList& list, const KeyList& successor) {
+  const auto is_signing_key_kept = [&](const PublicKey& key) {
+    return list.HasSigningKey(key) || current.HasSigningKey(key);
+  };
+  const auto is_publisher_kept = [&](const PublisherKey& publisher) {
+    return list.FindPublisher(publisher.key) != nullptr ||
+           current.FindPublisher(publisher.key) != nullptr;
+  };
+  return (successor.root_key == list.root_key || successor.root_key == current.root_key) &&
+         std::ranges::all_of(successor.signing_keys, is_signing_key_kept) &&
+         std::ranges::all_of(successor.publisher_keys, is_publisher_kept);
+}
+
 // Returns whether `edit` has produced one of the repository's key lists, and is still in effect.
 // The origin cannot tell: it describes all key changes alike, and a repeated one sends another
 // list.
 StatusOr<bool> IsEditInEffect(OriginClient& origin, const KeyListEdit& edit) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, origin.FetchCurrentManifest());
+  KeyList current;
   std::optional<KeyList> successor;
   bool is_in_effect = false;
   const auto visit = [&](const KeyList& list) {
     if (!successor && DoesEditProduce(edit, list, list) == false) return false;
-    is_in_effect = successor && DoesEditProduce(edit, list, *successor) == true;
+    if (!successor) current = list;
+    is_in_effect = successor && DoesEditProduce(edit, list, *successor) == true &&
+                   HasAddedKeys(current, list, *successor);
     successor = list;
     return !is_in_effect;
   };

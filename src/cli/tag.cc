@@ -49,17 +49,15 @@ Status ValidateOptions(const TagOptions& options) {
   return OkStatus();
 }
 
-// Returns the current revision or, if the command is repeated with its publish id, the revision
-// that it tagged the first time.
+// Returns the current revision or, if the command is repeated with its publish id, the one that
+// was current when it was applied.
 StatusOr<uint64_t> SelectDefaultRevision(const TagOptions& options, OriginClient& origin) {
   const uint64_t current_revision = origin.base_manifest().revision;
   if (options.commit.client.publish_id.empty()) return current_revision;
   ZENITH_ASSIGN_OR_RETURN(const std::optional<RevisionRecord> record,
                           FindAppliedRecord(origin, origin.base_manifest()));
-  if (!record) return current_revision;
-  // The description is "tag revision N as NAME". The origin refuses the id if it is any other.
-  const auto words = SplitText(record->description, ' ');
-  return words.size() > 2 ? ParseUint64(words[2]).value_or(current_revision) : current_revision;
+  // The origin refuses the id if that change has tagged any other revision.
+  return record ? record->revision - 1 : current_revision;
 }
 
 StatusOr<int> RunTag(const TagOptions& options) {

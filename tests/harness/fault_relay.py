@@ -31,7 +31,10 @@ class RelayHandler(BaseHTTPRequestHandler):
             if relay.is_cut:
                 return
             self.send_response(status)
+            self.send_header("Connection", "close")
             for name, value in response.getheaders():
+                if name.lower() == "connection":
+                    continue
                 if name.startswith("Zenith-") and relay.drops_zenith_headers:
                     continue
                 is_length = name.lower() == "content-length"
@@ -72,7 +75,10 @@ class FaultRelay(ThreadingHTTPServer):
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def intercept_once(self, request_type, handle_request):
-        """Gives the first publish request of `request_type` to handle_request(forward)."""
+        """Gives the first publish request of `request_type` to handle_request(forward).
+
+        Returns a function that tells whether there was such a request.
+        """
         first_request_lock = threading.Lock()
 
         def intercept(request_body, forward):
@@ -82,6 +88,7 @@ class FaultRelay(ThreadingHTTPServer):
             return forward()
 
         self.intercept = intercept
+        return first_request_lock.locked
 
     def __exit__(self, *_):
         self.shutdown()

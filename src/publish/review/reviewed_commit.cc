@@ -34,6 +34,7 @@ class ChangeReviewer {
 
   // Returns whether the tree changes.
   StatusOr<bool> ReviewChange(const LossGuardOptions& guard, ChangeSummary* summary) const {
+    if (!guard.force) ZENITH_RETURN_IF_ERROR(CheckBaseIsAfterPurges());
     ZENITH_ASSIGN_OR_RETURN(const TreeChange change, PreviewChange(head_, operations_));
     std::vector<TreePath> paths;
     for (const Operation& operation : operations_) {
@@ -77,6 +78,21 @@ class ChangeReviewer {
   }
 
  private:
+  // A purge rewrites the base revision too, so it is no conflict with a copy from before it. A
+  // transaction, which merges, has compared the root of its base.
+  Status CheckBaseIsAfterPurges() const {
+    if (base_.revision >= head_.purge_revision ||
+        std::ranges::none_of(operations_, &Operation::AddsContent) ||
+        std::ranges::count(operations_, Operation::Type::kMerge, &Operation::type) > 0) {
+      return OkStatus();
+    }
+    return AbortedError(
+        "conflict: a copy of revision {} may hold files that were purged up to revision {}; "
+        "nothing "
+        "was committed; remove them from the source, and add --force",
+        base_.revision, head_.purge_revision);
+  }
+
   Status CheckLinks(const TreeChange& change) const {
     ZENITH_ASSIGN_OR_RETURN(const auto broken_link,
                             FindBrokenLink(change, operations_, LinkSearch::kWholeChange));
