@@ -69,7 +69,7 @@ def test_zero_retention_period_ignores_other_clocks(collect_with_clocks):
     assert collect_with_clocks(0, -400, -400, "--keep", "0") == ([0, 1], "")
 
 
-@pytest.mark.parametrize("evidence", ["running clock", "stored timestamp", "replica"])
+@pytest.mark.parametrize("evidence", ["running clock", "stored timestamp", "restarts", "replica"])
 def test_publish_with_a_slow_origin_clock_shortens_no_retention(cluster, tmp_path, evidence):
     origin = cluster.start_origin(replica_count=int(evidence == "replica"))
     library = build_clock_library(tmp_path)
@@ -85,19 +85,26 @@ def test_publish_with_a_slow_origin_clock_shortens_no_retention(cluster, tmp_pat
         result = cluster.run_publisher_command("gc", "--json", env=environment)
         return json.loads(result.stdout)["expired_revisions"]
 
+    def get_stored_offset_days():
+        issue_time = re.search(r"issued (\d+)", (origin.directory / "timestamp").read_text())[1]
+        return (int(issue_time) - time.time()) / DAY_S
+
     cluster.publish({"file": "old"}, "app")
     for replica in cluster.replicas:
         replica.environment = set_clock("replica-clock", 100)
         replica.restart()
     origin.environment = set_clock("origin-clock", 80 if evidence == "replica" else 100)
     origin.restart()
-    wait_until(lambda: int(re.search(r"issued (\d+)", (origin.directory / "timestamp").read_text())[1])
-               > time.time() + DAY_S)
+    wait_until(lambda: get_stored_offset_days() > 1)
     if evidence == "stored timestamp":
         origin.stop()
     set_clock("origin-clock", 80)
     if evidence == "stored timestamp":
         origin.start()
+    if evidence == "restarts":
+        for _ in range(2):
+            wait_until(lambda: get_stored_offset_days() < 90)
+            origin.restart()
     cluster.publish({"file": "new"}, "app")
     assert collect_garbage(113) == [0]
     assert collect_garbage(115) == [1]

@@ -105,6 +105,19 @@ TEST_F(FaultTest, TheNumberOfAVisibleManifestIsNeverIssuedAgain) {
   }
 }
 
+TEST_F(FaultTest, AnOriginThatCannotFinishItsLastCommitStartsAndSkipsThatNumber) {
+  ASSERT_OK(PublishStep(0));
+  file_system_.SetFaultHook([](std::string_view, const std::string& path) {
+    return path.ends_with("/manifest.tmp") ? ErrnoError(ENOSPC, "injected") : OkStatus();
+  });
+  ASSERT_FALSE(PublishStep(1).ok());
+  ASSERT_OK(RestartOrigin());
+  ASSERT_OK(RestartOrigin());
+  EXPECT_EQ(ReadTree().value(), GetTreeOfStep(0));
+  file_system_.SetFaultHook(nullptr);
+  EXPECT_EQ(PublishStep(2).value().revision, 3);
+}
+
 TEST_F(FaultTest, OneDiskErrorAtAnyStepNeedsNoRestart) {
   ASSERT_OK(PublishStep(-1));
   for (int64_t step = 0;; ++step) {

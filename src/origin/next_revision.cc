@@ -64,8 +64,9 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
         "the origin has had replicas: start it with its --replica options, or give up their "
         "revisions by adding --allow-replica-removal and --force-recovery");
   }
-  ZENITH_RETURN_IF_ERROR(FinishPendingCommit(*repository));
-  const uint64_t last_revision = GetLastReservedRevision(*repository, epochs);
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t failed_revision, FinishPendingCommit(*repository));
+  const uint64_t last_revision =
+      std::max(GetLastReservedRevision(*repository, epochs), failed_revision);
   if (revision <= last_revision || revision > kMaxNextRevision) {
     return InvalidArgumentError("--next-revision {} must be above {} and at most {}", revision,
                                 last_revision, kMaxNextRevision);

@@ -16,22 +16,25 @@ Status StorePendingManifest(const Repository& repository, std::string_view manif
   return WriteFileDurably(repository.file_system(), GetPendingPath(repository), manifest_text);
 }
 
-Status FinishPendingCommit(Repository& repository) {
+StatusOr<uint64_t> FinishPendingCommit(Repository& repository) {
   FileSystem& file_system = repository.file_system();
   const std::string path = GetPendingPath(repository);
   const StatusOr<std::string> text = ReadFile(file_system, path, kMaxManifestBytes);
-  if (absl::IsNotFound(text.status())) return OkStatus();
+  if (absl::IsNotFound(text.status())) return 0;
   ZENITH_RETURN_IF_ERROR(text.status());
   const StatusOr<Manifest> manifest = DecodeManifest(*text);
+  const auto head = repository.GetHead();
   if (manifest.ok() && IsDirectoryIntact(repository) &&
-      manifest->revision > repository.GetHead()->manifest.revision) {
-    // A collection has deleted objects only if the manifest was never renamed.
-    const Status status = repository.Commit(*text);
-    if (!IsAbsentOrCorrupt(status)) ZENITH_RETURN_IF_ERROR(status);
-    if (status.ok()) LogInfo("finished the interrupted commit of revision {}", manifest->revision);
+      manifest->revision > head->manifest.revision &&
+      manifest->key_list_number >= head->manifest.key_list_number) {
+    if (const Status status = repository.Commit(*text); !status.ok()) {
+      LogWarning("skipping the interrupted revision {}: {}", manifest->revision, status);
+      return manifest->revision;
+    }
+    LogInfo("finished the interrupted commit of revision {}", manifest->revision);
   }
-  ZENITH_RETURN_IF_ERROR(file_system.RemoveFile(path));
-  return file_system.SyncDirectory(repository.state_directory());
+  file_system.RemoveFile(path).IgnoreError();
+  return 0;
 }
 
 }  // namespace zenith

@@ -12,7 +12,9 @@ namespace zenith {
 // number. Without, the origin first stores the manifest durably in state/pending-manifest.
 Status StorePendingManifest(const Repository& repository, std::string_view manifest_text);
 
-// Commits the pending manifest if an intact directory lacks it and has its objects, and removes it.
-Status FinishPendingCommit(Repository& repository);
+// Commits the pending manifest if an intact directory lacks it, and removes it. If that commit
+// fails, as on a full disk, the file stays, and the result is its revision, which must be skipped;
+// else 0.
+StatusOr<uint64_t> FinishPendingCommit(Repository& repository);
 
 }  // namespace zenith

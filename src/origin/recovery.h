@@ -41,6 +41,7 @@ class Recovery {
     ReplicaUrls replica_urls;
     bool is_forced = false;  // Whichever replicas answer count as enough.
     bool allows_replica_removal = false;
+    uint64_t failed_revision = 0;  // The number of a failed commit. The new epoch starts above it.
   };
 
   Recovery(Dependencies dependencies, Options options);
@@ -84,7 +85,8 @@ class Recovery {
   const bool is_intact_;  // See IsDirectoryIntact.
   const std::optional<Epoch> own_epoch_;
   ReplicaLists lists_;
-  uint64_t skipped_revision_ = 0;  // The highest that was rejected. The new epoch starts above it.
+  uint64_t skipped_revision_ =
+      options_.failed_revision;  // The highest that was rejected. The new epoch starts above it.
   // The highest revision that a replica holds and no sync has copied, unless a quorum has shown
   // that it is unconfirmed. An origin below it would supersede that revision.
   std::optional<uint64_t> required_revision_;

@@ -54,8 +54,12 @@ Status CheckNumberingWithoutReplicas(Repository& repository, const ReplicationOp
 class ReplicationImpl final : public Replication {
  public:
   ReplicationImpl(Repository* repository, ReplicationOptions options,
-                  std::unique_ptr<HttpClient> http, const Status& numbering)
-      : repository_(*repository), options_(std::move(options)), http_(std::move(http)) {
+                  std::unique_ptr<HttpClient> http, const Status& numbering,
+                  uint64_t failed_revision)
+      : repository_(*repository),
+        options_(std::move(options)),
+        http_(std::move(http)),
+        failed_revision_(failed_revision) {
     if (!numbering.ok()) {
       LogWarning("not accepting publishes: {}", numbering);
       SetReadiness(numbering);
@@ -205,6 +209,8 @@ class ReplicationImpl final : public Replication {
   }
 
   void IssueTimestamp() {
+    // The stored timestamp may be the only record of a later time.
+    clock_watermark_.UpdateUnixSeconds();
     if (!CheckReady().ok()) return;
     const std::vector<PrivateKey> keys = options_.get_signing_keys();
     // An origin that is cut off from its replicas may have been replaced.
@@ -248,7 +254,7 @@ class ReplicationImpl final : public Replication {
         {repository_, synchronizer_, epochs_, *http_,
          std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_, confirmed_revision_},
         {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
-         options_.allow_replica_removal});
+         options_.allow_replica_removal, failed_revision_});
     LogThrottle log_throttle;
     do {
       const MonotonicTime start_time = GetMonotonicTime();
@@ -309,7 +315,7 @@ class ReplicationImpl final : public Replication {
   // For an origin without replicas. A worker may have adopted a lost revision with a skipped
   // number, and only a higher number moves it to a readable tree.
   void SupersedeSkippedRevisions() {
-    const uint64_t first_revision = epochs_.GetEpoch().value_or(Epoch()).first_revision;
+    const uint64_t first_revision = AllocateRevision().value_or(0);
     LogThrottle log_throttle;
     while (SleepUnlessStopped(kGapRevisionDelay, stop_token_) &&
            repository_.GetHead()->manifest.revision + 1 < first_revision) {
@@ -356,8 +362,8 @@ class ReplicationImpl final : public Replication {
   const ReplicaMonitor::OfferFactory make_offer_ =
       std::bind_front(&ReplicationImpl::MakeOffer, this);
 
-  Mutex commit_mutex_;                         // Orders commits with the closing of the epoch.
-  std::atomic<uint64_t> failed_revision_ = 0;  // The last of a failed commit that MayBeStored.
+  Mutex commit_mutex_;                     // Orders commits with the closing of the epoch.
+  std::atomic<uint64_t> failed_revision_;  // The last of a failed commit that MayBeStored.
   mutable Mutex readiness_mutex_;
   Status readiness_ ABSL_GUARDED_BY(readiness_mutex_) =
       UnavailableError("the origin is recovering");
@@ -372,7 +378,7 @@ class ReplicationImpl final : public Replication {
                            stop_token_};
   RepositoryService service_{&repository_, &repairer_, kOriginRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
-  ClockWatermark clock_watermark_{service_.timestamps().GetIssueUnixSeconds()};
+  ClockWatermark clock_watermark_{repository_, service_.timestamps().GetIssueUnixSeconds()};
   Synchronizer synchronizer_{&repository_,
                              {.trusted_root = options_.trusted_root,
                               .own_signing_keys = ListPublicKeys(),
@@ -384,10 +390,7 @@ class ReplicationImpl final : public Replication {
   uint64_t revision_before_loss_ = 0;
   std::jthread thread_;
   std::jthread timestamp_thread_{[this] {
-    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) {
-      clock_watermark_.UpdateUnixSeconds();
-      IssueTimestamp();
-    }
+    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) IssueTimestamp();
   }};
 };
 
@@ -407,7 +410,7 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
         Quote(repository->directory()));
   }
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(*repository, options));
-  ZENITH_RETURN_IF_ERROR(FinishPendingCommit(*repository));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t failed_revision, FinishPendingCommit(*repository));
   const Status numbering = CheckNumberingWithoutReplicas(*repository, options);
   if (repository->GetHead() == nullptr)
     ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kFollowerMarker));
@@ -416,7 +419,7 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
   }
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
   return std::make_unique<ReplicationImpl>(repository, std::move(options), std::move(http),
-                                           numbering);
+                                           numbering, failed_revision);
 }
 
 }  // namespace zenith
