@@ -140,6 +140,20 @@ runs, one each, pinned to two cores. The audit has the least margin that was mea
 | 4 busy loops | 82 s | 4.1 s |
 | 8 busy loops and a second pytest worker | 196 s | 8.6 s |
 
+## Relays under load
+
+At ea2043d a loaded machine gave 47 freshness violations that were the harness's. Each relay accepted on one thread, which waited in
+`Thread.start` for the interpreter lock that it shared with the auditors. A mount that had lost its connections then never got a new one in
+time, and no `Fault` recorded that outage.
+
+The relays now run in their own process, accept without waiting, and drop a `GET` whose caller has closed unless a fault applies to it. Each
+request's delay is measured from the kernel's receive time, and one above 2.5 s fails the run as a harness error. The separate process alone
+still reached 2.7 s at a load of 75. With a higher priority, the longest delay was 0.8 to 2.1 s at loads of 30 to 100. It comes from the
+hundreds of connections that proxies open at once, at about 1 ms each. Binding the process to one core made that slower.
+
+At 1a212e5 and a load of 50 to 100, seeds 17301 to 17303 (262 faults, 2.5 million reads) and the upgrade from 0.2.0 with seed 17401 (59
+faults, 1.5 million reads) had no violation.
+
 ## Runs
 
 | Commit | Run | Faults | Switches | Live reads | Jobs | Straddling walks (in neither revision) | Findings in the product |

@@ -5,7 +5,6 @@ import multiprocessing
 import multiprocessing.managers
 import os
 import random
-import sys
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Iterator, Optional
@@ -18,7 +17,6 @@ RELAY_NICENESS = -15
 
 def _configure_scheduling() -> None:
     """The relays stand in for the network, which the load of the nodes must not slow down."""
-    sys.setswitchinterval(0.001)
     os.setsid()  # With autogroups, the kernel shares the CPUs between sessions first.
     with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PROCESS, 0, RELAY_NICENESS)
