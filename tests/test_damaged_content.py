@@ -7,7 +7,7 @@ import pytest
 
 from harness import find_free_port, run_zenith, wait_until, write_tree
 from harness.fault_relay import FaultRelay
-from harness.replication import create_origin, publish, publish_unconfirmed, start_group
+from harness.replication import create_origin, pause, publish, publish_unconfirmed, start_group
 from harness.repositories import (
     check_directory,
     find_largest_object,
@@ -222,3 +222,18 @@ def test_replica_confirms_nothing_until_its_check_at_start_has_finished(cluster,
     publish(cluster, "third")
     os.close(descriptor)
     assert check_directory(cluster, replica)["damaged"] == 0
+
+
+def test_repairs_avoid_a_source_that_has_timed_out(cluster):
+    replica, *_ = start_group(cluster)
+    files = {f"file{index}": os.urandom(70_000) for index in range(40)}
+    cluster.publish(files, "release", "--pack-size=64K", "--block-size=64K")
+    replica.stop()
+    packs = [path for path in list_objects(replica.directory) if path.stat().st_size > 60_000]
+    for pack in packs:
+        pack.unlink()
+    with FaultRelay(cluster.origin.port) as relay, pause(cluster.origin):
+        replica.arguments[replica.arguments.index("--upstream") + 1] = relay.url
+        replica.start()
+        wait_until(lambda: all(pack.exists() for pack in packs), "the repairs")
+        assert sum(path.startswith("/objects/") for path in relay.paths) < len(packs) / 2

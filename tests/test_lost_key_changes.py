@@ -73,6 +73,10 @@ def test_replica_keeps_confirmed_revision_when_its_upstream_offers_the_lost_rota
             assert replica.get_revision() == revision
             wait_until(lambda: "repeat that key change" in replica.read_log(), "the warning")
         wait_until(lambda: "lost that key change, repeat it" in cluster.origin.read_log())
+        # Each check of whether the rotation is confirmed asks the upstreams for their status.
+        relay.paths.clear()
+        wait_until(lambda: sum(path.startswith("/status") for path in relay.paths) >= 5)
+        assert [replica.get_revision() for replica in others] == [revision, revision]
         repeat_rotation(cluster)
 
 

@@ -186,3 +186,12 @@ def test_repair_and_gc_refuse_the_directory_of_another_user(history):
         assert "run it as that user" in run_zenith(*arguments, expected_exit_code=1).stderr
     assert check_directory(history, origin)["damaged"] == 0
     assert {path.stat().st_uid for path in origin.directory.rglob("*")} == {4321}
+
+
+def test_quick_check_of_a_server_finds_an_absent_pack(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(generate_release(1), "app")
+    arguments = ["check", origin.url, "--quick", "--json"]
+    assert json.loads(run_zenith(*arguments).stdout)["damaged"] == 0
+    find_largest_object(origin).unlink()
+    assert json.loads(run_zenith(*arguments, expected_exit_code=1).stdout)["damaged"] == 1

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import ZENITH_BINARY, wait_until, write_tree
+from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
 from harness.fault_relay import FaultRelay
 from harness.repositories import check_directory, get_status, list_objects, wait_until_ready
 from harness.stored_copies import list_copies
@@ -203,3 +203,17 @@ def test_upgraded_origin_restores_the_purge_list(cluster, old_binary, is_publish
     assert check_directory(cluster, replica)["damaged"] == 0
     cluster.start_proxy()
     assert read_files(cluster.start_mount().path / "again") == files
+
+
+def test_purge_whose_reply_is_lost_reports_an_unknown_outcome(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    with FaultRelay(origin.port) as relay:
+        def cut_after_commit(path, *reply):
+            relay.is_cut = origin.get_revision() > 1
+            return reply
+
+        relay.rewrite = cut_after_commit
+        result = run_zenith("purge", relay.url, "app/etc/licence", "--retry-timeout=0",
+                            "--key", cluster.publisher_key, expected_exit_code=None)
+    assert result.returncode == 3 or "may or may not be committed" in result.stderr

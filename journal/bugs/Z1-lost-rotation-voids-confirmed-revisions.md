@@ -22,7 +22,13 @@ was left behind, and voids nothing (`IsSuperseded`). A node consults its own rec
 
 `SyncToResponses` does not adopt such a manifest after a newer one has failed to sync, since it would then refuse the newer one for good.
 
+A replica that ignores a revocation asks its upstreams and their confirming replicas (`IsKeyListConfirmed`). If replicas that overlap every
+confirmation hold that key list, it voids nothing confirmed, and the replica follows it despite its own epoch.
+
 ## Failed attempts
+
+The first fix lacked that query. A model then showed that one epoch from a stolen key made a mirror keep a forged revision for good (N501,
+`mirror_ignores_revocation`), since no origin replaces a mirror's epoch.
 
 These were rejected on paper:
 
@@ -36,7 +42,8 @@ These were rejected on paper:
 
 - Mirrors and workers have no epoch, and still take the lost rotation for a revocation (Z61).
 - A replica that holds the lost rotation follows again once it is repeated. If a majority hold it, the origin needs `--force-recovery`.
-- An epoch that is signed with a stolen key delays a revocation on that replica until the origin's epoch replaces it.
+- An epoch that is signed with a stolen key delays a revocation until the replica reaches the confirming replicas, or an origin that has
+  none. A mirror that can reach neither keeps the forged revision until its `state/epoch` is deleted.
 - Records that 0.3.0 wrote protect nothing until the upgraded origin has started.
 
 ## Tests

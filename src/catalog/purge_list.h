@@ -29,8 +29,9 @@ StatusOr<bool> IsPackPurged(const TreeReader& reader, const Manifest& manifest, 
 // purged and its bytes are not.
 StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manifest, Extent extent);
 
-// The objects that the origin stored at the latest purge. It could not search any other, such as a
-// pack that it had collected, so each server deletes those once, unless its manifest reaches them.
+// The objects that the latest purge has searched or written. It could not search any other, such as
+// a pack that it had collected, so each server deletes those once, unless its manifest reaches
+// them.
 using Inventory = absl::flat_hash_set<HashPrefix>;
 
 // Returns a name that differs for each inventory, or "" if `manifest` has none.

@@ -22,8 +22,17 @@ struct PurgeOptions {
 StatusOr<PurgeReport> SendRequest(OriginClient& origin, const PurgeRequest& request) {
   const StatusOr<std::string> report = origin.Purge(EncodePurgeRequest(request));
   if (report.ok()) return DecodePurgeReport(*report);
-  if (!absl::IsInvalidArgument(report.status())) return report.status();
-  return AddContext(report.status(), "the origin may need an upgrade for purge");
+  const Status& error = report.status();
+  if (absl::IsInvalidArgument(error)) {
+    return AddContext(error, "the origin may need an upgrade for purge");
+  }
+  // Any other refusal may answer the repetition of a request whose reply was lost.
+  if (request.dry_run || absl::IsPermissionDenied(error)) return error;
+  return Status(
+      StatusCode::kUnknown,
+      fmt::format("{}; the purge may or may not be committed: see `zenith log`, or repeat "
+                  "it with --content",
+                  error));
 }
 
 void PrintAffectedFiles(const PurgeReport& report) {

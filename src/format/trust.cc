@@ -65,8 +65,7 @@ Status VerifyKeyListChain(const PublicKey& trusted_root, const VerifiedManifest*
 bool MayReplaceKeyList(const VerifiedManifest& candidate, const VerifiedManifest& current) {
   const KeyList& list = current.key_list;
   const PublicKey& signer = candidate.manifest.signing_key;
-  if (candidate.manifest.revision <= current.manifest.revision ||
-      std::ranges::count(list.revoked_signing_keys, signer, &RevokedSigningKey::key) > 0) {
+  if (candidate.manifest.revision <= current.manifest.revision || current.IsRevoked(signer)) {
     return false;
   }
   return list.HasSigningKey(signer) ||
@@ -97,7 +96,30 @@ Status EnforceRootRotation(const std::vector<std::string>& rotation_chain,
       candidate.key_list.number, newest.root_key.ToHex());
 }
 
+// Fails if `previous` keeps the signer of `candidate` revoked. Otherwise `candidate` keeps the
+// revocations that its own list lacks.
+Status EnforceRevocations(const VerifiedManifest& previous, VerifiedManifest& candidate) {
+  const PublicKey& signer = candidate.manifest.signing_key;
+  if (std::ranges::count(previous.lost_revocations, signer) > 0) {
+    return UnauthenticatedError(
+        "revision {} is signed by the revoked key {}; if the origin has lost that key change, "
+        "repeat it",
+        candidate.manifest.revision, signer.ToHex());
+  }
+  std::set<PublicKey> keys(previous.lost_revocations.begin(), previous.lost_revocations.end());
+  for (const auto& revoked : previous.key_list.revoked_signing_keys) keys.insert(revoked.key);
+  for (const auto& revoked : candidate.key_list.revoked_signing_keys) keys.erase(revoked.key);
+  candidate.lost_revocations.assign(keys.begin(), keys.end());
+  return OkStatus();
+}
+
 }  // namespace
+
+bool VerifiedManifest::IsRevoked(const PublicKey& signing_key) const {
+  return std::ranges::count(key_list.revoked_signing_keys, signing_key, &RevokedSigningKey::key) >
+             0 ||
+         std::ranges::count(lost_revocations, signing_key) > 0;
+}
 
 StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKey& trusted_root,
                                           const VerifiedManifest* previous,
@@ -136,6 +158,7 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
   if (previous == nullptr) return descendant;
   if (descendant.ok()) {
     ZENITH_RETURN_IF_ERROR(EnforceRootRotation(previous->lost_rotation_chain, loader, *descendant));
+    ZENITH_RETURN_IF_ERROR(EnforceRevocations(*previous, *descendant));
   }
   if (!is_refused) return descendant;
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(bytes));
@@ -150,6 +173,7 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
   const bool is_rotation_lost = !previous->lost_rotation_chain.empty();
   ZENITH_RETURN_IF_ERROR(EnforceRootRotation(
       is_rotation_lost ? previous->lost_rotation_chain : previous->key_list_chain, loader, fork));
+  ZENITH_RETURN_IF_ERROR(EnforceRevocations(*previous, fork));
   return fork;
 }
 
@@ -179,6 +203,8 @@ std::string EncodeTrustRecord(const VerifiedManifest& verified) {
   writer.WriteVarint(verified.key_list_chain.size() + verified.lost_rotation_chain.size());
   for (const std::string& key_list : verified.key_list_chain) writer.WriteString(key_list);
   for (const std::string& key_list : verified.lost_rotation_chain) writer.WriteString(key_list);
+  // Absent as a rule, so that earlier releases can read the record.
+  for (const PublicKey& key : verified.lost_revocations) writer.WriteString(key.ToHex());
   return writer.TakeBytes();
 }
 
@@ -192,13 +218,19 @@ StatusOr<VerifiedManifest> DecodeTrustRecord(std::string_view bytes,
   const std::string_view manifest = reader.ReadString();
   std::vector<std::string> key_lists(reader.ReadVarint(2 * kMaxChainLength));
   for (std::string& key_list : key_lists) key_list = reader.ReadString();
-  if (!reader.IsFullyConsumed()) return DataLossError("the trust record is malformed");
+  std::vector<PublicKey> lost_revocations;
+  while (!reader.IsFullyConsumed()) {
+    const StatusOr<PublicKey> key = PublicKey::FromHex(reader.ReadString());
+    if (!key.ok()) return DataLossError("the trust record is malformed");
+    lost_revocations.push_back(*key);
+  }
   const auto report_absence = [](const ObjectRef& ref) -> StatusOr<std::string> {
     return UnauthenticatedError("the trust record lacks key list {}", ref.hash);
   };
   ZENITH_ASSIGN_OR_RETURN(
       VerifiedManifest verified,
       VerifyManifest(manifest, trusted_root, nullptr, MakeLoader(key_lists, report_absence)));
+  verified.lost_revocations = std::move(lost_revocations);
   if (key_lists.size() > verified.key_list_chain.size()) {
     verified.lost_rotation_chain.assign(key_lists.begin() + std::ssize(verified.key_list_chain),
                                         key_lists.end());

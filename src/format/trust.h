@@ -19,6 +19,13 @@ struct VerifiedManifest {
   // The key_list_chain of an earlier manifest, if that rotated the root key and this chain omits
   // the rotation. It keeps the old root key retired.
   std::vector<std::string> lost_rotation_chain;
+  // The signing keys that the list of an earlier manifest revoked, and that `key_list` does not.
+  std::vector<PublicKey> lost_revocations;
+
+  bool HasLostKeyChange() const {
+    return !lost_rotation_chain.empty() || !lost_revocations.empty();
+  }
+  bool IsRevoked(const PublicKey& signing_key) const;
 };
 
 // Verifies the manifest `bytes` through its chain of key lists back to `trusted_root`. `previous`,
@@ -34,8 +41,8 @@ StatusOr<VerifiedManifest> VerifyManifest(std::string_view bytes, const PublicKe
 // Like VerifyManifest, but allows for `previous` having an unconfirmed key list that the origin has
 // lost. It also accepts a higher revision whose chain omits that list, if that list permits its
 // signing key, or does not revoke it and the same root key has since issued a list of that number.
-// A revoked key thus cannot undo its own revocation. Once another key has replaced the list,
-// however, the result no longer has the revocations that only the omitted lists contained.
+// A revoked key thus cannot undo its own revocation. The result keeps the revocations that only
+// the omitted lists contained.
 //
 // After a rotation of the root key, only a list that preceded the rotation or descends from a list
 // with the new root key is accepted, so the old root key can issue none. A rotation back to an

@@ -185,6 +185,29 @@ TEST_F(TrustTest, LostRevocationHoldsUntilTheRootKeyNamesAnotherSigningKey) {
   EXPECT_TRUE(IsAdopted(SignManifest(1002, MakeKey('t')), lost));
 }
 
+TEST_F(TrustTest, LostRevocationOutlastsTheRevisionsOfAnotherKey) {
+  list_.signing_keys = {signer_.public_key(), other_.public_key()};
+  StoreKeyList(root_);
+  const auto confirmed = std::pair(list_, list_ref_);
+  const auto revoke_signer = [&](uint64_t last_valid_revision) {
+    BeginNextKeyList();
+    list_.signing_keys = {other_.public_key()};
+    list_.revoked_signing_keys = {{signer_.public_key(), last_valid_revision}};
+    StoreKeyList(root_);
+  };
+  revoke_signer(4);
+  ASSERT_OK_AND_ASSIGN(VerifiedManifest current, Verify(SignManifest(5, other_)));
+  std::tie(list_, list_ref_) = confirmed;
+  for (const uint64_t revision : {1001, 1002}) {
+    ASSERT_OK_AND_ASSIGN(const auto next, VerifyNext(SignManifest(revision, other_), current));
+    ASSERT_OK_AND_ASSIGN(current, DecodeTrustRecord(EncodeTrustRecord(next), root_.public_key()));
+    EXPECT_FALSE(IsAdopted(SignManifest(2000, signer_), current));
+  }
+  revoke_signer(1002);
+  ASSERT_OK_AND_ASSIGN(const auto repeated, VerifyNext(SignManifest(1003, other_), current));
+  EXPECT_TRUE(repeated.lost_revocations.empty());
+}
+
 TEST_F(TrustTest, LoadsNoKeyListThatIsAlreadyRecorded) {
   RotateRootKey();
   ASSERT_OK_AND_ASSIGN(const VerifiedManifest current, Verify(SignManifest(1, signer_)));

@@ -4,6 +4,9 @@
 #include "catalog/purge_list.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
+#include "http/client.h"
+#include "http/protocol.h"
+#include "http/url.h"
 #include "replica/directory_owner.h"
 #include "replica/repository.h"
 #include "replica/synchronizer.h"
@@ -145,6 +148,8 @@ StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptio
   }
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(MakeBulkFetcherOptions(
                                                   {url}, kDefaultParallelRequestCount)));
+  ZENITH_ASSIGN_OR_RETURN(const std::string base_url, NormalizeUrl(url));
+  ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   CheckTarget target;
   target.load_manifest = [&]() -> StatusOr<std::string> {
     ZENITH_ASSIGN_OR_RETURN(const auto manifest, fetcher->GetManifest({.bypass_cache = true}));
@@ -156,7 +161,12 @@ StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptio
   CheckOptions check;
   check.load_object = [&](const ObjectRef& object) { return fetcher->GetObject(object); };
   if (options.skip_pack_content) {
-    check.check_pack = [](const ObjectRef&) { return OkStatus(); };
+    check.check_pack = [&](const ObjectRef& pack) -> Status {
+      ZENITH_ASSIGN_OR_RETURN(
+          const HttpClientResponse response,
+          http->Send({.method = "HEAD", .url = base_url + MakeObjectUrlPath(pack.hash)}));
+      return response.ToStatus();
+    };
   }
   check.thread_count = kDefaultParallelRequestCount;
   return CheckManifest(target, options, check);

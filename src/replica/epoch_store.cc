@@ -89,10 +89,9 @@ Status MakeUnlistedKeyError(const PublicKey& signer, const KeyList& list) {
 Status VerifyNewSigner(const PublicKey& signer, const VerifiedManifest& offered,
                        const VerifiedManifest& current, const ObjectLoader& loader) {
   const KeyList& list = current.key_list;
-  if (std::ranges::count(list.revoked_signing_keys, signer, &RevokedSigningKey::key) > 0) {
+  if (current.IsRevoked(signer)) {
     return UnauthenticatedError(
-        "{}, which revokes it; if the origin has lost that key change, repeat it",
-        MakeUnlistedKeyError(signer, list));
+        "key {} is revoked; if the origin has lost that key change, repeat it", signer.ToHex());
   }
   if (offered.key_list.number < list.number) return MakeUnlistedKeyError(signer, list);
   PublicKey newest_root = list.root_key;
@@ -117,7 +116,7 @@ Status VerifySigner(const PublicKey& signer, std::string_view manifest_text,
     ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest current,
                             VerifyHeadManifest(repository, *head, trusted_root, loader));
     // The origin may be behind, or ahead by more key lists than an offer includes.
-    if (current.key_list.HasSigningKey(signer)) return OkStatus();
+    if (current.key_list.HasSigningKey(signer) && !current.IsRevoked(signer)) return OkStatus();
     ZENITH_RETURN_IF_ERROR(offered.status());
     ZENITH_RETURN_IF_ERROR(VerifyNewSigner(signer, *offered, current, loader));
   }

@@ -118,7 +118,7 @@ TEST_F(EpochStoreTest, RetiredRootKeyAuthorizesNoOffer) {
   reverted.lost_rotation_chain =
       VerifyManifest(replica_->GetHead()->text, old_root.public_key(), nullptr, loader)
           ->key_list_chain;
-  ASSERT_OK(RecordLostRotation(*replica_, reverted));
+  ASSERT_OK(RecordLostKeyChanges(*replica_, reverted));
   ASSERT_OK(replica_->Commit(first_manifest));
   EXPECT_THAT(GetMessage(VerifyOfferOf(other_key)), testing::HasSubstr("retired root"));
 

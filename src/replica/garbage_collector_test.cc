@@ -73,6 +73,13 @@ TEST_F(GarbageCollectorTest, GracePeriodStartsWhenObjectBecomesUnreachable) {
   EXPECT_EQ(report.deferred_objects, Collect().value().removed_objects);
 }
 
+TEST_F(GarbageCollectorTest, RetiredManifestsSurvivePowerLoss) {
+  repository_.reset();
+  file_system_.SimulatePowerLoss();
+  Reopen("repository");
+  EXPECT_EQ(repository_->retired_manifests().ListSince(MonotonicTime::min()).value().size(), 1);
+}
+
 TEST_F(GarbageCollectorTest, LeaseOnCompleteCatalogProtectsItsSubtree) {
   ObjectLease lease(&repository_->leases());
   lease.Add(publisher_.WriteRelease(1).hash);

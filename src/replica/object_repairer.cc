@@ -1,5 +1,7 @@
 #include "replica/object_repairer.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "http/protocol.h"
@@ -28,6 +30,18 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
   return std::move(response.body);
 }
 
+std::vector<std::string> ObjectRepairer::ListSourcesInOrder() {
+  std::vector<std::string> urls = list_source_urls_();
+  const MutexLock lock(mutex_);
+  absl::erase_if(demotion_end_times_,
+                 [now = GetMonotonicTime()](const auto& entry) { return entry.second <= now; });
+  std::stable_partition(urls.begin(), urls.end(), [&](const std::string& url) {
+    mutex_.AssumeHeld();
+    return !demotion_end_times_.contains(url);
+  });
+  return urls;
+}
+
 Status ObjectRepairer::Repair(const Hash& hash) {
   return FetchObject(hash, StorePolicy::kAlways, std::nullopt).status();
 }
@@ -42,8 +56,14 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
       GetCounter("zenith_object_repairs_total", "Absent or corrupt objects fetched again.");
   Status error = NotFoundError("no other node has object {}", hash);
   bool is_irreparable = false;
-  for (const std::string& url : list_source_urls_()) {
+  for (const std::string& url : ListSourcesInOrder()) {
+    const MonotonicTime start_time = GetMonotonicTime();
     StatusOr<std::string> bytes = Download(url, hash, after_revision, is_irreparable);
+    if (const auto now = GetMonotonicTime();
+        !bytes.ok() && now - start_time >= kRepairConnectTimeout) {
+      const MutexLock lock(mutex_);
+      demotion_end_times_[url] = now + kSourceDemotionTime;
+    }
     if (!bytes.ok()) {
       if (!absl::IsNotFound(bytes.status())) error = bytes.status();
       continue;

@@ -68,6 +68,8 @@ class ObjectRepairer {
  private:
   enum class StorePolicy { kNever, kIfMarked, kAlways };
 
+  // Puts the sources last that have recently timed out.
+  std::vector<std::string> ListSourcesInOrder();
   StatusOr<std::string> Download(const std::string& url, const Hash& hash,
                                  std::optional<uint64_t> after_revision, bool& is_irreparable);
   // `after_revision` is the value of kAfterRevisionHeader.
@@ -88,6 +90,7 @@ class ObjectRepairer {
   absl::flat_hash_map<Hash, std::vector<Callback>> callbacks_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<Hash> absent_objects_
       ABSL_GUARDED_BY(mutex_);  // Those that every source denied in this period.
+  absl::flat_hash_map<std::string, MonotonicTime> demotion_end_times_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime absence_period_end_ ABSL_GUARDED_BY(mutex_);
   ThreadPool pool_{"repair", /*max_threads=*/16, /*max_queued_tasks=*/256};
 };

@@ -12,6 +12,7 @@
 #include "replica/garbage_collector.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
+#include "replica/revocation_check.h"
 #include "replica/trace_mirror.h"
 #include "replica/tuning.h"
 
@@ -66,6 +67,7 @@ class ReplicaServerImpl final : public ReplicaServer {
         }
       }
     });
+    revocation_thread_ = std::jthread([this] { CheckIgnoredRevocations(); });
     gauge_thread_ = std::jthread([this] { UpdateGauges(); });
     return OkStatus();
   }
@@ -79,6 +81,16 @@ class ReplicaServerImpl final : public ReplicaServer {
     upstreams_.Update(options_.follows_published_replicas && !membership_.MayConfirm());
     follower_.StartNewUpstreams();
     traces_.StartNewUpstreams();
+  }
+
+  void CheckIgnoredRevocations() {
+    while (SleepUnlessStopped(replica_tuning::kRevocationCheckInterval, stop_token_)) {
+      const std::optional<ObjectRef> key_list = synchronizer_.GetIgnoredKeyList();
+      if (key_list && IsKeyListConfirmed(*http_, upstreams_.ListUrls(), *key_list, stop_token_)) {
+        synchronizer_.ConfirmKeyList(*key_list);
+        follower_.RequestPoll();
+      }
+    }
   }
 
   void HandleRequest(HttpRequest request, HttpResponder responder) {
@@ -313,6 +325,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::unique_ptr<HttpServer> server_;
   std::jthread catch_up_thread_;
   std::jthread upstream_thread_;
+  std::jthread revocation_thread_;
   std::jthread gauge_thread_;
 };
 

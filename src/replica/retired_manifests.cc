@@ -6,7 +6,9 @@ Status RetiredManifests::Add(std::string_view manifest_text) {
   const std::string path =
       fmt::format("{}/{}", directory_, GetMonotonicTime().time_since_epoch().count());
   ZENITH_ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kTruncate));
-  return file->WriteAt(0, manifest_text);
+  ZENITH_RETURN_IF_ERROR(file->WriteAt(0, manifest_text));
+  ZENITH_RETURN_IF_ERROR(file->Sync());
+  return file_system_.SyncDirectory(directory_);
 }
 
 StatusOr<std::vector<std::string>> RetiredManifests::ListPaths(MonotonicTime begin,

@@ -11,8 +11,7 @@
 
 namespace zenith {
 
-// One file per manifest, named by the time of its replacement. A new file is not flushed: losing it
-// only shortens a grace period. Thread-safe.
+// One file per manifest, named by the time of its replacement. Thread-safe.
 //
 // Times are on the monotonic clock, so a step of the wall clock shortens no grace period. That
 // clock restarts at boot. A file from an earlier boot therefore counts as younger than it is.
@@ -21,6 +20,7 @@ class RetiredManifests {
   RetiredManifests(FileSystem* file_system, std::string directory)
       : file_system_(*file_system), directory_(std::move(directory)) {}
 
+  // Durable, since losing the file would end a grace period.
   Status Add(std::string_view manifest_text);
 
   // Returns the manifests replaced at or after `cutoff`. Skips torn files.

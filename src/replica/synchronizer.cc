@@ -156,14 +156,26 @@ StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
   if (manifest.revision > head->manifest.revision) return candidate;
   ZENITH_ASSIGN_OR_RETURN(const bool is_lost,
                           HasLostKeyList(manifest, repository_, peer_histories));
-  if (!is_lost) return candidate;
-  if (std::exchange(reported_key_list_, manifest.key_list) != manifest.key_list) {
+  const MutexLock lock(key_list_mutex_);
+  if (!is_lost || manifest.key_list == confirmed_key_list_) return candidate;
+  if (std::exchange(ignored_key_list_, manifest.key_list) != manifest.key_list) {
     LogWarning(
-        "ignoring revision {}: the origin has lost its unconfirmed revocation of key {}; repeat "
-        "that key change",
+        "ignoring revision {} until its revocation of key {} proves to be confirmed; if the origin "
+        "has lost it, repeat that key change",
         manifest.revision, head->manifest.signing_key.ToHex());
   }
   return std::nullopt;
+}
+
+std::optional<ObjectRef> Synchronizer::GetIgnoredKeyList() const {
+  const MutexLock lock(key_list_mutex_);
+  return ignored_key_list_;
+}
+
+void Synchronizer::ConfirmKeyList(const ObjectRef& key_list) {
+  const MutexLock lock(key_list_mutex_);
+  confirmed_key_list_ = key_list;
+  ignored_key_list_.reset();
 }
 
 Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
@@ -199,6 +211,10 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
     const MutexLock lock(missing_object_mutex_);
     missing_object_.reset();
   }
+  if (previous_head && previous_head->key_list != repository_.GetHead()->key_list) {
+    const MutexLock lock(key_list_mutex_);
+    ignored_key_list_.reset();
+  }
   if (options_.on_head_changed) options_.on_head_changed();
   if (has_changed || object_count > 0) {
     LogInfo("synced to revision {}: {} objects, {}, {:.2f} s",
@@ -221,13 +237,13 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   ZENITH_ASSIGN_OR_RETURN(const auto candidate,
                           VerifyCandidate(manifest_text, manifest, peer_histories));
   if (!candidate) return OkStatus();
-  // The record is written before the commit and removed after it, so a crash loses no rotation.
-  const bool is_rotation_lost = !candidate->lost_rotation_chain.empty();
-  if (is_rotation_lost) ZENITH_RETURN_IF_ERROR(RecordLostRotation(repository_, *candidate));
+  // The record is written before the commit and removed after it, so a crash loses no change.
+  const bool has_lost_change = candidate->HasLostKeyChange();
+  if (has_lost_change) ZENITH_RETURN_IF_ERROR(RecordLostKeyChanges(repository_, *candidate));
   fetcher_->sources().ReportReplicaRevision(static_cast<int>(source_index), manifest.revision);
   ZENITH_RETURN_IF_ERROR(AddContext(FetchAndCommit(manifest_text),
                                     fmt::format("cannot sync to revision {}", manifest.revision)));
-  return is_rotation_lost ? OkStatus() : RecordLostRotation(repository_, *candidate);
+  return has_lost_change ? OkStatus() : RecordLostKeyChanges(repository_, *candidate);
 }
 
 Status Synchronizer::VerifyResponse(const NodeResponse& response) {

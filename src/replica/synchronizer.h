@@ -83,6 +83,11 @@ class Synchronizer {
   // blocks.
   std::optional<Hash> GetMissingObject() const;
 
+  // Returns the key list of the last voiding manifest that an epoch has superseded, unless the
+  // stored key list has changed since. After ConfirmKeyList, no epoch supersedes `key_list`.
+  std::optional<ObjectRef> GetIgnoredKeyList() const;
+  void ConfirmKeyList(const ObjectRef& key_list);
+
  private:
   StatusOr<std::string> FetchObject(const ObjectRef& object);
   Status SelectSources(const std::vector<std::string>& source_urls)
@@ -101,11 +106,14 @@ class Synchronizer {
 
   Mutex mutex_;
   std::vector<std::string> source_urls_ ABSL_GUARDED_BY(mutex_);
-  ObjectRef reported_key_list_ ABSL_GUARDED_BY(mutex_);  // The last that was logged as lost.
   // Kept between syncs, with its open connections. The holder of mutex_ may replace it, and shares
   // it with the threads of its sync.
   std::unique_ptr<Fetcher> fetcher_;
   ObjectLoader fallback_loader_;  // Shared like fetcher_.
+
+  mutable Mutex key_list_mutex_;
+  std::optional<ObjectRef> ignored_key_list_ ABSL_GUARDED_BY(key_list_mutex_);
+  ObjectRef confirmed_key_list_ ABSL_GUARDED_BY(key_list_mutex_);
 
   mutable Mutex missing_object_mutex_;
   std::optional<Hash> missing_object_ ABSL_GUARDED_BY(missing_object_mutex_);

@@ -32,6 +32,8 @@ inline constexpr Duration kMaxSyncRetryDelay = 5s;
 inline constexpr Duration kCatchUpRetryDelay = 250ms;
 // How often a replica that has an epoch and is no voter checks whether it has become a mirror.
 inline constexpr Duration kMembershipCheckInterval = 2s;
+// Between two attempts to prove that an ignored revocation is confirmed.
+inline constexpr Duration kRevocationCheckInterval = 1s;
 // How soon a replica follows a change of the published replicas.
 inline constexpr Duration kUpstreamUpdateInterval = 250ms;
 
@@ -45,6 +47,8 @@ inline constexpr std::chrono::milliseconds kLateStatusTimeout{500};
 // A reader waits for the repair, and has other replicas to turn to.
 inline constexpr std::chrono::milliseconds kRepairConnectTimeout{2'000};
 inline constexpr std::chrono::milliseconds kRepairStallTimeout{3'000};
+// For how long repairs ask a source last after it has timed out.
+inline constexpr Duration kSourceDemotionTime = 1min;
 
 // Repairing and scrubbing.
 

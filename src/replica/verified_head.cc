@@ -7,24 +7,23 @@ namespace {
 
 constexpr uint64_t kMaxTrustRecordBytes = 256 * kMiB;
 
-// The file holds a trust record while the manifest's chain omits a rotation of the root key.
+// The file holds a trust record while the manifest's chain omits a key change.
 std::string GetLostRotationPath(const Repository& repository) {
   return repository.state_directory() + "/lost-rotation";
 }
 
-// Returns the recorded VerifiedManifest::lost_rotation_chain. A record that is corrupt, or that
-// was written under another `trusted_root`, counts as none.
-StatusOr<std::vector<std::string>> LoadLostRotation(const Repository& repository,
-                                                    const PublicKey& trusted_root) {
+// A record that is corrupt, or that was written under another `trusted_root`, counts as empty.
+StatusOr<VerifiedManifest> LoadLostKeyChanges(const Repository& repository,
+                                              const PublicKey& trusted_root) {
   const std::string path = GetLostRotationPath(repository);
   const StatusOr<std::string> bytes =
       ReadFile(repository.file_system(), path, kMaxTrustRecordBytes);
-  if (absl::IsNotFound(bytes.status())) return std::vector<std::string>();
+  if (absl::IsNotFound(bytes.status())) return VerifiedManifest();
   ZENITH_RETURN_IF_ERROR(bytes.status());
-  const StatusOr<VerifiedManifest> record = DecodeTrustRecord(*bytes, trusted_root);
-  if (record.ok()) return record->lost_rotation_chain;
+  StatusOr<VerifiedManifest> record = DecodeTrustRecord(*bytes, trusted_root);
+  if (record.ok()) return record;
   LogWarning("ignoring {}: {}", path, record.status());
-  return std::vector<std::string>();
+  return VerifiedManifest();
 }
 
 }  // namespace
@@ -35,13 +34,15 @@ StatusOr<VerifiedManifest> VerifyHeadManifest(const Repository& repository,
                                               const ObjectLoader& loader) {
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest verified,
                           VerifyManifest(head.text, trusted_root, nullptr, loader));
-  ZENITH_ASSIGN_OR_RETURN(verified.lost_rotation_chain, LoadLostRotation(repository, trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(VerifiedManifest record, LoadLostKeyChanges(repository, trusted_root));
+  verified.lost_rotation_chain = std::move(record.lost_rotation_chain);
+  verified.lost_revocations = std::move(record.lost_revocations);
   return verified;
 }
 
-Status RecordLostRotation(const Repository& repository, const VerifiedManifest& verified) {
+Status RecordLostKeyChanges(const Repository& repository, const VerifiedManifest& verified) {
   const std::string path = GetLostRotationPath(repository);
-  if (!verified.lost_rotation_chain.empty()) {
+  if (verified.HasLostKeyChange()) {
     return WriteFileDurably(repository.file_system(), path, EncodeTrustRecord(verified));
   }
   const Status status = repository.file_system().RemoveFile(path);

@@ -6,13 +6,13 @@
 
 namespace zenith {
 
-// Verifies `head` through `loader`, and adds the rotation that RecordLostRotation has stored.
+// Verifies `head` through `loader`, and adds the key changes that RecordLostKeyChanges has stored.
 StatusOr<VerifiedManifest> VerifyHeadManifest(const Repository& repository,
                                               const RepositoryHead& head,
                                               const PublicKey& trusted_root,
                                               const ObjectLoader& loader);
 
-// Durably stores the lost_rotation_chain of `verified`, or removes the record if that is empty.
-Status RecordLostRotation(const Repository& repository, const VerifiedManifest& verified);
+// Durably stores the lost key changes of `verified`, or removes the record if it has none.
+Status RecordLostKeyChanges(const Repository& repository, const VerifiedManifest& verified);
 
 }  // namespace zenith

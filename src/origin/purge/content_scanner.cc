@@ -100,12 +100,12 @@ bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprint
   return ContainsWindow(bytes, fingerprints);
 }
 
-StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, const Fingerprints& fingerprints,
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, std::span<const Hash> hashes,
+                                           const Fingerprints& fingerprints,
                                            const std::stop_token& stop_token) {
   Mutex mutex;
   std::vector<ObjectRef> packs;
   if (fingerprints.hashes().empty()) return packs;
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, objects.ListAllObjects());
   const auto scan_object = [&](size_t index) -> Status {
     if (stop_token.stop_requested()) return UnavailableError("the origin is stopping");
     const StatusOr<std::string> bytes = objects.ReadUnverified(hashes[index]);

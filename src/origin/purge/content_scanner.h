@@ -44,8 +44,9 @@ void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
 // Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.
 bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints);
 
-// Reads every stored object, reachable or not, and returns the packs that contain a window.
-StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, const Fingerprints& fingerprints,
+// Reads the objects `hashes`, reachable or not, and returns the packs that contain a window.
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, std::span<const Hash> hashes,
+                                           const Fingerprints& fingerprints,
                                            const std::stop_token& stop_token);
 
 }  // namespace zenith

@@ -116,11 +116,14 @@ Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, Purge
   return OkStatus();
 }
 
-StatusOr<std::vector<HashPrefix>> TakeInventory(ObjectStore& objects) {
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, objects.ListAllObjects());
-  std::vector<HashPrefix> prefixes(hashes.size());
-  std::ranges::transform(hashes, prefixes.begin(), GetHashPrefix);
-  return prefixes;
+// Searches the objects that `inventory` lacks, which publishers have uploaded since the scan, and
+// adds them to it. Returns the packs with the content.
+StatusOr<std::vector<ObjectRef>> ScanNewPacks(ObjectStore& objects, const PurgeRequest& request,
+                                              Inventory& inventory) {
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, objects.ListAllObjects());
+  std::erase_if(hashes,
+                [&](const Hash& hash) { return !inventory.insert(GetHashPrefix(hash)).second; });
+  return ScanPacks(objects, hashes, request.fingerprints, {});
 }
 
 }  // namespace
@@ -129,7 +132,13 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects
                                 const Manifest& head, const PurgeRequest& request,
                                 const StoredCopies& copies) {
   const TreeReader reader(loader);
+  Inventory inventory;
+  for (const Hash& hash : copies.searched_objects) inventory.insert(GetHashPrefix(hash));
+  StoredCopies all_copies{.extents = copies.extents};
+  ZENITH_ASSIGN_OR_RETURN(all_copies.packs, ScanNewPacks(objects, request, inventory));
+  std::ranges::copy(copies.packs, back_inserter(all_copies.packs));
   const ObjectWriter writer = [&](const ObjectRef& object, const std::string& bytes) {
+    inventory.insert(GetHashPrefix(object.hash));
     return request.dry_run ? OkStatus() : objects.Put(object.hash, bytes);
   };
   Manifest manifest = head;
@@ -141,9 +150,8 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects
     new_packs.push_back(pack.hash);
     return writer(pack, std::move(bytes));
   };
-  ZENITH_ASSIGN_OR_RETURN(
-      const PurgedPacks packs,
-      RewritePacks(loader, pack_writer, reader, manifest, request, copies, draft.report));
+  ZENITH_ASSIGN_OR_RETURN(PurgedPacks packs, RewritePacks(loader, pack_writer, reader, manifest,
+                                                          request, all_copies, draft.report));
   draft.report.pack_count = packs.size();
   TreeRewriter rewriter(reader, writer, request.content_hashes, packs);
   ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader, manifest.revision_index));
@@ -163,9 +171,16 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects
   ZENITH_ASSIGN_OR_RETURN(draft.manifest.revision_index, index.Write(writer));
   std::ranges::sort(new_packs);
   new_packs.erase(std::unique(new_packs.begin(), new_packs.end()), new_packs.end());
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<HashPrefix> inventory, TakeInventory(objects));
-  ZENITH_RETURN_IF_ERROR(
-      EditPurgeList(reader, writer, packs, new_packs, inventory, draft.manifest));
+  // Commits have waited since the last search, so no revision uses these.
+  ZENITH_ASSIGN_OR_RETURN(const auto uploaded_packs, ScanNewPacks(objects, request, inventory));
+  for (const ObjectRef& pack : uploaded_packs) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
+    if (!is_listed) packs.try_emplace(pack.hash);
+  }
+  draft.report.pack_count = packs.size();
+  std::vector<HashPrefix> prefixes(inventory.begin(), inventory.end());
+  std::ranges::sort(prefixes);
+  ZENITH_RETURN_IF_ERROR(EditPurgeList(reader, writer, packs, new_packs, prefixes, draft.manifest));
   return draft;
 }
 

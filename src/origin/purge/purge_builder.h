@@ -10,8 +10,9 @@ namespace zenith {
 
 // Where the content may be stored without a retained file that refers to it.
 struct StoredCopies {
-  std::vector<ObjectRef> packs;  // The result of ScanPacks.
-  std::vector<Extent> extents;   // From the deduplication index, which also knows collected packs.
+  std::vector<Hash> searched_objects;  // Publishers may have uploaded others since.
+  std::vector<ObjectRef> packs;        // The result of ScanPacks.
+  std::vector<Extent> extents;  // From the deduplication index, which also knows collected packs.
 };
 
 struct PurgeDraft {

@@ -1,14 +1,17 @@
 // Power losses at every step of a purge, and publishes that overlap one.
 #include <atomic>
 #include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "base/testing/golden.h"
 #include "base/testing/wait_until.h"
 #include "catalog/revision_index.h"
 #include "catalog/testing/memory_object_store.h"
+#include "format/catalog_codec.h"
 #include "origin/purge/pack_rewriter.h"
 #include "origin/purge/purge_messages.h"
+#include "origin/purge/tree_rewriter.h"
 #include "origin/testing/test_origin.h"
 #include "publish/chunker.h"
 #include "replica/check_target.h"
@@ -252,6 +255,42 @@ TEST(PackRewriterTest, KeepsExactlyTheUsedBytes) {
       ASSERT_EQ(DecodeBlock(relocation.extent.block.value_or(block), new_pack).value(), expected);
     }
   }
+}
+
+TEST_F(PurgeTest, DeletesAPackThatWasUploadedAfterTheScan) {
+  ASSERT_OK(PublishRelease("secret"));
+  const std::string scanned_path = GetObjectFilePath(ComputeHash("keptsecret"));
+  const std::string late_path = GetObjectFilePath(ComputeHash("late secret"));
+  std::atomic<bool> is_uploaded = false;
+  file_system_.SetFaultHook([&](std::string_view, const std::string& path) {
+    if (path == scanned_path && !is_uploaded.exchange(true)) {
+      std::filesystem::create_directories(GetParentPath(late_path));
+      std::ofstream(late_path) << "late secret";
+    }
+    return OkStatus();
+  });
+  ASSERT_OK(Purge("secret"));
+  file_system_.SetFaultHook(nullptr);
+  ASSERT_TRUE(is_uploaded);
+  EXPECT_TRUE(WaitUntil([&] { return !std::filesystem::exists(late_path); }));
+}
+
+TEST(TreeRewriterTest, RewritesATreeOfAnyDepth) {
+  MemoryObjectStore objects;
+  const ObjectWriter writer = objects.GetWriter();
+  const TreeReader reader(objects.GetLoader());
+  Entry entry = MakeSymlinkEntry("d", "target");
+  ObjectRef catalog;
+  for (int depth = 0; depth < 50'000; ++depth) {
+    const ListingPtr listing = Listing::FromEntries({entry});
+    ASSERT_OK_AND_ASSIGN(catalog, WriteObject(writer, EncodeCatalog(*listing)));
+    entry = MakeDirectoryEntry("d");
+    entry.listing = Listing::FromShards({MakeShard(catalog, *listing)});
+  }
+  const std::set<Hash> content_hashes = {ComputeHash("secret")};
+  TreeRewriter rewriter(reader, writer, content_hashes, {});
+  ASSERT_OK_AND_ASSIGN(const auto result, rewriter.RewriteCatalog(catalog));
+  EXPECT_EQ(result.shard.value().catalog, catalog);
 }
 
 TEST(ContentScannerTest, FindsEveryChunkOfAFile) {

@@ -1,6 +1,7 @@
 #include "origin/purge/tree_rewriter.h"
 
 #include "format/catalog_codec.h"
+#include "format/references.h"
 #include "origin/purge/purge_messages.h"
 
 namespace zenith {
@@ -15,10 +16,28 @@ TreeRewriter::TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
   }
 }
 
-StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& catalog) {
-  if (const auto found = results_.find(catalog); found != results_.end()) return found->second;
+// Catalogs may be nested too deeply for recursion, so this keeps its own stack.
+StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& root) {
+  // The listing is null until the catalog's children are on the stack.
+  std::vector<std::pair<ObjectRef, ListingPtr>> stack = {{root, nullptr}};
+  while (!stack.empty()) {
+    const auto [catalog, loaded_listing] = stack.back();
+    if (results_.contains(catalog)) {
+      stack.pop_back();
+    } else if (loaded_listing != nullptr) {
+      ZENITH_RETURN_IF_ERROR(AddResult(catalog, loaded_listing));
+    } else {
+      ZENITH_ASSIGN_OR_RETURN(stack.back().second, reader_.LoadCatalog(catalog));
+      for (const Reference& child : ListReferences(*stack.back().second)) {
+        if (child.kind == ObjectKind::kCatalog) stack.emplace_back(child.object, nullptr);
+      }
+    }
+  }
+  return results_.at(root);
+}
+
+Status TreeRewriter::AddResult(const ObjectRef& catalog, const ListingPtr& old_listing) {
   Result result;
-  ZENITH_ASSIGN_OR_RETURN(const ListingPtr old_listing, reader_.LoadCatalog(catalog));
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing,
                           RewriteListing(old_listing, "", result.removed_paths));
   ObjectRef new_catalog = catalog;
@@ -29,7 +48,8 @@ StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& cat
     }
     result.shard = MakeShard(new_catalog, *listing);
   }
-  return results_[catalog] = std::move(result);
+  results_[catalog] = std::move(result);
+  return OkStatus();
 }
 
 absl::flat_hash_set<ObjectRef> TreeRewriter::ListUnchangedCatalogs() const {
@@ -49,7 +69,7 @@ StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
   };
   std::vector<Shard> shards;
   for (const Shard& shard : listing->shards()) {
-    ZENITH_ASSIGN_OR_RETURN(const Result result, RewriteCatalog(shard.catalog));
+    const Result& result = results_.at(shard.catalog);
     if (result.shard) shards.push_back(*result.shard);
     for (const std::string& suffix : result.removed_paths) add_path(suffix);
   }

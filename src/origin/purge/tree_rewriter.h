@@ -22,13 +22,15 @@ class TreeRewriter {
   TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
                const std::set<Hash>& content_hashes, const PurgedPacks& packs);
 
-  StatusOr<Result> RewriteCatalog(const ObjectRef& catalog);
+  StatusOr<Result> RewriteCatalog(const ObjectRef& root);
 
   // The catalogs and extent pages that the results no longer reach.
   const std::set<ObjectRef>& replaced_objects() const { return replaced_objects_; }
   absl::flat_hash_set<ObjectRef> ListUnchangedCatalogs() const;
 
  private:
+  // These two need the results of the catalogs that the listing references.
+  Status AddResult(const ObjectRef& catalog, const ListingPtr& old_listing);
   StatusOr<ListingPtr> RewriteListing(const ListingPtr& listing, const std::string& path,
                                       std::set<std::string>& removed_paths);
   Status RewriteFile(Entry& file);

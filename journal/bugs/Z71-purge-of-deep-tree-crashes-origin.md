@@ -1,0 +1,29 @@
+# Z71: A purge crashed the origin if a retained tree was deep
+
+## Found
+
+A model found it, with `limits/purge_of_published_deep_tree_crashes_origin` and `limits/purge_of_deep_tree_crashes_origin`.
+
+## Symptom
+
+Every purge overflowed the stack of the origin.
+
+## Cause
+
+`TreeRewriter` recursed once per nested catalog.
+
+## Fix
+
+It keeps its own stack, and rewrites a catalog after its children.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`TreeRewriterTest.RewritesATreeOfAnyDepth`, with 50,000 levels.
