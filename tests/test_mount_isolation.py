@@ -17,13 +17,13 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 PAGE_COUNT = 6000  # More than the kernel's limit of background requests.
 LARGE_CONTENT = "".join(f"{index:4096}" for index in range(PAGE_COUNT))
-# Runs sys.argv[2] as user 4100, prints a line, and runs sys.argv[3] at the end of its input.
+# Runs sys.argv[2] as user sys.argv[4], prints a line, and runs sys.argv[3] at the end of its input.
 USER_PROGRAM = """
 import ctypes, json, os, struct, sys, threading
 os.chdir(sys.argv[1])
 libc = ctypes.CDLL(None)  # fcntl.ioctl would hold the interpreter lock.
 root = os.open(".", os.O_RDONLY)
-os.setresuid(4100, 4100, 4100)
+os.setresuid(*[int(sys.argv[4])] * 3)
 threading.stack_size(65536)
 
 def pin(**selector):
@@ -63,8 +63,9 @@ def assert_other_user_is_served(mount, *options):
 
 
 @contextlib.contextmanager
-def start_user(mount, first_statement, last_statement=""):
-    command = [sys.executable, "-c", USER_PROGRAM, mount.path, first_statement, last_statement]
+def start_user(mount, first_statement, last_statement="", user_id=4100):
+    command = [sys.executable, "-c", USER_PROGRAM, mount.path, first_statement, last_statement,
+               str(user_id)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                           stderr=subprocess.DEVNULL) as process:
         try:
@@ -101,6 +102,17 @@ def test_read_ahead_in_an_outage_delays_no_other_user_and_fails_no_read(cluster,
         output = user.communicate(timeout=TIMEOUT_SECONDS)[0]
         assert list(map(int, output.split())) == list(range(PAGE_COUNT))
     assert mount.get_status()["io_errors"] == 0
+
+
+def test_read_ahead_of_two_users_in_an_outage_delays_no_third(cluster, mount):
+    cluster.origin.send_signal(signal.SIGSTOP)
+    with contextlib.ExitStack() as stack:
+        for index in range(2):
+            advise = (
+                f"file = open('large/file')\nfor page in range({index}, {PAGE_COUNT}, 2):\n"
+                "    os.posix_fadvise(file.fileno(), 4096 * page, 4096, os.POSIX_FADV_WILLNEED)")
+            stack.enter_context(start_user(mount, advise, user_id=4100 + index))
+        assert_other_user_is_served(mount)
 
 
 def test_mkdir_in_the_revisions_directory_in_an_outage_delays_no_job_start(cluster):

@@ -1,6 +1,7 @@
 """The processes of root's mount that parse untrusted data have no privileges."""
 
 import contextlib
+import http.client
 import json
 import os
 import shutil
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness import ZENITH_BINARY, find_free_port, run_zenith, wait_until
 from harness.shell import Shell
 from test_mount_recovery import apply_load, mount  # noqa: F401 (a fixture)
 
@@ -138,3 +139,11 @@ def test_root_in_a_container_cannot_switch_or_reload(mount, wrapper, cause):  # 
         assert (result.returncode, cause in result.stderr) == (1, True), result.stderr
     subprocess.check_output([*wrapper.split(), ZENITH_BINARY, "probe", mount.path])
     assert mount.get_status()["restart_count"] == 0
+
+
+def test_peer_port_serves_no_metrics(running_cluster):
+    port = find_free_port()
+    running_cluster.start_mount("--peer-listen", f"127.0.0.1:{port}")
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        connection.request("GET", "/metrics")
+        assert connection.getresponse().status == 404

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 
 import pytest
 
@@ -138,3 +139,14 @@ def test_daemon_is_replaced_although_its_peer_address_is_unavailable(cluster, op
         listener.listen()
         os.kill(status["supervisor_pid"], signal.SIGCONT)
         assert_mount_follows(cluster, mount)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for bind mounts")
+def test_daemon_is_replaced_although_its_cache_has_become_read_only(cluster, mount, options):
+    subprocess.run(["mount", "--bind", "-o", "ro", options["cache"], options["cache"]], check=True)
+    try:
+        kill_process(mount, "worker")
+        run_zenith("reload", mount.path)
+        assert (mount.path / "app/file").read_text() == "first"
+    finally:
+        subprocess.run(["umount", "--lazy", options["cache"]], check=True)

@@ -29,7 +29,7 @@ Removing the limit of 60 starts was rejected, because it turns an error into a h
 ## Cost
 
 A configuration file has at most 120 KiB. After a failed listener, peer exchange is off until the next reload. A cache disk that cannot be
-opened at all still keeps a successor from starting.
+read at all still keeps a successor from starting.
 
 ## Tests
 

@@ -19,7 +19,7 @@ is synced, but the cached catalogs are not.
 Before it records a revision, the mount fetches each catalog that replaces a cached one (`RenewCachedCatalogs`), nearest to the root first.
 A missing catalog is skipped. A mount with `--tag` does so when the tag advances.
 
-The case of the power loss is open.
+It then waits up to 1 s for the cache's writer, and syncs the two newest segments of the cache.
 
 ## Failed attempts
 
@@ -30,6 +30,9 @@ None.
 Up to 4 MiB of catalogs per adoption, and one round trip per level, for at most 2 s. Beyond that size, the deepest catalogs of a rebuilt
 release stay uncached.
 
+Each adoption also syncs up to four files. If the writer's backlog takes over 1 s, the new catalogs may still be lost with the power.
+
 ## Tests
 
-`test_publish_of_a_sibling_does_not_hide_a_cached_release` fails without the fix. The first two scripts pass.
+`test_publish_of_a_sibling_does_not_hide_a_cached_release` fails without the fix. `DiskCacheTest.SyncedEntriesSurviveAPowerLoss` covers the sync.
+The three scripts pass.

@@ -30,7 +30,8 @@ StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& optio
                          .idle_timeout = std::chrono::seconds(30),
                          .stall_timeout = std::chrono::seconds(5),
                          .stop_timeout = std::chrono::seconds(0),
-                         .congestion_control = kLanCongestionControl},
+                         .congestion_control = kLanCongestionControl,
+                         .serves_metrics = false},
                         std::bind_front(&PeerServer::HandleRequest, server.get())));
   return server;
 }

@@ -48,12 +48,14 @@ HttpResponse MakePaddingResponse(const HttpHeaders& request_headers) {
 // Answers the endpoints that every server has, unless the request is one for a proxy to forward.
 HttpHandler AddCommonEndpoints(HttpHandler handler, const HttpServerOptions& options) {
   return [handler = std::move(handler), check_health = options.check_health,
+          serves_metrics = options.serves_metrics,
           has_padding = options.congestion_control == kWanCongestionControl](
              HttpRequest request, HttpResponder responder) {
     if (request.origin.empty() && request.method == "GET") {
       if (request.path == kPaddingUrlPath && has_padding)
         return responder.Send(MakePaddingResponse(request.headers));
-      if (request.path == "/metrics") return responder.Send(MakeMetricsResponse());
+      if (request.path == "/metrics" && serves_metrics)
+        return responder.Send(MakeMetricsResponse());
       if (request.path == kHealthUrlPath) {
         const absl::Status health = check_health ? check_health() : absl::OkStatus();
         return responder.Send(health.ok() ? MakeTextResponse(200, "ok")

@@ -86,6 +86,8 @@ struct HttpServerOptions {
 
   HttpHeaders response_headers;  // Added to every response.
 
+  bool serves_metrics = true;
+
   // Decides between status 200 and 503 for /health. Must not block. Unset means healthy.
   std::function<absl::Status()> check_health;
 };

@@ -157,6 +157,17 @@ class SegmentedCache final : public DiskCache {
     return status;
   }
 
+  Status SyncNewestEntries() override {
+    std::vector<std::shared_ptr<CacheSegment>> segments;
+    if (const MutexLock lock(index_mutex_); !options_.is_read_only) {
+      for (auto slot = segments_.rbegin(); slot != segments_.rend() && segments.size() < 2; ++slot)
+        segments.push_back(slot->second.segment);
+    }
+    Status status;
+    for (const auto& segment : segments) status.Update(segment->Sync());
+    return status;
+  }
+
   DiskCacheStatistics GetStatistics() const override {
     const MutexLock lock(index_mutex_);
     DiskCacheStatistics statistics = statistics_;

@@ -67,7 +67,7 @@ struct DiskCacheStatistics {
 
 // Entries are appended to a few hundred segment files, so an insert creates no file and a hit opens
 // none. The oldest segment is evicted whole; an entry that is read shortly before is copied to the
-// newest. Nothing is synced: a crash may lose or corrupt entries, which verification then drops.
+// newest. No write is synced: a crash may lose or corrupt entries, which verification then drops.
 //
 // Thread-safe. One process writes to a directory at a time.
 class DiskCache {
@@ -106,6 +106,9 @@ class DiskCache {
   virtual absl::Status EraseIf(const std::function<bool(HashPrefix)>& /*should_erase*/) {
     return absl::UnimplementedError("this cache cannot erase entries");
   }
+
+  // Makes the entries of the two newest segments durable, which includes the last writes.
+  virtual absl::Status SyncNewestEntries() { return absl::OkStatus(); }
 
   virtual DiskCacheStatistics GetStatistics() const = 0;
 };

@@ -216,6 +216,17 @@ Status CacheSegment::OpenDirectData() {
   return OkStatus();
 }
 
+Status CacheSegment::Sync() {
+  ZENITH_RETURN_IF_ERROR(data_->Sync());
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          file_system_.OpenFile(path_prefix_ + kIndexSuffix, OpenMode::kRead));
+  ZENITH_RETURN_IF_ERROR(index->Sync());
+  if (!is_name_durable_)
+    ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentPath(path_prefix_)));
+  is_name_durable_ = true;
+  return OkStatus();
+}
+
 void CacheSegment::RemoveFiles() {
   file_system_.RemoveFile(path_prefix_ + kIndexSuffix).IgnoreError();
   file_system_.RemoveFile(path_prefix_ + kDataSuffix).IgnoreError();

@@ -61,6 +61,9 @@ class CacheSegment {
   // Does the same to data without a record, which a crash or a failed append leaves.
   Status EraseIf(absl::FunctionRef<bool(const CacheKey&)> should_erase);
 
+  // Makes the entries durable. Thread-safe.
+  Status Sync();
+
   // Releases the descriptors that only Append needs.
   void Seal() {
     index_.reset();
@@ -106,6 +109,7 @@ class CacheSegment {
   std::unique_ptr<File> data_;
   std::unique_ptr<File> index_;
   std::unique_ptr<File> direct_data_;  // The data file with O_DIRECT, opened on first use.
+  std::atomic<bool> is_name_durable_ = false;
   bool has_direct_write_failed_ = false;
   uint64_t data_bytes_ = 0;
   uint64_t record_count_ = 0;

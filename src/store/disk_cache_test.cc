@@ -58,6 +58,16 @@ class DiskCacheTest : public testing::Test {
   std::unique_ptr<DiskCache> cache_;
 };
 
+TEST_F(DiskCacheTest, SyncedEntriesSurviveAPowerLoss) {
+  PutRange(1, 4);
+  ASSERT_OK(cache_->SyncNewestEntries());
+  cache_.reset();
+  file_system_.SimulatePowerLoss();
+  Reopen();
+  for (const uint64_t number : {1, 2, 3})
+    EXPECT_EQ(cache_->Get(MakeHash(number)), MakeContent(number));
+}
+
 TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
   PutRange(1, 4);
   Reopen();

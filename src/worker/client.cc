@@ -191,8 +191,10 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
     log->AddWarning(std::string(GetMessage(error)));
   };
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
-  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
-                                                     options.allows_direct_cache_writes));
+  ZENITH_ASSIGN_OR_RETURN(auto disk,
+                          OpenWorkerCache(options.cache_directory, options.cache_bytes,
+                                          options.allows_direct_cache_writes,
+                                          /*may_be_read_only=*/options.start_from_record));
   options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);
   if (const Status status = AddPeerExchange(fetcher, options.peers, disk.get()); !status.ok()) {
     // The address may be absent, as while its link is down, and running jobs need the mount.

@@ -28,7 +28,8 @@ def disable_long_polling(exchange):
 class ManifestCache:
     """Filters that cache the manifest for as long as RFC 9111 lets a shared cache do it."""
 
-    def __init__(self, relay):
+    def __init__(self, relay, get_time=time.monotonic):
+        self._get_time = get_time
         self._entry = None
         self.hit_count = 0
         relay.request_filters += [disable_long_polling, self.answer_from_cache]
@@ -38,7 +39,7 @@ class ManifestCache:
         if not exchange.is_manifest_request() or self._entry is None:
             return
         store_time, headers, body = self._entry
-        age_s = int(time.monotonic() - store_time)
+        age_s = int(self._get_time() - store_time)
         directives = exchange.request_headers.get("Cache-Control", "")
         limits_s = [int(item.split("=")[1])
                     for item in f"{headers['Cache-Control']},{directives}".split(",")
@@ -51,7 +52,7 @@ class ManifestCache:
     def store_reply(self, exchange):
         if (exchange.is_manifest_request() and exchange.status == 200
                 and "Age" not in exchange.reply_headers):
-            self._entry = (time.monotonic(), exchange.reply_headers, exchange.reply_body)
+            self._entry = (self._get_time(), exchange.reply_headers, exchange.reply_body)
 
 
 def start_polling_replica(cluster, start_relay):
@@ -130,6 +131,33 @@ def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, fre
     else:
         preferred_upstream.get_callee_port = lambda: None
     assert_freshness_bound(cluster, mounts)
+
+
+def test_cache_that_never_expires_its_manifest_is_bypassed(cluster, start_relay):
+    """Like a cache whose clock was set back."""
+    caching_proxy = start_relay(cluster.start_origin())
+    cache = ManifestCache(caching_proxy, get_time=lambda: 0)
+    mount = cluster.start_mount(sources=[cluster.origin], proxies=[caching_proxy])
+    wait_until(lambda: cache.hit_count > 0)
+    mount.wait_for_revision(cluster.publish({"file": "new"}, "release")["revision"])
+
+
+def test_polls_follow_a_lowered_lifetime(cluster, start_relay):
+    origin = cluster.start_origin("--lifetime", "1h")
+    replicas, upstreams = zip(*(start_polling_replica(cluster, start_relay) for _ in range(2)))
+    cluster.publish({"file": "old"}, "release")
+    distant = start_relay(replicas[1])
+    distant.round_trip_s = 0.2
+    polls = []
+    distant.request_filters.append(lambda exchange: polls.append(exchange.is_manifest_request()))
+    mount = cluster.start_mount(sources=[replicas[0], distant])
+    polls.clear()
+    wait_until(lambda: any(polls), "the first scheduled poll")
+    origin.arguments[origin.arguments.index("1h")] = f"{LIFETIME_S}s"
+    origin.restart()
+    mount.wait_for_revision(cluster.publish({"file": "lowered"}, "release")["revision"])
+    upstreams[0].get_callee_port = lambda: None
+    mount.wait_for_revision(cluster.publish({"file": "new"}, "release", wait=False)["revision"])
 
 
 def test_bound_holds_if_only_a_demoted_replica_delivers(cluster, start_relay):

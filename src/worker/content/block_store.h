@@ -54,6 +54,9 @@ class BlockStore {
   // Implements Client::TryStoreBlocks. Returns a pending error while `loads` waits.
   StatusOr<bool> TryStoreBlocks(std::span<const BlockRef> blocks, LoadContext& loads);
 
+  // The only method that blocks. See CacheWriter.
+  Status SyncWrites() { return writer_.SyncWrites(); }
+
   // Call after Fetcher::Stop. Waits for the running callbacks; later ones run inside Load.
   void Stop();
 

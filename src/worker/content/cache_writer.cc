@@ -22,6 +22,8 @@ constexpr uint64_t kMaxRemainingBufferedBytes = 128 * kMiB;
 constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
 // No read waits for a disk that has finished no batch for this long.
 constexpr std::chrono::seconds kStallTimeout{5};
+// Delays an adoption, which the freshness bound includes.
+constexpr std::chrono::seconds kMaxSyncWaitTime{1};
 // RetainCatalogs runs this often per turnover of the disk cache, because a use renews an entry only
 // during the last eighth of the entry's lifetime.
 constexpr uint64_t kRetentionsPerCacheTurnover = 32;
@@ -73,6 +75,14 @@ bool CacheWriter::TryQueueRequiredBlocks(std::span<const StoredBlock> blocks) {
     QueueWrite({{{block.hash, block.stored_size}}, bytes}, /*is_urgent=*/false);
   }
   return true;
+}
+
+Status CacheWriter::SyncWrites() {
+  const CacheWriterStatistics start = GetStatistics();
+  PollUntil(
+      [&] { return GetStatistics().finished_bytes >= start.finished_bytes + start.queued_bytes; },
+      kMaxSyncWaitTime, std::chrono::milliseconds(1));
+  return disk_.SyncNewestEntries();
 }
 
 bool CacheWriter::IsQueued(const Hash& entry) const {

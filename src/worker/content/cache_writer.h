@@ -46,6 +46,8 @@ class CacheWriter {
   // For blocks that must not be dropped. Returns false, and queues none, if the caller has to wait
   // for the backlog. If the disk has stalled, it abandons them instead.
   bool TryQueueRequiredBlocks(std::span<const StoredBlock> blocks);
+  // Waits briefly for the writes that are queued now, and makes the last writes durable. Blocks.
+  Status SyncWrites();
   bool IsQueued(const Hash& entry) const;
   CacheWriterStatistics GetStatistics() const;
   // A job waits for a block of `byte_count` bytes from the disk cache.

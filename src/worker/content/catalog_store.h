@@ -22,6 +22,9 @@ class CatalogStore {
   // Blocks.
   StatusOr<std::string> WaitForObject(const ObjectRef& object,
                                       FetchPriority priority = FetchPriority::kDemand);
+  // Makes the objects that were just fetched durable. Blocks. A failure is not reported, since it
+  // costs only a fetch after a power loss.
+  void SyncObjects() { blocks_.SyncWrites().IgnoreError(); }
   // Starts to load `object` into memory.
   void StartLoad(const ObjectRef& object, FetchPriority priority);
 

@@ -16,7 +16,8 @@ constexpr uint64_t kMaxIndexBytesPerEntry = 76;
 // Usually long enough for the daemon of a mount that was just unmounted to exit.
 constexpr std::chrono::milliseconds kLockTimeout{1000};
 
-// Only the first layer is writable. Get copies an entry of another layer into it.
+// At most the first layer is writable, and there may be none. Get copies an entry of another layer
+// into it.
 class LayeredCache final : public DiskCache {
  public:
   LayeredCache(std::unique_ptr<FileSystem> file_system,
@@ -24,6 +25,7 @@ class LayeredCache final : public DiskCache {
       : file_system_(std::move(file_system)), layers_(std::move(layers)) {}
 
   Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
+    if (layers_.empty()) return FailedPreconditionError("the cache directory is unusable");
     return layers_.front()->PutAll(entries, mode);
   }
 
@@ -49,10 +51,16 @@ class LayeredCache final : public DiskCache {
   }
 
   std::optional<CacheExtent> FindVerified(const Hash& hash) override {
-    return layers_.front()->FindVerified(hash);
+    return layers_.empty() ? std::nullopt : layers_.front()->FindVerified(hash);
   }
 
-  DiskCacheStatistics GetStatistics() const override { return layers_.front()->GetStatistics(); }
+  Status SyncNewestEntries() override {
+    return layers_.empty() ? OkStatus() : layers_.front()->SyncNewestEntries();
+  }
+
+  DiskCacheStatistics GetStatistics() const override {
+    return layers_.empty() ? DiskCacheStatistics() : layers_.front()->GetStatistics();
+  }
 
  private:
   const std::unique_ptr<FileSystem> file_system_;  // Of every layer.
@@ -62,8 +70,8 @@ class LayeredCache final : public DiskCache {
 }  // namespace
 
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
-                                                     uint64_t max_bytes,
-                                                     bool allows_direct_writes) {
+                                                     uint64_t max_bytes, bool allows_direct_writes,
+                                                     bool may_be_read_only) {
   std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
   const auto get_name = [](int index) { return fmt::format("data-{}", index); };
   const auto get_path = [&](int index) { return directory + "/" + get_name(index); };
@@ -83,9 +91,14 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
                Quote(get_path(own_index)));
     own = open_writable_layer(++own_index, {});
   }
-  ZENITH_RETURN_IF_ERROR(own.status());
+  if (!own.ok() && !may_be_read_only) return own.status();
   std::vector<std::unique_ptr<DiskCache>> layers;
-  layers.push_back(*std::move(own));
+  if (own.ok()) {
+    layers.push_back(*std::move(own));
+  } else {
+    LogError("nothing is written to the cache until a reload: {}", own.status());
+    own_index = -1;
+  }
   const auto names = file_system->ListDirectory(directory).value_or(std::vector<std::string>());
   for (int index = 0; index < kMaxSubdirectoryCount; ++index) {
     if (index == own_index || std::ranges::count(names, get_name(index)) == 0) continue;

@@ -91,8 +91,9 @@ PendingRequests::Admission PendingRequests::DecideAdmission(const fuse_in_header
   const auto backlog = backlogs_.find(header.uid);
   if (backlog == backlogs_.end()) return Admission::kAttempt;
   if (backlog->second.IsFull(requests_.size())) return Admission::kRefuse;
-  return header.opcode == FUSE_READ && backlog->second.MustQueueReads() ? Admission::kQueue
-                                                                        : Admission::kAttempt;
+  return header.opcode == FUSE_READ && backlog->second.MustQueueReads(requests_.size())
+             ? Admission::kQueue
+             : Admission::kAttempt;
 }
 
 // A refusal is no I/O error of the mount, or one user could make the worker unhealthy. Any error of
@@ -121,7 +122,8 @@ void PendingRequests::QueueRead(size_t slot_index, RequestContext call) {
   MutexLock lock(mutex_);
   const Request request = AddRequest(slot_index, std::move(call), State::kQueued)->request;
   const uint32_t user_id = request.header().uid;
-  const std::optional<uint64_t> refused_unique = backlogs_[user_id].AddQueuedRead(request);
+  const std::optional<uint64_t> refused_unique =
+      backlogs_[user_id].AddQueuedRead(request, requests_.size());
   const PendingPtr refused = refused_unique ? requests_.at(*refused_unique) : nullptr;
   ActivateReads(user_id);  // Active ones may have ended since the admission.
   lock.unlock();
@@ -130,7 +132,7 @@ void PendingRequests::QueueRead(size_t slot_index, RequestContext call) {
 
 void PendingRequests::ActivateReads(uint32_t user_id) {
   UserBacklog& backlog = backlogs_[user_id];
-  while (const std::optional<uint64_t> unique = backlog.ActivateRead()) {
+  while (const std::optional<uint64_t> unique = backlog.ActivateRead(requests_.size())) {
     const PendingPtr& pending = requests_.at(*unique);
     if (pending->state != State::kQueued) continue;
     pending->state = State::kWaiting;

@@ -16,16 +16,23 @@ size_t UserBacklog::GetMaxActiveReadCount() {
   return kCount;
 }
 
+size_t UserBacklog::GetActiveReadLimit(size_t all_users_request_count) const {
+  const size_t other_count =
+      all_users_request_count - std::min(request_count_, all_users_request_count);
+  return GetMaxActiveReadCount() - std::min(other_count / 2, GetMaxActiveReadCount() - 1);
+}
+
 void UserBacklog::AddActiveRequest(const fuse_in_header& header) {
   ++request_count_;
   if (header.opcode == FUSE_READ) ++active_read_count_;
 }
 
-std::optional<uint64_t> UserBacklog::AddQueuedRead(const Request& request) {
+std::optional<uint64_t> UserBacklog::AddQueuedRead(const Request& request,
+                                                   size_t all_users_request_count) {
   const fuse_in_header& header = request.header();
   ++request_count_;
   queued_reads_[header.unique] = header.pid;
-  const bool is_too_long = queued_reads_.size() > GetMaxActiveReadCount() / 4;
+  const bool is_too_long = queued_reads_.size() > GetActiveReadLimit(all_users_request_count) / 4;
   if (is_too_long && IsReadAhead(request.GetArgument<fuse_read_in>())) return header.unique;
   // A thread blocks on a synchronous READ, so all of its queued READs but the last are read-ahead.
   // That does not hold for thread ID 0, which all callers outside the PID namespace share.
@@ -42,8 +49,8 @@ void UserBacklog::RemoveRequest(const fuse_in_header& header) {
   if (header.opcode == FUSE_READ && !RemoveQueuedRead(header.unique)) --active_read_count_;
 }
 
-std::optional<uint64_t> UserBacklog::ActivateRead() {
-  if (queued_reads_.empty() || MustQueueReads()) return std::nullopt;
+std::optional<uint64_t> UserBacklog::ActivateRead(size_t all_users_request_count) {
+  if (queued_reads_.empty() || MustQueueReads(all_users_request_count)) return std::nullopt;
   const uint64_t unique = queued_reads_.begin()->first;
   RemoveQueuedRead(unique);
   ++active_read_count_;

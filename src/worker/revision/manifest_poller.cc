@@ -16,6 +16,7 @@ constexpr std::chrono::milliseconds kMinPollInterval{250};
 // Polling every third of a lifetime leaves two thirds for fetching the new catalogs, which may need
 // hedged requests.
 constexpr int kPollsPerLifetime = 3;
+constexpr int kMaxBypassDoublings = 4;
 
 }  // namespace
 
@@ -72,11 +73,31 @@ void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
                                     : std::min<Duration>(lifetime / 4, kMaxDelayAfterFailure);
     // A cache that serves an older manifest, or a corrupt one, is made to refetch.
     ScheduleReplicaPoll(replica, std::max<Duration>(next_delay, kMinPollInterval),
-                        outcome.was_rejected || outcome.age >= max_age);
+                        outcome.was_rejected || outcome.age >= max_age ||
+                            (outcome.may_be_frozen && IsBypassDue(replica)));
   });
 }
 
-void ManifestPoller::PollOtherReplicas(int watched_replica) {
+// A cache whose clock was set back takes its copy for new, and only the timestamp reveals that. An
+// outage of the origin looks the same, so the bypasses become rarer.
+bool ManifestPoller::IsBypassDue(int replica) {
+  const Duration lifetime = GetLifetime();
+  const Duration age = tracker_.freshness().GetFreshness().age;
+  const MutexLock lock(mutex_);
+  if (age < lifetime / 2) {
+    bypasses_.erase(replica);
+    return false;
+  }
+  auto& [count, last_time] = bypasses_[replica];
+  const MonotonicTime now = GetMonotonicTime();
+  if (count > 0 && now - last_time < lifetime * (1 << std::min(count - 1, kMaxBypassDoublings)))
+    return false;
+  ++count;
+  last_time = now;
+  return true;
+}
+
+void ManifestPoller::PollOtherReplicas(std::optional<int> watched_replica) {
   MutexLock lock(mutex_);
   const auto polls = scheduled_polls_;
   lock.unlock();
@@ -88,6 +109,9 @@ void ManifestPoller::PollOtherReplicas(int watched_replica) {
 void ManifestPoller::ScheduleWatch(Duration delay, bool bypass_cache) {
   fetcher_.Schedule(delay, [this, bypass_cache] {
     SchedulePollsOfNewReplicas(Duration(0));
+    // The scheduled polls may be due after several of the new lifetimes.
+    if (const Duration lifetime = GetLifetime(); watched_lifetime_.exchange(lifetime) > lifetime)
+      PollOtherReplicas(std::nullopt);
     const SourceSelector& sources = fetcher_.sources();
     const uint64_t revision = tracker_.GetRevision().number;
     ManifestRequest request{.replica = sources.RankReplicas().front(),
@@ -151,7 +175,12 @@ void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outc
         rejections_.Increment();
         errors_.AddWarning(std::string(GetMessage(status)));
       }
-      on_done({.is_trusted = status.ok(), .was_rejected = !status.ok(), .age = manifest.age});
+      on_done({.is_trusted = status.ok(),
+               .was_rejected = !status.ok(),
+               .age = manifest.age,
+               .may_be_frozen = fetcher_.sources().proxy_count() > 0 &&
+                                !manifest.is_from_zenith_proxy &&
+                                !manifest.evidence.timestamp.empty()});
     });
   });
 }

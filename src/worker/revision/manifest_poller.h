@@ -33,6 +33,8 @@ class ManifestPoller {
     bool is_trusted = false;
     bool was_rejected = false;  // A manifest arrived, but did not verify or could not be adopted.
     Duration age{0};
+    // It has a timestamp, and may come from a cache that judges its age by the wall clock.
+    bool may_be_frozen = false;
   };
 
   struct ScheduledPoll {
@@ -43,7 +45,8 @@ class ManifestPoller {
   void SchedulePollsOfNewReplicas(Duration delay);
   void ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache);
   void StartReplicaPoll(ScheduledPoll& poll);  // Does nothing if `poll` has started.
-  void PollOtherReplicas(int watched_replica);
+  void PollOtherReplicas(std::optional<int> watched_replica);
+  bool IsBypassDue(int replica);
   void ScheduleWatch(Duration delay, bool bypass_cache);
   void Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done);
   // For a static web server, whose manifest responses carry no timestamp.
@@ -62,6 +65,10 @@ class ManifestPoller {
   std::map<int, std::shared_ptr<ScheduledPoll>> scheduled_polls_
       ABSL_GUARDED_BY(mutex_);                                                 // By replica.
   std::map<int, MonotonicTime> next_timestamp_times_ ABSL_GUARDED_BY(mutex_);  // By replica.
+  // By replica: the cache bypasses since the origin's timestamp stopped advancing, and the last
+  // one.
+  std::map<int, std::pair<int, MonotonicTime>> bypasses_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<Duration> watched_lifetime_{};  // When the watch last started a poll.
   // Separate from the fetcher, which would demote a replica that lacks the timestamp file. Created
   // on demand, under `mutex_`.
   std::unique_ptr<HttpClient> timestamp_client_;

@@ -204,6 +204,8 @@ Status RevisionTracker::SaveManifest(const VerifiedManifest& manifest) {
                               manifest.manifest.revision, Quote(options_.cache_directory))};
   }
   FollowPublishedReplicas(manifest);
+  // After a power loss, the record must still lead to what was cached.
+  if (GetManifest() != nullptr && options_.tag.empty()) catalogs_.SyncObjects();
   Status status = trust_store_.Save(manifest);
   if (status.ok() && options_.floor != nullptr && options_.tag.empty())
     options_.floor->RecordRevision(manifest.manifest.revision, manifest);

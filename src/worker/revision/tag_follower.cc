@@ -102,8 +102,10 @@ Status TagFollower::UpdateRoot() {
 Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revision) {
   FileSystem& file_system = tracker_.cache_file_system();
   ZENITH_RETURN_IF_ERROR(catalogs_.WaitForObject(revision.root).status());
-  if (const Revision followed = GetRevision(); IsResolved(followed))
+  if (const Revision followed = GetRevision(); IsResolved(followed)) {
     RenewCachedCatalogs(catalogs_, followed.root, revision.root);
+    catalogs_.SyncObjects();
+  }
   ZENITH_RETURN_IF_ERROR(OpenTrustStore().Save(*manifest));
   const std::string path = fmt::format("{}/{}", directory_, revision.number);
   ZENITH_RETURN_IF_ERROR(file_system.OpenFile(path, OpenMode::kReadWrite).status());

@@ -1,0 +1,32 @@
+# Z87: A lowered lifetime, or a clock step on a cache's host, freezes mounts
+
+## Found
+
+A model found it with `shorter_lifetime_keeps_poll_interval` (freshness) and `cache_clock_step_freezes_site` (sites).
+
+## Symptom
+
+Mounts did not adopt a revision that a reachable replica served.
+
+## Cause
+
+A poll that was scheduled under the old lifetime stayed scheduled. And a cache was bypassed only if it reported a high `Age`, which it does
+not after its clock has gone back.
+
+## Fix
+
+A shorter lifetime starts all scheduled polls. Behind another cache than Zenith's, a poll bypasses it once the origin's timestamp is half a
+lifetime old. Since an outage of the origin looks the same, the interval then doubles from 1 to 16 lifetimes.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+During an outage of the origin, each worker behind such a cache sends those requests to every replica. A replica that is a plain web server
+gets none, so a clock step still freezes its mounts. `backup_proxy_hides_current_replica` is not fixed by this.
+
+## Tests
+
+`test_polls_follow_a_lowered_lifetime` and `test_cache_that_never_expires_its_manifest_is_bypassed` fail without the fix. Both scripts pass.
