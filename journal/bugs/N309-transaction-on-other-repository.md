@@ -14,12 +14,13 @@ Only root keys were compared, and revisions by number.
 
 ## Fix
 
-The names must match too, and the mount's newest revision must have the publish time that the origin has recorded, which also rejects a
+The names must match too, and the revision that the mount shows must have the publish time that the origin has recorded, which also rejects a
 diverged copy.
 
 ## Failed attempts
 
-None.
+The first version paired the status's `publish_time` with `adopted_revision`, but it belongs to `revision`. That refused a mount with
+`--tag`, and any mount during a switch, which an intermittent test failure showed.
 
 ## Cost
 

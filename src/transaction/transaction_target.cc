@@ -115,7 +115,7 @@ Status CheckSameRepository(const DraftStore& store, const MountedPath& target,
                                    Quote(target.mount_point), head.repository_name);
   }
   // A copy of a repository has its name and keys, but other revisions under the same numbers.
-  const uint64_t revision = mount_status.value("adopted_revision", uint64_t{0});
+  const uint64_t revision = mount_status.value("revision", uint64_t{0});
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
   ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(revision));
   if (record
