@@ -329,6 +329,15 @@ def test_second_lzma_stream_is_not_dropped(cluster):
     assert read_files(cluster) == {"a": "content"}
 
 
+@pytest.mark.parametrize("compressor", ["bzip2", "xz", "zstd"])
+def test_truncated_header_of_a_further_stream_is_refused(cluster, compressor):
+    stream = subprocess.check_output([compressor], input=make_archive(make_file("a")))
+    for size in range(1, 16):
+        result = publish_archive(cluster, stream + stream[:size], expected_exit_code=1)
+        assert b"truncated" in result.stderr, size
+    publish_archive(cluster, stream + stream)
+
+
 def test_sparse_map_with_more_data_than_its_member_is_refused(cluster):
     records = {"GNU.sparse.size": "8192", "GNU.sparse.numblocks": "1", "GNU.sparse.map": "0,4096"}
     archive = make_archive(make_member("a", content="x" * 512, pax_headers=records))

@@ -9,9 +9,11 @@ import pytest
 
 from harness import Cluster, run_zenith
 from harness.browsing import describe_published_tree, run_reader_command
+from harness.processes import wait_until
 from harness.transactions import (  # noqa: F401 (fixtures)
     EXIT_CONFLICT, RELEASE, create_work_parent, get_resume_option, keep_work, make_command,
-    make_transaction, mount_release, read_published, run_command, run_transaction)
+    make_transaction, mount_release, read_published, run_command, run_transaction,
+    start_transaction)
 from harness.trees import write_tree
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change owners")
@@ -81,6 +83,7 @@ def test_work_in_a_replaced_release_is_a_conflict(cluster, release, tmp_path, me
     cluster.publish(RELEASE, "sw/v1", "--tag=base")
     option = keep_work(cluster, release, "cp lib/large lib/plugin")
     replace_release(cluster, release, write_tree(tmp_path / "next", NEXT_BUILD), method)
+    cluster.mounts[0].wait_for_revision(cluster.origin.get_revision())
     run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
     assert "plugin" not in list_published(cluster, "sw/v1/lib")
 
@@ -113,10 +116,10 @@ def test_changes_of_other_names_are_merged(cluster, release, theirs, expected_na
 def test_merge_without_changes_does_not_restore_its_directory(cluster, release, change):
     """The top entry of every uploaded tree is named `root` too."""
     cluster.publish(RELEASE, "sw/root")
-    option = keep_work(cluster, release.parent / "root", "true")
-    cluster.run_publisher_command(*change)
-    run_transaction(cluster, release.parent / "root", "true", *option,
-                    expected_exit_code=EXIT_CONFLICT)
+    with start_transaction(cluster, release.parent / "root", "true") as process:
+        cluster.run_publisher_command(*change)
+        errors = process.communicate("")[1]
+    assert process.returncode == EXIT_CONFLICT, errors
 
 
 @pytest.mark.parametrize(
@@ -235,6 +238,17 @@ def test_forced_rebase_drops_a_renamed_file_that_was_purged(cluster, release):
     assert read_published(cluster, "new") == "1\n" and list_published(cluster, "sw/v1/etc") == []
 
 
+def test_rebase_removes_copies_of_a_purged_file(cluster, release):
+    script = "cp -a lib new; ln new/large link; cat lib/large >bin/tool; echo CONFIG >etc/other"
+    option = keep_work(cluster, release, script)
+    for path in ("lib/large", "etc/config"):
+        cluster.run_publisher_command("purge", f"sw/v1/{path}")
+    errors = run_transaction(cluster, release, "test ! -e link", *option, "--rebase").stderr
+    assert '"/sw/v1/bin/tool", "/sw/v1/link", "/sw/v1/new/large", whose content was' in errors
+    names = [list_published(cluster, f"sw/v1/{name}") for name in ("bin", "new", "etc")]
+    assert names == [[], ["link"], ["other"]]
+
+
 def test_replaced_file_can_be_opened_after_its_lookup(cluster, release):
     program = ("import os; found = os.open('file', os.O_PATH); os.rename('next', 'file'); "
                "print(open(f'/proc/self/fd/{found}').read(), end='')")
@@ -251,6 +265,16 @@ def test_further_source_in_the_changed_directory_is_refused(cluster, release, tm
                                  expected_exit_code=1)
         assert "without the command's changes" in result.stderr
     assert cluster.origin.get_revision() == 1
+
+
+def test_mount_that_shows_an_earlier_revision_is_accepted(cluster, release):
+    cluster.run_publisher_command("tag", "old")
+    tagged_release = cluster.start_mount("--tag=old").path / "sw/v1"
+    time.sleep(1)  # Publish times have whole seconds.
+    revision = cluster.publish(NEXT_BUILD, "sw/v1")["revision"]
+    wait_until(lambda: cluster.mounts[1].get_status()["adopted_revision"] == revision)
+    run_transaction(cluster, tagged_release, "cp lib/large copy")
+    assert read_published(cluster, "copy") == "next\n"
 
 
 def test_mount_of_a_copy_of_the_repository_is_refused(cluster, release, tmp_path):

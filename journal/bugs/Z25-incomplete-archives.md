@@ -19,6 +19,9 @@ uudecode and RPM.
 A file with the magic number of a documented compression is an error if its start cannot be decoded. The reader checks the header blocks for
 a continuation, in the GNU and pax forms, and refuses a member with less data than its sparse map. Only compression filters are enabled.
 
+Concatenated bzip2 or lz4 streams that end in the header of a further one are refused too. zlib hides a single byte of a further gzip
+stream, and no reader can notice a cut exactly between two streams.
+
 ## Failed attempts
 
 The first version refused an empty file in gzip, for which libarchive's raw format finds no entry.

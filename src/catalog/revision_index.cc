@@ -174,6 +174,22 @@ StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
   return owner;
 }
 
+StatusOr<ObjectRef> RevisionIndex::GetReplacedObject(const Hash& hash) const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, FindEntry({kReplacedDirectory}));
+  std::optional<ObjectRef> object;
+  const auto visit = [&](const Entry& purge) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, reader_->LookUp(purge, hash.ToHex()));
+    if (file == nullptr || file->extents.empty()) return OkStatus();
+    if (const std::optional<BlockRef>& block = file->extents.front().block) object = block->pack;
+    return OkStatus();
+  };
+  if (replaced != nullptr) {
+    ZENITH_RETURN_IF_ERROR(VisitChildren(kReplacedDirectory, UINT64_MAX, visit));
+  }
+  if (object) return *object;
+  return FailedPreconditionError("the replaced object {} is not retained", hash);
+}
+
 StatusOr<std::optional<std::set<std::string>>> RevisionIndex::FindReplacedPathHashes(
     uint64_t revision) const {
   ZENITH_ASSIGN_OR_RETURN(

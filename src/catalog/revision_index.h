@@ -49,6 +49,8 @@ class RevisionIndex {
   // Returns the publisher that set the existing tag `name` last, or "" if that is unknown. Earlier
   // releases stored no owner, so the records up to `last_revision` stand in for an absent one.
   StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
+  // Returns an object of RetainReplacedObjects, or kFailedPrecondition if it is not retained.
+  StatusOr<ObjectRef> GetReplacedObject(const Hash& hash) const;
   // Returns nullopt unless SetReplacedPathHashes was called for `revision`.
   StatusOr<std::optional<std::set<std::string>>> FindReplacedPathHashes(uint64_t revision) const;
 

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kFileBufferBytes = 256 * kKiB;
 constexpr size_t kPlainReadBytes = 32 * kKiB;  // Small, because only the headers are needed.
+constexpr size_t kFileTailBytes = 32;          // More than the header of a compressed stream.
 constexpr size_t kMinRetainedBytes = 4 * kMiB;
 
 }  // namespace
@@ -69,6 +70,9 @@ ssize_t ArchiveInput::ReadFile(archive* /*handle*/, void* input, const void** by
   const std::string_view message = gzerror(self.file_.get(), &error_code);
   if (error_code == Z_OK) {
     self.file_offset_ += size;
+    const size_t tail_size = std::min<size_t>(size, kFileTailBytes);
+    self.file_tail_.append(self.file_buffer_.data() + size - tail_size, tail_size);
+    self.file_tail_.erase(0, std::max(self.file_tail_.size(), kFileTailBytes) - kFileTailBytes);
     return size;
   }
   // zlib starts its messages with "<fd:N>: ".
@@ -86,14 +90,22 @@ bool ArchiveInput::HasVerifiedEnd() const {
   return gzdirect(file_.get()) == 0 || archive_filter_count(decompressor_.get()) > 1;
 }
 
-// Of all compressions, only lzma ends at the first of several concatenated streams.
+// libarchive ends at the first of several lzma streams, and takes the first bytes of a further
+// bzip2 or lz4 stream for trailing garbage if the input ends there.
 Status ArchiveInput::CheckForUnreadStream() {
   archive* handle = decompressor_.get();
-  if (archive_filter_code(handle, 0) != ARCHIVE_FILTER_LZMA) return OkStatus();
-  if (std::cmp_equal(archive_filter_bytes(handle, -1), file_offset_) && gzgetc(file_.get()) < 0) {
-    return OkStatus();
+  const int filter = archive_filter_code(handle, 0);
+  const uint64_t unread_size = file_offset_ - archive_filter_bytes(handle, -1);
+  if (filter == ARCHIVE_FILTER_LZMA && (unread_size > 0 || gzgetc(file_.get()) >= 0)) {
+    return MakeCorruptArchiveError("data follows its lzma stream");
   }
-  return MakeCorruptArchiveError("data follows its lzma stream");
+  if (unread_size == 0 || unread_size > file_tail_.size()) return OkStatus();
+  const char first_byte = file_tail_[file_tail_.size() - unread_size];
+  if ((filter == ARCHIVE_FILTER_BZIP2 && first_byte == 'B') ||
+      (filter == ARCHIVE_FILTER_LZ4 && first_byte == '\x04')) {
+    return MakeCorruptArchiveError("it ends in the header of a further stream");
+  }
+  return OkStatus();
 }
 
 StatusOr<std::string_view> ArchiveInput::ReadDecompressedBytes() {

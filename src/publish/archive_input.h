@@ -66,6 +66,7 @@ class ArchiveInput {
   std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
   std::string file_error_;
   uint64_t file_offset_ = 0;  // The bytes of file_ that the decompressor has received.
+  std::string file_tail_;     // The last few of them.
   std::unique_ptr<archive, int (*)(archive*)> decompressor_;
   bool is_empty_ = false;  // The decompressor has no stream to read.
   std::string window_;

@@ -55,8 +55,10 @@ std::string EncodeNode(const WorkNode& node) {
   return record.TakeBytes();
 }
 
+}  // namespace
+
 void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child,
-               std::optional<Timestamp> time = std::nullopt) {
+               std::optional<Timestamp> time) {
   if (WorkNode* base_child = directory.FindBaseChild(name)) {
     directory.displaced_children[name] = base_child;
   }
@@ -70,8 +72,6 @@ void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child,
     if (node != nullptr) node->ctime = *time;
   }
 }
-
-}  // namespace
 
 WorkNode* WorkNode::FindBaseChild(const std::string& name) const {
   for (const auto* candidates : {&displaced_children, &children}) {

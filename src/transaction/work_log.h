@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/byte_stream.h"
@@ -111,6 +112,10 @@ class WorkLog {
   uint64_t file_bytes_ = 0;
   std::map<uint64_t, WorkNode> nodes_;
 };
+
+// Sets or, with a null `child`, removes a name in memory only. See WorkLog::SetLinks for `time`.
+void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child,
+               std::optional<Timestamp> time = std::nullopt);
 
 // True if members of the group of `node` can read it, and other users cannot.
 bool IsPrivateToGroup(const WorkNode& node);

@@ -1,0 +1,86 @@
+#include "transaction/purged_copies.h"
+
+#include <map>
+#include <set>
+
+#include "base/logging.h"
+#include "catalog/revision_index.h"
+#include "catalog/tree_diff.h"
+#include "publish/path_sample.h"
+
+namespace zenith {
+namespace {
+
+using HashesBySize = std::map<uint64_t, std::set<Hash>>;
+
+// The index keeps the catalogs that a purge has replaced as long as their revision.
+StatusOr<HashesBySize> ListPurgedContent(const DraftStore& store, const TransactionBase& base) {
+  const TreeReader& reader = store.reader();
+  ZENITH_ASSIGN_OR_RETURN(
+      const auto index, RevisionIndex::Open(reader, store.origin().base_manifest().revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(base.revision));
+  ZENITH_ASSIGN_OR_RETURN(const Hash old_hash, Hash::FromHex(base.root_hash));
+  HashesBySize content;
+  if (record.root.hash == old_hash) return content;
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef old_catalog, index.GetReplacedObject(old_hash));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, reader.LoadRoot(old_catalog));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(record.root));
+  const auto visit = [&](const TreePath& /*path*/, const Entry* before, const Entry* after) {
+    if (after == nullptr && before->is_file()) content[before->size].insert(before->content_hash);
+    return true;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, old_root.get(), root.get(), visit));
+  return content;
+}
+
+StatusOr<bool> HasContentAmong(const std::string& path, const HashesBySize& content) {
+  ZENITH_ASSIGN_OR_RETURN(const FileInfo info, GetRealFileSystem().GetFileInfo(path));
+  const auto hashes = content.find(info.size);
+  if (hashes == content.end()) return false;
+  ZENITH_ASSIGN_OR_RETURN(const auto file, GetRealFileSystem().OpenFile(path, OpenMode::kRead));
+  Hasher hasher;
+  std::string buffer(std::min(info.size, kMiB), '\0');
+  for (uint64_t offset = 0; offset < info.size; offset += buffer.size()) {
+    ZENITH_ASSIGN_OR_RETURN(const size_t size, file->ReadAt(offset, buffer));
+    hasher.Update(std::string_view(buffer).substr(0, size));
+  }
+  return hashes->second.contains(hasher.Finish());
+}
+
+}  // namespace
+
+Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log) {
+  if (store.origin().base_manifest().purge_revision <= base.revision) return OkStatus();
+  const StatusOr<HashesBySize> content = ListPurgedContent(store, base);
+  if (absl::IsFailedPrecondition(content.status())) {
+    LogWarning("the work is older than a purge, and may hold a copy of the purged content: {}",
+               content.status());
+    return OkStatus();
+  }
+  ZENITH_RETURN_IF_ERROR(content.status());
+  PathSample removed_paths;
+  for (std::vector<std::pair<WorkNode*, std::string>> pending = {{&log.root(), ""}};
+       !pending.empty();) {
+    const auto [directory, directory_path] = std::move(pending.back());
+    pending.pop_back();
+    for (const auto& [name, child] : directory->children) {
+      if (child == nullptr) continue;
+      std::string path = fmt::format("{}/{}", directory_path, name);
+      if (!child->has_own_content) {
+        pending.emplace_back(child, std::move(path));
+        continue;
+      }
+      ZENITH_ASSIGN_OR_RETURN(const bool is_copy,
+                              HasContentAmong(log.GetContentPath(*child), *content));
+      if (!is_copy) continue;
+      removed_paths.AddPath(std::move(path));
+      LinkChild(*directory, name, nullptr);
+    }
+  }
+  if (removed_paths.GetCount() > 0) {
+    LogWarning("the rebase removes {}, whose content was purged", removed_paths.FormatPaths());
+  }
+  return OkStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,14 @@
+// A transaction that began before a purge could read the purged files, and may hold copies of them.
+#pragma once
+
+#include "publish/review/draft_store.h"
+#include "transaction/work_directory.h"
+
+namespace zenith {
+
+// Removes from `log`, in memory, each file with the content of one that a purge has taken out of
+// `base`, as the purge would have if the work had been published. Logs what it removes, or that it
+// cannot tell.
+Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log);
+
+}  // namespace zenith
