@@ -237,3 +237,50 @@ def test_mount_writes_through_no_link_in_its_cache(cluster, tmp_path, create_lin
             subprocess.run(["fusermount3", "-uz", mount.path], capture_output=True)
         assert result.returncode == 0 or path.name in result.stderr
         assert target.read_text() == "original", path
+
+
+def test_probe_reads_a_path_through_a_link_to_the_mount_point(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "app")
+    mount, link = cluster.start_mount(), tmp_path / "link"
+    link.symlink_to(mount.path)
+    for mount_point in (link, mount.path):
+        for path in (link / "app/file", mount.path / "app/file", "app/file", "/app/file"):
+            run_zenith("probe", mount_point, "--read", path)
+    run_zenith("probe", link, "--read", "/etc/passwd", expected_exit_code=1)
+
+
+def test_probe_waits_for_the_first_contact_after_a_reload(cluster):
+    cluster.start_origin()
+    mount = cluster.start_mount()
+    cluster.origin.send_signal(signal.SIGSTOP)
+    try:
+        run_zenith("reload", mount.path)
+        probe = subprocess.Popen([ZENITH_BINARY, "probe", mount.path, "--max-age", "1h"])
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            probe.wait(timeout=0.3)
+    finally:
+        cluster.origin.send_signal(signal.SIGCONT)
+    assert probe.wait() == 0
+
+
+def test_own_lookups_in_an_expired_revision_are_no_io_errors(cluster):
+    def publish_and_run_job(path, content):
+        revision = cluster.publish({"file": content}, path)["revision"]
+        mount.wait_for_revision(cluster.publish({"file": str(revision)}, "other")["revision"])
+        run_zenith("run", mount.path, "--revision", revision, "--",
+                   "cksum", mount.path / path / "file")
+
+    cluster.start_origin()
+    mount = cluster.start_mount("--cache-size", "64M")
+    publish_and_run_job("old", os.urandom(1 << 20))
+    # These evict its catalog from the disk cache, and each reload empties the daemon's memory.
+    for index in range(3):
+        publish_and_run_job(f"large{index}", os.urandom(80 << 20))
+        run_zenith("reload", mount.path)
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    # The mount then drops the unused trees, and first opens their cached files.
+    for index in range(45):
+        publish_and_run_job("nightly", str(index))
+    run_zenith("probe", mount.path)
+    assert mount.get_status()["io_errors"] == 0

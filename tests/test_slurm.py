@@ -124,10 +124,8 @@ def test_nodes_agree_although_they_list_a_mount_under_different_paths(nodes):
     first.run("umount /mnt/sw; mount --bind /mnt/alias /mnt/sw")
     assert first.run("zenith pins") != second.run("zenith pins")
     second.run("umount /mnt/alias")
-    login.write_script("job", f"wait_for_publish; srun {READ} >job.out")
-    job = login.start("$AS_USER sbatch --quiet --wait -N2 ./job")
-    publish_and_read_output(job, first, second)
-    assert login.run("cat job.out") == "one one"
+    job = start_allocation(login, "-N2", f"srun -N1 -w first {READ}; wait_for_publish; srun {READ}")
+    assert publish_and_read_output(job, first, second) == ["one"] * 3
 
 
 @pytest.mark.parametrize("late_step", ["srun", "env -i /usr/bin/srun --jobid=$SLURM_JOB_ID"],

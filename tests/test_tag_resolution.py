@@ -45,6 +45,18 @@ def test_cached_tag_resolves_offline_with_a_warning_after_a_later_publish(cluste
     assert "cannot resolve tag" in run_tagged_job(mount, "other", expected_exit_code=1).stderr
 
 
+def test_adopted_revision_resolves_offline_after_a_later_publish(cluster):
+    cluster.start_origin()
+    revision = cluster.publish({"file": "cached"}, "app")["revision"]
+    mount = cluster.start_mount()
+    assert (mount.path / "app/file").read_text() == "cached"
+    mount.wait_for_revision(cluster.publish({"file": "later"}, "other")["revision"])
+    cluster.origin.stop()
+    job = run_zenith("run", mount.path, "--revision", revision, "--",
+                     "cat", mount.path / "app/file")
+    assert job.stdout == "cached"
+
+
 def test_mistyped_names_share_their_requests(cluster):
     with FaultRelay(cluster.start_origin().port) as relay:
         publish_tagged(cluster, "tagged")

@@ -111,7 +111,9 @@ void MountServer::DropExcessInodes() {
     return status.ok() ? status : context_.channel().PruneInodes(context_.table().ListInodes());
   };
   const StatusOr<FileDescriptor> root = OpenMount();
-  const Status status = root.ok() ? RunWithFilesHeld(*root, paths, drop_inodes) : drop_inodes();
+  const Status status =
+      root.ok() ? RunWithFilesHeld(*root, paths, dispatcher_.file_holder_pid(), drop_inodes)
+                : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   inode_limit_.RecordDrop(context_.table().GetWeightedNodeCount(), GetMonotonicTime());
 }

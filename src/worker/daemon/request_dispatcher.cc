@@ -77,8 +77,13 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
   return pinned_trees_.HandleFailedAttempt(request, node, call, status);
 }
 
+bool RequestDispatcher::IsOwnRequest(const Request& request) const {
+  const auto pid = static_cast<pid_t>(request.header().pid);
+  return (pid != 0 && pid == file_holder_pid_) || context_.preloader().IsOwnRequest(request);
+}
+
 bool RequestDispatcher::IsPinnedRequest(const Request& request) {
-  if (context_.preloader().IsOwnRequest(request)) return false;
+  if (IsOwnRequest(request)) return false;
   const Node node = GetNode(request);
   if (!node.is_live() || node.kind != NodeKind::kFile) return !node.is_live();
   // The trees share the inode of an unchanged file, so the requester's mounts decide.
@@ -86,7 +91,7 @@ bool RequestDispatcher::IsPinnedRequest(const Request& request) {
 }
 
 std::optional<std::string> RequestDispatcher::GetJobPath(const Request& request) {
-  if (context_.preloader().IsOwnRequest(request)) return std::nullopt;
+  if (IsOwnRequest(request)) return std::nullopt;
   const std::string path = GetNode(request).path;
   return "/" + (request.header().opcode == FUSE_LOOKUP ? JoinPath(path, request.GetName()) : path);
 }

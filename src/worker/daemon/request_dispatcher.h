@@ -27,8 +27,11 @@ class RequestDispatcher final : public RequestHandler {
   bool IsUrgentRequest(const Request& request) override { return IsPinningRequest(request); }
   std::optional<std::string> GetJobPath(const Request& request) override;
   void FailRequest(const Request& request, const Status& error) override;
+  // For RunWithFilesHeld, whose requests are no job's.
+  std::atomic<pid_t>& file_holder_pid() { return file_holder_pid_; }
 
  private:
+  bool IsOwnRequest(const Request& request) const;
   Node GetNode(const Request& request) const;
   // Returns false if `request` needs its node.
   bool HandleWithoutNode(const Request& request);
@@ -47,6 +50,7 @@ class RequestDispatcher final : public RequestHandler {
   ControlServer& control_;
   const std::function<void()> check_inode_count_;
   DirectoryLister lister_;
+  std::atomic<pid_t> file_holder_pid_ = 0;
 };
 
 }  // namespace zenith

@@ -30,6 +30,16 @@ Status ReadFirstBytes(const std::string& path) {
   return ErrnoError(errno, fmt::format("read {}", Quote(path)));
 }
 
+// Returns `path` if it leads through `mount_point` under any name, and else its path in the mount.
+std::string ResolveProbePath(const std::string& mount_point, const std::filesystem::path& path) {
+  std::error_code error;
+  for (auto parent = path.parent_path(); parent.is_absolute() && parent.has_relative_path();
+       parent = parent.parent_path()) {
+    if (std::filesystem::equivalent(parent, mount_point, error)) return path;
+  }
+  return mount_point + "/" + path.string();
+}
+
 Duration GetDuration(const nlohmann::json& status, const char* key) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double>(status.value(key, 0.0)));
 }
@@ -63,19 +73,21 @@ StatusOr<std::string> RunChecks(const ProbeOptions& options) {
   StatusOr<nlohmann::json> status = FetchMountStatus(options.mount_point);
   ZENITH_RETURN_IF_ERROR(status.status());
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
-  std::error_code error;
-  const std::string prefix = std::filesystem::weakly_canonical(options.mount_point, error) / "";
   for (const std::string& path : options.paths)
-    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(path.starts_with(prefix) ? path : prefix + path));
-  const auto has_no_problem = [&] {
+    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(ResolveProbePath(options.mount_point, path)));
+  // After a reload, the age is unknown until the first replica has answered.
+  const bool awaits_contact = options.max_age > Duration::zero() &&
+                              !status->value("manifest_age_seconds", nlohmann::json()).is_number();
+  const auto is_settled = [&] {
     status = FetchMountStatus(options.mount_point);
-    return !status.ok() || status->value("problem", "").empty();
+    return !status.ok() || (status->value("problem", "").empty() &&
+                            (!awaits_contact || CheckAge(*status, options.max_age).ok()));
   };
-  if (!PollUntil(has_no_problem, std::min<Duration>(kRecoveryTimeout, options.timeout / 2),
-                 kRecoveryTimeout / 30)) {
-    return UnavailableError("{}", status->value("problem", ""));
-  }
+  PollUntil(is_settled, std::min<Duration>(kRecoveryTimeout, options.timeout / 2),
+            kRecoveryTimeout / 30);
   ZENITH_RETURN_IF_ERROR(status.status());
+  if (const std::string problem = status->value("problem", ""); !problem.empty())
+    return UnavailableError("{}", problem);
   const uint64_t revision = status->value("revision", uint64_t{0});
   if (status->value("voided", false)) {
     return FailedPreconditionError("a key revocation has voided revision {}", revision);

@@ -41,6 +41,16 @@ StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number,
       offline_manifest_ == manifest && offline_revisions_.contains(number)) {
     return offline_revisions_[number];
   }
+  // The index also tells whether the revision has expired, so the log serves only without it.
+  const auto has_index = [&] {
+    return IsConclusive(
+        LookUpRevision(catalogs_.prefetching_reader(), manifest->manifest, number).status());
+  };
+  if (const std::optional<Revision> logged =
+          tracker_.revision_log().FindRevision(*manifest, number);
+      logged && !PollUntil(has_index, kOfflineIndexTimeout, std::chrono::milliseconds(1))) {
+    return *logged;
+  }
   ZENITH_ASSIGN_OR_RETURN(const Revision revision,
                           LookUpRevision(catalogs_.blocking_reader(), manifest->manifest, number));
   tracker_.revision_log().AddLookedUpRevision(revision, manifest);

@@ -45,6 +45,19 @@ std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted
   return revisions;
 }
 
+std::optional<Revision> RevisionLog::FindRevision(const VerifiedManifest& adopted,
+                                                  uint64_t number) const {
+  const MutexLock lock(mutex_);
+  for (const auto& [slot, record] : records_by_slot_) {
+    if (record.revision.number == number &&
+        record.manifest->manifest.purge_revision == adopted.manifest.purge_revision &&
+        CompareManifests(adopted, *record.manifest) != ManifestOrder::kVoidsCurrent) {
+      return record.revision;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<std::shared_ptr<const VerifiedManifest>> RevisionLog::ListPurgeManifests(
     const VerifiedManifest& adopted) const {
   std::vector<std::shared_ptr<const VerifiedManifest>> manifests;

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/file_system.h"
@@ -43,6 +44,9 @@ class RevisionLog {
   }
   // Omits the records that the key list of `adopted` voids.
   std::vector<Revision> ListRevisions(const VerifiedManifest& adopted) const;
+  // Returns nullopt unless a record has the root that the index of `adopted` would give `number`: a
+  // later purge may have changed it.
+  std::optional<Revision> FindRevision(const VerifiedManifest& adopted, uint64_t number) const;
   // Returns one manifest for each purge list in those records.
   std::vector<std::shared_ptr<const VerifiedManifest>> ListPurgeManifests(
       const VerifiedManifest& adopted) const;

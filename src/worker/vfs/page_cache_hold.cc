@@ -31,7 +31,7 @@ std::vector<std::string> ListFilesToHold(const InodeTable& table, size_t max_cou
 }
 
 Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std::string>& paths,
-                        absl::FunctionRef<Status()> function) {
+                        std::atomic<pid_t>& holder_pid, absl::FunctionRef<Status()> function) {
   const auto hold_files = [&] {
     RaiseFileDescriptorLimit();
     for (const std::string& path : paths)
@@ -39,6 +39,7 @@ Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std:
     return raise(SIGSTOP);
   };
   ZENITH_ASSIGN_OR_RETURN(const pid_t pid, StartChildProcess(mount_root.get(), hold_files));
+  holder_pid = pid;
   const auto has_stopped = [pid] {
     siginfo_t event = {};
     return waitid(P_PID, pid, &event, WSTOPPED | WEXITED | WNOHANG | WNOWAIT) != 0 ||
@@ -48,6 +49,7 @@ Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std:
   Status status = function();
   kill(pid, SIGKILL);
   WaitForProcess(pid).IgnoreError();
+  holder_pid = 0;
   return status;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ std::vector<std::string> ListFilesToHold(const InodeTable& table, size_t max_cou
 // Calls `function` while the files at `paths` under `mount_root` are open, so that DropUnusedInodes
 // leaves their inodes and pages. Skips the files that it cannot open. A child process holds them,
 // because a thread that waits for its own mount would keep a killed daemon from exiting.
+// `holder_pid` is its ID while it exists, and 0 afterwards.
 Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std::string>& paths,
-                        absl::FunctionRef<Status()> function);
+                        std::atomic<pid_t>& holder_pid, absl::FunctionRef<Status()> function);
 
 }  // namespace zenith
