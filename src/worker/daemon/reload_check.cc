@@ -1,10 +1,14 @@
 #include "worker/daemon/reload_check.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <filesystem>
 
+#include "base/process.h"
 #include "fetch/latest_manifest.h"
+#include "worker/daemon/process_handle.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/index_lookup.h"
 #include "worker/revision/trust_store.h"
@@ -36,6 +40,26 @@ Status CheckRepository(const ClientOptions& options, const MountInputs& current)
   return MakeFixedOptionError(is_known ? "the repository in --trust" : "--trust or --cache");
 }
 
+// A daemon that waits for a hung disk cannot exit, and its successor may not start beside it. A
+// failed write does not matter. The write runs in a child, because it may be unkillable.
+Status CheckCacheDiskResponds(const std::string& cache_directory) {
+  constexpr std::chrono::seconds kWriteTimeout{20};
+  const pid_t pid = fork();
+  if (pid < 0) return ErrnoError(errno, "fork");
+  if (pid == 0) {
+    close_range(STDIN_FILENO, ~0U, 0);
+    const auto file = MakeCacheFileSystem(cache_directory)
+                          ->OpenFile(cache_directory + "/write-check", OpenMode::kReadWrite);
+    if (file.ok() && (*file)->WriteAt(0, "\n").ok()) (*file)->Sync().IgnoreError();
+    _exit(EXIT_SUCCESS);
+  }
+  if (!ProcessHandle(pid).WaitForExit(kWriteTimeout)) {
+    return DeadlineExceededError("a write to the cache {} has not completed in {} s",
+                                 Quote(cache_directory), kWriteTimeout.count());
+  }
+  return WaitForProcess(pid).status();
+}
+
 Status CheckSources(const ClientOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options.fetch));
   ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest latest,
@@ -63,8 +87,10 @@ Status CheckReload(const ClientOptions& client, const VariantLinks& variants,
   if (variants.ComputeDigest() != state.variant_digest) return MakeFixedOptionError("--variant");
   const MountInputs& current = handover.inputs;
   ZENITH_RETURN_IF_ERROR(CheckRepository(client, current));
+  if (!handover.is_trial) return OkStatus();
+  ZENITH_RETURN_IF_ERROR(CheckCacheDiskResponds(client.cache_directory));
   // Unchanged sources need not answer, so that an upgrade works during an outage.
-  if (!handover.is_trial || current.source_digest.empty() ||
+  if (current.source_digest.empty() ||
       current.source_digest == DescribeInputs(client).source_digest) {
     return OkStatus();
   }

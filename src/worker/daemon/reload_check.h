@@ -11,8 +11,9 @@ namespace zenith {
 MountInputs DescribeInputs(const ClientOptions& options);
 
 // Fails if `client` or `variants` would change the repository, the cache or the variant symlinks of
-// the mount that `handover` and `state` describe. In a trial, it also fails if changed sources or a
-// changed tag do not work; it then drops the privileges of the process to `identity`.
+// the mount that `handover` and `state` describe. In a trial, it also fails if the cache disk
+// hangs, or changed sources or a changed tag do not work; it may then drop the privileges of the
+// process to `identity`.
 Status CheckReload(const ClientOptions& client, const VariantLinks& variants,
                    const Identity& identity, const Handover& handover, const SharedState& state);
 

@@ -1,7 +1,10 @@
-"""`zenith prefetch` succeeds only if the disk cache holds the release."""
+"""`zenith prefetch` and `zenith reload` while a worker's cache disk is slow or hangs."""
 
 import random
 import subprocess
+import tempfile
+import time
+from pathlib import Path
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
 
@@ -30,3 +33,22 @@ def test_prefetch_loses_no_block_to_a_slow_cache_disk(cluster, tmp_path):
     mount.start()
     for name, content in files.items():
         assert (mount.path / "app" / name).read_bytes() == content
+
+
+def test_reload_leaves_the_daemon_running_while_the_cache_disk_hangs(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "app")
+    mount = cluster.start_mount()
+    # Another device than that of the log.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as cache_directory:
+        mount.arguments[mount.arguments.index("--cache") + 1] = cache_directory
+        faults = restart_with_host_faults(mount, tmp_path)
+        with faults.hang_disk("node", Path(cache_directory)):
+            command = subprocess.Popen([ZENITH_BINARY, "reload", mount.path])
+            wait_until(lambda: "reloading from" in mount.read_log())
+            time.sleep(1)  # The trial has begun.
+            reader = ["timeout", "--signal=KILL", "60", "cat", mount.path / "app/file"]
+            assert subprocess.run(reader, capture_output=True).stdout == b"content"
+        command.wait()
+        run_zenith("reload", mount.path)
+        mount.stop()
