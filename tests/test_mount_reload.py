@@ -150,3 +150,14 @@ def test_daemon_is_replaced_although_its_cache_has_become_read_only(cluster, mou
         assert (mount.path / "app/file").read_text() == "first"
     finally:
         subprocess.run(["umount", "--lazy", options["cache"]], check=True)
+
+
+def test_reload_checks_a_tag_through_the_published_replicas(cluster, options):
+    retired, successor = cluster.start_replica(), cluster.start_replica()
+    run_zenith("replicas", "change", cluster.origin.url, "--add", successor.url,
+               "--key", cluster.keys / "root.key")
+    revision = cluster.publish({"file": "tagged"}, "app", "--tag", "production")["revision"]
+    mount = cluster.start_mount(sources=[retired])
+    mount.wait_for_revision(revision)
+    retired.stop()
+    run_zenith("reload", mount.path, "--set=tag=production")

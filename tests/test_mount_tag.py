@@ -96,11 +96,10 @@ def test_manual_mount_skips_a_revision_that_the_tag_left_before_the_switch(clust
 
 def test_tag_of_a_reload_does_not_move_the_mount_back(cluster):
     mount = cluster.start_mount()
-    run_zenith("reload", mount.path, "--set=tag=absent", expected_exit_code=1)
-    assert "no tag" in mount.read_log() and mount.get_status()["tag"] == ""
-    run_zenith("reload", mount.path, "--set=tag=production")
-    wait_until(lambda: "never goes back from 3" in mount.get_status()["problem"])
-    assert_revision(mount, 3, is_withdrawn=True)
+    for tag, cause in (("absent", "no tag"), ("production", "never goes back from 3")):
+        run_zenith("reload", mount.path, f"--set=tag={tag}", expected_exit_code=1)
+        assert cause in mount.read_log() and mount.get_status()["tag"] == ""
+        assert_revision(mount, 3)
 
 
 def test_tag_in_fstab_options_or_configuration_file_must_exist(cluster, tmp_path):
@@ -149,3 +148,17 @@ def test_mount_that_lost_its_cache_does_not_start_on_a_lagging_mirror(cluster):
         erase_cache(mount)
         os.unlink(assert_mount_is_refused(mount, 4).split('"')[-2])
         assert_revision(mount.start(), 3)
+
+
+def test_intact_cache_mounts_offline_although_another_worker_has_raised_the_record(cluster):
+    """Workers with one home directory and host name share the record outside their caches."""
+    mount = cluster.start_mount()
+    assert_revision(mount, 3)
+    mount.stop()
+    own_cache = mount.cache_directory.rename(cluster.directory / "own-cache")
+    cluster.publish({"file": "4"}, "app")
+    assert_revision(mount.start(), 4)
+    erase_cache(mount)
+    own_cache.rename(mount.cache_directory)
+    cluster.origin.stop()
+    assert_revision(mount.start(), 3)

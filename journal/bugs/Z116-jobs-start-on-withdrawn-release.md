@@ -31,8 +31,9 @@ Letting jobs follow the tag back was rejected, because it breaks the promise of 
 ## Cost
 
 Moving a tag back stops new jobs, and drains the Slurm nodes that get one, on every worker that follows it, until the tag advances.
+A drained node must then be resumed by hand.
 
 ## Tests
 
 `test_mount_keeps_its_revision_and_is_unhealthy_until_the_tag_advances`, which asserted the warning and now fails without the fix, and
-`test_batch_job_is_refused_on_a_withdrawn_revision_but_a_later_step_is_not`.
+tests/test_withdrawn_revision.py.

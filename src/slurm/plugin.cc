@@ -173,7 +173,9 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   std::string output;
   step.job_id = GetNumberItem(spank, kSpankItemJobId);
   std::vector<const char*> command = {zenith_path, "pins"};
-  if (!IsBatchStep(spank) && GetInheritedRecord(spank)) command.push_back("--running-job");
+  if (!IsBatchStep(spank) &&
+      (GetInheritedRecord(spank) || GetNodeRecordSource(step.job_id) != RecordSource::kThisStep))
+    command.push_back("--running-job");
   if (!RunCommand(command, {}, output)) {
     const size_t cause_index = output.find(kUnfitNodeMessage);
     if (cause_index != std::string::npos && DrainNode("zenith: " + output.substr(cause_index)) &&

@@ -8,6 +8,7 @@
 
 #include "base/process.h"
 #include "fetch/latest_manifest.h"
+#include "fetch/published_replica_store.h"
 #include "worker/daemon/process_handle.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/index_lookup.h"
@@ -60,13 +61,22 @@ Status CheckCacheDiskResponds(const std::string& cache_directory) {
   return WaitForProcess(pid).status();
 }
 
-Status CheckSources(const ClientOptions& options) {
+Status CheckSources(const ClientOptions& options, const Identity& identity, uint64_t live_number) {
+  const auto file_system = MakeCacheFileSystem(options.cache_directory);
+  PublishedReplicaStore published(*file_system, options.cache_directory + "/trust",
+                                  options.trusted_root);
+  if (options.follows_published_replicas) published.Load();
+  ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options.fetch));
+  fetcher->sources().SetPublishedReplicas(published.replicas());
   ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest latest,
                           FetchLatestManifest(*fetcher, options.trusted_root));
   if (options.tag.empty()) return OkStatus();
   const TreeReader reader([&](const ObjectRef& object) { return fetcher->GetObject(object); });
-  return LookUpTag(reader, latest.manifest, options.tag).status();
+  ZENITH_ASSIGN_OR_RETURN(const Revision tagged, LookUpTag(reader, latest.manifest, options.tag));
+  if (tagged.number >= live_number) return OkStatus();
+  return FailedPreconditionError("the tag names revision {}, and a mount never goes back from {}",
+                                 tagged.number, live_number);
 }
 
 }  // namespace
@@ -94,8 +104,8 @@ Status CheckReload(const ClientOptions& client, const VariantLinks& variants,
       current.source_digest == DescribeInputs(client).source_digest) {
     return OkStatus();
   }
-  ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
-  return AddContext(CheckSources(client), "the new URL, proxy or tag does not work");
+  return AddContext(CheckSources(client, identity, state.nodes.GetLiveRevision().number),
+                    "the new URL, proxy or tag does not work");
 }
 
 }  // namespace zenith

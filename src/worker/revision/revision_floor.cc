@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,9 +43,11 @@ StatusOr<std::string> FindStateDirectory() {
 StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory());
   const auto cache_path = (std::filesystem::path(options.cache_directory) / "").lexically_normal();
+  utsname host = {};  // Machines may share the directory.
+  uname(&host);
   const std::string path =
       fmt::format("{}/{}", directory,
-                  ComputeHash(fmt::format("{} {} {}", Quote(cache_path.string()),
+                  ComputeHash(fmt::format("{} {} {} {}", host.nodename, Quote(cache_path.string()),
                                           options.trusted_root.ToHex(), options.tag)));
   const auto file_system = MakeConfinedFileSystem(directory);
   StatusOr<FileDescriptor> file = file_system->OpenDescriptor(path, O_RDWR, 0);

@@ -15,8 +15,8 @@ namespace zenith {
 // share it. Calls must not overlap.
 class RevisionFloor {
  public:
-  // Opens the record for the cache directory, root key and tag of `options`. Needs the privileges
-  // of the mount's owner, which the other methods do not.
+  // Opens the record for this host and the cache directory, root key and tag of `options`. Needs
+  // the privileges of the mount's owner, which the other methods do not.
   static StatusOr<std::unique_ptr<RevisionFloor>> Open(const ClientOptions& options);
 
   // Fails if `number` is below the record, unless the key list of `adopted` voids that.
