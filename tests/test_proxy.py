@@ -3,11 +3,13 @@
 import concurrent.futures
 import random
 import signal
+import time
 
 import pytest
 
 from harness import describe_tree, run_zenith, wait_until, write_tree
 from harness.counting_server import CountingServer
+from harness.fault_relay import FaultRelay
 from harness.peers import start_introduced_mount
 from harness.repositories import get_status
 
@@ -153,3 +155,13 @@ def test_peers_carry_the_bytes_and_their_failure_is_harmless(cluster, expected):
     for index, mount in enumerate([*holders, *mounts]):
         mount.send_signal(signal.SIGSTOP if index % 2 else signal.SIGKILL)
     assert read_concurrently([last_mount]) == [expected]
+
+
+def test_the_proxy_follows_an_upstream_that_answers_after_the_fetch_timeout(cluster):
+    origin = cluster.start_origin()
+    revision = cluster.publish({"file": "content"}, "/release")["revision"]
+    with FaultRelay(origin.port) as relay:
+        relay.rewrite = lambda path, *reply: time.sleep(6) or reply
+        proxy = cluster.start_proxy(allowed=[relay])
+        wait_until(lambda: any(upstream["revision"] == revision
+                               for upstream in get_status(proxy)["upstreams"]), timeout=60)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import subprocess
+import urllib.request
 
 import pytest
 
@@ -217,3 +218,37 @@ def test_purge_whose_reply_is_lost_reports_an_unknown_outcome(cluster):
         result = run_zenith("purge", relay.url, "app/etc/licence", "--retry-timeout=0",
                             "--key", cluster.publisher_key, expected_exit_code=None)
     assert result.returncode == 3 or "may or may not be committed" in result.stderr
+
+
+def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp_path):
+    origin = cluster.start_origin()
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    [(pack, _)] = list_copies(origin.directory, SECRET)
+    with FaultRelay(origin.port) as relay:
+        replica = cluster.start_replica(upstreams=[relay])
+        replica.wait_for_revision(1)
+        relay.is_cut = True
+        proxy = cluster.start_proxy()
+        purge(cluster, *expire_secret(cluster, source), "--timeout=2m")
+        opener = urllib.request.build_opener()
+        request = urllib.request.Request(f"{replica.url}/{pack.relative_to(origin.directory)}")
+        request.set_proxy(f"127.0.0.1:{proxy.port}", "http")
+        opener.open(request).read()
+        assert list_copies(proxy.directory, SECRET)
+        relay.is_cut = False
+        wait_until(lambda: not list_copies(proxy.directory, SECRET), "the second erasure")
+
+
+def test_tag_mount_reads_cached_neighbours_of_a_purged_file_in_an_outage(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app", "--tag", "production")
+    mount = cluster.start_mount("--tag", "production", "--no-prefetch", "--timeout=1s")
+    assert read_files(mount.path / "app") == RELEASE
+    purge(cluster, "app/etc/licence")
+    wait_until(lambda: mount.get_status()["adopted_revision"] == origin.get_revision())
+    for _ in range(2):
+        mount.restart()
+        assert not (mount.path / "app/etc/licence").exists()
+    origin.stop()
+    assert read_files(mount.path / "app") == KEPT_FILES

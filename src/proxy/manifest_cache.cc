@@ -66,6 +66,8 @@ struct ManifestCache::Upstream {
 
   void RecordLatency(const StatusOr<HttpClientResponse>& result) {
     if (!result.ok()) return;
+    if (2 * result->time_to_first_byte < kManifestFetchTimeout)
+      poll_timeout = kManifestFetchTimeout;
     latency = std::min<Duration>(latency.value_or(Duration::max()), result->time_to_first_byte);
   }
 
@@ -108,6 +110,8 @@ struct ManifestCache::Upstream {
 
   bool is_polling = false;    // A poll is in progress or scheduled.
   Duration poll_interval{0};  // Grows while the upstream answers long polls at once.
+  seconds poll_timeout = kManifestFetchTimeout;
+  bool is_poll_plain = false;  // The poll in progress is no long poll.
   std::shared_ptr<HttpCall> poll_call;
   std::map<uint64_t, Waiter> long_polls;  // Of workers, by serial number.
 };
@@ -221,6 +225,10 @@ void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
                                         StatusOr<HttpClientResponse> result) {
     const MutexLock lock(mutex_);
     upstream->is_fetching = upstream->needs_fetch = false;
+    // A plain poll with a raised timeout may hang on a dead connection.
+    if (result.ok() && upstream->is_poll_plain && upstream->poll_timeout > kManifestFetchTimeout) {
+      upstream->poll_call->Cancel();
+    }
     upstream->RecordLatency(result);
     RecordResult(upstream, start_time, std::move(result));
     for (const Waiter& waiter : std::exchange(upstream->fetch_waiters, {}))
@@ -246,9 +254,10 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
   upstream->is_polling = true;
   HttpClientRequest request{.url = upstream->url + std::string(kManifestUrlPath),
                             .max_response_bytes = kMaxManifestBytes,
-                            .total_timeout = kManifestFetchTimeout};
+                            .total_timeout = upstream->poll_timeout};
   const std::optional<uint64_t> old_revision =
       upstream->last_result.ok() ? upstream->copy->revision : std::nullopt;
+  upstream->is_poll_plain = !old_revision;
   if (old_revision) {
     const LongPoll poll{*old_revision,
                         std::clamp(upstream->copy->lifetime / 2, kMinPollInterval, kMaxPollWait)};
@@ -258,7 +267,13 @@ void ManifestCache::StartPoll(const UpstreamPointer& upstream) {
   const auto handle_result = [this, upstream, old_revision, start_time = GetMonotonicTime()](
                                  StatusOr<HttpClientResponse> result) {
     const MutexLock lock(mutex_);
+    upstream->is_poll_plain = false;
     if (!old_revision) upstream->RecordLatency(result);
+    // A long poll that times out more likely met a dead connection than a slow upstream.
+    if (!old_revision && !result.ok() &&
+        GetMonotonicTime() - start_time >= upstream->poll_timeout) {
+      upstream->poll_timeout = std::min(2 * upstream->poll_timeout, kMaxPollTimeout);
+    }
     // The result of a plain request is obsolete if a fetch has succeeded since its start.
     const bool is_obsolete =
         absl::IsCancelled(result.status()) ||

@@ -320,7 +320,8 @@ class SiteProxy final : public Proxy {
 StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
                                                        .max_bytes = options.cache_bytes,
-                                                       .max_entries = 14'000'000}));
+                                                       .max_entries = 14'000'000,
+                                                       .checks_residency = true}));
   const auto directory = std::make_shared<ReplicaDirectory>(options);
   const auto check_redirect = [directory](const Url& target) {
     if (directory->MayRedirectTo(target)) return OkStatus();

@@ -1,5 +1,6 @@
 #include "proxy/purge_follower.h"
 
+#include "base/bounded_json.h"
 #include "base/logging.h"
 #include "catalog/purge_list.h"
 #include "format/trust.h"
@@ -9,6 +10,7 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRetryDelay = std::chrono::seconds(2);
+constexpr std::chrono::seconds kStatusTimeout{5};
 constexpr uint64_t kMaxRecordBytes = kMiB;
 
 }  // namespace
@@ -17,6 +19,28 @@ uint64_t PurgeFollower::GetCompletedRevision(const std::string& upstream_url) co
   const MutexLock lock(mutex_);
   const auto found = completed_revisions_.find(upstream_url);
   return found == completed_revisions_.end() ? 0 : found->second;
+}
+
+bool PurgeFollower::IsUpstreamSweeping(const std::string& upstream_url, const Manifest& manifest,
+                                       const std::stop_token& stop_token) {
+  const StatusOr<std::string> body =
+      client_.FetchBody({.url = upstream_url + std::string(kStatusUrlPath),
+                         .max_response_bytes = kMiB,
+                         .total_timeout = kStatusTimeout},
+                        stop_token);
+  // A web server has no status, and a server before 0.3.0 never purges.
+  const nlohmann::json status = ParseBoundedJson(body.value_or("")).value_or(nlohmann::json());
+  const auto found = status.find("purge_revision");
+  return found != status.end() && found->is_number_unsigned() && *found < manifest.purge_revision;
+}
+
+void PurgeFollower::RecordLaggingUpstream(const std::string& upstream_url,
+                                          const std::string& manifest_text) {
+  const Manifest manifest = DecodeManifest(manifest_text).value_or(Manifest());
+  const auto found = purge_revisions_by_repository_.find(manifest.repository_name);
+  if (found != purge_revisions_by_repository_.end() && manifest.purge_revision < found->second) {
+    lagging_urls_.insert(upstream_url);
+  }
 }
 
 Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
@@ -35,6 +59,12 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
     if (!absl::IsUnauthenticated(trust)) break;
   }
   ZENITH_RETURN_IF_ERROR(trust);
+  if (IsUpstreamSweeping(upstream_url, manifest, stop_token)) {
+    if (purge_revisions_by_repository_[manifest.repository_name] >= manifest.purge_revision) {
+      lagging_urls_.insert(upstream_url);
+    }
+    return AbortedError("it has not deleted the packs yet");
+  }
   const TreeReader reader(loader);
   ZENITH_ASSIGN_OR_RETURN(packs_by_upstream_[upstream_url], ListPurgedPacks(reader, manifest));
   std::vector<Hash> all_packs;
@@ -42,18 +72,23 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
     all_packs.insert(all_packs.end(), packs.begin(), packs.end());
   }
   ZENITH_RETURN_IF_ERROR(cache_.SetPurgedPacks(all_packs));
-  ZENITH_RETURN_IF_ERROR(ApplyInventory(reader, manifest));
+  ZENITH_RETURN_IF_ERROR(ApplyInventory(reader, manifest, lagging_urls_.contains(upstream_url)));
+  lagging_urls_.erase(upstream_url);
+  purge_revisions_by_repository_[manifest.repository_name] = manifest.purge_revision;
   const MutexLock lock(mutex_);
   completed_revisions_[upstream_url] = manifest.purge_revision;
   return OkStatus();
 }
 
-Status PurgeFollower::ApplyInventory(const TreeReader& reader, const Manifest& manifest) {
+Status PurgeFollower::ApplyInventory(const TreeReader& reader, const Manifest& manifest,
+                                     bool must_repeat) {
   ZENITH_ASSIGN_OR_RETURN(const std::string id, GetInventoryId(reader, manifest));
-  if (id.empty() || applied_inventory_ids_.find(id) != std::string::npos) return OkStatus();
+  const bool is_applied = applied_inventory_ids_.find(id) != std::string::npos;
+  if (id.empty() || (is_applied && !must_repeat)) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const Inventory inventory, LoadInventory(reader, manifest));
   ZENITH_RETURN_IF_ERROR(
       cache_.EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); }));
+  if (is_applied) return OkStatus();
   applied_inventory_ids_.insert(0, id + "\n");
   applied_inventory_ids_.resize(std::min<size_t>(applied_inventory_ids_.size(), kMaxRecordBytes));
   // Without the record, the next start only repeats the work.
@@ -69,11 +104,16 @@ void PurgeFollower::Run(const std::stop_token& stop_token) {
   for (Duration delay = kPollInterval; SleepUnlessStopped(delay, stop_token);) {
     delay = kPollInterval;
     std::map<std::string, std::string> previous_manifests = std::exchange(handled_manifests, {});
-    for (const ManifestCache::UpstreamStatus& upstream : manifests_.GetUpstreamStatuses()) {
-      if (!upstream.revision || !upstream.last_result.ok()) continue;
+    std::vector<ManifestCache::UpstreamStatus> upstreams = manifests_.GetUpstreamStatuses();
+    std::erase_if(upstreams, [](const ManifestCache::UpstreamStatus& upstream) {
+      return !upstream.revision || !upstream.last_result.ok();
+    });
+    const auto previous_purge_revisions = purge_revisions_by_repository_;
+    for (const ManifestCache::UpstreamStatus& upstream : upstreams) {
       const Status status = previous_manifests[upstream.url] == upstream.manifest_text
                                 ? OkStatus()
                                 : ApplyManifest(upstream.url, upstream.manifest_text, stop_token);
+      if (absl::IsAborted(status)) continue;
       if (status.ok() || absl::IsUnauthenticated(status)) {
         handled_manifests[upstream.url] = upstream.manifest_text;
       } else {
@@ -81,6 +121,12 @@ void PurgeFollower::Run(const std::stop_token& stop_token) {
       }
       if (!status.ok() && !stop_token.stop_requested() && log_throttle.ShouldLog(status)) {
         LogWarning("cannot apply the purge list of {}: {}", upstream.url, status);
+      }
+    }
+    const bool has_purged = purge_revisions_by_repository_ != previous_purge_revisions;
+    for (const ManifestCache::UpstreamStatus& upstream : upstreams) {
+      if (has_purged || previous_manifests[upstream.url] != upstream.manifest_text) {
+        RecordLaggingUpstream(upstream.url, upstream.manifest_text);
       }
     }
   }

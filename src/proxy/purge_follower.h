@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -18,6 +19,7 @@ namespace zenith {
 // signer is not checked. A list decides only what is cached, so a forged one causes no wrong read.
 //
 // Each inventory is applied once, to the whole cache: an entry does not record its repository.
+// It is applied again once an upstream has purged that could still deliver such packs meanwhile.
 // Thread-safe.
 class PurgeFollower {
  public:
@@ -37,7 +39,10 @@ class PurgeFollower {
  private:
   Status ApplyManifest(const std::string& upstream_url, const std::string& manifest_text,
                        const std::stop_token& stop_token);
-  Status ApplyInventory(const TreeReader& reader, const Manifest& manifest);
+  Status ApplyInventory(const TreeReader& reader, const Manifest& manifest, bool must_repeat);
+  bool IsUpstreamSweeping(const std::string& upstream_url, const Manifest& manifest,
+                          const std::stop_token& stop_token);
+  void RecordLaggingUpstream(const std::string& upstream_url, const std::string& manifest_text);
   void Run(const std::stop_token& stop_token);
 
   const ManifestCache& manifests_;
@@ -47,7 +52,9 @@ class PurgeFollower {
   const std::string record_path_;
   mutable Mutex mutex_;
   std::map<std::string, uint64_t> completed_revisions_ ABSL_GUARDED_BY(mutex_);  // By upstream.
-  // These two are used by `thread_` only.
+  // These are used by `thread_` only.
+  std::map<std::string, uint64_t> purge_revisions_by_repository_;  // The last that was applied.
+  std::set<std::string> lagging_urls_;
   std::map<std::string, std::vector<Hash>> packs_by_upstream_;
   std::string applied_inventory_ids_;  // One per line. The content of `record_path_`.
   std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};

@@ -55,6 +55,8 @@ inline constexpr std::chrono::milliseconds kMinQueueDelay{5};
 // out: for up to kMaxPollWait + kManifestFetchTimeout. See journal/grid-scale.md.
 inline constexpr std::chrono::seconds kMaxPollWait{2};
 inline constexpr std::chrono::seconds kManifestFetchTimeout{5};
+// No worker waits for a poll, so its timeout doubles up to this while the upstream is slower.
+inline constexpr std::chrono::seconds kMaxPollTimeout{40};
 // An upstream counts as unresponsive if a probe takes this much longer than two round trips, of
 // which one may open a connection.
 inline constexpr std::chrono::milliseconds kProbeMargin{200};

@@ -129,6 +129,14 @@ class SegmentedCache final : public DiskCache {
     if (!location || !IsReadyToSend(*location) || DetectModification(*location->segment)) {
       return std::nullopt;
     }
+    if (options_.checks_residency &&
+        !location->segment->IsResident(location->entry.offset, location->entry.size)) {
+      // Put then stores the entry again, in case Get hangs.
+      const MutexLock lock(index_mutex_);
+      const auto found = index_.find(MakeKey(hash));
+      if (found != index_.end()) found->second.verified_until_seconds = 0;
+      return std::nullopt;
+    }
     const int descriptor = location->segment->descriptor();
     return CacheExtent{descriptor, location->entry.offset, location->entry.size,
                        std::move(location->segment)};

@@ -31,6 +31,8 @@ struct DiskCacheOptions {
   bool is_read_only = false;
   // False turns every CacheWriteMode::kDirect into kBuffered.
   bool allows_direct_writes = true;
+  // FindVerified then omits entries outside the page cache, for which sendfile would wait.
+  bool checks_residency = false;
   FileSystem* file_system = &GetRealFileSystem();
 };
 

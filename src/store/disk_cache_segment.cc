@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -237,6 +238,18 @@ std::optional<std::string> CacheSegment::Read(uint64_t offset, uint64_t size) co
   const StatusOr<size_t> read_size = data_->ReadAt(offset, bytes);
   if (!read_size.ok() || *read_size != size) return std::nullopt;
   return bytes;
+}
+
+bool CacheSegment::IsResident(uint64_t offset, uint64_t size) const {
+  static const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  const uint64_t mapping_bytes = offset % kPageBytes + size;
+  void* const mapping = mmap(nullptr, mapping_bytes, PROT_READ, MAP_SHARED, descriptor(),
+                             static_cast<off_t>(offset - offset % kPageBytes));
+  if (mapping == MAP_FAILED) return true;
+  std::vector<unsigned char> page_flags((mapping_bytes + kPageBytes - 1) / kPageBytes);
+  const bool is_known = mincore(mapping, mapping_bytes, page_flags.data()) == 0;
+  munmap(mapping, mapping_bytes);
+  return !is_known || std::ranges::all_of(page_flags, [](int flags) { return (flags & 1) != 0; });
 }
 
 uint64_t CacheSegment::ComputeAttributeDigest() const {

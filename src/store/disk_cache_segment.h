@@ -38,8 +38,8 @@ struct CacheAppend {
   uint64_t size = 0;                    // Of all parts.
 };
 
-// After Open, Read, HasExpectedAttributes, number and descriptor are thread-safe. Callers serialize
-// the rest.
+// After Open, Read, IsResident, HasExpectedAttributes, number and descriptor are thread-safe.
+// Callers serialize the rest.
 class CacheSegment {
  public:
   // Allows for the last, partial filesystem blocks of both files.
@@ -74,6 +74,9 @@ class CacheSegment {
   void RemoveFiles();
 
   std::optional<std::string> Read(uint64_t offset, uint64_t size) const;
+
+  // Whether the page cache holds the whole range. True if that is unknown. Never blocks.
+  bool IsResident(uint64_t offset, uint64_t size) const;
 
   // Returns whether the data file's size and modification time are as this object left them.
   bool HasExpectedAttributes() const { return ComputeAttributeDigest() == attribute_digest_; }

@@ -1,5 +1,8 @@
 #include "store/disk_cache.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -82,6 +85,26 @@ TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
   EXPECT_EQ(cache_->GetStatistics().entry_count, 2);
   EXPECT_EQ(cache_->Get(MakeHash(1)), MakeContent(1));
   EXPECT_EQ(cache_->Get(MakeHash(3)), MakeContent(3));
+}
+
+TEST_F(DiskCacheTest, OffersOnlyResidentPagesForSendfile) {
+  options_.checks_residency = true;
+  Reopen();
+  const std::string bytes = std::string(64 * kKiB, 'x');
+  const Hash hash = ComputeHash(bytes);
+  ASSERT_OK(cache_->Put(hash, bytes));
+  const std::optional<CacheExtent> extent = cache_->FindVerified(hash);
+  ASSERT_TRUE(extent);
+  // A hole has no pages on any file system. The file keeps its size and modification time.
+  struct stat attributes {};
+  ASSERT_EQ(fstat(extent->descriptor, &attributes), 0);
+  ASSERT_EQ(ftruncate(extent->descriptor, 0), 0);
+  ASSERT_EQ(ftruncate(extent->descriptor, attributes.st_size), 0);
+  const std::array<timespec, 2> times = {attributes.st_atim, attributes.st_mtim};
+  ASSERT_EQ(futimens(extent->descriptor, times.data()), 0);
+  EXPECT_FALSE(cache_->FindVerified(hash));
+  ASSERT_OK(cache_->Put(hash, bytes));
+  EXPECT_EQ(cache_->Get(hash), bytes);
 }
 
 TEST_F(DiskCacheTest, ErasesDataWhoseRecordWasLost) {

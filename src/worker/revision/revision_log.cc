@@ -29,10 +29,24 @@ void RevisionLog::StartLoad() {
 
 void RevisionLog::AddRecord(uint64_t slot, const Record& record) {
   const MutexLock lock(mutex_);
-  Record& stored = records_by_slot_[slot];
+  const Record stored = records_by_slot_[slot];
   if (stored.revision == record.revision) return;
-  stored = record;
+  KeepIfRewritten(stored, record);
+  SetSlot(slot, record);
+}
+
+void RevisionLog::SetSlot(uint64_t slot, const Record& record) {
+  records_by_slot_[slot] = record;
   disk_thread_.TrySubmit([this, slot, record] { SaveRecord(slot, record).IgnoreError(); });
+}
+
+void RevisionLog::KeepIfRewritten(const Record& old_record, const Record& new_record) {
+  const Revision& revision = old_record.revision;
+  if (old_record.manifest != nullptr && revision.number == new_record.revision.number &&
+      old_record.manifest->manifest.purge_revision < new_record.manifest->manifest.purge_revision &&
+      revision != new_record.revision) {
+    SetSlot(2 * kSlotCount + revision.root.hash.bytes[0] % kSlotCount, old_record);
+  }
 }
 
 std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted) const {
@@ -74,7 +88,7 @@ std::vector<std::shared_ptr<const VerifiedManifest>> RevisionLog::ListPurgeManif
 
 Status RevisionLog::LoadRecord(const std::string& name) {
   const std::optional<uint64_t> slot = ParseUint64(name);
-  if (!slot || *slot >= 2 * kSlotCount) return InvalidArgumentError("{} is no slot", Quote(name));
+  if (!slot || *slot >= 3 * kSlotCount) return InvalidArgumentError("{} is no slot", Quote(name));
   ZENITH_ASSIGN_OR_RETURN(const std::string content,
                           ReadFile(file_system_, directory_ + "/" + name, kMaxRecordBytes));
   ByteReader reader(content);
@@ -87,7 +101,7 @@ Status RevisionLog::LoadRecord(const std::string& name) {
   }
   const Record record = {revision, std::make_shared<const VerifiedManifest>(std::move(verified))};
   const MutexLock lock(mutex_);
-  records_by_slot_.try_emplace(*slot, record);
+  KeepIfRewritten(record, records_by_slot_.try_emplace(*slot, record).first->second);
   return OkStatus();
 }
 

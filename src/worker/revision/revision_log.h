@@ -24,7 +24,8 @@ namespace zenith {
 class RevisionLog {
  public:
   // Revision N replaces the record of any other revision with the same N % kSlotCount. Those that
-  // were only looked up have a second range of slots, because any user can add them.
+  // were only looked up have a second range of slots, because any user can add them. A third has
+  // the trees that a purge has rewritten, which still name the cached blocks of the other files.
   static constexpr uint64_t kSlotCount = 256;
 
   // `local_reader` must not fetch.
@@ -58,6 +59,9 @@ class RevisionLog {
   };
 
   void AddRecord(uint64_t slot, const Record& record);
+  void SetSlot(uint64_t slot, const Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void KeepIfRewritten(const Record& old_record, const Record& new_record)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status LoadRecord(const std::string& name);
   Status SaveRecord(uint64_t slot, const Record& record);
 
