@@ -220,7 +220,8 @@ def test_purge_whose_reply_is_lost_reports_an_unknown_outcome(cluster):
     assert result.returncode == 3 or "may or may not be committed" in result.stderr
 
 
-def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp_path):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp_path, is_stopped):
     origin = cluster.start_origin()
     source = write_tree(tmp_path / "release", RELEASE)
     cluster.publish(source, "app")
@@ -236,7 +237,13 @@ def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp
         request.set_proxy(f"127.0.0.1:{proxy.port}", "http")
         opener.open(request).read()
         assert list_copies(proxy.directory, SECRET)
+        if is_stopped:
+            wait_until((proxy.directory / "purge-inventories-lagging").exists)
+            proxy.kill()
         relay.is_cut = False
+        replica.wait_for_revision(origin.get_revision())
+        if is_stopped:
+            proxy.start()
         wait_until(lambda: not list_copies(proxy.directory, SECRET), "the second erasure")
 
 

@@ -16,8 +16,8 @@ For 1: such a pack is in no purge list, and the proxy applied each inventory onl
 
 ## Fix
 
-For 1: the proxy waits until an upstream's status reports the purge, and applies the inventory again if it has seen that upstream lag. It forgets this
-at a restart, so the purge must still be repeated after one.
+For 1: the proxy waits until an upstream's status reports the purge, and applies the inventory again if it has seen that upstream lag. It
+keeps those upstreams in a file, across restarts.
 
 2 has no fix: without a root key, a proxy has nothing to check a signer against. A forged list only evicts cached objects.
 

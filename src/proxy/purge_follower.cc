@@ -1,5 +1,7 @@
 #include "proxy/purge_follower.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/bounded_json.h"
 #include "base/logging.h"
 #include "catalog/purge_list.h"
@@ -99,6 +101,13 @@ Status PurgeFollower::ApplyInventory(const TreeReader& reader, const Manifest& m
 void PurgeFollower::Run(const std::stop_token& stop_token) {
   applied_inventory_ids_ =
       ReadFile(GetRealFileSystem(), record_path_, kMaxRecordBytes).value_or("");
+  const std::string lagging_path = record_path_ + "-lagging";
+  const std::string text =
+      ReadFile(GetRealFileSystem(), lagging_path, kMaxRecordBytes).value_or("");
+  for (const std::string_view url : SplitText(text, '\n')) {
+    if (!url.empty()) lagging_urls_.emplace(url);
+  }
+  std::set<std::string> saved_urls = lagging_urls_;
   LogThrottle log_throttle;
   std::map<std::string, std::string> handled_manifests;  // By upstream.
   for (Duration delay = kPollInterval; SleepUnlessStopped(delay, stop_token);) {
@@ -128,6 +137,11 @@ void PurgeFollower::Run(const std::stop_token& stop_token) {
       if (has_purged || previous_manifests[upstream.url] != upstream.manifest_text) {
         RecordLaggingUpstream(upstream.url, upstream.manifest_text);
       }
+    }
+    if (lagging_urls_ != saved_urls &&
+        WriteFileDurably(GetRealFileSystem(), lagging_path, absl::StrJoin(lagging_urls_, "\n"))
+            .ok()) {
+      saved_urls = lagging_urls_;
     }
   }
 }
