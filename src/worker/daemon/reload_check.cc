@@ -38,7 +38,11 @@ Status CheckRepository(const ClientOptions& options, const MountInputs& current)
   ZENITH_ASSIGN_OR_RETURN(const std::optional<VerifiedManifest> record, store.Load());
   if (record && DecodeTrustRecord(EncodeTrustRecord(*record), options.trusted_root).ok())
     return OkStatus();
-  return MakeFixedOptionError(is_known ? "the repository in --trust" : "--trust or --cache");
+  if (record) return MakeFixedOptionError("the repository in --trust");
+  return FailedPreconditionError(
+      "the cache {} has no manifest that shows --trust and --cache to be the mount's; if it was "
+      "emptied, reload after the next publish",
+      Quote(options.cache_directory));
 }
 
 // A daemon that waits for a hung disk cannot exit, and its successor may not start beside it. A
