@@ -166,7 +166,10 @@ def test_replica_serves_without_its_upstream_and_the_profile_is_replayed(stored,
 
 @pytest.mark.parametrize("stored", VERSIONS_WITH_TRACES, indirect=True)
 def test_origin_keeps_its_traces_and_a_new_release_inherits_them(stored):
-    with start_origin_and_replica(stored):
+    with start_origin_and_replica(stored) as origin:
+        listing = ["profile", "list", origin.url, "--trust", stored.trust_key]
+        wait_until(lambda: run_zenith(*listing, expected_exit_code=None).returncode == 0,
+                   "the origin to recover its traces")
         wait_for_release(stored, "/app")
         paths = list_trace_paths(stored, "/app")
         assert set(paths) >= set(TRACED_NAMES)
