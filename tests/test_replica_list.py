@@ -4,7 +4,7 @@ import urllib.request
 
 import pytest
 
-from harness import Cluster, run_zenith, wait_until
+from harness import Cluster, find_free_port, run_zenith, wait_until
 from harness.cluster import repeat_option
 from harness.fault_relay import FaultRelay
 from harness.replication import (
@@ -211,8 +211,10 @@ def test_replica_under_two_urls_of_both_lists_counts_once(cluster):
     wait_for_problem(cluster.origin.restart(), "waiting for 2 replicas of the new list")
 
 
-@pytest.mark.parametrize("other_name", ["other", "test"])
-def test_replica_of_another_repository_counts_as_absent(cluster, tmp_path, other_name):
+@pytest.mark.parametrize("other_name, has_manifest", [
+    ("other", True), ("test", True), ("test", False)])
+def test_replica_of_another_repository_counts_as_absent(
+        cluster, tmp_path, other_name, has_manifest):
     *replicas, lost = start_group(cluster)
     publish(cluster, "first")
     lost.stop()
@@ -220,7 +222,8 @@ def test_replica_of_another_repository_counts_as_absent(cluster, tmp_path, other
     other = Cluster(tmp_path / "other", name=other_name)
     try:
         other.origin = create_origin(other, [lost.url]).start()
-        other.start_replica(port=lost.port)
+        upstream = other.origin if has_manifest else f"http://127.0.0.1:{find_free_port()}"
+        other.start_replica(upstreams=[upstream], port=lost.port)
         for _ in range(4):  # Each crash raises the limit of its epoch.
             wait_until_ready(other.origin)
             other.origin.kill()

@@ -430,14 +430,15 @@ def test_backup_whose_manifest_is_newer_than_its_objects_is_refused(cluster):
     origin = cluster.start_origin()
     publish(cluster, "first")
     saved_objects = set(list_objects(origin.directory))
-    publish(cluster, "lost")
+    for name in ("lost", "also-lost"):
+        publish(cluster, name)
     save_disk(origin)()
     for path in set(list_objects(origin.directory)) - saved_objects:
         path.unlink()
     for options in ([], ["--force-recovery"]):
         result = run_zenith(*origin.arguments, *options, "--next-revision", 100,
                             expected_exit_code=1)
-        assert "revision 2 is incomplete" in result.stderr
+        assert "revision 3 is incomplete" in result.stderr
     origin.start()
     assert_next_revision_is_demanded(cluster)
     origin.stop()
@@ -445,6 +446,7 @@ def test_backup_whose_manifest_is_newer_than_its_objects_is_refused(cluster):
                   if "\nrevision 1\n" in path.read_text())
     shutil.copy(retired, origin.directory / "manifest")
     start_with_next_revision(origin, 100)
+    cluster.run_publisher_command("gc")
     assert publish(cluster, "second") >= 100
     assert_releases_are_readable(cluster, ["first", "second"])
 
@@ -532,10 +534,11 @@ def test_restored_origin_that_abandons_its_replicas_needs_the_next_revision(clus
     assert publish(cluster, "second") >= 500_000
 
 
-def rotate_signing_key(cluster):
+def rotate_signing_key(cluster, *options, **run_options):
     """Tells the origin that next.key replaces signing.key."""
     keys = [cluster.keys / name for name in ("signing.pub", "next.pub")]
-    run_zenith("key", "rotate", cluster.origin.url, *keys, "--key", cluster.keys / "root.key")
+    run_zenith("key", "rotate", cluster.origin.url, *keys, "--key", cluster.keys / "root.key",
+               *options, **run_options)
 
 
 def overwrite_signing_key(cluster):
@@ -555,6 +558,30 @@ def test_lost_signing_key_is_replaced(cluster):
     cluster.origin.restart()
     publish(cluster, "second")
     assert_converges(cluster, ["first", "second"])
+
+
+def test_unconfirmed_rotation_in_the_origins_directory_drops_no_later_publish(cluster):
+    (replica,) = start_group(cluster, 1)
+    publish(cluster, "first")
+    origin = cluster.origin
+    run_zenith("key", "generate", cluster.keys / "next.key")
+    origin.arguments += ["--key", str(cluster.keys / "next.key")]
+    wait_until_ready(origin.restart())
+    replica.stop()
+    rotate_signing_key(cluster, "--confirm-timeout", "100ms", expected_exit_code=3)
+    restore_disk = save_disk(origin)
+    destroy_disk(origin)
+    origin.start()
+    replica.start()
+    publish(cluster, "second")
+    restore_disk()
+    origin.arguments.append("--force-recovery")
+    wait_for_problem(origin.start(), "start the origin on an empty directory")
+    destroy_disk(origin)
+    origin.start()
+    rotate_signing_key(cluster)
+    publish(cluster, "third")
+    assert_releases_are_readable(cluster, ["first", "second", "third"])
 
 
 def test_empty_origin_needs_trust_for_manifest_of_another_signing_key(cluster):

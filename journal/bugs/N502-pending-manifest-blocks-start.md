@@ -14,7 +14,7 @@ The start failed unless it could finish the pending commit.
 
 ## Fix
 
-The origin then keeps the file, serves its stored revision, and skips the pending number.
+The origin then renames the file, serves its stored revision, and skips the pending number.
 
 ## Failed attempts
 

@@ -17,7 +17,7 @@ responses, even none. `is_behind_` was also reset at each attempt.
 ## Fix
 
 `Recovery` keeps `required_revision_` over all attempts: the highest revision that a replica has shown and no sync has copied. Only a quorum
-that shows it to be unconfirmed, or the head's key list, rules it out. A directory that is not intact also needs one replica to have answered,
+that shows it to be unconfirmed rules it out. A directory that is not intact also needs one replica to have answered,
 since a restart during the outage would otherwise have the same effect.
 
 A forced sync commits without an object only if `LoadOrProveLoss` finds the local file absent or corrupt, and every replica that has ever

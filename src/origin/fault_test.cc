@@ -22,6 +22,10 @@ class FaultTest : public OriginTest {
     return Publish(*client, {"a"}, {{"one", "one " + id}, {"two", "two " + id}});
   }
 
+  static Status FailManifestWrite(std::string_view /*operation*/, const std::string& path) {
+    return path.ends_with("/manifest.tmp") ? ErrnoError(ENOSPC, "injected") : OkStatus();
+  }
+
   static Files GetTreeOfStep(int64_t step) {
     return {{"/a/one", fmt::format("one {}", step)}, {"/a/two", fmt::format("two {}", step)}};
   }
@@ -105,16 +109,28 @@ TEST_F(FaultTest, TheNumberOfAVisibleManifestIsNeverIssuedAgain) {
   }
 }
 
-TEST_F(FaultTest, AnOriginThatCannotFinishItsLastCommitStartsAndSkipsThatNumber) {
+TEST_F(FaultTest, ACommitThatFailedBeforeTheRenameIsNotFinishedLater) {
   ASSERT_OK(PublishStep(0));
-  file_system_.SetFaultHook([](std::string_view, const std::string& path) {
-    return path.ends_with("/manifest.tmp") ? ErrnoError(ENOSPC, "injected") : OkStatus();
-  });
+  file_system_.SetFaultHook(FailManifestWrite);
   ASSERT_FALSE(PublishStep(1).ok());
-  ASSERT_OK(RestartOrigin());
+  file_system_.SetFaultHook(nullptr);
   ASSERT_OK(RestartOrigin());
   EXPECT_EQ(ReadTree().value(), GetTreeOfStep(0));
+  EXPECT_EQ(PublishStep(2).value().revision, 2);
+}
+
+TEST_F(FaultTest, AnOriginThatCannotFinishItsLastCommitStartsAndSkipsThatNumber) {
+  ASSERT_OK(PublishStep(0));
+  // As after a crash, the pending manifest stays.
+  file_system_.SetFaultHook([](std::string_view operation, const std::string& path) {
+    return operation == "remove" ? ErrnoError(EIO, "injected") : FailManifestWrite(operation, path);
+  });
+  ASSERT_FALSE(PublishStep(1).ok());
+  file_system_.SetFaultHook(FailManifestWrite);
+  ASSERT_OK(RestartOrigin());
   file_system_.SetFaultHook(nullptr);
+  ASSERT_OK(RestartOrigin());
+  EXPECT_EQ(ReadTree().value(), GetTreeOfStep(0));
   EXPECT_EQ(PublishStep(2).value().revision, 3);
 }
 

@@ -161,8 +161,14 @@ Status Recovery::AdoptResponses(StatusQueryResult& query, const QuorumRule& over
       dependencies_.confirmed_revision
           .RecordRevision(std::min(revision, GetHeadRevision()).value_or(0))
           .IgnoreError();
-    } else if (CanAdopt(response.status)) {
+    } else if (revision > GetHeadRevision()) {
+      // The head's key list is no proof against it, because that list may be unconfirmed.
       required_revision_ = std::max(required_revision_, revision);
+      if (CanAdopt(response.status)) continue;
+      query.errors.push_back(fmt::format(
+          "{}: this directory has removed the key of that revision; if that key change was never "
+          "confirmed, start the origin on an empty directory, and otherwise erase the replica's",
+          response.url));
     }
   }
   if (required_revision_ <= GetHeadRevision() ||

@@ -128,6 +128,8 @@ class ReplicationImpl final : public Replication {
       failed_revision_ = revision;
       status = repository_.Commit(manifest_text, commit_options);
       if (HasReplicas()) monitor_.SkipRevision(revision);
+    } else if (!status.ok() && !HasReplicas()) {
+      RemovePendingManifest(repository_).IgnoreError();
     }
     ZENITH_RETURN_IF_ERROR(status);
     if (HasReplicas()) monitor_.SetHeadRevision(revision);

@@ -21,6 +21,7 @@ constexpr size_t kMaxOfferValueCount = 65'536;
 nlohmann::json EncodeRecord(const EpochOffer& offer) {
   nlohmann::json value = {{"epoch", EncodeEpoch(offer.epoch)},
                           {"replica_urls", offer.replica_urls}};
+  AddRepositoryIdentity(offer.repository, value);
   if (offer.key_list) value["key_list"] = offer.key_list->ToHex();
   return value;
 }
@@ -29,6 +30,7 @@ StatusOr<EpochOffer> DecodeRecord(const nlohmann::json& value) {
   EpochOffer offer{DecodeEpoch(value.at("epoch")),
                    value.at("replica_urls").get<std::vector<std::string>>()};
   ZENITH_ASSIGN_OR_RETURN(offer.key_list, DecodeOptionalHash(value, "key_list"));
+  ZENITH_ASSIGN_OR_RETURN(offer.repository, DecodeRepositoryIdentity(value));
   return offer;
 }
 
@@ -132,6 +134,7 @@ StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repo
   nlohmann::json payload = EncodeRecord(offer);
   payload["admitted_instance"] = offer.admitted_instance;
   payload["manifest"] = head->text;
+  AddRepositoryIdentity(head->identity, payload);
   ZENITH_ASSIGN_OR_RETURN(payload["key_lists"],
                           EncodeKeyLists(repository.objects(), head->manifest.key_list));
   return EncodeSignedMessage(kOfferType, SerializeJson(payload), signing_key);
@@ -153,6 +156,7 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
                      MakeKeyListLoader(payload.at("key_lists"), repository.objects())));
     ZENITH_ASSIGN_OR_RETURN(EpochOffer offer, DecodeRecord(payload));
     offer.key_list = manifest.key_list.hash;
+    if (!offer.repository) offer.repository = RepositoryIdentity{manifest.repository_name};
     offer.admitted_instance = payload.at("admitted_instance").get<std::string>();
     return offer;
   };
@@ -166,6 +170,7 @@ EpochStore::EpochStore(Repository* repository)
   if (record.ok()) {
     epoch_ = record->epoch;
     key_list_ = record->key_list;
+    identity_ = record->repository;
     replica_urls_ = record->replica_urls;
   } else if (!absl::IsNotFound(record.status())) {
     was_corrupt_ = true;
@@ -189,6 +194,11 @@ std::vector<std::string> EpochStore::GetReplicaUrls() const {
   return replica_urls_;
 }
 
+std::optional<RepositoryIdentity> EpochStore::GetRepositoryIdentity() const {
+  const MutexLock lock(mutex_);
+  return identity_;
+}
+
 Status EpochStore::WriteRecord(const EpochOffer& offer) {
   const std::string body = SerializeJson(EncodeRecord(offer)) + "\n";
   ZENITH_RETURN_IF_ERROR(
@@ -196,6 +206,7 @@ Status EpochStore::WriteRecord(const EpochOffer& offer) {
   const MutexLock lock(mutex_);
   epoch_ = offer.epoch;
   key_list_ = offer.key_list;
+  identity_ = offer.repository;
   replica_urls_ = offer.replica_urls;
   return OkStatus();
 }

@@ -26,6 +26,8 @@ struct EpochOffer {
   std::vector<std::string> replica_urls;  // The origin's --replica options.
   std::string admitted_instance;          // The replica process that may vote from now on, if any.
   std::optional<Hash> key_list;           // See EpochHistory. VerifyEpochOffer and Store set it.
+  // Names the repository of a replica without a manifest. VerifyEpochOffer sets it.
+  std::optional<RepositoryIdentity> repository;
 };
 
 // Includes the manifest and key list of `repository`, so that an empty replica can verify it, and
@@ -47,6 +49,7 @@ class EpochStore {
   std::optional<Epoch> GetEpoch() const;
   std::optional<EpochHistory> GetHistory() const;
   std::vector<std::string> GetReplicaUrls() const;
+  std::optional<RepositoryIdentity> GetRepositoryIdentity() const;
   bool was_corrupt() const { return was_corrupt_; }
 
   // Durably replaces the record if CanReplaceEpoch allows it, and returns whether it does.
@@ -64,6 +67,7 @@ class EpochStore {
   mutable Mutex mutex_;
   std::optional<Epoch> epoch_ ABSL_GUARDED_BY(mutex_);
   std::optional<Hash> key_list_ ABSL_GUARDED_BY(mutex_);
+  std::optional<RepositoryIdentity> identity_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> replica_urls_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/status.h"
 #include "replica/epoch.h"
+#include "replica/repository_identity.h"
 
 namespace zenith {
 
@@ -42,6 +43,20 @@ inline StatusOr<std::optional<Hash>> DecodeOptionalHash(const nlohmann::json& ob
                                                         const char* key) {
   if (!object.contains(key)) return std::nullopt;
   return Hash::FromHex(object.at(key).get<std::string>());
+}
+
+inline void AddRepositoryIdentity(const std::optional<RepositoryIdentity>& identity,
+                                  nlohmann::json& value) {
+  if (!identity) return;
+  value["repository"] = identity->name;
+  if (identity->first_key_list) value["first_key_list"] = identity->first_key_list->ToHex();
+}
+
+inline StatusOr<std::optional<RepositoryIdentity>> DecodeRepositoryIdentity(
+    const nlohmann::json& value) {
+  if (!value.contains("repository")) return std::nullopt;
+  ZENITH_ASSIGN_OR_RETURN(const auto first_key_list, DecodeOptionalHash(value, "first_key_list"));
+  return RepositoryIdentity{value.at("repository").get<std::string>(), first_key_list};
 }
 
 inline nlohmann::json EncodeEpoch(const Epoch& epoch) {

@@ -39,11 +39,11 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
                             DecodeOptionalNumber(peer.at("revision")),
                             peer.at("problem").get<std::string>()});
   }
+  ZENITH_ASSIGN_OR_RETURN(status.repository, DecodeRepositoryIdentity(value));
   if (!status.manifest.empty()) {
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
     status.revision = manifest.revision;
-    ZENITH_ASSIGN_OR_RETURN(const auto first_key_list, DecodeOptionalHash(value, "first_key_list"));
-    status.repository = RepositoryIdentity{manifest.repository_name, first_key_list};
+    if (!status.repository) status.repository = RepositoryIdentity{manifest.repository_name};
   }
   return status;
 }
@@ -68,13 +68,10 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
                           {"purge_revision", status.purge_revision},
                           {"damaged_objects", status.corrupt_object_count}};
   if (const StatusOr<Manifest> manifest = DecodeManifest(status.manifest); manifest.ok()) {
-    value["repository"] = manifest->repository_name;
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;
   }
   if (status.epoch_key_list) value["epoch_key_list"] = status.epoch_key_list->ToHex();
-  if (status.repository && status.repository->first_key_list) {
-    value["first_key_list"] = status.repository->first_key_list->ToHex();
-  }
+  AddRepositoryIdentity(status.repository, value);
   if (status.is_stale) value["stale"] = true;
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
   nlohmann::json& peers = value[GetPeersKey(status)];

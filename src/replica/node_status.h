@@ -31,7 +31,7 @@ struct NodeStatus {
   // What is stored, whether or not it is served. Unset and empty for an empty repository.
   std::optional<uint64_t> revision;
   std::string manifest;
-  std::optional<RepositoryIdentity> repository;
+  std::optional<RepositoryIdentity> repository;  // Of the manifest, or else of the epoch.
   std::optional<Epoch> epoch;
   std::optional<Hash> epoch_key_list;     // Of a replica. See EpochHistory.
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.

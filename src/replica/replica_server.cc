@@ -125,6 +125,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     const std::optional<EpochHistory> history = epochs_.GetHistory();
     status.epoch = history ? history->epoch : epochs_.GetEpoch();
     if (history) status.epoch_key_list = history->key_list;
+    if (!status.repository) status.repository = epochs_.GetRepositoryIdentity();
     status.replica_urls = status.epoch ? epochs_.GetReplicaUrls() : catch_up_.GetDiscoveredUrls();
     status.is_voter = membership_.IsAdmitted() && status.is_serving && is_store_checked_;
     status.is_list_changing = !membership_.IsAdmittedIn(status.replica_urls);

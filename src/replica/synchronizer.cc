@@ -265,7 +265,9 @@ StatusQueryResult Synchronizer::QueryOwnNodes(
   if (request.repository) return query;
   for (const NodeResponse& response : query.responses) {
     if (!response.status.repository) continue;
-    const Status status = VerifyResponse(response);
+    const Status status = response.status.revision
+                              ? VerifyResponse(response)
+                              : UnavailableError("the node has no manifest yet");
     if (status.ok()) {
       request.repository = response.status.repository;
       return query_nodes();
