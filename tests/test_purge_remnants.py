@@ -17,6 +17,15 @@ from test_purge import (
 )
 
 
+def publish_secret(cluster, tmp_path):
+    """Starts the origin, and returns it, the source directory and the secret's pack."""
+    origin = cluster.start_origin()
+    source = write_tree(tmp_path / "release", RELEASE)
+    cluster.publish(source, "app")
+    [(pack, _)] = list_copies(origin.directory, SECRET)
+    return origin, source, pack
+
+
 def expire_secret(cluster, source):
     """Returns the arguments of a purge that finds no pack, since the origin has collected it."""
     cluster.run_publisher_command("rm", "app")
@@ -73,10 +82,7 @@ def test_repair_command_that_overlaps_a_purge_stores_nothing(cluster, tmp_path, 
 
 @pytest.mark.parametrize("is_expired", [False, True])
 def test_repair_that_overlaps_a_purge_stores_nothing(cluster, tmp_path, is_expired):
-    origin = cluster.start_origin()
-    source = write_tree(tmp_path / "release", RELEASE)
-    cluster.publish(source, "app")
-    [(pack, _)] = list_copies(origin.directory, SECRET)
+    origin, source, pack = publish_secret(cluster, tmp_path)
     content = pack.read_bytes()
     with FaultRelay(origin.port) as relay:
         replica = cluster.start_replica(upstreams=[relay])
@@ -170,10 +176,7 @@ def test_short_chunk_of_an_expired_file_is_purged(
 
 
 def test_repeated_purge_keeps_the_relocations_of_the_first(cluster, tmp_path):
-    origin = cluster.start_origin()
-    source = write_tree(tmp_path / "release", RELEASE)
-    cluster.publish(source, "app")
-    [(pack, _)] = list_copies(origin.directory, SECRET)
+    origin, source, pack = publish_secret(cluster, tmp_path)
     content = pack.read_bytes()
     with start_job(cluster.start_mount("--no-prefetch"), 1) as read_file:
         purge(cluster, "--content", source / "etc/licence")
@@ -222,10 +225,7 @@ def test_purge_whose_reply_is_lost_reports_an_unknown_outcome(cluster):
 
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp_path, is_stopped):
-    origin = cluster.start_origin()
-    source = write_tree(tmp_path / "release", RELEASE)
-    cluster.publish(source, "app")
-    [(pack, _)] = list_copies(origin.directory, SECRET)
+    origin, source, pack = publish_secret(cluster, tmp_path)
     with FaultRelay(origin.port) as relay:
         replica = cluster.start_replica(upstreams=[relay])
         replica.wait_for_revision(1)

@@ -31,4 +31,4 @@ See Z6.
 
 ## Tests
 
-The tests of Z6 cover the commit. None changes a medium under a running server.
+The tests of Z6 cover the commit. `copy_names_decayed_pack` shows the open part.

@@ -33,4 +33,4 @@ One status request per upstream and purge. A replica that catches up late makes 
 
 ## Tests
 
-`test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica`.
+`test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica`. `peer_serves_purged_block` shows 3.

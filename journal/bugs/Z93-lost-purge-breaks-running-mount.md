@@ -1,0 +1,31 @@
+# Z93: A lost, unconfirmed purge gives a running mount `EIO`
+
+## Found
+
+A model found it in the third promise check (journal/third-promise-check.md). `lost_purge_breaks_running_mount` now reproduces it.
+
+## Symptom
+
+A `--tag` mount or a job that has started on a tree of an unconfirmed purge gets `EIO` for uncached files once the origin has lost that purge. Two
+related delays were not reproduced again: proxies that finish late after 100 purges, and the time for which a purge blocks publishes.
+
+## Cause
+
+The rewritten tree of a confirmed revision names packs that only the lost purge had. A running mount keeps its root.
+
+## Fix
+
+None; it is open. Starting the job or mount again ends it. A fix could look the path up in the root that the adopted manifest gives that revision,
+when no source has a pack.
+
+## Failed attempts
+
+None was tried.
+
+## Cost
+
+None.
+
+## Tests
+
+The script, as an expected failure.
