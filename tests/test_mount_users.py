@@ -180,11 +180,12 @@ def test_ordinary_user_changes_a_group_or_publishes_nothing(run_script, cluster,
         }}
         run_transaction 'cp -a shared/data copy' | grep 'another group'
         run_transaction 'mkdir -m 750 shared/new; chgrp 3000 shared/new' | grep 'another group'
-        run_transaction 'cp -a shared/data shared/copy'
+        run_transaction 'chown --reference=solver shared/data' | grep 'another group'
+        run_transaction 'cp -a shared/data shared/copy; chown --reference=solver shared'
         run_transaction 'chgrp -R 3000 solver; chmod -R o= solver'
-        cd mount/app && stat -c '%n %g' shared/copy solver solver/program
+        cd mount/app && stat -c '%n %g' shared shared/copy solver solver/program
     """)
-    assert output[-3:] == ["shared/copy 100", "solver 3000", "solver/program 3000"]
+    assert output[-4:] == ["shared 100", "shared/copy 100", "solver 3000", "solver/program 3000"]
 
 
 def test_ordinary_user_mount_preloads_files_that_no_job_has_opened(cluster, run_script):

@@ -218,6 +218,23 @@ def test_revision_with_two_paths_does_not_hide_an_unrelated_hotfix(cluster, tmp_
     assert "--path" in get_refusal(cluster, "rollback", "1")
 
 
+def test_file_beside_a_release_does_not_hide_an_unrelated_hotfix(cluster, tmp_path):
+    cluster.publish({"app/tool": "1", "gcc/tool": "1", "setup.sh": "1"}, "sw")
+    script = write_tree(tmp_path / "scripts", {"setup.sh": "2"}) / "setup.sh"
+    cluster.publish({"tool": "2"}, "sw/app", f"--add=sw/setup.sh={script}")
+    cluster.publish({"tool": "hotfix"}, "sw/gcc")
+    assert "--path" in get_refusal(cluster, "rollback", "1")
+
+
+def test_builds_of_one_path_are_related_whatever_they_change(cluster, tmp_path):
+    source = tmp_path / "build"
+    for build, names in enumerate([("python", "data", "cmake"), ("python", "data"),
+                                   ("cmake", "data")]):
+        cluster.publish(write_tree(source, {f"{name}/file": str(build) for name in names}), "app")
+    cluster.run_publisher_command("rollback", "1")
+    assert run_reader_command(cluster, "cat", "app/data/file").stdout == "0"
+
+
 def test_rollback_across_expired_revisions_needs_force(cluster):
     cluster.publish({"a/v1/file": "1", "b/v1/file": "1"}, "sw", "--tag=baseline")
     for team in ("a", "b"):

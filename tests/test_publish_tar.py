@@ -365,7 +365,7 @@ def test_preallocated_download_is_refused(cluster, tmp_path):
         assert "zeros" in get_refusal(cluster, write_tree(tmp_path / "in", {name: content}) / name)
 
 
-@pytest.mark.parametrize("blocking_factor", [1, 126, 2048])
+@pytest.mark.parametrize("blocking_factor", [1, 126, 300, 1000, 2048])
 def test_padding_of_a_large_record_is_accepted(cluster, tmp_path, blocking_factor):
     source = write_tree(tmp_path / "source", {"a": "content"})
     subprocess.run(["tar", f"-b{blocking_factor}", "-cf", tmp_path / "a.tar", "-C", source, "a"],

@@ -88,6 +88,20 @@ def test_work_in_a_replaced_release_is_a_conflict(cluster, release, tmp_path, me
     assert "plugin" not in list_published(cluster, "sw/v1/lib")
 
 
+@pytest.mark.parametrize("subdirectory", [".", "plugins"])
+@pytest.mark.parametrize(
+    "theirs",
+    ["rm -r ./*; mkdir lib64; echo 2 >lib64/large",
+     'cp -a . "$TMPDIR/copy"; rm -r ./*; cp -a "$TMPDIR"/copy/* .; echo 2 >lib/large',
+     "find . -type f -delete; echo 2 >lib/large"],
+)
+def test_work_in_a_reinstalled_release_is_a_conflict(cluster, release, subdirectory, theirs):
+    option = keep_work(cluster, release / subdirectory, "echo 1 >plugin")
+    run_transaction(cluster, release, theirs, "--force")
+    run_transaction(cluster, release / subdirectory, "true", *option,
+                    expected_exit_code=EXIT_CONFLICT)
+
+
 def test_new_release_is_not_merged_into_a_published_one(cluster, release):
     option = keep_work(cluster, release.parent / "v2", "echo 1 >ours")
     cluster.publish({"theirs": "2"}, "sw/v2")
@@ -134,6 +148,20 @@ def test_removal_of_what_the_command_modifies_is_refused(cluster, release, scrip
     run_transaction(cluster, release, "true", *get_resume_option(errors))
 
 
+def test_option_does_not_discard_or_miss_the_work_of_the_command(cluster, release, tmp_path):
+    source = write_tree(tmp_path / "source", {"added": "2"})
+    errors = run_transaction(cluster, release, "mv lib lib64", "--remove=sw/v1/lib/link",
+                             expected_exit_code=1).stderr
+    assert "has moved its directory" in errors
+    replacement = f"--add=sw/v1/lib={source}"
+    errors = run_transaction(cluster, release, "echo 1 >lib/new", replacement,
+                             expected_exit_code=1).stderr
+    assert "would discard" in errors
+    run_transaction(cluster, release, "true", *get_resume_option(errors), replacement, "--force")
+    run_transaction(cluster, release, "echo 1 >etc/new", f"--add=sw/v1/etc/new={source}/added")
+    assert read_published(cluster, "lib/added", "etc/new") == "22"
+
+
 def test_removal_beside_the_changes_is_applied(cluster, release):
     run_transaction(cluster, release, "echo 1 >lib/new; rm -r etc", "--remove=sw/v1/lib/link",
                     "--remove=sw/v1/etc")
@@ -172,7 +200,17 @@ def test_exclude_omits_no_moved_entry(cluster, release):
     assert list_published(cluster, "sw/v1/new") == ["moved.o"]
     errors = run_transaction(cluster, release, "mkdir -p build/a; mv etc/config build/a",
                              "--exclude=build", expected_exit_code=1).stderr
-    assert '"/sw/v1/build", into which published entries were moved' in errors
+    assert '"/sw/v1/build", which is new, but holds published content' in errors
+
+
+def test_exclude_publishes_no_new_content_of_a_published_entry(cluster, release):
+    errors = run_transaction(cluster, release, "mv etc/config .env; echo secret >>.env",
+                             "--exclude=.env", expected_exit_code=1).stderr
+    assert '"/sw/v1/.env", which is new, but holds published content' in errors
+    run_transaction(cluster, release, "mv share cache; touch cache/doc/token etc/token",
+                    "--exclude=cache/", "--exclude=/etc")
+    assert list_published(cluster, "sw/v1/cache/doc") == ["index"]
+    assert list_published(cluster, "sw/v1/etc") == ["config"]
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,20 @@ bool IsTruncated(const RevisionRecord& record) { return record.description.ends_
 
 std::string HashPath(const TreePath& path) { return ComputeHash(FormatTreePath(path)).ToHex(); }
 
+std::string FormatItems(const RevisionRecord& record) {
+  return fmt::format("{0}{1}{0}", kSeparator, record.description);
+}
+
+bool IsNamedAsReplaced(const std::string& items, const TreePath& path) {
+  const std::string text = FormatTreePath(path);
+  const auto contains = [&](std::string_view prefix, std::string_view suffix) {
+    return items.find(fmt::format("{}{}{}", prefix, text, suffix)) != std::string::npos;
+  };
+  return contains("; publish ", kSeparator) || contains("; remove ", kSeparator) ||
+         contains("; replace ", kSeparator) || contains("; roll back ", " to revision ") ||
+         contains(" to ", kSeparator);
+}
+
 // Returns prefixes of the paths at which `record` has merged or overlaid a tree.
 std::vector<std::string> ListPartlyEditedPaths(const RevisionRecord& record) {
   if (IsTruncated(record)) return {"/"};
@@ -41,7 +55,7 @@ StatusOr<DirectoryHistory> DirectoryHistory::Load(const TreeReader& reader, cons
   RevisionRecord previous{base_revision, base_root};
   for (std::span<const RevisionRecord> rest = records; !rest.empty(); rest = rest.subspan(1)) {
     const RevisionRecord& record = rest.front();
-    history.items_ += fmt::format("{0}{1}{0}", kSeparator, record.description);
+    history.items_ += FormatItems(record);
     bool is_recorded = !MayFollowExpiredRevisions(previous.revision, rest);
     if (IsTruncated(record)) {
       ZENITH_ASSIGN_OR_RETURN(auto hashes, index.FindReplacedPathHashes(record.revision));
@@ -58,7 +72,8 @@ StatusOr<DirectoryHistory> DirectoryHistory::Load(const TreeReader& reader, cons
 }
 
 StatusOr<bool> DirectoryHistory::WasReplaced(const TreePath& path, bool exists_in_base) const {
-  if (IsNamedAsReplaced(path)) return true;
+  if (IsNamedAsReplaced(items_, path) || replaced_path_hashes_.contains(HashPath(path)))
+    return true;
   if (!exists_in_base) return false;
   const std::string text = FormatTreePath(path);
   for (const PartialEdit& edit : partial_edits_) {
@@ -78,16 +93,6 @@ StatusOr<bool> DirectoryHistory::HasUnrecordedChange(const TreePath& path) const
   return false;
 }
 
-bool DirectoryHistory::IsNamedAsReplaced(const TreePath& path) const {
-  const std::string text = FormatTreePath(path);
-  const auto contains = [&](std::string_view prefix, std::string_view suffix) {
-    return items_.find(fmt::format("{}{}{}", prefix, text, suffix)) != std::string::npos;
-  };
-  return contains("; publish ", kSeparator) || contains("; remove ", kSeparator) ||
-         contains("; replace ", kSeparator) || contains("; roll back ", " to revision ") ||
-         contains(" to ", kSeparator) || replaced_path_hashes_.contains(HashPath(path));
-}
-
 StatusOr<EntryPtr> DirectoryHistory::LookUpPath(const ObjectRef& root, const TreePath& path) const {
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_->LoadRoot(root));
   return reader_->LookUpPath(std::move(entry), path);
@@ -104,6 +109,10 @@ Status RecordReplacedPaths(RevisionIndex& index, const ObjectWriter& writer,
     }
   }
   return index.SetReplacedPathHashes(writer, record.revision, hashes);
+}
+
+bool DescribesReplacement(const RevisionRecord& record, const TreePath& path) {
+  return IsNamedAsReplaced(FormatItems(record), path);
 }
 
 bool MayFollowExpiredRevisions(uint64_t previous_revision,

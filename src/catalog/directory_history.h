@@ -36,7 +36,6 @@ class DirectoryHistory {
     ObjectRef root;
   };
 
-  bool IsNamedAsReplaced(const TreePath& path) const;
   StatusOr<EntryPtr> LookUpPath(const ObjectRef& root, const TreePath& path) const;
 
   const TreeReader* reader_;
@@ -50,6 +49,9 @@ class DirectoryHistory {
 // its description is truncated.
 Status RecordReplacedPaths(RevisionIndex& index, const ObjectWriter& writer,
                            const RevisionRecord& record, std::span<const Operation> operations);
+
+// True if the description of `record` says that it replaced or removed `path` itself.
+bool DescribesReplacement(const RevisionRecord& record, const TreePath& path);
 
 // True if revisions between `previous_revision` and the first of `later_records`, which are all the
 // retained ones after it, may have expired. A recovery also leaves numbers unused.

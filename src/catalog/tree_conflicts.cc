@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "catalog/listing_cursor.h"
 #include "catalog/tree_diff.h"
+#include "catalog/tree_shape.h"
 
 namespace zenith {
 namespace {
@@ -42,6 +44,51 @@ bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry
   return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid);
 }
 
+// True if `base` is one installation, and all its content has been removed or written again, as by
+// `rm -r PREFIX/*` or `make uninstall` and a new build. An edit of its only file does not count.
+StatusOr<bool> WasReinstalled(const TreeReader& reader, const DirectoryHistory& history,
+                              const TreePath& top_path, const Entry& base, const Entry& head) {
+  ZENITH_ASSIGN_OR_RETURN(const bool is_installation, IsInstallation(reader, base));
+  if (!is_installation) return false;
+  uint64_t lost_bytes = 0;
+  uint64_t lost_entry_count = 0;
+  const auto visit = [&](const TreePath& path, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
+    if (path.empty() || before == nullptr) return path.empty();
+    if (before->is_directory() && IsDirectory(after)) {
+      ZENITH_ASSIGN_OR_RETURN(
+          const bool is_replaced,
+          history.WasReplaced(JoinTreePaths(top_path, path), /*exists_in_base=*/true));
+      if (!is_replaced) return true;
+    } else if (after != nullptr && after->type == before->type && after->mtime == before->mtime &&
+               after->content_hash == before->content_hash) {
+      return false;
+    }
+    lost_bytes += GetSubtreeCounts(*before).byte_count;
+    lost_entry_count += GetSubtreeCounts(*before).entry_count;
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &base, &head, visit));
+  // The difference omits a subdirectory that was reinstalled identically.
+  for (ListingCursor cursor(reader, base.listing);; cursor.Advance()) {
+    ZENITH_ASSIGN_OR_RETURN(const Entry* before, cursor.LoadEntry());
+    if (before == nullptr) break;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr after, reader.LookUp(head, before->name));
+    if (AreEntriesEqual(before, after.get())) {
+      ZENITH_RETURN_IF_ERROR(visit({before->name}, before, before).status());
+    }
+  }
+  return lost_entry_count > 1 && lost_bytes > 0 && lost_bytes == GetSubtreeCounts(base).byte_count;
+}
+
+// True if the directory `head` at `path` is not the successor of `base`, which may be null.
+StatusOr<bool> IsOtherDirectory(const TreeReader& reader, const DirectoryHistory& history,
+                                const TreePath& path, const Entry* base, const Entry& head) {
+  ZENITH_ASSIGN_OR_RETURN(const bool is_replaced, history.WasReplaced(path, IsDirectory(base)));
+  if (is_replaced || base == nullptr) return is_replaced;
+  return WasReinstalled(reader, history, path, *base, head);
+}
+
 // An overlay does not depend on what it replaces, so writing the same content twice is no conflict.
 StatusOr<Conflict> FindOverlayConflict(const TreeReader& reader, const EntryPtr& base_top,
                                        const EntryPtr& head_top, const EntryPtr& overlay_top) {
@@ -77,7 +124,7 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
     if (IsDirectory(edited) && IsDirectory(head.get())) {
       ZENITH_ASSIGN_OR_RETURN(
           const bool is_replaced,
-          history.WasReplaced(JoinTreePaths(top_path, path), IsDirectory(base)));
+          IsOtherDirectory(reader, history, JoinTreePaths(top_path, path), base, *head));
       if (is_replaced || HaveConflictingAttributes(base, *head, *edited)) conflict = path;
       return true;
     }
@@ -108,7 +155,7 @@ StatusOr<Conflict> FindConflict(const TreeReader& reader, const EntryPtr& base_r
     if (IsDirectory(base.get()) && !IsDirectory(head.get())) return path;
     if (is_merge && IsDirectory(head.get())) {
       ZENITH_ASSIGN_OR_RETURN(const bool is_replaced,
-                              history.WasReplaced(path, IsDirectory(base.get())));
+                              IsOtherDirectory(reader, history, path, base.get(), *head));
       if (is_replaced) return path;
     }
     ZENITH_ASSIGN_OR_RETURN(base, reader.LookUpPath(base, {&name, 1}));

@@ -144,6 +144,9 @@ StatusOr<int> PublishWork(TransactionOptions& options, WorkDirectory& work) {
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
   ZENITH_ASSIGN_OR_RETURN(const std::vector<PathChange> changes,
                           ListWorkChanges(work.base(), *log, options.publish.filter.keeps_modes));
+  for (const PathChange& change : options.further_changes) {
+    ZENITH_RETURN_IF_ERROR(CheckOverlapWithWork(*log, change, options.publish.review.guard.force));
+  }
   options.further_changes.insert(options.further_changes.begin(), changes.begin() + 1,
                                  changes.end());
   options.publish.review.base_revision = std::to_string(work.base().revision);

@@ -10,15 +10,16 @@ constexpr size_t kChecksumOffset = 148;
 constexpr size_t kChecksumBytes = 8;
 
 // True if a tar program may have padded an archive with its end marker at `marker_offset` to `size`
-// bytes. It fills the last record, whose size is small or a power of two.
-bool IsRecordPadding(uint64_t marker_offset, uint64_t size) {
-  constexpr uint64_t kMaxArbitraryRecordBytes = 128 * kKiB;
+// bytes. It fills the last record, whose size is small or a power of two. If the last member ends
+// in zeros, as one does that a download has not completed, fewer sizes are credible.
+bool IsRecordPadding(uint64_t marker_offset, uint64_t size, bool follows_zeros) {
+  const uint64_t max_arbitrary_record_bytes = follows_zeros ? 128 * kKiB : kMiB;
   constexpr uint64_t kMaxRecordBytes = 16 * kMiB;
   const uint64_t padding_bytes = size - std::min(size, marker_offset + 2 * kTarBlockBytes);
   if (padding_bytes < 2 * kTarRecordBytes) return true;  // Some writers add a whole record.
   if (marker_offset == 0) return false;
   for (uint64_t record_bytes = kTarBlockBytes; record_bytes <= kMaxRecordBytes;
-       record_bytes += record_bytes < kMaxArbitraryRecordBytes ? kTarBlockBytes : record_bytes) {
+       record_bytes += record_bytes < max_arbitrary_record_bytes ? kTarBlockBytes : record_bytes) {
     if (padding_bytes < record_bytes && size % record_bytes == 0) return true;
   }
   return false;
@@ -54,6 +55,9 @@ bool IsPlainArchive(const SourceFile& file) {
 }
 
 StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint64_t marker_offset) {
+  const bool follows_zeros =
+      input.GetRecentBytes(marker_offset - std::min(marker_offset, kTarBlockBytes), marker_offset)
+          .find_first_not_of('\0') == std::string_view::npos;
   bool has_other_data = false;
   bool has_complete_marker = false;  // Two zero blocks before any other data.
   uint64_t zero_block_count = 0;     // Consecutive ones.
@@ -61,7 +65,8 @@ StatusOr<std::optional<uint64_t>> FindAppendedArchive(ArchiveInput& input, uint6
     input.ReleaseBytesBefore(offset);
     ZENITH_ASSIGN_OR_RETURN(const std::string_view block, input.PeekBytes(offset, kTarBlockBytes));
     if (block.size() < kTarBlockBytes) {
-      if (has_other_data || input.HasVerifiedEnd() || IsRecordPadding(marker_offset, offset)) {
+      if (has_other_data || input.HasVerifiedEnd() ||
+          IsRecordPadding(marker_offset, offset, follows_zeros)) {
         return std::nullopt;
       }
       return InvalidArgumentError(

@@ -64,7 +64,7 @@ struct SourceItem {
   // `entry` is complete: it refers to content or children that the repository holds.
   bool is_published = false;
   bool is_excludable = true;                   // Whether --exclude applies to it.
-  bool holds_moved_entries = false;            // Excluding it would remove published entries.
+  bool holds_moved_entries = false;            // Excluding it would remove published content.
   Entry entry;                                 // Without content hash, extents or children.
   std::shared_ptr<const FileContent> content;  // Regular files only.
   // Set if `content` was read and hashed already. `entry` then has its content hash.

@@ -112,11 +112,12 @@ class FilteredSource : public Source {
       }
       relative_path_.resize(levels_.empty() ? 0 : levels_.back().path_size);
       if (!levels_.empty()) relative_path_.append("/").append(item->entry.name);
-      if (IsExcluded(*item)) {
+      const bool is_matched = MatchesExclusion(*item);
+      if (is_matched && item->is_excludable) {
         if (item->holds_moved_entries) {
           return FailedPreconditionError(
-              "--exclude matches the new directory {}, into which published entries were moved; "
-              "nothing was published; move them out of it or remove them, or change the pattern",
+              "--exclude matches {}, which is new, but holds published content that was moved "
+              "there; nothing was published; move or remove it, or change the pattern",
               Quote(GetPath()));
         }
         if (item->OpensDirectory()) source_.SkipDirectory();
@@ -136,6 +137,7 @@ class FilteredSource : public Source {
         if (item->OpensDirectory()) source_.SkipDirectory();
       } else {
         ZENITH_RETURN_IF_ERROR(AcceptItem(*item));
+        if (item->OpensDirectory()) levels_.back().is_matched = is_matched;
         return item;
       }
     }
@@ -167,6 +169,7 @@ class FilteredSource : public Source {
     size_t path_size = 0;  // The length of its prefix of relative_path_.
     EntryPtr overlay_base;
     bool is_private = false;  // In the source, other users cannot traverse it.
+    bool is_matched = false;  // It stays despite --exclude, but its new entries do not.
   };
 
   // Returns the current item's path in the repository.
@@ -175,9 +178,10 @@ class FilteredSource : public Source {
     return FormatTreePath(filter_.path) + relative_path_;
   }
 
-  bool IsExcluded(const SourceItem& item) const {
+  bool MatchesExclusion(const SourceItem& item) const {
     const std::vector<std::string>& patterns = filter_.options.exclude_patterns;
-    if (patterns.empty() || levels_.empty() || !item.is_excludable) return false;
+    if (patterns.empty() || levels_.empty()) return false;
+    if (levels_.back().is_matched) return true;
     const auto is_matched = [&](const std::string& relative_path) {
       return std::ranges::any_of(patterns, [&](const std::string& pattern) {
         return MatchesPattern(pattern, relative_path, item.entry);

@@ -100,8 +100,6 @@ inline constexpr Duration kMaxArrivalRequestTimeout = 5s;
 
 // The search for symlinks that a removal would break.
 
-// HasFiles gives up after this many directories. Copies can multiply them without limit.
-inline constexpr uint64_t kMaxEmptyDirectoryCount = 10'000;
 // No directory of releases has more names, and listing a larger one would make `rm` slow.
 inline constexpr uint64_t kMaxSearchedNameCount = 100'000;
 // The limit on the entries of all directories that SearchChild enters. Each link may load a

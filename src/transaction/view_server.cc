@@ -102,7 +102,8 @@ void HandleSetAttributes(fuse_req_t request, fuse_ino_t inode, struct stat* valu
                          fuse_file_info* file) {
   AttributeChanges changes;
   if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.permissions = values->st_mode;
-  if ((fields & FUSE_SET_ATTR_UID) != 0 && ShowsRealOwners()) changes.uid = values->st_uid;
+  changes.sets_owner = (fields & FUSE_SET_ATTR_UID) != 0;
+  if (changes.sets_owner && ShowsRealOwners()) changes.uid = values->st_uid;
   if ((fields & FUSE_SET_ATTR_GID) != 0) changes.gid = values->st_gid;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) changes.size = values->st_size;
   if ((fields & FUSE_SET_ATTR_MTIME) != 0) {

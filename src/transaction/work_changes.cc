@@ -54,7 +54,8 @@ StatusOr<std::set<TreePath>> SurveyLog(WorkLog& log, bool keeps_modes) {
       if (child == nullptr) continue;
       TreePath path = JoinTreePaths(directory.path, {&name, 1});
       if (child->is_incomplete) incomplete_paths.AddPath(FormatTreePath(path));
-      if (keeps_modes && child->may_have_lost_group && IsPrivateToGroup(*child)) {
+      if ((keeps_modes || log.HasBaseEntry(*child)) && child->may_have_lost_group &&
+          IsPrivateToGroup(*child)) {
         regrouped_paths.AddPath(FormatTreePath(path));
       }
       if (!S_ISDIR(child->mode)) continue;
@@ -98,7 +99,50 @@ std::set<TreePath> SelectGuardedPaths(const std::set<TreePath>& replaced_paths,
   return paths;
 }
 
+// True if a directory above the base entry at `path` now has another path.
+bool HasMovedAncestor(WorkLog& log, const TreePath& path) {
+  const WorkNode* directory = &log.root();
+  for (size_t depth = 0; depth + 1 < path.size(); ++depth) {
+    const WorkNode* child = directory->FindBaseChild(path[depth]);
+    if (child == nullptr || child->link_count == 0) return false;
+    const auto current = directory->children.find(path[depth]);
+    if (current == directory->children.end() || current->second != child) return true;
+    directory = child;
+  }
+  return false;
+}
+
+// True if `path` is a directory that the commands have written into, or moved there.
+bool HasWrittenChildren(WorkLog& log, const TreePath& path) {
+  const WorkNode* node = &log.root();
+  bool is_at_base_path = true;
+  for (const std::string& name : path) {
+    const auto child = node->children.find(name);
+    if (child == node->children.end() || child->second == nullptr) return false;
+    is_at_base_path = node->FindBaseChild(name) == child->second;
+    node = child->second;
+  }
+  return (S_ISDIR(node->mode) && log.HasBaseEntry(*node) && !is_at_base_path) ||
+         std::ranges::any_of(node->children, [](const auto& child) { return child.second; });
+}
+
 }  // namespace
+
+Status CheckOverlapWithWork(WorkLog& log, const PathChange& change, bool force) {
+  const std::string path = Quote(FormatTreePath(change.path));
+  if (change.type == PathChange::Type::kRemove) {
+    if (!HasMovedAncestor(log, change.path)) return OkStatus();
+    return FailedPreconditionError(
+        "--remove names {}, but the command has moved its directory; nothing was published; omit "
+        "--remove, and let the command remove it",
+        path);
+  }
+  if (force || !HasWrittenChildren(log, change.path)) return OkStatus();
+  return FailedPreconditionError(
+      "--add or --symlink replaces {}, and would discard what the command has written there; "
+      "nothing was published; if that is intended, use --force",
+      path);
+}
 
 StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log,
                                                   bool keeps_modes) {

@@ -14,4 +14,8 @@ namespace zenith {
 StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log,
                                                   bool keeps_modes);
 
+// Fails if `change`, from an option, would miss an entry that the commands of `log` have moved or,
+// unless `force`, would discard what they have written.
+Status CheckOverlapWithWork(WorkLog& log, const PathChange& change, bool force);
+
 }  // namespace zenith

@@ -89,9 +89,11 @@ class WorkSource : public Source {
       if (child == nullptr) continue;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
       item.entry.name = name;
-      // Excluding an existing name or a moved entry would remove a published entry.
-      item.is_excludable = is_new_name && !IsMovedEntry(*child);
-      item.holds_moved_entries = new_parents_of_moved_entries_.contains(child);
+      // Excluding an existing name or a moved entry would remove a published entry. A moved file
+      // with new content can be neither omitted nor published.
+      const bool is_moved = IsMovedEntry(*child);
+      item.is_excludable = is_new_name && (!is_moved || child->has_own_content);
+      item.holds_moved_entries = is_moved || new_parents_of_moved_entries_.contains(child);
       return item;
     }
     return std::nullopt;

@@ -184,7 +184,7 @@ Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) 
     node.gid = *changes.gid;
     node.has_own_gid = true;
   } else if (changes.gid) {
-    ZENITH_RETURN_IF_ERROR(SetHiddenGroup(node, *changes.gid));
+    ZENITH_RETURN_IF_ERROR(SetHiddenGroup(node, *changes.gid, changes.sets_owner));
   }
   if (changes.mtime) {
     node.mtime = *changes.mtime;
@@ -196,13 +196,16 @@ Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) 
   return log_.SaveNode(node);
 }
 
-Status WorkTree::SetHiddenGroup(WorkNode& node, uint32_t gid) {
+Status WorkTree::SetHiddenGroup(WorkNode& node, uint32_t gid, bool sets_owner) {
   ZENITH_ASSIGN_OR_RETURN(const uint32_t old_gid, base_.LoadGroup(node));
   if (!log_.HasBaseEntry(node)) {
     // The command may be preserving the apparent group of what it has read, as `cp -a` does, so an
     // inherited group stays. That is right if it is also the real group of that entry.
     node.may_have_lost_group |=
         !hidden_groups_.contains(old_gid) && (old_gid != gid || !hidden_groups_.empty());
+  } else if (old_gid != gid && (sets_owner || IsPrivateToGroup(node))) {
+    // `chown --reference` sends the same request to keep the group.
+    node.may_have_lost_group = true;
   } else if (old_gid != gid) {
     node.gid = gid;
     node.has_own_gid = true;

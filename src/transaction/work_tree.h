@@ -16,6 +16,7 @@ struct AttributeChanges {
   std::optional<uint32_t> permissions;
   std::optional<uint32_t> uid;
   std::optional<uint32_t> gid;
+  bool sets_owner = false;  // Also if `uid` is absent because the view hides owners.
   std::optional<uint64_t> size;
   std::optional<Timestamp> mtime;
   std::optional<Timestamp> atime;
@@ -86,7 +87,7 @@ class WorkTree {
   // Remembers the group of `node` if it is private to it and the view hides it.
   Status RecordHiddenGroup(const WorkNode& node);
   // Unless ShowsRealOwners, every entry appears to have the user's group `gid` already.
-  Status SetHiddenGroup(WorkNode& node, uint32_t gid);
+  Status SetHiddenGroup(WorkNode& node, uint32_t gid, bool sets_owner);
   Status OpenContent(WorkNode& node);
   // Gives the open `node` its own content, which starts with `kept_bytes` of the base entry's, and
   // opens that.

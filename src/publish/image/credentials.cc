@@ -26,14 +26,15 @@ bool ContainsUrlWithPassword(std::string_view text) {
 }
 
 // True for the value of a setting, as in ALLOW_EMPTY_PASSWORD=yes or
-// NSS_WRAPPER_PASSWD=/tmp/passwd. A key in Base64 may also start with a slash, but has capital
-// letters.
+// NSS_WRAPPER_PASSWD=/tmp/passwd. A key in Base64 may also start with a slash, but soon has a
+// capital letter.
 bool IsFlagOrPath(std::string_view value) {
   constexpr auto kFlags =
       std::to_array<std::string_view>({"", "0", "1", "false", "no", "off", "on", "true", "yes"});
   const std::string lower_value = absl::AsciiStrToLower(std::string(value));
-  return std::ranges::count(kFlags, lower_value) > 0 ||
-         (value.starts_with('/') && value == lower_value);
+  if (!value.starts_with('/')) return std::ranges::count(kFlags, lower_value) > 0;
+  const std::string_view top_directory = value.substr(0, value.find('/', 2));
+  return lower_value.starts_with(top_directory);
 }
 
 bool Contains(std::span<const std::string_view> words, std::string_view word) {
@@ -68,7 +69,7 @@ bool HasCredentialName(const std::string& upper_name, std::string_view value) {
 // A generated key changes between capitals, small letters and digits far more often than a name or
 // a version does. A hexadecimal string has only two of them, and is usually a checksum.
 bool IsRandomText(std::string_view text) {
-  constexpr size_t kMinLength = 20;
+  constexpr size_t kMinLength = 32;
   const auto classify = [](char c) {
     return absl::ascii_isupper(c) ? 1U : absl::ascii_islower(c) ? 2U : 4U;
   };
@@ -79,7 +80,7 @@ bool IsRandomText(std::string_view text) {
     classes |= classify(text[index]);
     if (classify(text[index]) != classify(text[index - 1])) ++change_count;
   }
-  return classes == 7 && 5 * change_count >= 2 * text.size();
+  return classes == 7 && 2 * change_count >= text.size();
 }
 
 bool HasCredentialValue(std::string_view value) {

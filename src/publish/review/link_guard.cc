@@ -5,7 +5,7 @@
 
 #include "base/thread_pool.h"
 #include "catalog/tree_diff.h"
-#include "publish/review/tree_shape.h"
+#include "catalog/tree_shape.h"
 #include "publish/tuning.h"
 
 namespace zenith {
@@ -105,8 +105,9 @@ class BrokenLinkFinder {
       const bool are_directories = IsDirectory(before) && IsDirectory(after);
       if (description_) return false;
       if (are_directories && descends) {
-        ZENITH_ASSIGN_OR_RETURN(const bool is_release,
-                                IsInstallation(JoinTreePaths(written_path, suffix), *after));
+        if (written_path.empty() && suffix.empty()) return true;
+        // SearchAncestors stops at an installation, so no change inside one matters.
+        ZENITH_ASSIGN_OR_RETURN(const bool is_release, IsInstallation(change_.reader, *after));
         if (!is_release) return true;
       }
       if (before != nullptr && after != nullptr && !are_directories &&
@@ -163,14 +164,6 @@ class BrokenLinkFinder {
   }
 
  private:
-  // True if SearchAncestors would stop at `directory`, so that no change inside it matters.
-  StatusOr<bool> IsInstallation(const TreePath& path, const Entry& directory) const {
-    if (path.empty() || directory.listing->name_count() > kMaxLevelNameCount) return false;
-    ZENITH_ASSIGN_OR_RETURN(
-        const auto parts, CountSubdirectories(change_.reader, std::make_shared<Entry>(directory)));
-    return parts.IsOneInstallation();
-  }
-
   bool HasRemovedName(const Entry& link) const {
     return std::ranges::any_of(SplitText(link.symlink_target, '/'), [&](std::string_view name) {
       return removed_names_.contains(name);

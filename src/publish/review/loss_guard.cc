@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "catalog/tree_diff.h"
+#include "catalog/tree_shape.h"
 #include "publish/review/rollback_scope.h"
-#include "publish/review/tree_shape.h"
 
 namespace zenith {
 namespace {

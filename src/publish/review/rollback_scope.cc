@@ -4,7 +4,7 @@
 
 #include "catalog/directory_history.h"
 #include "catalog/tree_diff.h"
-#include "publish/review/tree_shape.h"
+#include "catalog/tree_shape.h"
 
 namespace zenith {
 namespace {
@@ -28,30 +28,33 @@ StatusOr<std::optional<TreePath>> FindScope(const TreeChange& change) {
   return scope;
 }
 
-// Returns the names of the directories in which `change` lies, or none if it concerns its top
-// directory as a whole. That holds for one installation, and if another entry changes, unless
-// `is_shared`.
-StatusOr<std::vector<std::string>> ListSeparateParts(const TreeChange& change, bool is_shared) {
+// Returns the names of the children that `change` touches, or none if it concerns its top directory
+// as a whole: one installation, or a directory of files.
+StatusOr<std::vector<std::string>> ListSeparateParts(const TreeChange& change) {
   std::vector<std::string> names;
   if (!IsDirectory(change.before.get()) || !IsDirectory(change.after.get())) return names;
-  ZENITH_ASSIGN_OR_RETURN(const auto subdirectories,
-                          CountSubdirectories(change.reader, change.after));
-  if (subdirectories.IsOneInstallation()) return names;
-  bool is_whole = false;
-  const auto visit = [&](const TreePath& path, const Entry* before, const Entry* after) {
-    if (path.empty()) return true;
-    is_whole |= !is_shared && !IsDirectory(before) && !IsDirectory(after);
-    names.push_back(path.front());
-    return false;
+  ZENITH_ASSIGN_OR_RETURN(const auto parts, CountSubdirectories(change.reader, change.after));
+  if (parts.count == 0 || parts.IsOneInstallation()) return names;
+  const auto visit = [&](const TreePath& path, const Entry* /*before*/, const Entry* /*after*/) {
+    if (!path.empty()) names.push_back(path.front());
+    return path.empty();
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));
-  if (is_whole) names.clear();
   return names;
 }
 
-// Returns the releases and other paths that `change` touches. A revision may write several, whose
-// common ancestor also holds the work of others.
-StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change) {
+// True if `record` has replaced a directory below `top` that is or holds `scope`, as one release.
+bool IsInReplacedDirectory(const RevisionRecord& record, TreePath top, const TreePath& scope) {
+  return std::ranges::any_of(scope, [&](const std::string& name) {
+    top.push_back(name);
+    return DescribesReplacement(record, top);
+  });
+}
+
+// Returns the releases and other paths that `change`, the part of `record` at `change_path`,
+// touches. A revision may write several, whose common ancestor also holds the work of others.
+StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change, const TreePath& change_path,
+                                           const RevisionRecord& record) {
   std::vector<TreePath> scopes;
   for (std::vector<TreePath> pending = {{}}; !pending.empty();) {
     const TreePath top = std::move(pending.back());
@@ -61,8 +64,9 @@ StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change) {
     if (!suffix) continue;
     TreePath scope = JoinTreePaths(top, *suffix);
     ZENITH_ASSIGN_OR_RETURN(const TreeChange scoped, subtree.SelectSubtree(*suffix));
-    ZENITH_ASSIGN_OR_RETURN(const auto names, ListSeparateParts(scoped, scope.empty()));
-    if (names.size() < 2 || scopes.size() + pending.size() + names.size() > kMaxScopeCount) {
+    ZENITH_ASSIGN_OR_RETURN(const auto names, ListSeparateParts(scoped));
+    if (names.size() < 2 || IsInReplacedDirectory(record, change_path, scope) ||
+        scopes.size() + pending.size() + names.size() > kMaxScopeCount) {
       scopes.push_back(std::move(scope));
       continue;
     }
@@ -109,7 +113,8 @@ StatusOr<bool> UndoesUnrelatedWork(const TreeChange& target, const Manifest& hea
     ZENITH_ASSIGN_OR_RETURN(commit.before, reader.LoadRoot(records[end - 2].root));
     ZENITH_ASSIGN_OR_RETURN(commit.after, reader.LoadRoot(records[end - 1].root));
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, commit.SelectSubtree(rollback.path));
-    ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> scopes, FindScopes(subtree));
+    ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> scopes,
+                            FindScopes(subtree, rollback.path, records[end - 1]));
     if (scopes.empty()) continue;
     // The difference is then the sum of any number of changes.
     if (MayFollowExpiredRevisions(records[end - 2].revision, later_records)) return true;

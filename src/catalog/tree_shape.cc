@@ -1,13 +1,16 @@
-#include "publish/review/tree_shape.h"
+#include "catalog/tree_shape.h"
 
 #include <algorithm>
 #include <array>
 
 #include "catalog/tree_diff.h"
-#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
+
+// HasFiles gives up after this many directories. Copies can multiply them without limit.
+constexpr uint64_t kMaxEmptyDirectoryCount = 10'000;
+constexpr uint64_t kMaxInstallationNameCount = 2'000;
 
 // The names that the FHS, the GNU Coding Standards and conda define for the parts of one
 // installation. No release or package is named like this.
@@ -27,8 +30,7 @@ StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry) {
   uint64_t directory_count = 0;
   ZENITH_RETURN_IF_ERROR(
       DiffTrees(reader, nullptr, entry, [&](const TreePath&, const Entry*, const Entry* visited) {
-        has_files |=
-            !visited->is_directory() || ++directory_count > publish_tuning::kMaxEmptyDirectoryCount;
+        has_files |= !visited->is_directory() || ++directory_count > kMaxEmptyDirectoryCount;
         return !has_files;
       }));
   return has_files;
@@ -49,6 +51,14 @@ StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const Ent
     return true;
   }));
   return result;
+}
+
+StatusOr<bool> IsInstallation(const TreeReader& reader, const Entry& entry) {
+  if (!entry.is_directory() || entry.listing->name_count() > kMaxInstallationNameCount)
+    return false;
+  ZENITH_ASSIGN_OR_RETURN(const Subdirectories parts,
+                          CountSubdirectories(reader, std::make_shared<Entry>(entry)));
+  return parts.IsOneInstallation();
 }
 
 }  // namespace zenith

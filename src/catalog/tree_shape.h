@@ -1,4 +1,4 @@
-// What the guards need to know about a published directory.
+// What the guards and the search for conflicts need to know about a published directory.
 #pragma once
 
 #include <cstdint>
@@ -23,5 +23,8 @@ struct Subdirectories {
 
 // Counts nothing if `directory` is null or no directory.
 StatusOr<Subdirectories> CountSubdirectories(const TreeReader& reader, const EntryPtr& directory);
+
+// Like Subdirectories::IsOneInstallation, but false for a directory with very many names.
+StatusOr<bool> IsInstallation(const TreeReader& reader, const Entry& entry);
 
 }  // namespace zenith

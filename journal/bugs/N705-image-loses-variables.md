@@ -1,0 +1,29 @@
+# N705: An image loses ordinary variables
+
+## Found
+
+A model, while reviewing the fix of Z117, with a script of its own: `image_loses_ordinary_variables`.
+
+## Symptom
+
+`CAMPAIGN=RunIISummer20UL18MiniAODv2` and `X509_USER_KEY=/opt/CMS/userkey.pem` were omitted.
+
+## Cause
+
+Camel-case names of 20 characters looked generated, and no value with a capital letter was a path.
+
+## Fix
+
+Generated text needs 32 characters, of which every second changes the class. A path needs only a top directory without capitals.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+Shorter tokens under plain names pass, unless they have a known prefix.
+
+## Tests
+
+Further settings in `test_credentials_in_the_environment_are_private` in `tests/test_publish_image.py`.
