@@ -130,3 +130,21 @@ def test_replica_with_a_corrupt_epoch_record_is_no_mirror(cluster):
     wait_for_problem(stale.start(), "the epoch record is corrupt")
     cluster.origin.start()
     assert wait_until(stale.get_revision) == revision
+
+
+def test_unfinished_first_sync_is_no_intact_mirror(cluster):
+    emptied, other, lagging = start_group(cluster)
+    cluster.publish({"file": "old"}, "app")
+    lagging.stop()
+    publish(cluster, "confirmed")
+    for server in (cluster.origin, other):
+        server.kill()
+    destroy_disk(emptied)
+    emptied.arguments += ["--upstream", lagging.url]
+    lagging.start()
+    emptied.start()
+    wait_until(lambda: get_status(emptied)["revision"], "the copy of the old manifest")
+    lagging.kill()
+    emptied.restart()
+    wait_until(lambda: emptied.get_revision() or "waiting" in get_status(emptied)["problem"])
+    assert emptied.get_revision() is None

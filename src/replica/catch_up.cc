@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replica/directory_marker.h"
+
 namespace zenith {
 namespace {
 
@@ -94,6 +96,7 @@ Status CatchUp::CatchUpAsMirror(const FollowerProgress& progress, const NodeStat
   // A node with an epoch and `replica_urls_` is not taken for a mirror: it may be a confirming
   // replica that cannot reach its own URL.
   const bool is_intact_mirror = self.revision && !repository_.IsRestoredCopy() &&
+                                !HasMarker(repository_, kFirstSyncMarker) &&
                                 (!membership_.MayConfirm() || replica_urls_.empty());
   return has_reached_upstream || is_intact_mirror
              ? OkStatus()
