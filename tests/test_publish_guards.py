@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -83,6 +84,17 @@ def test_source_without_files_does_not_replace_files(cluster, make_source):
         for path in ("app", "app/bin/tool", "/"):
             message = get_refusal(cluster, "publish", make_source(contents), "--path", path)
             assert "without any file" in message
+
+
+def test_many_empty_directories_do_not_replace_files(cluster):
+    cluster.publish(RELEASE, "app")
+    archive = cluster.directory / "directories.tar"
+    with tarfile.open(archive, "w") as writer:
+        for index in range(12_000):
+            member = tarfile.TarInfo(f"lib/{index}")
+            member.type, member.mode = tarfile.DIRTYPE, 0o755
+            writer.addfile(member)
+    assert "without any file" in get_refusal(cluster, "publish", archive, "--path=app")
 
 
 @pytest.mark.parametrize(

@@ -8,8 +8,6 @@
 namespace zenith {
 namespace {
 
-// HasFiles gives up after this many directories. Copies can multiply them without limit.
-constexpr uint64_t kMaxEmptyDirectoryCount = 10'000;
 constexpr uint64_t kMaxInstallationNameCount = 2'000;
 
 // The names that the FHS, the GNU Coding Standards and conda define for the parts of one
@@ -24,13 +22,14 @@ bool IsInstallationPart(std::string_view name) {
 
 }  // namespace
 
-StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry) {
+StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry,
+                        uint64_t max_directory_count) {
   if (entry == nullptr) return false;
   bool has_files = GetSubtreeCounts(*entry).byte_count > 0;
   uint64_t directory_count = 0;
   ZENITH_RETURN_IF_ERROR(
       DiffTrees(reader, nullptr, entry, [&](const TreePath&, const Entry*, const Entry* visited) {
-        has_files |= !visited->is_directory() || ++directory_count > kMaxEmptyDirectoryCount;
+        has_files |= !visited->is_directory() || ++directory_count > max_directory_count;
         return !has_files;
       }));
   return has_files;

@@ -7,9 +7,9 @@
 
 namespace zenith {
 
-// True if `entry`, which may be null, is or has below it a file or symlink, or too many
-// directories to tell.
-StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry);
+// True if `entry`, which may be null, is or has below it a file or symlink, or more than
+// `max_directory_count` directories, which copies can multiply without limit.
+StatusOr<bool> HasFiles(const TreeReader& reader, const Entry* entry, uint64_t max_directory_count);
 
 struct Subdirectories {
   bool IsOneInstallation() const { return 2 * installation_part_count > count; }

@@ -100,6 +100,10 @@ inline constexpr Duration kMaxArrivalRequestTimeout = 5s;
 
 // The search for symlinks that a removal would break.
 
+// The empty directories that are searched for a file: in a tree that a change replaces, and behind
+// each link. The origin follows other publishers' links while it holds its commit lock.
+inline constexpr uint64_t kMaxReplacedEmptyDirectoryCount = 10'000'000;
+inline constexpr uint64_t kMaxLinkedEmptyDirectoryCount = 10'000;
 // No directory of releases has more names, and listing a larger one would make `rm` slow.
 inline constexpr uint64_t kMaxSearchedNameCount = 100'000;
 // The limit on the entries of all directories that SearchChild enters. Each link may load a

@@ -56,7 +56,8 @@ class LinkResolver {
       }
     }
     if (!ancestors.back()->is_directory()) return LinkTarget::kFile;
-    ZENITH_ASSIGN_OR_RETURN(const bool has_files, HasFiles(reader_, ancestors.back().get()));
+    ZENITH_ASSIGN_OR_RETURN(const bool has_files, HasFiles(reader_, ancestors.back().get(),
+                                                           kMaxLinkedEmptyDirectoryCount));
     return has_files ? LinkTarget::kDirectory : LinkTarget::kNothing;
   }
 

@@ -5,6 +5,7 @@
 #include "catalog/tree_diff.h"
 #include "catalog/tree_shape.h"
 #include "publish/review/rollback_scope.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
@@ -12,8 +13,9 @@ namespace {
 using Type = Operation::Type;
 
 StatusOr<bool> IsEmptied(const TreeReader& reader, const Entry* before, const Entry* after) {
-  ZENITH_ASSIGN_OR_RETURN(const bool keeps_files, HasFiles(reader, after));
-  return keeps_files ? false : HasFiles(reader, before);
+  constexpr uint64_t kLimit = publish_tuning::kMaxReplacedEmptyDirectoryCount;
+  ZENITH_ASSIGN_OR_RETURN(const bool keeps_files, HasFiles(reader, after, kLimit));
+  return keeps_files ? false : HasFiles(reader, before, kLimit);
 }
 
 // Counts the direct subdirectories that are removed, replaced by another type, or emptied.
