@@ -18,8 +18,9 @@ BUILD_BYTES = 2_000_000
 IMMEDIATELY = ["--keep", "0", "--grace", "0"]
 
 
-def collect_on_replica(cluster, *options):
-    run_zenith("gc", cluster.replicas[0].url, "--key", cluster.publisher_key, *options)
+def collect_on_replica(cluster, *options, **run_options):
+    arguments = [cluster.replicas[0].url, "--key", cluster.publisher_key, *options]
+    return run_zenith("gc", *arguments, **run_options)
 
 
 def assert_build_is_readable(mount, seed, revision=""):
@@ -96,6 +97,18 @@ def test_replica_serves_no_manifest_before_the_adoption_even_after_a_crash(clust
     assert replica.get_revision() is None
     upstream_relay.rewrite = lambda path, *reply: reply
     cluster.publish({"file": "confirmed"}, "small")
+    assert check_directory(cluster, replica)["damaged"] == 0
+    collect_on_replica(cluster)
+
+
+def test_gc_deletes_no_revision_if_the_next_one_would_not_fit(cluster, upstream_relay):
+    (replica,) = cluster.replicas
+    source = write_tree(cluster.directory / "large", generate_release(6, 3 * BUILD_BYTES))
+    cluster.run_publisher_command("publish", source, "--path", "large", "--confirm-timeout",
+                                  "100ms", expected_exit_code=EXIT_UNCONFIRMED)
+    result = collect_on_replica(cluster, "--grace", "0", expected_exit_code=1)
+    assert "enlarge the disk" in result.stderr
+    assert replica.get_revision() == 4
     assert check_directory(cluster, replica)["damaged"] == 0
 
 

@@ -300,3 +300,16 @@ def test_replica_that_reaches_no_upstream_exports_a_sync_time(cluster):
     start_time = time.time()
     replica = cluster.start_replica(upstreams=[f"http://127.0.0.1:{find_free_port()}"])
     assert replica.get_metric("zenith_replica_last_sync_timestamp_seconds") >= start_time - 1
+
+
+def test_lost_object_of_an_expired_revision_withholds_no_manifest(cluster):
+    cluster.start_origin()
+    unreachable_url = f"http://127.0.0.1:{find_free_port()}"
+    replica = cluster.start_replica(upstreams=[cluster.origin, unreachable_url])
+    cluster.publish(generate_release(1), "app")
+    replica.stop()
+    find_largest_object(replica).unlink()
+    cluster.publish({"data": "new"}, "app", "--force")
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    replica.start().wait_for_revision(3)
+    assert get_status(replica)["damaged_objects"] == 0

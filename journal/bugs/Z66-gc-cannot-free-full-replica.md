@@ -20,7 +20,7 @@ the check at start finds the manifest incomplete, and no later commit relies on 
 
 ## Failed attempts
 
-None was built. A marker file is unnecessary, and a full disk might not take it.
+The first version had two faults: [N802](N802-restart-before-adoption.md) and [N803](N803-insufficient-gc-ends-serving.md).
 
 ## Cost
 

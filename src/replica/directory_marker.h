@@ -15,6 +15,8 @@ inline constexpr std::string_view kFollowerMarker = "follower";
 inline constexpr std::string_view kFirstSyncMarker = "first-sync";
 // Every URL in the list of confirming replicas leads to another process than this replica.
 inline constexpr std::string_view kMirrorMarker = "mirror";
+// A full replica has deleted the expired revisions of its manifest.
+inline constexpr std::string_view kReducedHeadMarker = "reduced-head";
 
 // Both are durable.
 Status StoreMarker(const Repository& repository, std::string_view name);

@@ -16,16 +16,21 @@ namespace {
 class GarbageCollector {
  public:
   GarbageCollector(Repository& repository, const CollectOptions& options,
-                   std::stop_token stop_token, std::shared_ptr<const RepositoryHead> reduced_head)
+                   std::stop_token stop_token, const ExpiryPlan* plan)
       : repository_(repository),
         options_(options),
         stop_token_(std::move(stop_token)),
-        reduced_head_(std::move(reduced_head)),
+        plan_(plan),
         retirement_cutoff_(GetMonotonicTime() - options.grace_period),
         mtime_cutoff_ns_(GetUnixNanoseconds() - options.grace_period.count()) {}
 
   StatusOr<CollectReport> Run() {
     ZENITH_RETURN_IF_ERROR(AddContext(MarkAll(), "nothing was deleted, because marking failed"));
+    if (plan_ != nullptr) {
+      ZENITH_RETURN_IF_ERROR(CheckNextManifestFits());
+      ZENITH_RETURN_IF_ERROR(MarkRecentManifests());  // Fails if the head has changed meanwhile.
+      plan_->on_deletion();
+    }
     if (!options_.dry_run) {
       ZENITH_RETURN_IF_ERROR(repository_.retired_manifests().RemoveBefore(retirement_cutoff_));
     }
@@ -91,7 +96,7 @@ class GarbageCollector {
 
   // Marks the retained trees first, so that whatever remains to be visited belongs to the index.
   Status MarkReducedHead() {
-    const Manifest& manifest = reduced_head_->manifest;
+    const Manifest& manifest = plan_->head->manifest;
     ZENITH_ASSIGN_OR_RETURN(const auto index,
                             RevisionIndex::Open(reader_, manifest.revision_index));
     ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
@@ -112,12 +117,48 @@ class GarbageCollector {
     }));
     report_.live_objects = walker_.visited_count();
     report_.live_bytes = walker_.visited_bytes();
-    marked_head_ = reduced_head_;
+    marked_head_ = plan_->head;
     return OkStatus();
   }
 
+  // Compares the unmarked objects that the next manifest reaches with the space after the sweep.
+  Status CheckNextManifestFits() {
+    constexpr uint64_t kBlockBytes = 4 * kKiB;
+    const auto round_up = [](uint64_t size) {
+      return (size + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+    };
+    std::atomic<uint64_t> needed_bytes = 0;
+    const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
+      needed_bytes += round_up(reference.object.size);
+      if (reference.kind == ObjectKind::kPack) return std::vector<Reference>();
+      ZENITH_ASSIGN_OR_RETURN(const std::string bytes, plan_->load_next_object(reference.object));
+      return ListReferences(reference.kind, bytes);
+    };
+    ZENITH_RETURN_IF_ERROR(
+        ObjectWalker(thread_count_)
+            .Walk(ListReferences(plan_->next_manifest), visit,
+                  [&](const Reference& next) { return walker_.HasVisited(next); }));
+    uint64_t free_bytes = 0;
+    for (size_t bucket = 0; bucket < ObjectStore::kBucketCount; ++bucket) {
+      ZENITH_ASSIGN_OR_RETURN(const auto hashes, repository_.objects().ListBucket(bucket));
+      for (const Hash& hash : hashes) {
+        if (walker_.HasVisited(hash)) continue;
+        free_bytes += round_up(repository_.objects().GetObjectInfo(hash).value_or(FileInfo()).size);
+      }
+    }
+    ZENITH_ASSIGN_OR_RETURN(const DiskSpace space,
+                            repository_.file_system().GetDiskSpace(repository_.directory()));
+    free_bytes += space.available_bytes;
+    // The manifest and the files of state/ need a few blocks too.
+    if (needed_bytes + 16 * kBlockBytes <= free_bytes) return OkStatus();
+    return ResourceExhaustedError(
+        "revision {} needs {}, but only {} would be free without the expired revisions, which "
+        "therefore stay; enlarge the disk, or remove more on the origin",
+        plan_->next_manifest.revision, FormatByteSize(needed_bytes), FormatByteSize(free_bytes));
+  }
+
   Status MarkAll() {
-    if (reduced_head_ != nullptr) return MarkReducedHead();
+    if (plan_ != nullptr) return MarkReducedHead();
     const auto head = repository_.GetHead();
     if (head == nullptr) return FailedPreconditionError("the repository has no manifest");
     ZENITH_ASSIGN_OR_RETURN(const auto expiring_roots, FindExpiringRoots(head->manifest));
@@ -139,11 +180,11 @@ class GarbageCollector {
   // began.
   Status MarkRecentManifests() {
     ZENITH_ASSIGN_OR_RETURN(const auto stored_manifest, repository_.ReadStoredManifest());
-    if (reduced_head_ != nullptr) {
+    if (plan_ != nullptr) {
       // Marking from another manifest would stop at the pages that it shares with the index.
       const bool has_changed =
-          repository_.GetHead()->text != reduced_head_->text ||
-          stored_manifest.value_or(Manifest()).revision != reduced_head_->manifest.revision;
+          repository_.GetHead()->text != plan_->head->text ||
+          stored_manifest.value_or(Manifest()).revision != plan_->head->manifest.revision;
       return has_changed ? AbortedError("the replica has stored another manifest") : OkStatus();
     }
     if (stored_manifest) ZENITH_RETURN_IF_ERROR(Mark(ListReferences(*stored_manifest)));
@@ -231,7 +272,7 @@ class GarbageCollector {
   const CollectOptions& options_;
   const std::stop_token stop_token_;
   // Set by CollectExpiredRevisions, with the catalogs that may reach what it deletes.
-  const std::shared_ptr<const RepositoryHead> reduced_head_;
+  const ExpiryPlan* const plan_;
   absl::flat_hash_set<Hash> index_catalogs_;
   const MonotonicTime retirement_cutoff_;
   MonotonicTime unmarked_since_ = retirement_cutoff_;
@@ -246,8 +287,7 @@ class GarbageCollector {
 };
 
 StatusOr<CollectReport> RunCollector(Repository* repository, const CollectOptions& options,
-                                     const std::stop_token& stop_token,
-                                     std::shared_ptr<const RepositoryHead> reduced_head) {
+                                     const std::stop_token& stop_token, const ExpiryPlan* plan) {
   static Counter& removed_bytes =
       GetCounter("zenith_gc_removed_bytes_total", "Bytes deleted by garbage collection.");
   const StatusOr<FileDescriptor> lock = LockFile(repository->state_directory() + "/gc.lock");
@@ -255,9 +295,8 @@ StatusOr<CollectReport> RunCollector(Repository* repository, const CollectOption
     return FailedPreconditionError("another garbage collection is running");
   }
   ZENITH_RETURN_IF_ERROR(lock.status());
-  ZENITH_ASSIGN_OR_RETURN(
-      const CollectReport report,
-      GarbageCollector(*repository, options, stop_token, std::move(reduced_head)).Run());
+  ZENITH_ASSIGN_OR_RETURN(const CollectReport report,
+                          GarbageCollector(*repository, options, stop_token, plan).Run());
   if (!options.dry_run) removed_bytes.Increment(static_cast<double>(report.removed_bytes));
   return report;
 }
@@ -269,13 +308,11 @@ StatusOr<CollectReport> CollectGarbage(Repository* repository, const CollectOpti
   return RunCollector(repository, options, stop_token, nullptr);
 }
 
-StatusOr<CollectReport> CollectExpiredRevisions(Repository* repository,
-                                                std::shared_ptr<const RepositoryHead> head,
-                                                std::vector<uint64_t> revisions,
+StatusOr<CollectReport> CollectExpiredRevisions(Repository* repository, const ExpiryPlan& plan,
                                                 const std::stop_token& stop_token) {
   return RunCollector(repository,
-                      {.grace_period = Duration(0), .expiring_revisions = std::move(revisions)},
-                      stop_token, std::move(head));
+                      {.grace_period = Duration(0), .expiring_revisions = plan.expired_revisions},
+                      stop_token, &plan);
 }
 
 StatusOr<std::string> RunCollectRequest(Repository* repository, std::string_view request,

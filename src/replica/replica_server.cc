@@ -149,47 +149,57 @@ class ReplicaServerImpl final : public ReplicaServer {
             (service_.IsServing() && progress.lag < std::chrono::seconds(1)));
   }
 
-  // Returns the revisions of the head that an upstream's newer manifest no longer retains.
-  std::vector<uint64_t> FetchExpiredRevisions() {
-    for (const std::string& url : upstreams_.ListUrls()) {
-      const StatusOr<std::string> text = http_->FetchBody(
-          {.url = url + std::string(kManifestUrlPath), .max_response_bytes = kMaxManifestBytes},
-          stop_token_);
-      const auto revisions =
-          text.ok() ? synchronizer_.ListExpiredRevisions(*text, url) : text.status();
-      if (revisions.ok() && !revisions->empty()) return *revisions;
-    }
-    return {};
+  // Returns nullopt unless the upstream at `url` has a newer manifest in which revisions of the
+  // head have expired, and the head stays the same.
+  std::optional<StatusOr<CollectReport>> CollectExpiredAt(const std::string& url) {
+    const auto head = repository_->GetHead();
+    const std::string text = http_
+                                 ->FetchBody({.url = url + std::string(kManifestUrlPath),
+                                              .max_response_bytes = kMaxManifestBytes},
+                                             stop_token_)
+                                 .value_or("");
+    const auto revisions = synchronizer_.ListExpiredRevisions(text, url);
+    if (!revisions.ok() || revisions->empty()) return std::nullopt;
+    const auto fetcher =
+        Fetcher::Create(MakeBulkFetcherOptions({url}, options_.parallel_request_count));
+    if (!fetcher.ok()) return fetcher.status();
+    const std::stop_callback on_stop(stop_token_, [&] { (*fetcher)->Stop(); });
+    const auto load_object = [&](const ObjectRef& object) { return (*fetcher)->GetObject(object); };
+    const auto withhold_head = [&] {
+      LogWarning(
+          "the disk is full: deleting {} expired revisions, and serving no manifest until the next "
+          "one",
+          revisions->size());
+      service_.WithholdManifest(head->text);
+      has_reduced_head_ = true;
+      StoreMarker(*repository_, kReducedHeadMarker).IgnoreError();
+    };
+    StatusOr<CollectReport> report = CollectExpiredRevisions(
+        repository_.get(),
+        {head, *revisions, DecodeManifest(text).value_or(Manifest()), load_object, withhold_head},
+        stop_token_);
+    if (absl::IsAborted(report.status())) return std::nullopt;
+    return report;
   }
 
   // A replica learns of an expiry by adopting a manifest, for which a full disk has no space.
   StatusOr<CollectReport> CollectOnRequest(const CollectOptions& options) {
-    const auto head = repository_->GetHead();
-    std::vector<uint64_t> revisions;
     if (!options.dry_run && options.grace_period == Duration(0) &&
         follower_.GetProgress().is_disk_full) {
-      revisions = FetchExpiredRevisions();
-    }
-    if (!revisions.empty()) {
-      LogWarning(
-          "the disk is full: deleting {} expired revisions, and serving no manifest until the next "
-          "one",
-          revisions.size());
-      service_.WithholdManifest(head->text);
-      has_reduced_head_ = true;
-      StatusOr<CollectReport> report =
-          CollectExpiredRevisions(repository_.get(), head, std::move(revisions), stop_token_);
-      if (!absl::IsAborted(report.status())) return report;
+      for (const std::string& url : upstreams_.ListUrls()) {
+        if (auto report = CollectExpiredAt(url)) return *std::move(report);
+      }
     }
     return CollectGarbage(repository_.get(), options, stop_token_);
   }
 
   void HandleNewHead() {
-    service_.NotifyHeadChanged();
     // A collection could not mark from the incomplete manifest during its grace period.
-    if (has_reduced_head_.exchange(false)) {
-      repository_->retired_manifests().RemoveBefore(MonotonicTime::max()).IgnoreError();
+    if (has_reduced_head_.exchange(false) &&
+        repository_->retired_manifests().RemoveBefore(MonotonicTime::max()).ok()) {
+      RemoveMarker(*repository_, kReducedHeadMarker).IgnoreError();
     }
+    service_.NotifyHeadChanged();
   }
 
   void NotifyProgress() {
@@ -280,7 +290,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::atomic<bool> is_stale_ =
       repository_->IsRestoredCopy() || HasMarker(*repository_, kFirstSyncMarker);
-  std::atomic<bool> has_reduced_head_ = false;
+  std::atomic<bool> has_reduced_head_ = HasMarker(*repository_, kReducedHeadMarker);
   std::atomic<bool> is_store_checked_ = false;
 
   mutable Mutex mutex_;

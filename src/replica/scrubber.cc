@@ -240,6 +240,8 @@ void Scrubber::Run() {
   Duration retry_delay = kScrubTickInterval;
   MonotonicTime next_retry_time = GetMonotonicTime();
   MonotonicTime next_check_time = next_retry_time;
+  MonotonicTime next_classification_time = next_retry_time;
+  std::pair<std::shared_ptr<const RepositoryHead>, std::vector<Hash>> classified_state;
   MonotonicTime next_detection_time = next_retry_time + kDetectionInterval;
   while (SleepUnlessStopped(kScrubTickInterval, stop_token_)) {
     if (scrub_task_.IsDue() && CheckRepository(/*verify_packs=*/true).ok()) scrub_task_.RecordRun();
@@ -251,6 +253,17 @@ void Scrubber::Run() {
     if (now >= next_detection_time) {
       DetectCorruption();
       next_detection_time = now + kDetectionInterval;
+    }
+    // A replica withholds its manifest for a mark until it is known to be of garbage.
+    if (now >= next_classification_time && repository_.objects().GetCorruptCount() > 0) {
+      std::pair state(repository_.GetHead(), repository_.objects().ListCorruptObjects());
+      std::ranges::sort(state.second);
+      if (std::exchange(classified_state, state) != state) {
+        const MonotonicTime start_time = GetMonotonicTime();
+        ClassifyCorruption();
+        next_classification_time =
+            start_time + kClassificationPauseFactor * (GetMonotonicTime() - start_time);
+      }
     }
     SaveCorruptionMarks();
     const uint64_t corrupt_count = repository_.objects().GetCorruptCount();

@@ -65,6 +65,8 @@ inline constexpr Duration kMaxRepairRetryDelay = 1min;
 inline constexpr Duration kDetectionInterval = 15s;
 // Anybody can request absent objects, so the resulting checks take 1% of the time at most.
 inline constexpr int kCheckPauseFactor = 100;
+// Finding out which corrupt objects are garbage takes a quarter of the time at most.
+inline constexpr int kClassificationPauseFactor = 4;
 
 // Threads that walk trees. Each holds catalogs in memory.
 
