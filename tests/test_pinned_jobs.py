@@ -165,6 +165,22 @@ def test_root_without_cap_sys_admin_starts_a_job_with_sigchld_ignored(node):
     assert node.run(f"{prefix} zenith run /mnt/sw -- {show}") == node.run(f"{prefix} {show}")
 
 
+def test_job_starts_although_the_source_of_an_unrelated_bind_entry_hangs(node):
+    assert node.run("""
+        mkdir /mnt/hung; exec 3<>/dev/fuse
+        mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung /mnt/hung
+        echo '/mnt/hung/project /mnt/project none bind' >/etc/fstab
+        zenith run --all -- cat /mnt/sw/app/file
+    """) == "one"
+
+
+def test_job_needs_no_namespace_on_a_machine_without_mounts(node):
+    # The kernel refuses user namespaces inside a chroot.
+    node.run("umount /mnt/sw; mkdir /mnt/root; mount --rbind / /mnt/root")
+    job = "chroot /mnt/root $AS_USER --no-new-privs zenith run --all -- echo started"
+    assert node.run(job) == "started"
+
+
 def test_empty_tag_is_refused(node):
     assert "--tag" in node.run("zenith run /mnt/sw --tag '' -- true", expected_exit_code=2)
 

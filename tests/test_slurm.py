@@ -284,6 +284,28 @@ def test_step_writes_to_the_mount_that_has_replaced_another(nodes, has_own_mount
     assert login.run("cat job.out") == ("" if has_own_mount else "own")
 
 
+@pytest.mark.parametrize("removal", ["mv /run/data /run/old", "rmdir /run/data"])
+def test_step_writes_to_the_directory_that_has_replaced_a_bound_one(nodes, removal):
+    login, first, _ = nodes
+    bind = "mkdir -m 777 /run/data; mount --bind /run/data /mnt/scratch"
+    first.run(f"mkdir /mnt/scratch; {bind}")
+    script = "srun true; wait_for_publish; srun touch /mnt/scratch/result"
+    job = start_allocation(login, "-w first", script)
+    first.run(f"umount /mnt/scratch; {removal}; {bind}")
+    publish_and_read_output(job, first)
+    assert first.run("ls /mnt/scratch") == "result"
+
+
+def test_node_without_cap_sys_admin_runs_jobs_until_it_has_a_mount(nodes):
+    login, first, _ = nodes
+    first.run(f"umount /mnt/sw\n{STOP_SLURMD}\nsetpriv --bounding-set -sys_admin slurmd -N first")
+    job = "$AS_USER srun --quiet -w first echo started"
+    assert login.run(job) == "started"
+    first.mount_repository()
+    assert "CAP_SYS_ADMIN" in login.run(job, expected_exit_code=1)
+    wait_until(lambda: login.run("sinfo --noheader --nodes first --format %t") == "drain")
+
+
 def test_step_has_an_inner_mount_that_the_revision_of_an_earlier_step_lacks(nodes):
     login, first, second = nodes
     revision = first.cluster.publish({"file": "published"}, "/added")["revision"]

@@ -124,3 +124,43 @@ def test_relative_path_is_pinned_in_a_job_that_shares_its_mounts(start_worker_no
     publish_file(node, "two")
     job = "zenith run --share-mounts /mnt/sw --revision 1 -- cat app/file"
     assert node.run(f"cd /mnt/opt; {job}") == "one"
+
+
+def test_job_does_not_start_beside_an_overlay_of_the_live_tree(start_worker_node):
+    node = start_worker_node()
+    mount = "mount -t overlay overlay /mnt/app -o lowerdir=/run/site:/mnt/sw"
+    node.run(f"mkdir /run/site /mnt/app; {mount}/app")
+    for arguments in ("--all", "/mnt/sw"):
+        output = node.run(f"zenith run {arguments} -- true", expected_exit_code=1)
+        assert "an overlay of the live directory" in output
+    node.run(f"umount /mnt/app; {mount}/.zenith/revisions/1/app")
+    assert node.run("zenith run --all -- cat /mnt/app/file") == "one"
+
+
+def test_job_starts_beside_the_private_overlay_of_a_container(start_worker_node):
+    node = start_worker_node()
+    assert node.run("""
+        mkdir -m 700 /run/engine; mkdir /run/engine/layer /run/engine/merged
+        mount -t overlay overlay /run/engine/merged -o lowerdir=/run/engine/layer:/mnt/sw/app
+        zenith run --all -- cat /mnt/sw/app/file
+    """) == "one"
+
+
+def test_nested_job_never_reads_an_inner_file_of_its_caller(start_worker_node):
+    node = start_worker_node()
+    node.wait_for_revision(node.cluster.publish({"geneva": "", "local": ""}, "/site")["revision"])
+    node.run("mount --bind /mnt/sw/site/geneva /mnt/sw/site/local")
+    with start_job(node, "") as pilot:
+        publish_file(node, "two")
+        assert "would keep the caller's revision" in pilot.run("zenith run /mnt/sw -- true")
+
+
+def test_file_of_a_numbered_revision_or_a_previous_mount_stops_no_job(start_worker_node):
+    node = start_worker_node()
+    publish_file(node, "two")
+    job = "zenith run --all -- cat /mnt/sw/app/file /run/file"
+    node.run("touch /run/file; mount --bind /mnt/sw/.zenith/revisions/1/app/file /run/file")
+    assert node.run(f"zenith run /mnt/sw --revision 1 -- {job}") == "two one"
+    node.run("umount /run/file; mount --bind /mnt/sw/app/file /run/file; umount /mnt/sw")
+    node.mount_repository()
+    assert node.run(job) == "two two"

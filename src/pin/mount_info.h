@@ -22,7 +22,7 @@ inline constexpr const char* kPinningThreadName = "zenith-pinning";
 // and the replaced mount's `root`.
 inline constexpr std::string_view kReplacedMountPrefix = "zenith-bind:";
 // In a job, a mount of the job's revision that the administrator has made by number lies on a tmpfs
-// with this source.
+// with this source. Such a file lies on a second mount of itself instead.
 inline constexpr std::string_view kNumberedMountMarker = "zenith-revision";
 // In the pin of an autofs entry, `.zenith/revisions` lies on a tmpfs whose source is this prefix
 // and the ID of the process that has made the pin. Every process of that job has it in its mount

@@ -38,16 +38,28 @@ std::optional<std::string> VerifyPins(const MountTable& table, const DeviceRevis
 
 bool IsUnmarkedRevisionMount(const MountTable& table, const MountInfo& mount, dev_t device_number,
                              uint64_t revision) {
-  return mount.device_number == device_number && GetMountedRevision(mount) == revision &&
-         !GetLivePath(table, mount) && GetMarker(table, mount) != kNumberedMountMarker;
+  if (mount.device_number != device_number || GetMountedRevision(mount) != revision ||
+      GetLivePath(table, mount)) {
+    return false;
+  }
+  const FileDescriptor root = OpenMount(table, mount);
+  if (!root.is_valid()) return false;
+  return IsDirectory(root) ? GetMarker(table, mount) != kNumberedMountMarker
+                           : &FindBottomMount(table, mount) == &mount;
 }
 
 std::optional<std::string> VerifyOuterPinIsReplaceable(const MountTable& table,
                                                        const MountInfo& outer) {
   const std::optional<uint64_t> revision = GetMountedRevision(outer);
   for (const MountInfo& mount : table) {
-    if (revision && IsUnmarkedRevisionMount(table, mount, outer.device_number, *revision) &&
-        OpenMount(table, mount).is_valid()) {
+    if (!revision || mount.device_number != outer.device_number) continue;
+    // The copy of a file inside a new pin can have no marker.
+    const MountInfo* parent = FindMountById(table, FindBottomMount(table, mount).parent_id);
+    if (parent != nullptr && parent->is_zenith() && GetLivePath(table, mount) &&
+        GetMountedRevision(mount) == revision && !IsDirectory(OpenMount(table, mount))) {
+      return "the mounted file " + mount.mount_point + " would keep the caller's revision";
+    }
+    if (IsUnmarkedRevisionMount(table, mount, outer.device_number, *revision)) {
       return mount.mount_point + " would keep the caller's revision " + FormatRevision(*revision) +
              "; bind only " + outer.mount_point + " into the container, with the mounts inside it";
     }

@@ -23,12 +23,14 @@ bool IsReachableLiveMount(const MountTable& table, const MountInfo& mount);
 // `revisions` or a pin on another revision.
 std::optional<std::string> VerifyPins(const MountTable& table, const DeviceRevisions& revisions);
 
-// Returns true if `mount` shows `revision` of the file system `device_number`, and has no marker.
+// Returns true if `mount` shows `revision` of the file system `device_number`, has no marker, and a
+// path leads to it.
 bool IsUnmarkedRevisionMount(const MountTable& table, const MountInfo& mount, dev_t device_number,
                              uint64_t revision);
 
 // For a job whose caller has the pin `outer`. A container's bind mount of a pinned directory lacks
-// the pin's marker, and so cannot be told from a mount by number. Fails if there is one.
+// the pin's marker, and so cannot be told from a mount by number. Fails if there is one, or a
+// pinned file inside the tree.
 std::optional<std::string> VerifyOuterPinIsReplaceable(const MountTable& table,
                                                        const MountInfo& outer);
 

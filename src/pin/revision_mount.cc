@@ -189,10 +189,10 @@ bool CoverMount(const MountTable& table, const MountInfo& mount, const FileDescr
 
 // See kNumberedMountMarker.
 bool MarkNumberedMount(const FileDescriptor& root) {
-  if (!IsDirectory(root)) return true;
   if (!CallMount(root, MS_SLAVE | MS_REC)) return false;
   const FileDescriptor clone = CloneMount(root);
-  return clone.is_valid() && MountEmptyDirectory(root, std::string(kNumberedMountMarker)) &&
+  return clone.is_valid() &&
+         (!IsDirectory(root) || MountEmptyDirectory(root, std::string(kNumberedMountMarker))) &&
          AttachMount(clone, root);
 }
 

@@ -85,7 +85,10 @@ bool IsRootOfNamespace() {
 }
 
 std::optional<std::string> CreateNamespace(const Pins& pins) {
-  if (unshare(CLONE_NEWNS) != 0) return DescribeErrno("create a mount namespace");
+  if (unshare(CLONE_NEWNS) != 0) {
+    if (errno == EPERM && GetReadablePins(pins).empty()) return std::nullopt;
+    return DescribeErrno("create a mount namespace");
+  }
   return MountRevisions(pins, {.covers_all_mounts = true});
 }
 

@@ -15,9 +15,15 @@ namespace {
 
 using MountKeys = std::set<std::string>;
 
-// A mount and its copies in other namespaces have the same key.
+// A mount and its copies in other namespaces have the same key, also after a rename of their root.
 std::string GetMountKey(const MountInfo& mount) {
-  return std::to_string(mount.device_number) + ":" + EscapeMountField(mount.root) + ":" +
+  return std::to_string(mount.device_number) + (mount.is_root_removed ? ":removed:" : ":") +
+         EscapeMountField(mount.root) + ":" + EscapeMountField(mount.mount_point);
+}
+
+// Identifies a mount over time, in one namespace. The kernel reuses the ID alone.
+std::string GetMountIdentity(const MountInfo& mount) {
+  return std::to_string(mount.id) + ":" + std::to_string(mount.device_number) + ":" +
          EscapeMountField(mount.mount_point);
 }
 
@@ -27,10 +33,29 @@ MountKeys ListMountKeys(const MountTable& table) {
   return keys;
 }
 
-bool StoreMountKeys(const MountKeys& keys, const std::string& path) {
+// Stores the identities of the caller's mounts that have one of `keys`.
+bool StoreMountIdentities(const MountKeys& keys, const std::string& path) {
+  const std::optional<MountTable> table = ReadMountTable();
+  if (!table) return false;
   std::ofstream file(path);
-  for (const std::string& key : keys) file << key << '\n';
+  for (const MountInfo& mount : *table) {
+    if (keys.contains(GetMountKey(mount))) file << GetMountIdentity(mount) << '\n';
+  }
   return file.flush().good();
+}
+
+// Returns the keys of the mounts of `table` that the file `path` names, and `node_keys` lacks.
+MountKeys ListStaleKeys(const MountTable& table, const MountKeys& node_keys,
+                        const std::string& path) {
+  std::set<std::string> identities;
+  std::ifstream file(path);
+  for (std::string identity; std::getline(file, identity);) identities.insert(identity);
+  MountKeys keys;
+  for (const MountInfo& mount : table) {
+    if (identities.contains(GetMountIdentity(mount)) && !node_keys.contains(GetMountKey(mount)))
+      keys.insert(GetMountKey(mount));
+  }
+  return keys;
 }
 
 // Returns false if a copy of `mount` with the mounts inside it could show a live tree, or keep a
@@ -63,20 +88,16 @@ void DetachStaleMounts(const MountTable& table, const MountKeys& stale_keys) {
 }  // namespace
 
 bool StoreInheritedMounts(const MountTable& node_table, const std::string& path) {
-  return StoreMountKeys(ListMountKeys(node_table), path);
+  return StoreMountIdentities(ListMountKeys(node_table), path);
 }
 
 bool ImportNodeMounts(const FileDescriptor& node, const MountTable& node_table,
                       const std::string& path) {
   const FileDescriptor job(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   MountKeys node_keys = ListMountKeys(node_table);
-  MountKeys stale_keys;
-  std::ifstream file(path);
-  for (std::string key; std::getline(file, key);) {
-    if (!node_keys.contains(key)) stale_keys.insert(key);
-  }
   std::optional<MountTable> table = ReadMountTable();
   if (!job.is_valid() || !table) return false;
+  MountKeys stale_keys = ListStaleKeys(*table, node_keys, path);
   DetachStaleMounts(*table, stale_keys);
   if (!(table = ReadMountTable())) return false;
   MountKeys job_keys = ListMountKeys(*table);
@@ -98,9 +119,8 @@ bool ImportNodeMounts(const FileDescriptor& node, const MountTable& node_table,
     if (!(table = ReadMountTable())) return false;
     job_keys = ListMountKeys(*table);
   }
-  std::erase_if(stale_keys, [&](const std::string& key) { return !job_keys.contains(key); });
   node_keys.merge(stale_keys);
-  return StoreMountKeys(node_keys, path);
+  return StoreMountIdentities(node_keys, path);
 }
 
 }  // namespace zenith

@@ -9,7 +9,8 @@
 
 namespace zenith {
 
-// Writes to the file `path` which mounts a job's namespace has inherited from `node_table`.
+// Runs in the job's namespace. Writes to the file `path` which of its mounts are copies of
+// `node_table`.
 [[nodiscard]] bool StoreInheritedMounts(const MountTable& node_table, const std::string& path);
 
 // Runs in the job's namespace. Detaches its copies of the mounts that the namespace `node` no

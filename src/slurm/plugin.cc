@@ -9,6 +9,8 @@
 // the node for an error that one job has caused. A node that can pin no job drains itself.
 
 #include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -168,6 +170,12 @@ void ExpectRevision(const char* zenith_path, const std::string& mount_point, uin
   if (!IsRevision(revision)) step.warnings.push_back(output.substr(0, output.find('\n')));
 }
 
+// For a node that can pin no job.
+void LeaveService(spank_t spank, const std::string& cause) {
+  if (DrainNode("zenith: " + cause) && IsBatchStep(spank))
+    slurm_requeue(step.job_id, 0);  // Unless the job forbids that.
+}
+
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.
 std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path) {
   std::string output;
@@ -177,15 +185,18 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
       (GetInheritedRecord(spank) || GetNodeRecordSource(step.job_id) != RecordSource::kThisStep))
     command.push_back("--running-job");
   if (!RunCommand(command, {}, output)) {
-    const size_t cause_index = output.find(kUnfitNodeMessage);
-    if (cause_index != std::string::npos && DrainNode("zenith: " + output.substr(cause_index)) &&
-        IsBatchStep(spank)) {
-      slurm_requeue(step.job_id, 0);  // Unless the job forbids that.
-    }
+    if (const size_t cause_index = output.find(kUnfitNodeMessage); cause_index != std::string::npos)
+      LeaveService(spank, output.substr(cause_index));
     return "zenith pins failed: " + output;
   }
   if (IsBatchStep(spank)) ReleaseJobNamespaces(step.job_id);
   const Pins node_pins = ParsePinListing(output);
+  if (!GetReadablePins(node_pins).empty() && prctl(PR_CAPBSET_READ, CAP_SYS_ADMIN) == 0) {
+    const std::string cause =
+        std::string(kUnfitNodeMessage) + ", because slurmd lacks CAP_SYS_ADMIN";
+    LeaveService(spank, cause);
+    return cause;
+  }
   const std::optional<MountTable> table = ReadMountTable();
   if (!table) return DescribeErrno("read /proc/self/mountinfo");
   const RecordSource source = GetNodeRecordSource(step.job_id);

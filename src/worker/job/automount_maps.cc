@@ -245,7 +245,9 @@ Automounts ListAutomounts(const MountTable& table) {
   for (const auto& [name, directory] : ListMaps(table))
     AddMap(name, directory, zenith_directories, automounts);
   for (const FstabEntry& entry : ReadEntryFields("/etc/fstab")) {
-    if (!HasOption(entry, {"bind", "rbind"})) continue;
+    // No other entry can arrive in a running job.
+    if (!HasOption(entry, {"bind", "rbind"}) || !HasOption(entry, {"x-systemd.automount"}))
+      continue;
     for (const std::string& source :
          FindBoundPaths(UnescapeMountField(entry[0]), zenith_directories))
       automounts.bind_sources.emplace(ResolvePath(UnescapeMountField(entry[1])), source);

@@ -74,6 +74,11 @@ Status EnterUserAndMountNamespace() {
   return error ? FailedPreconditionError("{}", *error) : OkStatus();
 }
 
+std::string GetUserNamespaceName() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/ns/user", error);
+}
+
 // Returns the launcher of this installation, if executing it would grant CAP_SYS_ADMIN.
 std::optional<std::string> FindLauncher() {
   std::error_code error;
@@ -140,7 +145,12 @@ StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& co
     if (unshare(CLONE_NEWNS) != 0) {
       if (const std::optional<std::string> launcher = FindLauncher())
         return ExecuteLauncher(*launcher, pins, options, command_line);
-      ZENITH_RETURN_IF_ERROR(EnterUserAndMountNamespace());
+      const std::string user_namespace = GetUserNamespaceName();
+      if (const Status status = EnterUserAndMountNamespace(); !status.ok()) {
+        // A machine that has no Zenith mount needs no privileges.
+        if (!pins.empty() || GetUserNamespaceName() != user_namespace) return status;
+        return ExecutePinned(pins, command_line, {});
+      }
     } else if (options.shares_mounts) {
       ZENITH_RETURN_IF_ERROR(ShareSiblingDirectories(pins));
     }
