@@ -13,6 +13,7 @@ from harness.replication import (
     assert_converges,
     assert_releases_are_readable,
     create_origin,
+    pause,
     publish,
     publish_unconfirmed,
     start_group,
@@ -28,11 +29,14 @@ from harness.repositories import (
     list_root,
     save_disk,
     wait_for_problem,
+    wait_for_voters,
     wait_until_ready,
 )
 
 # The origin polls its replicas, and examines their statuses, once per second each.
 LOSS_DETECTION_SECONDS = 3
+# For this long, a server does not ask its sources again for an object that they all denied.
+ABSENCE_PERIOD_SECONDS = 2
 
 
 def test_origin_repairs_its_objects_from_replica(cluster):
@@ -262,3 +266,76 @@ def test_origin_abandons_a_revision_although_its_replica_follows_a_mirror(cluste
     wait_until(lambda: "abandoned" in cluster.origin.read_log())
     publish(cluster, "second")
     assert_converges(cluster, ["first", "second"])
+
+
+def delete_on_all_servers(cluster, pack):
+    servers = [cluster.origin, *cluster.replicas]
+    with pause(*servers):
+        for server in servers:
+            (server.directory / pack).unlink()
+
+
+def lose_pack_everywhere(cluster):
+    """Publishes "lost", deletes its pack on all servers, and returns the pack's relative path."""
+    pack = publish_large_release(cluster, "lost")
+    assert_converges(cluster, ["lost"])
+    delete_on_all_servers(cluster, pack)
+    revision = publish(cluster, "first")
+    for replica in cluster.replicas:
+        replica.wait_for_revision(revision)
+    return pack
+
+
+def request_lost_pack(servers, pack):
+    """Makes each of `servers` attempt a repair, which fails."""
+    time.sleep(ABSENCE_PERIOD_SECONDS)
+    for server in servers:
+        with pytest.raises(OSError):
+            server.fetch(pack)
+
+
+def test_mirror_keeps_its_manifest_in_an_outage_despite_a_known_loss(cluster):
+    cluster.start_origin()
+    mirror = cluster.start_replica()
+    pack = lose_pack_everywhere(cluster)
+    cluster.origin.stop()
+    request_lost_pack([mirror], pack)
+    assert list_root(cluster, mirror) == ["first", "lost"]
+
+
+def test_one_of_two_lost_paths_is_removed(cluster):
+    (replica,) = start_group(cluster, 1)
+    lose_pack_everywhere(cluster)
+    pack = find_largest_object(replica).relative_to(replica.directory)
+    delete_on_all_servers(cluster, pack)
+    publish(cluster, "second")
+    cluster.run_publisher_command("rm", "lost")
+    cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
+    publish(cluster, "third")
+
+
+def test_majority_confirms_despite_a_known_loss(cluster):
+    *replicas, stopped_replica = start_group(cluster)
+    pack = lose_pack_everywhere(cluster)
+    stopped_replica.stop()
+    request_lost_pack([cluster.origin, *replicas], pack)
+    publish(cluster, "second")
+    wait_until_ready(cluster.origin.restart())
+    publish(cluster, "third")
+
+
+def test_replicas_confirm_a_lost_pack_that_is_published_again_only_with_a_copy(cluster):
+    ports = [find_free_port() for _ in range(2)]
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports]).start()
+    with FaultRelay(cluster.origin.port) as relay:
+        wait_for_voters([cluster.start_replica(upstreams=[relay.url], port=port) for port in ports])
+        pack = lose_pack_everywhere(cluster)
+        relay.rewrite = lambda path, status, body: (503 if pack.name in path else status, body)
+        source = write_tree(cluster.directory / "copy", generate_release("lost", 500_000))
+        command = ["publish", source, "--path", "copy", "--publish-id", "copy"]
+        cluster.run_publisher_command(*command, "--confirm-timeout", "2s",
+                                      expected_exit_code=EXIT_UNCONFIRMED)
+        assert (cluster.origin.directory / pack).exists()
+        relay.rewrite = lambda path, *reply: reply
+        cluster.run_publisher_command(*command)
+        assert_converges(cluster, ["copy", "first", "lost"])

@@ -150,7 +150,7 @@ class ReplicationImpl final : public Replication {
   Status RepairObject(const Hash& hash) override { return repairer_.Repair(hash); }
 
   Status EnsureReadable(std::span<const Reference> content) override {
-    const Status status = scrubber_.RepairReachable(content, Scrubber::IrreparablePolicy::kFail);
+    const Status status = scrubber_.RepairReachable(content, [](const Hash&) { return false; });
     if (status.ok()) return OkStatus();
     if (stop_token_.stop_requested()) return UnavailableError("the origin is stopping");
     return NotFoundError(

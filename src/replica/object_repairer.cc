@@ -50,6 +50,15 @@ Status ObjectRepairer::RepairMarked(const Hash& hash) {
   return FetchObject(hash, StorePolicy::kIfMarked, std::nullopt).status();
 }
 
+bool ObjectRepairer::IsIrreparableAt(const Hash& hash, uint64_t revision) {
+  const auto after_revision = revision > 0 ? std::optional(revision - 1) : std::nullopt;
+  bool is_irreparable = false;
+  for (const std::string& url : ListSourcesInOrder()) {
+    if (Download(url, hash, after_revision, is_irreparable).ok() || is_irreparable) break;
+  }
+  return is_irreparable;
+}
+
 StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy policy,
                                                std::optional<uint64_t> after_revision) {
   static Counter& repair_count =
@@ -69,6 +78,9 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
       continue;
     }
     if (policy == StorePolicy::kNever) return HttpBody::FromString(*std::move(bytes));
+    // A source has the object, even if storing it fails.
+    objects_.SetDenied(hash, false);
+    objects_.SetIrreparable(hash, false);
     const bool was_corrupt = objects_.IsCorrupt(hash);
     const uint64_t lost_object_count = objects_.GetLostObjectCount();
     ZENITH_RETURN_IF_ERROR(policy == StorePolicy::kIfMarked ? objects_.PutIfMarked(hash, *bytes)
@@ -79,8 +91,11 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
     return HttpBody::FromString(*std::move(bytes));
   }
   if (policy == StorePolicy::kNever) return error;
-  objects_.SetDenied(hash, absl::IsNotFound(error));
-  objects_.SetIrreparable(hash, is_origin_ ? absl::IsNotFound(error) : is_irreparable);
+  // A source that does not answer disproves nothing that an earlier attempt has established.
+  if (absl::IsNotFound(error) || is_irreparable) {
+    objects_.SetDenied(hash, true);
+    objects_.SetIrreparable(hash, is_origin_ || is_irreparable);
+  }
   return error;
 }
 

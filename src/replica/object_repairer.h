@@ -51,6 +51,9 @@ class ObjectRepairer {
   // Like Repair, for a caller that does not know whether the object is still needed. Stores nothing
   // if a sweep has cleared its corruption mark meanwhile.
   Status RepairMarked(const Hash& hash);
+  // Whether a source that holds at least `revision` reports the object as irreparable. Any other
+  // cannot know whether a publish up to `revision` has uploaded it again.
+  bool IsIrreparableAt(const Hash& hash, uint64_t revision);
 
   // Downloads an object for a reader, and calls `callback` on another thread unless too many are
   // queued. Concurrent calls for one hash share a download. Anybody can cause these calls, so the

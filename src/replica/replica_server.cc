@@ -213,8 +213,28 @@ class ReplicaServerImpl final : public ReplicaServer {
     for (const Hash& hash : repository_->objects().ListCorruptObjects()) {
       if (repository_->objects().IsIrreparable(hash)) repairer_.RepairMarked(hash).IgnoreError();
     }
+    return scrubber_.RepairReachable(ListReferences(manifest), [this](const Hash& hash) {
+      return repository_->objects().IsIrreparable(hash);
+    });
+  }
+
+  // Adopting `manifest` confirms it, so this ignores only objects that are still lost as of it.
+  Status RepairBeforeAdoption(const Manifest& manifest) {
+    ZENITH_RETURN_IF_ERROR(RepairObjects(manifest));
+    const ObjectStore& objects = repository_->objects();
+    absl::flat_hash_set<Hash> lost_hashes;
+    bool has_outdated_mark = false;
+    for (const Hash& hash : objects.ListCorruptObjects()) {
+      if (!objects.IsIrreparable(hash)) continue;
+      if (repairer_.IsIrreparableAt(hash, manifest.revision)) {
+        lost_hashes.insert(hash);
+      } else {
+        has_outdated_mark = true;
+      }
+    }
+    if (!has_outdated_mark) return OkStatus();
     return scrubber_.RepairReachable(ListReferences(manifest),
-                                     Scrubber::IrreparablePolicy::kIgnore);
+                                     [&](const Hash& hash) { return lost_hashes.contains(hash); });
   }
 
   Status TryToCatchUp(const FollowerProgress& progress) {
@@ -308,7 +328,7 @@ class ReplicaServerImpl final : public ReplicaServer {
        .parallel_request_count = options_.parallel_request_count,
        .stop_token = stop_token_,
        .on_head_changed = [this] { HandleNewHead(); },
-       .check_objects = std::bind_front(&ReplicaServerImpl::RepairObjects, this)}};
+       .check_objects = std::bind_front(&ReplicaServerImpl::RepairBeforeAdoption, this)}};
   CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_,
                     &membership_,      http_.get(),    &upstreams_};
   ObjectRepairer repairer_{&repository_->objects(), http_.get(),

@@ -96,13 +96,11 @@ StatusOr<CheckReport> Scrubber::CheckHead(bool verify_packs,
   return report;
 }
 
-Status Scrubber::RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy) {
+Status Scrubber::RepairReachable(std::span<const Reference> roots,
+                                 const std::function<bool(const Hash&)>& is_ignored) {
   WaitForStartupCheck();
   DetectCorruption();
   ObjectStore& objects = repository_.objects();
-  const auto is_ignored = [&](const Hash& hash) {
-    return policy == IrreparablePolicy::kIgnore && objects.IsIrreparable(hash);
-  };
   if (std::ranges::all_of(objects.ListCorruptObjects(), is_ignored)) return OkStatus();
 
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {

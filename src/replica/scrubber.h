@@ -35,12 +35,12 @@ class Scrubber {
   // Whether every object that the manifest reaches has been checked since the start. Thread-safe.
   bool HasCheckedHead() const { return has_checked_head_; }
 
-  enum class IrreparablePolicy { kIgnore, kFail };
-
   // Returns OK if `roots` reach no object that is known to be corrupt, or that another process has
   // corrupted before this call, after trying to repair those. The error is kNotFound if no source
-  // has such an object. Reads no catalog while there is no corruption. Thread-safe.
-  Status RepairReachable(std::span<const Reference> roots, IrreparablePolicy policy);
+  // has such an object. Reads no catalog while there is no corruption. Skips the objects for which
+  // `is_ignored`, which is called concurrently, is true before or after that attempt. Thread-safe.
+  Status RepairReachable(std::span<const Reference> roots,
+                         const std::function<bool(const Hash&)>& is_ignored);
 
   // Notes which corrupt objects are garbage, so that they raise no alert. Thread-safe.
   void ClassifyCorruption();
