@@ -16,7 +16,9 @@ TEST(ListingCookieTest, CompactOffsetHas31BitsAndKeepsItsFields) {
       const ListingCookie decoded = ListingCookie::Decode(cookie.Encode(), /*is_live=*/true);
       EXPECT_EQ(decoded.index, cookie.index);
       EXPECT_EQ(decoded.nonce, nonce);
-      EXPECT_TRUE(decoded.HasVersion(version));
+      EXPECT_EQ(decoded.version_mask, nonce == 0 ? ListingCookie::kFullVersionMask : 0x3ffU);
+      EXPECT_EQ(decoded.version, version & decoded.version_mask);
+      EXPECT_EQ(decoded.HasVersion(version), nonce == 0);
       EXPECT_FALSE(decoded.HasVersion(version + 1));
       EXPECT_EQ(decoded.Encode(), cookie.Encode());
     }
