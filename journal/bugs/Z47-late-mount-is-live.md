@@ -1,0 +1,43 @@
+# Z47: A mount that appears after a job's start shows it the live tree
+
+## Found
+
+A model found it with `autofs_program_map_is_unpinned` (platforms) and `late_bind_mount_is_not_pinned` (pinning).
+
+## Symptom
+
+A job read a later publish through a repository or bind mount that the host mounted while it ran.
+
+## Cause
+
+The host's mounts propagated to the job's namespace.
+
+## Fix
+
+Partly fixed. All of a job's mounts are private, except those of autofs. `zenith mount` refuses an automount that a starting job cannot
+find, such as one from a program map.
+
+Two cases are open, and in both the job reads the live tree without a warning. One is an autofs bind entry that is in no map file when the
+job starts, as in a program or LDAP map. No Zenith program runs when that is mounted, and the kernel answers the job's reads from its
+caches. The other is any later mount under `--share-mounts`, which HTCondor's disk limits need. The kernel has no propagation from the job
+to the host only.
+A job that [can get no namespace](N605-machine-without-mounts-needs-privileges.md) is exposed in the same way.
+
+## Failed attempts
+
+Two remedies for the autofs case were tried with `mount` on Linux 6.1. With the map's directory private in the job, the bind entry gave
+`ELOOP`, but so did an unrelated entry of the map. That would take the home directories from the jobs of every site that has them in LDAP.
+With the Zenith mount unbindable, even the documented bind of `.zenith/revisions/N` failed. [Job
+pinning](../job-pinning.md#mounts-that-a-job-makes) says why a watcher process is unsound.
+
+## Cost
+
+A job does not see the host's later mounts, and the host does not see the job's. Slurm imports the host's with each step. Sites with Zenith
+entries in program maps, LDAP maps or systemd units must move them to a map file or `/etc/fstab`.
+
+## Tests
+
+`test_job_receives_no_later_mount_of_a_live_tree`, `test_job_that_starts_without_a_mount_receives_no_later_one` and
+`test_step_receives_no_bind_mount_that_follows_the_job_s_start` fail with 0.3.0. The second script passes. The first ends with a setup
+failure on Linux 6.1, because it does not expect that the host's mount is refused; the test of Z40 asserts that refusal.
+`autofs_program_map_binds_live_tree` and `job_with_shared_mounts_reads_late_bind` show the open cases, and pass without their triggers.

@@ -1,0 +1,42 @@
+# Z91: A stopped mount blocks every job start, and processes wait behind each other in the kernel
+
+## Found
+
+A model listed it from the journal. `stopped_mount_blocks_job_start` shows the first part.
+
+## Symptom
+
+While a mount's processes were stopped, `zenith run --all -- echo` did not start within 20 s. It started once they continued.
+
+In an outage, a live read waits behind a pinned job's read of the same page, and a lookup behind another's lookup of the same name cannot be
+killed. These two were not reproduced again.
+
+## Cause
+
+Only the daemon knows which revision a new job gets, and whether that is voided or withdrawn. Mounting the revision needs its root, which
+the kernel must look up. The other two waits are on the kernel's lock of a page and on its pending dentry, so the daemon gets no request
+from the second process.
+
+## Fix
+
+None. The bug is open. The job waits and then reads the right revision, and `zenith probe` as a health check takes the worker out of
+service.
+
+The daemon could end the kernel's waits only by failing the first request, which is that of a job that is promised to outlast the outage.
+
+## Failed attempts
+
+A timeout was [built and removed](../job-pinning.md) earlier: the job then runs without its software, which is Z45.
+
+Pinning without the daemon was tried by giving the launcher the revision's number while the daemon was stopped. The job started if an
+earlier job had used that revision, and was still waiting after 5 s if none had. So was a read of `.zenith/revision`. That design would need
+the daemon to export its choice and to keep the revision's root in the kernel's cache, and a stale export would start jobs on a voided
+revision. It was not built.
+
+## Cost
+
+None.
+
+## Tests
+
+The script fails, and passes if the mount is not stopped.
