@@ -29,6 +29,9 @@ zenith_add_library(pin LAYERS base)
 zenith_add_library(format LAYERS base)
 zenith_add_library(store LAYERS format)
 zenith_add_library(http LAYERS format PRIVATE Boost::headers OpenSSL::SSL)
+# Also in builds without NDEBUG: Boost 1.81 wrongly asserts that the last chunk arrives in one read.
+set_source_files_properties(src/http/client_wire.cc src/http/wire.cc PROPERTIES
+  COMPILE_DEFINITIONS BOOST_DISABLE_ASSERTS)
 zenith_add_library(catalog LAYERS store http)
 zenith_add_library(fetch LAYERS store http)
 zenith_add_library(trace LAYERS catalog)

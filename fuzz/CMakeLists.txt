@@ -10,10 +10,7 @@ foreach(source IN LISTS fuzzer_sources)
 endforeach()
 target_sources(profile_fuzzer PRIVATE ../src/worker/prefetch/heuristics/elf_dependencies.cc)
 target_sources(publish_protocol_fuzzer PRIVATE
-  ../src/origin/purge/content_scanner.cc ../src/origin/purge/purge_messages.cc)
+  ../src/origin/purge/content_scanner.cc ../src/origin/purge/purge_messages.cc ../src/publish/chunker.cc)
 target_link_libraries(peer_protocol_fuzzer PRIVATE zenith_fetch)
 target_sources(broker_protocol_fuzzer PRIVATE
   ../src/worker/privilege/broker_file_service.cc ../src/worker/privilege/broker_protocol.cc)
-# As in the release build. Boost 1.81 wrongly asserts that the last chunk arrives in one read.
-set_source_files_properties(../src/http/client_wire.cc TARGET_DIRECTORY zenith_http
-  PROPERTIES COMPILE_DEFINITIONS BOOST_DISABLE_ASSERTS)
