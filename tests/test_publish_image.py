@@ -397,11 +397,14 @@ def test_credentials_in_the_environment_are_private(cluster, tmp_path, options):
                 "TOKEN_URL=https://host/token", "PASSWORD_MIN_LENGTH=8", "KEYBOARD=us",
                 f"PYTHON_SHA256={hashlib.sha256().hexdigest()}", "TAG=x86_64-el9-gcc13-opt",
                 "MAIN_CLASS=org.example.Log4j2ConfigurationFactory", "JAVA_VERSION=jdk-21.0.2+13",
-                "CAMPAIGN=RunIISummer20UL18MiniAODv2", "X509_USER_KEY=/opt/CMS/userkey.pem"]
+                "CAMPAIGN=RunIISummer20UL18MiniAODv2", "X509_USER_KEY=/opt/CMS/userkey.pem",
+                "DB_SECRET=/run/secrets/Database", "HOST_KEY=/grid/CMS/host.pem"]
     names = ["HF_TOKEN", "aws_secret_access_key", "PGPASSWORD", "GITHUB_PAT", "STRIPE_KEY",
              "SECRET_KEY_BASE", "NPM_AUTH", "DB_PASSWORD_PRODUCTION"]
     credentials = [*(f"{name}=hunter2" for name in names), "AWS_SECRET_ACCESS_KEY=/Xhunter2",
-                   "DEPLOY=glpat-hunter2", "SERVICE=aB3dE5gH7jK9mN1pQr2St4Uv6Whunter2",
+                   "DEPLOY=glpat-hunter2", "SERVICE=aB3dE5gH7jK9mN1pQhunter2",
+                   "STORAGE=aB3dE5gH7jK9mN1pQr2St4Uv6Whunter2",
+                   "S3_SECRET_KEY=/k7/rXUtnFEMIaK7MDENGbbPxRfiCYEXAhunter2",
                    "PIP_EXTRA_INDEX_URL=https://host/simple https://user:hunter2@host/simple"]
     config = {"Env": settings + credentials}
     write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})

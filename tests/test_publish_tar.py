@@ -356,7 +356,9 @@ def test_global_pax_header_applies_to_members_without_own_records(cluster):
 
 def test_preallocated_download_is_refused(cluster, tmp_path):
     archive = make_archive(make_file("a", "a" * 300_000), make_file("b", "b" * 300_000))
+    small_files = make_archive(*(make_file(str(index)) for index in range(900)))
     downloads = {
+        "members.tar": small_files[:65536].ljust(len(small_files), b"\0"),
         "part.tar": archive[:100_000].ljust(len(archive), b"\0"),
         "nothing.tar": bytes(1 << 20),
         "nothing.tar.gz": bytes(2000),
@@ -365,13 +367,21 @@ def test_preallocated_download_is_refused(cluster, tmp_path):
         assert "zeros" in get_refusal(cluster, write_tree(tmp_path / "in", {name: content}) / name)
 
 
-@pytest.mark.parametrize("blocking_factor", [1, 126, 300, 1000, 2048])
+@pytest.mark.parametrize("blocking_factor", [1, 126, 300, 1000, 2048, 3000])
 def test_padding_of_a_large_record_is_accepted(cluster, tmp_path, blocking_factor):
     source = write_tree(tmp_path / "source", {"a": "content"})
     subprocess.run(["tar", f"-b{blocking_factor}", "-cf", tmp_path / "a.tar", "-C", source, "a"],
                    check=True)
     cluster.publish(tmp_path / "a.tar", "sw")
     assert read_files(cluster) == {"a": "content"}
+
+
+def test_padding_after_a_member_of_zeros_is_accepted(cluster, tmp_path):
+    files = {"a": "\0" * 2048}
+    source = write_tree(tmp_path / "source", files)
+    subprocess.run(["tar", "-b300", "-cf", tmp_path / "a.tar", "-C", source, "a"], check=True)
+    cluster.publish(tmp_path / "a.tar", "sw")
+    assert read_files(cluster) == files
 
 
 def test_failed_writeback_of_the_unpacked_archive_publishes_nothing(cluster):

@@ -162,6 +162,17 @@ def test_option_does_not_discard_or_miss_the_work_of_the_command(cluster, releas
     assert read_published(cluster, "lib/added", "etc/new") == "22"
 
 
+def test_add_replaces_a_directory_without_written_entries(cluster, release, tmp_path):
+    replacement = f"--add=sw/v1/share={write_tree(tmp_path / 'source', {'doc/index': '2'})}"
+    errors = run_transaction(cluster, release, "echo 1 >>share/doc/index", replacement,
+                             expected_exit_code=1).stderr
+    assert "would discard" in errors
+    script = "cp -al share previous; touch share/doc/lock; rm share/doc/lock"
+    run_transaction(cluster, release, script, replacement)
+    assert read_published(cluster, "share/doc/index") == "2"
+    assert read_published(cluster, "previous/doc/index") == RELEASE["share/doc/index"]
+
+
 def test_removal_beside_the_changes_is_applied(cluster, release):
     run_transaction(cluster, release, "echo 1 >lib/new; rm -r etc", "--remove=sw/v1/lib/link",
                     "--remove=sw/v1/etc")
@@ -201,6 +212,15 @@ def test_exclude_omits_no_moved_entry(cluster, release):
     errors = run_transaction(cluster, release, "mkdir -p build/a; mv etc/config build/a",
                              "--exclude=build", expected_exit_code=1).stderr
     assert '"/sw/v1/build", which is new, but holds published content' in errors
+
+
+@pytest.mark.parametrize("edit", ["echo secret >>", "sed -i s/^/secret/ "])
+def test_exclude_publishes_no_edit_in_a_moved_directory(cluster, release, edit):
+    errors = run_transaction(cluster, release, f"mv share cache; {edit}cache/doc/index",
+                             "--exclude=cache", expected_exit_code=1).stderr
+    assert '--exclude matches "/sw/v1/cache/doc/index"' in errors
+    run_transaction(cluster, release, "true", *get_resume_option(errors), "--exclude=*.o")
+    assert "secret" in read_published(cluster, "cache/doc/index")
 
 
 def test_exclude_publishes_no_new_content_of_a_published_entry(cluster, release):
@@ -285,6 +305,17 @@ def test_rebase_removes_copies_of_a_purged_file(cluster, release):
     assert '"/sw/v1/bin/tool", "/sw/v1/link", "/sw/v1/new/large", whose content was' in errors
     names = [list_published(cluster, f"sw/v1/{name}") for name in ("bin", "new", "etc")]
     assert names == [[], ["link"], ["other"]]
+
+
+@pytest.mark.parametrize("script", ["cp etc/config copy; cp copy etc/config",
+                                    "cp etc/config copy; mv copy etc/config",
+                                    "mv etc/config old; cp old etc/config; echo 1 >old"])
+def test_rebase_keeps_the_replacement_of_a_purged_file(cluster, release, script):
+    option = keep_work(cluster, release, f"{script}; echo 1 >new")
+    cluster.run_publisher_command("purge", "sw/v1/etc/config")
+    cluster.publish({"etc/config": "clean\n"}, "sw/v1", "--overlay")
+    run_transaction(cluster, release, "grep -q clean etc/config", *option, "--rebase")
+    assert read_published(cluster, "etc/config", "new") == "clean\n1\n"
 
 
 def test_replaced_file_can_be_opened_after_its_lookup(cluster, release):

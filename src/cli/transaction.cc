@@ -44,7 +44,7 @@ Status RebaseWork(const TransactionOptions& options, const DraftStore& store,
                           SelectBase(store, target, work.base().writable_paths));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_root, LoadBaseRoot(store, base));
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
-  ZENITH_RETURN_IF_ERROR(RemovePurgedCopies(store, work.base(), *log));
+  ZENITH_RETURN_IF_ERROR(RemovePurgedCopies(store, work.base(), new_root, *log));
   RebaseOptions rebase{.can_resume = !IsConflict(LoadBaseRoot(store, work.base()).status()),
                        .force = options.publish.review.guard.force};
   ZENITH_ASSIGN_OR_RETURN(rebase.old_root, FindRevisionRoot(store, work.base().revision));

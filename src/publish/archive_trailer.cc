@@ -1,6 +1,7 @@
 #include "publish/archive_trailer.h"
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 
 namespace zenith {
@@ -9,18 +10,28 @@ namespace {
 constexpr size_t kChecksumOffset = 148;
 constexpr size_t kChecksumBytes = 8;
 
+// True if a user may have chosen records of `block_count` blocks: a small number, a power of two,
+// or a number with one significant digit. Every further size would let more truncated downloads
+// pass, so fewer count if the last member ends in zeros, as an incomplete one does.
+bool IsCommonBlockingFactor(uint64_t block_count, bool follows_zeros) {
+  return block_count <= 256 || std::has_single_bit(block_count) ||
+         (block_count <= 1'000 && block_count % 100 == 0) ||
+         (block_count <= 10'000 && block_count % 1'000 == 0 && !follows_zeros);
+}
+
 // True if a tar program may have padded an archive with its end marker at `marker_offset` to `size`
-// bytes. It fills the last record, whose size is small or a power of two. If the last member ends
-// in zeros, as one does that a download has not completed, fewer sizes are credible.
+// bytes, to fill the last record.
 bool IsRecordPadding(uint64_t marker_offset, uint64_t size, bool follows_zeros) {
-  const uint64_t max_arbitrary_record_bytes = follows_zeros ? 128 * kKiB : kMiB;
   constexpr uint64_t kMaxRecordBytes = 16 * kMiB;
   const uint64_t padding_bytes = size - std::min(size, marker_offset + 2 * kTarBlockBytes);
   if (padding_bytes < 2 * kTarRecordBytes) return true;  // Some writers add a whole record.
   if (marker_offset == 0) return false;
   for (uint64_t record_bytes = kTarBlockBytes; record_bytes <= kMaxRecordBytes;
-       record_bytes += record_bytes < max_arbitrary_record_bytes ? kTarBlockBytes : record_bytes) {
-    if (padding_bytes < record_bytes && size % record_bytes == 0) return true;
+       record_bytes += kTarBlockBytes) {
+    if (padding_bytes < record_bytes && size % record_bytes == 0 &&
+        IsCommonBlockingFactor(record_bytes / kTarBlockBytes, follows_zeros)) {
+      return true;
+    }
   }
   return false;
 }

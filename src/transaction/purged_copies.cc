@@ -1,5 +1,7 @@
 #include "transaction/purged_copies.h"
 
+#include <sys/stat.h>
+
 #include <map>
 #include <set>
 
@@ -7,6 +9,7 @@
 #include "catalog/revision_index.h"
 #include "catalog/tree_diff.h"
 #include "publish/path_sample.h"
+#include "transaction/transaction_target.h"
 
 namespace zenith {
 namespace {
@@ -47,9 +50,31 @@ StatusOr<bool> HasContentAmong(const std::string& path, const HashesBySize& cont
   return hashes->second.contains(hasher.Finish());
 }
 
+// Removes the file `name` from `directory`. If another publish has written that path between
+// `old_root` and `new_root`, the work no longer changes the name, so that the rebase keeps it.
+Status RemoveCopy(const TreeReader& reader, const EntryPtr& old_root, const EntryPtr& new_root,
+                  WorkNode& directory, const std::string& name) {
+  LinkChild(directory, name, nullptr);
+  WorkNode* base_child = directory.FindBaseChild(name);
+  if (base_child == nullptr || S_ISDIR(base_child->mode)) return OkStatus();
+  const TreePath path = GetBasePath(*base_child);
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry, reader.LookUpPath(old_root, path));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader.LookUpPath(new_root, path));
+  if (entry == nullptr ||
+      (old_entry != nullptr && HaveSameAttributesAndContent(*old_entry, *entry))) {
+    return OkStatus();
+  }
+  directory.children.erase(name);
+  directory.displaced_children.erase(name);
+  // A node with a base_parent returns to its base_name when the log is replayed.
+  if (base_child->has_own_content || base_child->link_count == 0) base_child->base_parent = nullptr;
+  return OkStatus();
+}
+
 }  // namespace
 
-Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log) {
+Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base,
+                          const EntryPtr& new_root, WorkLog& log) {
   if (store.origin().base_manifest().purge_revision <= base.revision) return OkStatus();
   const StatusOr<HashesBySize> content = ListPurgedContent(store, base);
   if (absl::IsFailedPrecondition(content.status())) {
@@ -58,12 +83,13 @@ Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base, 
     return OkStatus();
   }
   ZENITH_RETURN_IF_ERROR(content.status());
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, FindRevisionRoot(store, base.revision));
   PathSample removed_paths;
   for (std::vector<std::pair<WorkNode*, std::string>> pending = {{&log.root(), ""}};
        !pending.empty();) {
     const auto [directory, directory_path] = std::move(pending.back());
     pending.pop_back();
-    for (const auto& [name, child] : directory->children) {
+    for (const auto& [name, child] : std::map(directory->children)) {
       if (child == nullptr) continue;
       std::string path = fmt::format("{}/{}", directory_path, name);
       if (!child->has_own_content) {
@@ -74,7 +100,7 @@ Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base, 
                               HasContentAmong(log.GetContentPath(*child), *content));
       if (!is_copy) continue;
       removed_paths.AddPath(std::move(path));
-      LinkChild(*directory, name, nullptr);
+      ZENITH_RETURN_IF_ERROR(RemoveCopy(store.reader(), old_root, new_root, *directory, name));
     }
   }
   if (removed_paths.GetCount() > 0) {

@@ -8,7 +8,8 @@ namespace zenith {
 
 // Removes from `log`, in memory, each file with the content of one that a purge has taken out of
 // `base`, as the purge would have if the work had been published. Logs what it removes, or that it
-// cannot tell.
-Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log);
+// cannot tell. An entry that others have since published at such a path, in `new_root`, stays.
+Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base,
+                          const EntryPtr& new_root, WorkLog& log);
 
 }  // namespace zenith

@@ -112,6 +112,25 @@ bool HasMovedAncestor(WorkLog& log, const TreePath& path) {
   return false;
 }
 
+// True if an entry below `top` is new, moved or modified. The log also holds unchanged entries: the
+// sources of hard links, and directories in which an entry was removed.
+bool HasWrittenDescendant(const WorkNode& top) {
+  for (std::vector<const WorkNode*> pending = {&top}; !pending.empty();) {
+    const WorkNode* directory = pending.back();
+    pending.pop_back();
+    for (const auto& [name, child] : directory->children) {
+      if (child == nullptr) continue;
+      if (child != directory->FindBaseChild(name) || child->has_own_content ||
+          child->has_own_mode || child->has_own_uid || child->has_own_gid ||
+          (child->has_own_mtime && !S_ISDIR(child->mode))) {
+        return true;
+      }
+      pending.push_back(child);
+    }
+  }
+  return false;
+}
+
 // True if `path` is a directory that the commands have written into, or moved there.
 bool HasWrittenChildren(WorkLog& log, const TreePath& path) {
   const WorkNode* node = &log.root();
@@ -123,7 +142,7 @@ bool HasWrittenChildren(WorkLog& log, const TreePath& path) {
     node = child->second;
   }
   return (S_ISDIR(node->mode) && log.HasBaseEntry(*node) && !is_at_base_path) ||
-         std::ranges::any_of(node->children, [](const auto& child) { return child.second; });
+         HasWrittenDescendant(*node);
 }
 
 }  // namespace

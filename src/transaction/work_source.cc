@@ -87,12 +87,13 @@ class WorkSource : public Source {
       const bool is_new_name = published == nullptr || published->name != name;
       if (!is_new_name) level.base_children.Advance();
       if (child == nullptr) continue;
+      const bool is_moved_name = !is_new_name && level.is_moved;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
       item.entry.name = name;
       // Excluding an existing name or a moved entry would remove a published entry. A moved file
-      // with new content can be neither omitted nor published.
-      const bool is_moved = IsMovedEntry(*child);
-      item.is_excludable = is_new_name && (!is_moved || child->has_own_content);
+      // with new content can be neither omitted nor published, also if it moved with a directory.
+      const bool is_moved = is_moved_name || IsMovedEntry(*child);
+      item.is_excludable = (is_new_name || is_moved_name) && (!is_moved || child->has_own_content);
       item.holds_moved_entries = is_moved || new_parents_of_moved_entries_.contains(child);
       return item;
     }
@@ -112,6 +113,7 @@ class WorkSource : public Source {
     std::string path;
     std::map<std::string, WorkNode*>::const_iterator next_change;
     ListingCursor base_children;
+    bool is_moved;  // `directory` or one above it is a moved entry.
   };
 
   StatusOr<EntryPtr> LoadBaseEntry(const TreePath& path) const {
@@ -172,7 +174,9 @@ class WorkSource : public Source {
         return InvalidArgumentError("{} is more than {} directory levels deep",
                                     Quote(FormatTreePath(path_)), kMaxPathDepth);
       }
-      levels_.push_back({node, std::move(path), node.children.begin(), {reader_, entry.listing}});
+      const bool is_moved = IsMovedEntry(node) || (!levels_.empty() && levels_.back().is_moved);
+      levels_.push_back(
+          {node, std::move(path), node.children.begin(), {reader_, entry.listing}, is_moved});
       item.is_published = false;
     }
     return item;

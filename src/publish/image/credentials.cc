@@ -25,16 +25,30 @@ bool ContainsUrlWithPassword(std::string_view text) {
   return false;
 }
 
+// A key in Base64 may also start with a slash, and has capitals. So a path with capitals needs a
+// standard top directory, or one in small letters and punctuation that Base64 lacks.
+bool IsMixedCasePath(std::string_view value) {
+  constexpr auto kTopDirectories = std::to_array<std::string_view>(
+      {"/app", "/cvmfs", "/data", "/etc", "/home", "/mnt", "/opt", "/root", "/run", "/secrets",
+       "/srv", "/tmp", "/usr", "/var"});
+  const std::string_view top_directory = value.substr(0, value.find('/', 2));
+  if (std::ranges::count(kTopDirectories, top_directory) > 0) return true;
+  const auto is_punctuation = [](char c) { return c == '.' || c == '_' || c == '-'; };
+  const auto is_portable = [&](char c) {
+    return absl::ascii_isalnum(c) || c == '/' || is_punctuation(c);
+  };
+  return std::ranges::none_of(top_directory, absl::ascii_isupper) &&
+         std::ranges::any_of(value, is_punctuation) && std::ranges::all_of(value, is_portable);
+}
+
 // True for the value of a setting, as in ALLOW_EMPTY_PASSWORD=yes or
-// NSS_WRAPPER_PASSWD=/tmp/passwd. A key in Base64 may also start with a slash, but soon has a
-// capital letter.
+// NSS_WRAPPER_PASSWD=/tmp/passwd.
 bool IsFlagOrPath(std::string_view value) {
   constexpr auto kFlags =
       std::to_array<std::string_view>({"", "0", "1", "false", "no", "off", "on", "true", "yes"});
   const std::string lower_value = absl::AsciiStrToLower(std::string(value));
   if (!value.starts_with('/')) return std::ranges::count(kFlags, lower_value) > 0;
-  const std::string_view top_directory = value.substr(0, value.find('/', 2));
-  return lower_value.starts_with(top_directory);
+  return value == lower_value || IsMixedCasePath(value);
 }
 
 bool Contains(std::span<const std::string_view> words, std::string_view word) {
@@ -66,10 +80,27 @@ bool HasCredentialName(const std::string& upper_name, std::string_view value) {
          std::ranges::any_of(words, EndsLikeSecret);
 }
 
+// Returns the total length of the camel-case words in `text`: a capital, followed by two or more
+// small letters that include a vowel.
+size_t CountWordLetters(std::string_view text) {
+  size_t letter_count = 0;
+  for (size_t start = 0, end = 0; start < text.size(); start = end) {
+    end = start + 1;
+    while (end < text.size() && absl::ascii_islower(text[end])) ++end;
+    const std::string_view word = text.substr(start, end - start);
+    if (word.size() > 2 && absl::ascii_isupper(word[0]) &&
+        word.find_first_of("aeiou") != std::string_view::npos) {
+      letter_count += word.size();
+    }
+  }
+  return letter_count;
+}
+
 // A generated key changes between capitals, small letters and digits far more often than a name or
 // a version does. A hexadecimal string has only two of them, and is usually a checksum.
 bool IsRandomText(std::string_view text) {
-  constexpr size_t kMinLength = 32;
+  constexpr size_t kMinLength = 20;
+  constexpr size_t kMinLengthWithWords = 32;
   const auto classify = [](char c) {
     return absl::ascii_isupper(c) ? 1U : absl::ascii_islower(c) ? 2U : 4U;
   };
@@ -80,7 +111,10 @@ bool IsRandomText(std::string_view text) {
     classes |= classify(text[index]);
     if (classify(text[index]) != classify(text[index - 1])) ++change_count;
   }
-  return classes == 7 && 2 * change_count >= text.size();
+  if (classes != 7 || 5 * change_count < 2 * text.size()) return false;
+  // A name such as RunIISummer20UL18MiniAODv2 changes almost as often, but consists of words.
+  return 5 * CountWordLetters(text) < 2 * text.size() ||
+         (text.size() >= kMinLengthWithWords && 2 * change_count >= text.size());
 }
 
 bool HasCredentialValue(std::string_view value) {
