@@ -1,0 +1,39 @@
+# Z110: A mount exceeds its documented memory and waste, and `du` counts holes
+
+## Found
+
+A model found it by comparing the manual with the measurements in [targets.md](../targets.md) and
+[tool-compatibility.md](../tool-compatibility.md). It has no script, and nothing was measured again.
+
+## Symptom
+
+1. A job of 190,000 files took a mount to 323 to 367 MB, where docs/workers.md says about 300.
+2. With a misleading history, 2 of 20 runs exceeded the bound on waste, by up to 5%. Behind Squid at a cold site, it does not hold.
+3. `du` counts the holes of a sparse file with over 64 extents.
+
+## Cause
+
+1. The paths of traces have no compact form. Traces took 75 of the heap's 190 MB.
+2. Checkpoints only sample what a job has used, and Squid delivers whole packs.
+3. Such a file's extents are in separate pages, which `CountAllocatedSectors` does not fetch.
+
+## Fix
+
+None. The bug is open. The manual keeps both bounds, and the README lists all three parts.
+
+## Failed attempts
+
+These predate the report:
+
+1. [Smaller caches](../cold-start-cpu.md) gave 305 MB instead of 365, and made jobs up to a quarter slower.
+2. [`miss_weight = 0.5`](../checkpoints.md#review-of-the-bound-on-waste) kept 14 runs within the bound, but a job in a shuffled order then missed 28%
+   of its files, above its test's limit of 25%.
+3. None was built. Fetching the pages adds a round trip to the lookup of every large library, and storing the count changes the catalog format.
+
+## Cost
+
+None.
+
+## Tests
+
+None shows these cases. `tests/test_replay_counts.py` checks the bound on waste for its own histories.
