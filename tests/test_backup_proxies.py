@@ -152,6 +152,19 @@ def test_primary_that_reaches_only_the_second_replica_stays_in_use(cluster):
         assert site.count_backup_requests() == 0
 
 
+def test_revision_that_only_the_backup_reaches_is_adopted(cluster):
+    cluster.start_origin("--lifetime", "4s")
+    with contextlib.closing(Relay([], "origin", lambda: cluster.origin.port)) as link:
+        replica = cluster.start_replica(upstreams=[link])
+        cluster.publish({"file": "1"}, "/app")
+        primary, backup = cluster.start_proxy(allowed=[replica]), cluster.start_proxy()
+        mount = cluster.start_mount("--backup-proxy", backup.url,
+                                    sources=[replica, cluster.origin], proxies=[primary])
+        with drop_requests([], [link]):
+            mount.wait_for_revision(cluster.publish({"file": "2"}, "/app", wait=False)["revision"])
+            assert (mount.path / "app/file").read_text() == "2"
+
+
 def test_squid_can_be_the_backup(cluster, tmp_path):
     site = Site(cluster, 1)
     port = find_free_port()

@@ -1,7 +1,9 @@
 """Traces on their way from a job to the origin, and back to the proxies of every site."""
 
 import random
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -121,6 +123,16 @@ def test_a_repack_keeps_the_traces_exact_and_is_pushed(site):
     release = wait_for_release(site, "/app/v1", lambda item: item["bundle"] != old_push["bundle"])
     assert release["traces"][0]["exact"]
     assert wait_for_push(site, proxy, "/app/v1")["total_bytes"] < old_push["total_bytes"] / 2
+
+
+def test_a_report_with_millions_of_directories_takes_little_memory(site):
+    proxy = site.proxies[0]
+    site.origin.stop()
+    contents = {f"{index}{'/a' * 2040}": b"1" for index in range(7900)}
+    assert post_report(site.replicas[0], list_reads("", contents), proxy)[0] == 202
+    wait_until(lambda: site.replicas[0].get_metric(ACCEPTED_REPORTS) == 1)
+    status = Path(f"/proc/{proxy.process.pid}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 400_000
 
 
 def test_the_daily_budget_holds_across_a_restart(site):

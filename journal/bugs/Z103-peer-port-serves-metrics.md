@@ -14,7 +14,7 @@ Every HTTP server had the endpoint `/metrics`.
 
 ## Fix
 
-The peer server has none. `deep_report_stalls_proxy` is not fixed by this.
+The peer server has none.
 
 ## Failed attempts
 

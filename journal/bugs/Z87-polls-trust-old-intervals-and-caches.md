@@ -25,7 +25,7 @@ None.
 ## Cost
 
 During an outage of the origin, each worker behind such a cache sends those requests to every replica. A replica that is a plain web server
-gets none, so a clock step still freezes its mounts. `backup_proxy_hides_current_replica` is not fixed by this.
+gets none, so a clock step still freezes its mounts.
 
 ## Tests
 

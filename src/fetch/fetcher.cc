@@ -195,6 +195,7 @@ void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback
       .cache_bypass = request.bypass_cache ? CacheBypass::kRevalidate : CacheBypass::kNone,
       .only_replica = request.replica,
       .allow_stale = request.allow_stale,
+      .allow_backup_proxies = request.allow_backup_proxies,
       .max_age = request.max_age,
       .proxy_rotation = manifest_request_count_++,
       .server_wait = request.long_poll ? request.long_poll->wait : Duration(0)};

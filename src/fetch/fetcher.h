@@ -50,6 +50,8 @@ struct ManifestRequest {
   std::optional<Duration> timeout;  // Instead of FetcherOptions::timeout; excludes the long poll.
   std::optional<std::chrono::seconds> max_age;  // Of a copy in a cache that does not long-poll.
   bool allow_stale = false;                     // A cache may answer with an expired copy.
+  // If the primary proxies fail, asks the backups even if `replica` is not the preferred one.
+  bool allow_backup_proxies = false;
 };
 
 // Not yet verified.

@@ -31,10 +31,11 @@ std::vector<int> RoutePlanner::RankProxies() const {
 }
 
 std::vector<int> RoutePlanner::AllowBackupProxies() {
-  // A request for only one replica may use the backups only if that replica is the preferred one;
-  // see RecordWorkingRoute.
+  // By default, a request for only one replica may use the backups only if that replica is the
+  // preferred one; see RecordWorkingRoute.
   if (!selector_.HasBackupProxies() || request_.IsAuxiliary() ||
-      (request_.only_replica && request_.only_replica != selector_.RankReplicas().front())) {
+      (request_.only_replica && !request_.allow_backup_proxies &&
+       request_.only_replica != selector_.RankReplicas().front())) {
     return {};
   }
   const std::vector<int> previous = RankProxies();

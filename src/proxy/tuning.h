@@ -111,6 +111,8 @@ inline constexpr Duration kUnusedTraceUpstreamTimeout = 2min;
 inline constexpr int64_t kUsageLifetimeSeconds =
     std::chrono::seconds(std::chrono::days(14)).count();
 inline constexpr int64_t kUsageResolutionSeconds = 3600;
+// Of the directories in which one job has read, the proxy records the first so many.
+inline constexpr size_t kMaxDirectoriesPerReport = 65'536;
 // Successors are followed for this many generations, since a site may skip releases.
 inline constexpr int kMaxGenerationCount = 3;
 inline constexpr int kMaxSuccessorsPerRelease = 2;

@@ -165,6 +165,17 @@ class SegmentedCache final : public DiskCache {
     return status;
   }
 
+  bool ShrinkIfUnused(uint64_t max_bytes) override {
+    const MutexLock write_lock(write_mutex_);
+    const auto lock = WaitForFileLock(GetLockPath(), {}, *options_.file_system);
+    if (!lock.ok()) return false;
+    while (GetStatistics().used_bytes > max_bytes && !segments_.empty()) {
+      segments_.begin()->second.segment->RemoveFiles();
+      EvictOldestSegment();
+    }
+    return true;
+  }
+
   Status SyncNewestEntries() override {
     std::vector<std::shared_ptr<CacheSegment>> segments;
     if (const MutexLock lock(index_mutex_); !options_.is_read_only) {
@@ -188,10 +199,12 @@ class SegmentedCache final : public DiskCache {
     return location.entry.verified_until_seconds != 0 && !location.is_near_eviction;
   }
 
+  std::string GetLockPath() const { return options_.directory + "/cache.lock"; }
+
   Status LockDirectory() {
     ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
-    StatusOr<FileDescriptor> lock = WaitForFileLock(options_.directory + "/cache.lock",
-                                                    options_.lock_timeout, *options_.file_system);
+    StatusOr<FileDescriptor> lock =
+        WaitForFileLock(GetLockPath(), options_.lock_timeout, *options_.file_system);
     if (absl::IsFailedPrecondition(lock.status())) {
       return FailedPreconditionError(
           "cache directory {} is in use by another process; give each process its own",

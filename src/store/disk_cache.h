@@ -27,7 +27,7 @@ struct DiskCacheOptions {
   uint64_t max_entries = 1'750'000;
   // How long Open waits for another process, such as one that is exiting, to release the directory.
   std::chrono::milliseconds lock_timeout{5'000};
-  // Opens the entries that exist now, without the lock, and changes no file.
+  // Opens the entries that exist now, without the lock. Only ShrinkIfUnused changes files.
   bool is_read_only = false;
   // False turns every CacheWriteMode::kDirect into kBuffered.
   bool allows_direct_writes = true;
@@ -108,6 +108,10 @@ class DiskCache {
   virtual absl::Status EraseIf(const std::function<bool(HashPrefix)>& /*should_erase*/) {
     return absl::UnimplementedError("this cache cannot erase entries");
   }
+
+  // For a read-only cache: deletes the oldest segments until at most `max_bytes` remain. Returns
+  // false, and deletes nothing, if a process has the directory open for writing.
+  virtual bool ShrinkIfUnused(uint64_t /*max_bytes*/) { return false; }
 
   // Makes the entries of the two newest segments durable, which includes the last writes.
   virtual absl::Status SyncNewestEntries() { return absl::OkStatus(); }

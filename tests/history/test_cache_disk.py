@@ -1,4 +1,4 @@
-"""`zenith prefetch` and `zenith reload` while a worker's cache disk is slow or hangs."""
+"""Commands and jobs while a worker's cache disk is slow or hangs."""
 
 import random
 import subprocess
@@ -51,4 +51,21 @@ def test_reload_leaves_the_daemon_running_while_the_cache_disk_hangs(cluster, tm
             assert subprocess.run(reader, capture_output=True).stdout == b"content"
         command.wait()
         run_zenith("reload", mount.path)
+        mount.stop()
+
+
+def test_tagged_job_starts_while_the_cache_disk_hangs(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"file": "1"}, "app", "--tag", "production")
+    mount = cluster.start_mount("--timeout", "5s")
+    job = ["timeout", "--signal=KILL", "60", ZENITH_BINARY, "run", "--tag", "production",
+           mount.path, "--", "cat", mount.path / "app/file"]
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as cache_directory:
+        mount.arguments[mount.arguments.index("--cache") + 1] = cache_directory
+        faults = restart_with_host_faults(mount, tmp_path)
+        with faults.hang_disk("node", Path(cache_directory)):
+            assert subprocess.run(job, stdout=subprocess.PIPE).stdout == b"1"
+            revision = cluster.publish({"file": "2"}, "app")["revision"]
+            assert subprocess.run(job, stdout=subprocess.PIPE).stdout == b"1"
+        mount.wait_for_revision(revision)
         mount.stop()

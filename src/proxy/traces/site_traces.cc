@@ -151,6 +151,7 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
 void SiteTraces::ConsumeReport(const HttpRequest& request, const TraceReport& report) {
   absl::flat_hash_set<std::string_view> directories;
   for (const ProfileStep& step : report.trace.steps) {
+    if (directories.size() >= kMaxDirectoriesPerReport) break;
     std::string_view path = GetDirectoryPath(step.path);
     while (step.kind == StepKind::kRead && directories.insert(path).second) {
       path = GetDirectoryPath(path);

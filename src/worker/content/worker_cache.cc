@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "base/mutex.h"
 #include "base/text.h"
 #include "worker/content/memory_budget.h"
 #include "worker/privilege/broker_client.h"
@@ -15,25 +16,30 @@ constexpr int kMaxSubdirectoryCount = 16;
 constexpr uint64_t kMaxIndexBytesPerEntry = 76;
 // Usually long enough for the daemon of a mount that was just unmounted to exit.
 constexpr std::chrono::milliseconds kLockTimeout{1000};
+// Unused layers shrink only as new entries arrive. So an outage evicts nothing, and another mount
+// of the directory loses little while it starts.
+constexpr int64_t kEvictedBytesPerNewByte = 2;
 
-// At most the first layer is writable, and there may be none. Get copies an entry of another layer
-// into it.
+// At most the first layer is writable, and there may be none. A read copies an entry of another
+// layer into it.
 class LayeredCache final : public DiskCache {
  public:
   LayeredCache(std::unique_ptr<FileSystem> file_system,
-               std::vector<std::unique_ptr<DiskCache>> layers)
-      : file_system_(std::move(file_system)), layers_(std::move(layers)) {}
+               std::vector<std::unique_ptr<DiskCache>> layers, uint64_t max_bytes)
+      : file_system_(std::move(file_system)), layers_(std::move(layers)), max_bytes_(max_bytes) {}
 
   Status PutAll(std::span<const CacheEntry> entries, CacheWriteMode mode) override {
     if (layers_.empty()) return FailedPreconditionError("the cache directory is unusable");
-    return layers_.front()->PutAll(entries, mode);
+    ZENITH_RETURN_IF_ERROR(layers_.front()->PutAll(entries, mode));
+    ShrinkUnusedLayers(entries);
+    return OkStatus();
   }
 
   std::optional<std::string> Get(const Hash& hash) override {
     for (const auto& layer : layers_) {
       std::optional<std::string> bytes = layer->Get(hash);
       if (!bytes) continue;
-      if (layer != layers_.front()) Put(hash, *bytes).IgnoreError();
+      if (layer != layers_.front()) layers_.front()->Put(hash, *bytes).IgnoreError();
       return bytes;
     }
     return std::nullopt;
@@ -41,7 +47,10 @@ class LayeredCache final : public DiskCache {
 
   std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset, uint64_t size) override {
     for (const auto& layer : layers_) {
-      if (auto bytes = layer->ReadRange(hash, offset, size)) return bytes;
+      std::optional<std::string> bytes = layer->ReadRange(hash, offset, size);
+      if (!bytes) continue;
+      if (layer != layers_.front() && IsWritable()) Get(hash);
+      return bytes;
     }
     return std::nullopt;
   }
@@ -63,8 +72,37 @@ class LayeredCache final : public DiskCache {
   }
 
  private:
+  bool IsWritable() const {
+    const DiskCacheStatistics statistics = GetStatistics();
+    return statistics.capacity_bytes > 0 && statistics.failed_write_count == 0;
+  }
+
+  void ShrinkUnusedLayers(std::span<const CacheEntry> new_entries) {
+    uint64_t total_bytes = 0;
+    for (const auto& layer : layers_) total_bytes += layer->GetStatistics().used_bytes;
+    if (total_bytes <= max_bytes_) return;
+    const MutexLock lock(mutex_);
+    for (const CacheEntry& entry : new_entries)
+      evictable_bytes_ += kEvictedBytesPerNewByte * std::ssize(entry.bytes);
+    uint64_t free_bytes = max_bytes_ - std::min(max_bytes_, GetStatistics().used_bytes);
+    for (const auto& layer : std::span(layers_).subspan(1)) {
+      const uint64_t old_bytes = layer->GetStatistics().used_bytes;
+      if (old_bytes == 0 || evictable_bytes_ <= 0) continue;
+      const uint64_t min_bytes = old_bytes - std::min<uint64_t>(old_bytes, evictable_bytes_);
+      if (!layer->ShrinkIfUnused(std::max(free_bytes, min_bytes))) continue;
+      const uint64_t new_bytes = layer->GetStatistics().used_bytes;
+      evictable_bytes_ -= static_cast<int64_t>(old_bytes - new_bytes);
+      free_bytes -= std::min(free_bytes, new_bytes);
+    }
+    evictable_bytes_ = std::min<int64_t>(evictable_bytes_, 0);
+  }
+
   const std::unique_ptr<FileSystem> file_system_;  // Of every layer.
   const std::vector<std::unique_ptr<DiskCache>> layers_;
+  const uint64_t max_bytes_;
+  Mutex mutex_;
+  // Negative after the eviction of a segment that exceeded it.
+  int64_t evictable_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace
@@ -106,7 +144,7 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
         {.directory = get_path(index), .is_read_only = true, .file_system = file_system.get()});
     if (other.ok()) layers.push_back(*std::move(other));
   }
-  return std::make_unique<LayeredCache>(std::move(file_system), std::move(layers));
+  return std::make_unique<LayeredCache>(std::move(file_system), std::move(layers), max_bytes);
 }
 
 }  // namespace zenith

@@ -11,7 +11,8 @@ namespace zenith {
 
 // Each process writes to a subdirectory of its own, of at most `max_bytes`. It also reads what the
 // other subdirectories held when it started, so that it can mount offline while an earlier mount is
-// still exiting, or is kept alive by a container.
+// still exiting, or is kept alive by a container. Those that no process writes to count towards
+// `max_bytes`, and new entries evict theirs first.
 //
 // With `may_be_read_only`, it also succeeds if no subdirectory can be written.
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,

@@ -1,5 +1,7 @@
 #include "worker/content/worker_cache.h"
 
+#include <filesystem>
+
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
 #include "base/text.h"
@@ -26,6 +28,45 @@ TEST(WorkerCacheTest, ReadsTheEntriesOfOtherProcesses) {
   ASSERT_OK_AND_ASSIGN(const auto third, OpenWorkerCache(path, kMiB));
   EXPECT_EQ(third->GetStatistics().entry_count, 1);
   EXPECT_EQ(third->Get(ComputeHash("second")), "second");
+}
+
+// Writes 2 MiB, and returns the hash of the last entry.
+Hash FillCache(DiskCache& cache, char filler) {
+  Hash hash;
+  for (int index = 0; index < 128; ++index) {
+    const std::string bytes = std::to_string(index) + std::string(16 * kKiB, filler);
+    hash = ComputeHash(bytes);
+    EXPECT_OK(cache.Put(hash, bytes));
+  }
+  return hash;
+}
+
+uint64_t SumFileSizes(const std::string& directory) {
+  uint64_t byte_count = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory))
+    byte_count += entry.is_regular_file() ? entry.file_size() : 0;
+  return byte_count;
+}
+
+TEST(WorkerCacheTest, NewEntriesEvictThoseOfEndedProcessesOnly) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath("cache");
+  ASSERT_OK_AND_ASSIGN(auto first, OpenWorkerCache(path, kMiB));
+  ASSERT_OK_AND_ASSIGN(auto second, OpenWorkerCache(path, kMiB));
+  const Hash hash = FillCache(*second, 'a');
+  first.reset();
+  ASSERT_OK_AND_ASSIGN(const auto third, OpenWorkerCache(path, kMiB));
+  FillCache(*third, 'b');
+  const uint64_t second_bytes = SumFileSizes(path + "/data-1");
+  EXPECT_GT(second_bytes, kMiB / 2);
+
+  second.reset();
+  EXPECT_TRUE(third->Get(hash));
+  EXPECT_EQ(SumFileSizes(path + "/data-1"), second_bytes);
+  ASSERT_OK(third->Put(ComputeHash("small"), "small"));
+  EXPECT_GT(SumFileSizes(path + "/data-1"), kMiB / 2);
+  FillCache(*third, 'c');
+  EXPECT_LE(SumFileSizes(path), kMiB);
 }
 
 }  // namespace

@@ -78,13 +78,17 @@ void ManifestPoller::StartReplicaPoll(ScheduledPoll& poll) {
   });
 }
 
+bool ManifestPoller::IsTimestampOverdue() const {
+  return tracker_.freshness().GetFreshness().age >= GetLifetime() / 2;
+}
+
 // A cache whose clock was set back takes its copy for new, and only the timestamp reveals that. An
 // outage of the origin looks the same, so the bypasses become rarer.
 bool ManifestPoller::IsBypassDue(int replica) {
   const Duration lifetime = GetLifetime();
-  const Duration age = tracker_.freshness().GetFreshness().age;
+  const bool is_overdue = IsTimestampOverdue();
   const MutexLock lock(mutex_);
-  if (age < lifetime / 2) {
+  if (!is_overdue) {
     bypasses_.erase(replica);
     return false;
   }
@@ -162,6 +166,8 @@ void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outc
   // A request that a partition swallowed must not hold up polling for longer than a lifetime.
   request.timeout = std::clamp<Duration>(GetLifetime() / 2, kMinTimeout, kMaxTimeout);
   request.max_age = std::chrono::ceil<seconds>(GetLifetime() / 2);
+  // The replicas that the primary proxies reach may all have lost the origin.
+  request.allow_backup_proxies = fetcher_.sources().HasBackupProxies() && IsTimestampOverdue();
   fetcher_.FetchManifest(request, [=, this](StatusOr<FetchedManifest> fetched) {
     if (!fetched.ok()) return on_done({});
     pool_.Submit([=, this, manifest = *std::move(fetched)] {

@@ -46,6 +46,8 @@ class ManifestPoller {
   void ScheduleReplicaPoll(int replica, Duration delay, bool bypass_cache);
   void StartReplicaPoll(ScheduledPoll& poll);  // Does nothing if `poll` has started.
   void PollOtherReplicas(std::optional<int> watched_replica);
+  // True if the origin's newest known timestamp is at least half a lifetime old.
+  bool IsTimestampOverdue() const;
   bool IsBypassDue(int replica);
   void ScheduleWatch(Duration delay, bool bypass_cache);
   void Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done);

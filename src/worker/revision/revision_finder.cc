@@ -1,5 +1,7 @@
 #include "worker/revision/revision_finder.h"
 
+#include <future>
+
 #include "base/logging.h"
 #include "worker/revision/index_lookup.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 // A site's proxy may still hold the index while no replica answers.
 constexpr std::chrono::milliseconds kOfflineIndexTimeout{1000};
+constexpr std::chrono::seconds kTagRecordTimeout{3};
+constexpr std::chrono::milliseconds kWriteCheckInterval{250};
 
 bool HasAnswer(const Status& refresh_status) {
   return refresh_status.ok() || absl::IsAborted(refresh_status);
@@ -96,12 +100,20 @@ Status RevisionFinder::RefreshWithinLimit(const std::function<bool()>& is_name_a
 }
 
 Status RevisionFinder::RefreshManifest() {
-  // Even a proxy that long-polls is one WAN trip behind, and takes seconds to notice a partition.
-  Status completeness;
-  ZENITH_RETURN_IF_ERROR(tracker_.Refresh(/*bypass_cache=*/true, [&](const Status& cause) {
-    completeness = AbortedError("{}", cause);
-  }));
-  return completeness;
+  ZENITH_RETURN_IF_ERROR(tracker_.CheckPendingWrite());
+  const auto promise = std::make_shared<std::promise<Status>>();
+  std::future<Status> result = promise->get_future();
+  refresh_pool_.Submit([this, promise] {
+    // Even a proxy that long-polls is one WAN trip behind, and takes seconds to notice a partition.
+    Status completeness;
+    const Status status = tracker_.Refresh(/*bypass_cache=*/true, [&](const Status& cause) {
+      completeness = AbortedError("{}", cause);
+    });
+    promise->set_value(status.ok() ? completeness : status);
+  });
+  while (result.wait_for(kWriteCheckInterval) != std::future_status::ready)
+    ZENITH_RETURN_IF_ERROR(tracker_.CheckPendingWrite());
+  return result.get();
 }
 
 StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
@@ -110,9 +122,14 @@ StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
   ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(reader, manifest->manifest, name));
   const Hash record_key = ComputeHash(manifest->bytes + std::string(name));
   if (const MutexLock lock(mutex_); !saved_records_.Insert(record_key)) return revision;
-  if (const Status status = OpenTagRecord(name).Save(*manifest); !status.ok()) {
-    LogWarning("tag {} may not resolve offline: {}", Quote(name), status);
-  }
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> completion = promise->get_future();
+  const auto save_record = [this, promise, manifest, tag = std::string(name)] {
+    if (const Status status = OpenTagRecord(tag).Save(*manifest); !status.ok())
+      LogWarning("tag {} may not resolve offline: {}", Quote(tag), status);
+    promise->set_value();
+  };
+  if (record_pool_.TrySubmit(save_record)) completion.wait_for(kTagRecordTimeout);
   return revision;
 }
 

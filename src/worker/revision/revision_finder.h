@@ -5,6 +5,7 @@
 
 #include "base/lru_cache.h"
 #include "base/mutex.h"
+#include "base/thread_pool.h"
 #include "worker/revision/refresh_limiter.h"
 #include "worker/revision/revision_tracker.h"
 
@@ -45,6 +46,10 @@ class RevisionFinder {
   // What FindTagOffline has found in older indexes, while `offline_manifest_` was the adopted one.
   std::map<uint64_t, Revision> offline_revisions_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const VerifiedManifest> offline_manifest_ ABSL_GUARDED_BY(mutex_);
+
+  // These write to the cache, so that a caller can stop waiting for a disk that hangs.
+  ThreadPool record_pool_{"tag-record", /*max_threads=*/1, /*max_queued_tasks=*/256};
+  ThreadPool refresh_pool_{"refresh", /*max_threads=*/256};
 };
 
 }  // namespace zenith

@@ -136,7 +136,14 @@ void RevisionTracker::RecordAnswer(int replica, std::string_view text,
       offered->revision};
 }
 
+Status RevisionTracker::CheckPendingWrite() const {
+  const MutexLock lock(mutex_);
+  const Duration elapsed = GetMonotonicTime() - pending_write_failure_.time;
+  return elapsed > options_.fetch.timeout ? pending_write_failure_.error : OkStatus();
+}
+
 Status RevisionTracker::CheckAdoption() const {
+  ZENITH_RETURN_IF_ERROR(CheckPendingWrite());
   const MutexLock lock(mutex_);
   const Duration lifetime = std::chrono::seconds(manifest_->manifest.lifetime_seconds);
   const MonotonicTime now = GetMonotonicTime();
@@ -147,10 +154,6 @@ Status RevisionTracker::CheckAdoption() const {
            now - failure.time <= lifetime + 2 * options_.fetch.timeout;
   };
   if (is_current(adoption_failure_)) return adoption_failure_.error;
-  if (!pending_write_failure_.error.ok() &&
-      now - pending_write_failure_.time > options_.fetch.timeout) {
-    return pending_write_failure_.error;
-  }
   // Report `verification_failure_` only if no replica has sent the adopted manifest within
   // `lifetime` before it, since anybody can forge a manifest that fails verification.
   const bool is_matched = verification_failure_.time - last_match_time_ <= lifetime;

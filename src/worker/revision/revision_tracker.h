@@ -47,6 +47,8 @@ class RevisionTracker {
 
   // An error while replicas offer a newer revision that cannot be adopted.
   Status CheckAdoption() const;
+  // An error while the write of a manifest, for which every adoption waits, exceeds the timeout.
+  Status CheckPendingWrite() const;
 
   FreshnessRecord& freshness() { return freshness_; }
   const FreshnessRecord& freshness() const { return freshness_; }
