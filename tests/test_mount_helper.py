@@ -185,3 +185,13 @@ def test_remount_keeps_a_url_that_a_reload_has_set(cluster, mount):
         assert mount.get_status()["preferred_replica"] == relay.url
     run_zenith("reload", mount.path, f"--set=url={mount.url}")
     assert mount.get_status()["preferred_replica"] == mount.url
+
+
+def test_remount_returns_to_the_first_url_if_fstab_names_it(cluster, mount, tmp_path, monkeypatch):
+    (tmp_path / "fstab").write_text(f"{mount.url} {mount.path} zenith defaults 0 0\n")
+    monkeypatch.setenv("LIBMOUNT_FSTAB", str(tmp_path / "fstab"))
+    mount.run_helper()
+    with FaultRelay(cluster.origin.port) as relay:
+        run_zenith("reload", mount.path, f"--set=url={relay.url}")
+        mount.run_helper("remount")
+        assert mount.get_status()["preferred_replica"] == mount.url

@@ -150,8 +150,7 @@ def test_mount_that_lost_its_cache_does_not_start_on_a_lagging_mirror(cluster):
         assert_revision(mount.start(), 3)
 
 
-def test_intact_cache_mounts_offline_although_another_worker_has_raised_the_record(cluster):
-    """Workers with one home directory and host name share the record outside their caches."""
+def test_mount_whose_cache_returns_to_a_snapshot_does_not_go_back(cluster):
     mount = cluster.start_mount()
     assert_revision(mount, 3)
     mount.stop()
@@ -161,4 +160,4 @@ def test_intact_cache_mounts_offline_although_another_worker_has_raised_the_reco
     erase_cache(mount)
     own_cache.rename(mount.cache_directory)
     cluster.origin.stop()
-    assert_revision(mount.start(), 3)
+    assert_mount_is_refused(mount, 4)

@@ -22,7 +22,7 @@ None.
 
 ## Cost
 
-Only `zenith reload --set url=` returns to the first URL.
+Without an entry in fstab (see N1104), only `zenith reload --set url=` returns to the first URL.
 
 ## Tests
 

@@ -14,11 +14,11 @@ The record outside the cache was named without the machine, and was applied alth
 
 ## Fix
 
-Its name includes the host name. It is checked only until a mount has passed the check, which an empty file in the cache records.
+Its name includes the host name.
 
 ## Failed attempts
 
-None.
+Skipping the check for a cache that had passed it once caused N1101.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A machine that is renamed and then loses its cache before a mount has no record.
 
 ## Tests
 
-`test_intact_cache_mounts_offline_although_another_worker_has_raised_the_record` fails without the fix. The script passes.
+None covers the host name. The test of the failed attempt was replaced in N1101.

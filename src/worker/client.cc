@@ -138,15 +138,7 @@ class ClientImpl final : public Client {
         options_.tag.empty() ? manifest->manifest.revision : tag_follower_.GetRevision().number;
     // The cache's record may be from a version without a floor.
     if (!tag_follower_.FindVoidedRevision()) floor.RecordRevision(number, *manifest);
-    // A cache that has passed the check once is not lost, and its own record applies.
-    FileSystem& file_system = tracker_.cache_file_system();
-    const std::string marker_path =
-        fmt::format("{}/trust/checked-{}", options_.cache_directory,
-                    ComputeHash(options_.trusted_root.ToHex() + options_.tag));
-    if (file_system.OpenFile(marker_path, OpenMode::kRead).ok()) return OkStatus();
-    const Status status = floor.CheckRevision(number, *manifest);
-    if (status.ok()) file_system.OpenFile(marker_path, OpenMode::kReadWrite).IgnoreError();
-    return options_.start_from_record ? OkStatus() : status;
+    return options_.start_from_record ? OkStatus() : floor.CheckRevision(number, *manifest);
   }
 
   const ClientOptions options_;

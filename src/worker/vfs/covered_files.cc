@@ -11,7 +11,7 @@ Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const
   const TreeView tree =
       context.GetTreeView(context.client().GetBlockingReader(), next, /*is_live=*/true);
   const TreeView live_tree = context.GetTreeView(
-      context.client().GetLocalReader(), context.table().GetLiveRevision(), /*is_live=*/true);
+      context.client().GetBlockingReader(), context.table().GetLiveRevision(), /*is_live=*/true);
   const MountTable table = ParseMountTable(ReadProcessFile(getpid(), "mountinfo"));
   for (const MountInfo& mount : table) {
     const MountInfo* parent = FindMountById(table, mount.parent_id);
@@ -20,17 +20,17 @@ Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const
     if (!name || *name == ".") continue;
     const std::string path = JoinPath(parent->root.substr(1), *name);
     if (IsReservedPath(path)) continue;
-    const EntryPtr old_entry = live_tree.FindEntry(path).value_or(nullptr);
-    if (old_entry == nullptr || old_entry->is_directory()) continue;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, tree.FindEntry(path));
-    if (entry == nullptr || !entry->is_file() ||
-        ComputeFileKey(path, *entry) == ComputeFileKey(path, *old_entry)) {
+    if (entry == nullptr || !entry->is_file()) continue;
+    const StatusOr<EntryPtr> old_entry = live_tree.FindEntry(path);
+    if (old_entry.ok() && (*old_entry == nullptr || (*old_entry)->is_directory() ||
+                           ComputeFileKey(path, *entry) == ComputeFileKey(path, **old_entry))) {
       continue;
     }
     return FailedPreconditionError(
-        "it changes the file below the mount {}, which the kernel would detach; unmount that, and "
+        "it {} the file below the mount {}, which the kernel would detach; unmount that, and "
         "mount it again after the switch",
-        Quote(mount.mount_point));
+        old_entry.ok() ? "changes" : "may change", Quote(mount.mount_point));
   }
   return OkStatus();
 }
