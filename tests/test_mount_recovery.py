@@ -6,6 +6,7 @@ import mmap
 import multiprocessing
 import os
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -238,10 +239,12 @@ def test_upgrade_runs_the_new_program_and_refuses_a_broken_one(cluster, tmp_path
 
 
 def test_mount_replaces_one_whose_processes_are_all_gone(cluster, mount):
-    worker_pid = mount.get_status()["worker_pid"]
+    worker_descriptor = os.pidfd_open(mount.get_status()["worker_pid"])
     mount.send_signal(signal.SIGKILL)
     mount.process.wait()
-    wait_until(lambda: not os.path.exists(f"/proc/{worker_pid}/fd/0"))
+    # The FUSE device stays open until the worker's last thread has exited.
+    wait_until(lambda: select.select([worker_descriptor], [], [], 0)[0])
+    os.close(worker_descriptor)
     assert "not connected" in run_zenith("probe", mount.path, expected_exit_code=1).stderr
     mount.start()
     assert (mount.path / "tree/files/0").read_bytes() == make_content(1, 0)

@@ -66,7 +66,9 @@ def test_interrupted_switch_changes_nothing(cluster, options):
         # Caches the revision index, so that only the switch fetches objects.
         run_zenith("run", mount.path, "--tag", "production", "--", "true")
         relay.rewrite = hold_objects
-        with subprocess.Popen([ZENITH_BINARY, "switch", mount.path]) as command:
+        # A shell's background job inherits an ignored SIGINT.
+        arguments = ["env", "--default-signal=INT", ZENITH_BINARY, "switch", mount.path]
+        with subprocess.Popen(arguments) as command:
             assert is_held.wait(TIMEOUT_SECONDS)
             command.send_signal(signal.SIGINT)
         is_released.set()
