@@ -148,3 +148,19 @@ def test_unfinished_first_sync_is_no_intact_mirror(cluster):
     emptied.restart()
     wait_until(lambda: emptied.get_revision() or "waiting" in get_status(emptied)["problem"])
     assert emptied.get_revision() is None
+
+
+def test_emptied_replica_finds_its_siblings_through_a_restarted_mirror(cluster):
+    emptied, *others = start_group(cluster)
+    publish(cluster, "first")
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(1)
+    mirror.stop()
+    revision = publish(cluster, "confirmed")
+    for replica in others:
+        replica.wait_for_revision(revision)
+    cluster.origin.kill()
+    wait_until(mirror.start().get_revision)
+    destroy_disk(emptied)
+    emptied.arguments += ["--upstream", mirror.url]
+    assert wait_until(emptied.start().get_revision) == revision

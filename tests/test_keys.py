@@ -10,8 +10,8 @@ from harness import run_zenith, wait_until, write_tree
 from harness.browsing import run_reader_command
 from harness.fault_relay import FaultRelay
 from harness.keys import change_keys, generate_key, list_keys
-from harness.replication import assert_converges, publish_unconfirmed, start_group
-from harness.repositories import destroy_disk, save_disk, wait_for_voters
+from harness.replication import assert_converges, publish, publish_unconfirmed, start_group
+from harness.repositories import destroy_disk, get_status, save_disk, wait_for_voters
 
 
 def expect_publish_reaches_mount(cluster, mount, content):
@@ -170,6 +170,31 @@ def test_servers_start_from_backups_that_predate_the_trusted_root_key(cluster):
         wait_for_voters(cluster.replicas)
     cluster.publish({"file": "later"}, "/c")
     assert_converges(cluster, ["a", "b", "c"])
+
+
+def test_new_trusted_key_does_not_revert_a_replica_to_a_lost_rotation(cluster):
+    (replica,) = start_group(cluster, 1)
+    mirror = cluster.start_replica()
+    cluster.publish({"file": "old"}, "/a")
+    replica.stop()
+    new_key, new_public_key = generate_key(cluster, "root2")
+    change_keys(cluster, "rotate", cluster.trust_key, new_key, "--confirm-timeout", "100ms",
+                expected_exit_code=3)
+    mirror.wait_for_revision(2)
+    destroy_disk(cluster.origin)
+    mirror.stop()
+    replica.start()
+    cluster.origin.start()
+    revision = publish(cluster, "confirmed")
+    cluster.origin.stop()
+    shutil.copy(new_public_key, cluster.trust_key)
+    replica.stop()
+    mirror.start().wait_for_revision(2)
+    replica.arguments += ["--upstream", mirror.url]
+    replica.start()
+    wait_until(lambda: "repeat its rotation" in str(get_status(replica))
+               or get_status(replica)["revision"] != revision)
+    assert get_status(replica)["revision"] == revision
 
 
 def test_replacing_a_lost_signing_key_spares_the_mount_of_a_lost_revision(cluster):

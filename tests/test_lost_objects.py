@@ -2,12 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import os
+import re
 import time
 
 import pytest
 
 from harness import find_free_port, run_zenith, wait_until, write_tree
-from harness.fault_relay import FaultRelay
+from harness.fault_relay import FaultRelay, RelayHandler
 from harness.replication import (
     EXIT_UNCONFIRMED,
     assert_converges,
@@ -339,3 +341,35 @@ def test_replicas_confirm_a_lost_pack_that_is_published_again_only_with_a_copy(c
         relay.rewrite = lambda path, *reply: reply
         cluster.run_publisher_command(*command)
         assert_converges(cluster, ["copy", "first", "lost"])
+
+
+def test_quick_check_takes_no_transient_error_for_a_loss(cluster, monkeypatch):
+    monkeypatch.setattr(RelayHandler, "do_HEAD", RelayHandler.do_GET, raising=False)
+    cluster.start_origin()
+    pack = publish_large_release(cluster, "first")
+    failures = [(503, b"")]
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.rewrite = lambda path, *reply: (
+            failures.pop() if pack.name in path and failures else reply)
+        run_zenith("check", relay.url, "--quick")
+    assert not failures
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_gc_skips_only_the_incomplete_retired_manifests(cluster, is_moved):
+    origin = cluster.start_origin()
+    pack = origin.directory / publish_large_release(cluster, "expired")
+    os.utime(pack, (0, 0))
+    cluster.run_publisher_command("rm", "expired")
+    cluster.run_publisher_command("gc", "--keep", "0")
+    origin.stop()
+    first_manifest = min(origin.directory.glob("state/retired/*"), key=lambda path: int(path.name))
+    index_hash = re.search(r"index\W+([0-9a-f]{64})", first_manifest.read_text())[1]
+    (index,) = origin.directory.glob(f"objects/*/*{index_hash[2:]}")
+    index.unlink()
+    if is_moved:
+        save_disk(origin)()
+        run_zenith(*origin.arguments, "--next-revision", 100)
+    origin.start()
+    cluster.run_publisher_command("gc")
+    assert pack.exists()

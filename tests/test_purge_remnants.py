@@ -10,7 +10,11 @@ import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
 from harness.fault_relay import FaultRelay
-from harness.repositories import check_directory, get_status, list_objects, wait_until_ready
+from harness.replication import start_group
+from harness.repositories import (
+    check_directory, find_largest_object, get_status, list_objects, wait_for_voters,
+    wait_until_ready,
+)
 from harness.stored_copies import list_copies
 from test_purge import (
     KEPT_FILES, RELEASE, SECRET, assert_no_copies, purge, read_files, start_job,
@@ -259,3 +263,22 @@ def test_tag_mount_reads_cached_neighbours_of_a_purged_file_in_an_outage(cluster
         assert not (mount.path / "app/etc/licence").exists()
     origin.stop()
     assert read_files(mount.path / "app") == KEPT_FILES
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_purge_searches_a_pack_that_is_intact_only_on_a_replica(cluster, tmp_path, is_absent):
+    (replica,) = start_group(cluster, 1)
+    secret = random.Random(1).randbytes(600_000)
+    source = write_tree(tmp_path / "release", {"library": "kept" * 1000, "secret": secret})
+    cluster.publish(source, "app")
+    cluster.run_publisher_command("rm", "app/secret")
+    cluster.run_publisher_command("gc", "--keep=0", "--grace=0")
+    replica.stop()
+    pack = find_largest_object(cluster.origin)
+    pack.unlink() if is_absent else pack.write_bytes(bytes(pack.stat().st_size))
+    command = ["purge", "--content", source / "secret"]
+    result = cluster.run_publisher_command(*command, "--timeout", "1s", expected_exit_code=1)
+    assert pack.name in result.stderr
+    wait_for_voters([replica.start()])
+    cluster.run_publisher_command(*command)
+    assert not any(list_copies(server.directory, secret) for server in (cluster.origin, replica))

@@ -14,7 +14,7 @@ The incomplete manifest in between stayed in `state/retired/`.
 
 ## Fix
 
-A successful `--next-revision` empties that directory.
+A successful `--next-revision` emptied that directory, which caused N1003. See [N1004](N1004-gc-fails-after-live-backup.md) for the present fix.
 
 ## Failed attempts
 

@@ -72,8 +72,6 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
                                 last_revision, kMaxNextRevision);
   }
   ZENITH_RETURN_IF_ERROR(CheckHeadIsComplete(*repository, options.force_recovery));
-  // Garbage collection could not mark from a later, incomplete manifest.
-  ZENITH_RETURN_IF_ERROR(repository->retired_manifests().RemoveBefore(MonotonicTime::max()));
   Epoch epoch = epochs.GetEpoch().value_or(Epoch());
   epoch.replaceable_limit = epoch.limit = epoch.first_revision = revision;
   epoch.last_revision.reset();

@@ -250,7 +250,6 @@ StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_
   ZENITH_ASSIGN_OR_RETURN(PurgeRequest request, DecodePurgeRequest(message));
   request.dry_run |= is_dry_session;
   StoredCopies copies;
-  ZENITH_ASSIGN_OR_RETURN(copies.searched_objects, storage_.objects.ListAllObjects());
   ZENITH_ASSIGN_OR_RETURN(copies.packs, ScanPacks(storage_.objects, copies.searched_objects,
                                                   request.fingerprints, stop_token));
   for (const Hash& hash : request.content_hashes) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+#include "http/url.h"
 #include "replica/directory_marker.h"
 
 namespace zenith {
@@ -36,7 +38,16 @@ std::vector<std::string> CatchUp::ListSourceUrls() const {
 
 std::vector<std::string> CatchUp::GetDiscoveredUrls() const {
   const MutexLock lock(mutex_);
-  return replica_urls_limit_ > 0 ? replica_urls_ : std::vector<std::string>();
+  return discovered_urls_;
+}
+
+std::vector<std::string> CatchUp::LoadDiscoveredUrls() const {
+  const std::string text = ReadFile(repository_.file_system(), GetListPath(), kMiB).value_or("");
+  std::vector<std::string> urls;
+  for (const std::string_view line : SplitText(text, '\n')) {
+    if (NormalizeUrl(line).ok()) urls.emplace_back(line);
+  }
+  return urls;
 }
 
 void CatchUp::DiscoverReplicas(const NodeStatus& status) {
@@ -46,11 +57,16 @@ void CatchUp::DiscoverReplicas(const NodeStatus& status) {
   const uint64_t limit = status.epoch ? status.epoch->limit : mirror_limit;
   // Until an origin has recovered, its list is only what its options say.
   const bool is_unverified = is_origin && !AppearsCurrent(status);
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   if (is_unverified ? replica_urls_limit_ == 0
                     : limit > replica_urls_limit_ || (is_origin && limit == replica_urls_limit_)) {
     replica_urls_ = status.replica_urls;
     replica_urls_limit_ = is_unverified ? 0 : limit;
+    if (is_unverified || std::exchange(discovered_urls_, replica_urls_) == replica_urls_) return;
+    lock.unlock();
+    const Status write = WriteFileDurably(repository_.file_system(), GetListPath(),
+                                          fmt::format("{}\n", fmt::join(replica_urls_, "\n")));
+    if (!write.ok()) LogWarning("cannot record the confirming replicas: {}", write);
   }
 }
 
@@ -71,7 +87,7 @@ bool CatchUp::RecordResponses(const std::vector<std::string>& urls,
 }
 
 void CatchUp::CheckMembership(const NodeStatus& self) {
-  DiscoverReplicas(self);
+  if (self.epoch) DiscoverReplicas(self);
   const std::vector<std::string> urls = replica_urls_;
   const auto is_sufficient = [](std::span<const NodeResponse>) { return false; };
   RecordResponses(urls, synchronizer_.QueryOwnNodes(http_, urls, {}, is_sufficient).responses,
@@ -115,7 +131,7 @@ Status CatchUp::TryToCatchUp(const FollowerProgress& progress, const NodeStatus&
   };
   const StatusQueryResult upstreams =
       synchronizer_.QueryOwnNodes(http_, upstreams_.ListUrls(), {}, has_replica_list);
-  DiscoverReplicas(self);
+  if (self.epoch) DiscoverReplicas(self);
   const NodeStatus* origin = nullptr;
   for (const NodeResponse& upstream : upstreams.responses) {
     const NodeStatus& status = upstream.status;

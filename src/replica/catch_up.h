@@ -48,6 +48,8 @@ class CatchUp {
   std::vector<std::string> GetDiscoveredUrls() const;
 
  private:
+  std::string GetListPath() const { return repository_.state_directory() + "/discovered-replicas"; }
+  std::vector<std::string> LoadDiscoveredUrls() const;
   // Takes over the list of confirming replicas from `status` if it is of a later epoch.
   void DiscoverReplicas(const NodeStatus& status);
   // Learns from the `responses` of the replicas at `urls`. Returns whether that list is current.
@@ -68,10 +70,12 @@ class CatchUp {
   // revision would be out of reach for as long as publishes follow each other closely.
   std::map<std::string, NodeStatus> first_statuses_;
 
-  // Only the catch-up thread writes the two members below, so it reads them without the lock.
+  // Only the catch-up thread writes the members below, so it reads them without the lock.
   mutable Mutex mutex_;
   std::vector<std::string> replica_urls_;
   uint64_t replica_urls_limit_ = 0;  // Of the epoch that named replica_urls_.
+  // Kept across restarts, since other nodes take an empty list for an origin without replicas.
+  std::vector<std::string> discovered_urls_ = LoadDiscoveredUrls();
 };
 
 }  // namespace zenith

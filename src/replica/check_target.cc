@@ -162,10 +162,11 @@ StatusOr<CheckResult> CheckServer(const std::string& url, const CheckTargetOptio
   check.load_object = [&](const ObjectRef& object) { return fetcher->GetObject(object); };
   if (options.skip_pack_content) {
     check.check_pack = [&](const ObjectRef& pack) -> Status {
-      ZENITH_ASSIGN_OR_RETURN(
-          const HttpClientResponse response,
-          http->Send({.method = "HEAD", .url = base_url + MakeObjectUrlPath(pack.hash)}));
-      return response.ToStatus();
+      const auto response =
+          http->Send({.method = "HEAD", .url = base_url + MakeObjectUrlPath(pack.hash)});
+      Status status = response.ok() ? response->ToStatus() : response.status();
+      if (status.ok() || IsAbsentOrCorrupt(status)) return status;
+      return fetcher->GetObject(pack).status();  // It retries transient errors.
     };
   }
   check.thread_count = kDefaultParallelRequestCount;

@@ -176,6 +176,16 @@ class GarbageCollector {
     return MarkRecentManifests();
   }
 
+  // Skips a manifest with an absent catalog, which a backup of a running server can have. Marking a
+  // part of it would hide the rest from the walk of a later, complete manifest.
+  Status MarkRetiredManifest(const Manifest& manifest) {
+    const auto visit = [&](const Reference& next) { return ReadReferences(next, nullptr); };
+    const auto is_marked = [&](const Reference& next) { return walker_.HasVisited(next); };
+    const Status status =
+        ObjectWalker(thread_count_).Walk(ListReferences(manifest), visit, is_marked);
+    return absl::IsNotFound(status) ? OkStatus() : Mark(ListReferences(manifest));
+  }
+
   // Marks from the current and the stored manifest, and from those replaced since the grace period
   // began.
   Status MarkRecentManifests() {
@@ -193,12 +203,11 @@ class GarbageCollector {
     const MonotonicTime start_time = GetMonotonicTime();
     const auto head = repository_.GetHead();
     if (head == marked_head_) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(auto manifests,
+    ZENITH_ASSIGN_OR_RETURN(const auto manifests,
                             repository_.retired_manifests().ListSince(unmarked_since_));
-    manifests.push_back(head->manifest);
-    for (const Manifest& manifest : manifests) {
-      ZENITH_RETURN_IF_ERROR(Mark(ListReferences(manifest)));
-    }
+    ZENITH_RETURN_IF_ERROR(Mark(ListReferences(head->manifest)));
+    for (const Manifest& manifest : manifests)
+      ZENITH_RETURN_IF_ERROR(MarkRetiredManifest(manifest));
     marked_head_ = head;
     unmarked_since_ = start_time;
     return OkStatus();

@@ -142,6 +142,13 @@ StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
     ZENITH_RETURN_IF_ERROR(
         AddContext(VerifyManifest(manifest_text, stored_root, &*current, loader).status(),
                    "the stored manifest does not match --trust"));
+    // The origin has lost that rotation, and may have confirmed the stored revision since.
+    if (manifest.revision <= head->manifest.revision) {
+      return FailedPreconditionError(
+          "revision {} matches --trust, but the later, stored revision {} does not; pass the "
+          "previous root key, and repeat its rotation",
+          manifest.revision, head->manifest.revision);
+    }
     return candidate;
   }
   ZENITH_RETURN_IF_ERROR(current.status());

@@ -100,15 +100,22 @@ bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprint
   return ContainsWindow(bytes, fingerprints);
 }
 
-StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, std::span<const Hash> hashes,
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, Inventory& inventory,
                                            const Fingerprints& fingerprints,
                                            const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, objects.ListAllObjects());
+  std::erase_if(hashes,
+                [&](const Hash& hash) { return !inventory.insert(GetHashPrefix(hash)).second; });
   Mutex mutex;
   std::vector<ObjectRef> packs;
   if (fingerprints.hashes().empty()) return packs;
   const auto scan_object = [&](size_t index) -> Status {
     if (stop_token.stop_requested()) return UnavailableError("the origin is stopping");
     const StatusOr<std::string> bytes = objects.ReadUnverified(hashes[index]);
+    if (!bytes.ok() || ComputeHash(*bytes) != hashes[index]) {
+      const MutexLock lock(mutex);
+      inventory.erase(GetHashPrefix(hashes[index]));
+    }
     if (absl::IsNotFound(bytes.status())) return OkStatus();  // A collection has deleted it.
     ZENITH_RETURN_IF_ERROR(bytes.status());
     if (!ContainsFingerprint(*bytes, fingerprints) || IsMetadataObject(*bytes)) return OkStatus();

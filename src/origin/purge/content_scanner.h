@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/purge_list.h"
 #include "store/object_store.h"
 
 namespace zenith {
@@ -44,8 +45,9 @@ void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
 // Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.
 bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints);
 
-// Reads the objects `hashes`, reachable or not, and returns the packs that contain a window.
-StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, std::span<const Hash> hashes,
+// Reads the objects that `inventory` lacks, reachable or not, and returns the packs with a window.
+// Adds those objects to `inventory`, except corrupt ones, whose intact copies have other bytes.
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, Inventory& inventory,
                                            const Fingerprints& fingerprints,
                                            const std::stop_token& stop_token);
 

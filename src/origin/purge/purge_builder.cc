@@ -116,27 +116,28 @@ Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, Purge
   return OkStatus();
 }
 
-// Searches the objects that `inventory` lacks, which publishers have uploaded since the scan, and
-// adds them to it. Returns the packs with the content.
-StatusOr<std::vector<ObjectRef>> ScanNewPacks(ObjectStore& objects, const PurgeRequest& request,
-                                              Inventory& inventory) {
-  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, objects.ListAllObjects());
-  std::erase_if(hashes,
-                [&](const Hash& hash) { return !inventory.insert(GetHashPrefix(hash)).second; });
-  return ScanPacks(objects, hashes, request.fingerprints, {});
-}
-
 }  // namespace
 
 StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
                                 const Manifest& head, const PurgeRequest& request,
                                 const StoredCopies& copies) {
   const TreeReader reader(loader);
-  Inventory inventory;
-  for (const Hash& hash : copies.searched_objects) inventory.insert(GetHashPrefix(hash));
+  Inventory inventory = copies.searched_objects;
   StoredCopies all_copies{.extents = copies.extents};
-  ZENITH_ASSIGN_OR_RETURN(all_copies.packs, ScanNewPacks(objects, request, inventory));
+  ZENITH_ASSIGN_OR_RETURN(all_copies.packs,
+                          ScanPacks(objects, inventory, request.fingerprints, {}));
   std::ranges::copy(copies.packs, back_inserter(all_copies.packs));
+  // RewritePacks searches a used pack that is absent or corrupt here, once `loader` has repaired
+  // it.
+  const auto add_unsearched_pack = [&](const Entry&, const Extent&, const ObjectRef& pack) {
+    if (inventory.insert(GetHashPrefix(pack.hash)).second && !objects.IsIrreparable(pack.hash)) {
+      all_copies.packs.push_back(pack);
+    }
+  };
+  if (!request.fingerprints.hashes().empty()) {
+    ZENITH_RETURN_IF_ERROR(VisitExtents(
+        reader, head, [](const Entry&) { return true; }, add_unsearched_pack));
+  }
   const ObjectWriter writer = [&](const ObjectRef& object, const std::string& bytes) {
     inventory.insert(GetHashPrefix(object.hash));
     return request.dry_run ? OkStatus() : objects.Put(object.hash, bytes);
@@ -172,7 +173,8 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects
   std::ranges::sort(new_packs);
   new_packs.erase(std::unique(new_packs.begin(), new_packs.end()), new_packs.end());
   // Commits have waited since the last search, so no revision uses these.
-  ZENITH_ASSIGN_OR_RETURN(const auto uploaded_packs, ScanNewPacks(objects, request, inventory));
+  ZENITH_ASSIGN_OR_RETURN(const auto uploaded_packs,
+                          ScanPacks(objects, inventory, request.fingerprints, {}));
   for (const ObjectRef& pack : uploaded_packs) {
     ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
     if (!is_listed) packs.try_emplace(pack.hash);

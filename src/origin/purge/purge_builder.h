@@ -10,9 +10,9 @@ namespace zenith {
 
 // Where the content may be stored without a retained file that refers to it.
 struct StoredCopies {
-  std::vector<Hash> searched_objects;  // Publishers may have uploaded others since.
-  std::vector<ObjectRef> packs;        // The result of ScanPacks.
-  std::vector<Extent> extents;  // From the deduplication index, which also knows collected packs.
+  Inventory searched_objects;    // Publishers may have uploaded others since.
+  std::vector<ObjectRef> packs;  // The result of ScanPacks.
+  std::vector<Extent> extents;   // From the deduplication index, which also knows collected packs.
 };
 
 struct PurgeDraft {
@@ -24,7 +24,7 @@ struct PurgeDraft {
 };
 
 // Replaces the packs that hold the content by packs without it, and the catalogs that refer to
-// them. Reads all catalogs three times, and only adds to `objects`. `loader` reads `objects`, and
+// them. Reads all catalogs four times, and only adds to `objects`. `loader` reads `objects`, and
 // must be thread-safe.
 StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
                                 const Manifest& head, const PurgeRequest& request,
