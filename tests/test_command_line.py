@@ -51,7 +51,7 @@ def test_bash_completion(words, expected):
         (["status", "/sw", "http://localhost:1"], "either one mount point or URLs"),
         (["tag", "localhost:1", "v1"], "give NAME and --key"),
         (["tag", "localhost:1", "v1", "", "--key", "k"], "REVISION: the value is empty"),
-        (["tag", "localhost:1", "", "--key", "k", "--trust", "t"], "NAME: the value is empty"),
+        (["tag", "localhost:1", "", "--key", "k"], "NAME: the value is empty"),
         (["cp", "localhost:1", "a", "b", "--revision=", "--key", "k"], "the value is empty"),
         (["publish", "localhost:1", "source", "--key", "k"], "--path is required"),
         (["publish", "localhost:1", "", "--path", "a", "--key", "k"], "SOURCE is required"),

@@ -8,11 +8,21 @@
 
 namespace zenith {
 
+void AddOriginTrustOptions(Command& command, OriginTrustOptions& options) {
+  options.persists_record = true;
+  command.AddParsedOption(
+      "--trust", "FILE", options.trusted_root, PublicKey::Load,
+      "The repository's public root key (default for a change: the one recorded on first use)");
+  command.AddFlag("--allow-unverified-origin", options.skips_verification,
+                  "Accept responses without the origin's signature, which anybody can forge");
+}
+
 Option& AddCommitOptions(Command& command, CommitOptions& options,
                          const std::string& key_description) {
   OriginClientOptions& client = options.client;
   command.AddOption("ORIGIN_URL", client.url, "Base URL of the origin").SetRequired();
   Option& key_option = command.AddOption("--key", options.key_path, key_description);
+  AddOriginTrustOptions(command, client.trust);
   command.AddCustomOption("--publish-id", "ID",
                           "Name of this change; the origin applies each id once (default: random)",
                           [&client](const std::string& text) {

@@ -18,8 +18,11 @@ struct CommitOptions {
   bool json = false;
 };
 
+// Adds --trust and --allow-unverified-origin, and makes the command record the origin's key list.
+void AddOriginTrustOptions(Command& command, OriginTrustOptions& options);
+
 // Adds the positional argument ORIGIN_URL, and --key, --publish-id, --dry-run, --retry-timeout,
-// --confirm-timeout and --json. Returns the option --key.
+// --confirm-timeout, --json and those of AddOriginTrustOptions. Returns the option --key.
 Option& AddCommitOptions(Command& command, CommitOptions& options,
                          const std::string& key_description = "Private key of a publisher");
 

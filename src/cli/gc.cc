@@ -5,6 +5,7 @@
 
 #include "base/json.h"
 #include "cli/command.h"
+#include "cli/commit_output.h"
 #include "cli/record_output.h"
 #include "cli/repository_options.h"
 #include "origin/gc_client.h"
@@ -94,6 +95,7 @@ void DefineGcCommand(Command& command) {
       .SetRequired();
   command.AddOption("--key", options->key_path, "Private key of a publisher of the whole tree")
       .SetValueName("FILE");
+  AddOriginTrustOptions(command, client.trust);
   RequireUnit(command.AddOption(
       "--keep", options->gc.retention_period,
       "At an origin's URL: keep every revision current or tagged within this period"));

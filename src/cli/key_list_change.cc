@@ -118,8 +118,12 @@ Status CompareWithAppliedChange(OriginClient& origin, const KeyListEdit& edit,
       origin.publish_id(), reply.revision);
 }
 
-StatusOr<int> TryToChangeKeyList(const CommitOptions& options, const KeyListEdit& edit) {
+StatusOr<int> TryToChangeKeyList(CommitOptions options, const KeyListEdit& edit) {
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey root_key, PrivateKey::Load(options.key_path));
+  options.client.trust.list_next_signing_keys = [&edit](const KeyList& list) {
+    KeyListChange change{list};
+    return edit(change).ok() ? change.list.signing_keys : list.signing_keys;
+  };
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options));
   const Manifest& manifest = origin->base_manifest();
   ZENITH_ASSIGN_OR_RETURN(const std::string current_list, origin->GetObject(manifest.key_list));

@@ -187,6 +187,7 @@ void DefineDeleteCommand(Command& command) {
   command.AddOption("--key", options->commit.key_path, "Private key of a publisher of PATH")
       .SetValueName("FILE")
       .SetRequired();
+  AddOriginTrustOptions(command, options->commit.client.trust);
   command.AddOption("--id", options->digest, "The trace's ID, from `zenith profile show`");
   command.AddFlag("--all", options->deletes_all, "Delete every trace");
   command.SetValidator([options] {

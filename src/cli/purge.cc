@@ -135,6 +135,7 @@ void DefinePurgeCommand(Command& command) {
       .AddOption("--key", options->commit.key_path, "Private key of a publisher of the whole tree")
       .SetValueName("FILE")
       .SetRequired();
+  AddOriginTrustOptions(command, client.trust);
   command.AddCustomOption("--revision", "REVISION",
                           "Number or tag of the revision that has PATH (default: the current one); "
                           "without PATH, the number of the purge to report on",

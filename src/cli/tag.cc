@@ -12,16 +12,13 @@ struct TagOptions {
   CommitOptions commit;
   std::string name;
   std::string revision;
-  std::string trust_path;
   bool remove = false;
   bool force = false;
 };
 
 Status ListTags(const TagOptions& options) {
   BrowseOptions browse;
-  if (!options.trust_path.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(browse.trusted_root, PublicKey::Load(options.trust_path));
-  }
+  browse.trusted_root = options.commit.client.trust.trusted_root.value_or(PublicKey());
   browse.fetch.replica_urls = {options.commit.client.url};
   ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(browse));
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
@@ -38,7 +35,7 @@ Status ListTags(const TagOptions& options) {
 
 Status ValidateOptions(const TagOptions& options) {
   const bool can_list =
-      !options.trust_path.empty() || IsLocalTarget(options.commit.client.url, false);
+      options.commit.client.trust.trusted_root || IsLocalTarget(options.commit.client.url, false);
   if (options.name.empty() ? !can_list || options.remove : options.commit.key_path.empty()) {
     return InvalidArgumentError(
         "give NAME and --key to change a tag, or --trust or a mount point to list the tags");
@@ -90,8 +87,6 @@ const CommandRegistration kRegistration(
           .RejectEmptyValue();
       command.AddFlag("-d,--delete", options->remove, "Remove the tag");
       command.AddFlag("-f,--force", options->force, "Move the tag if it exists");
-      command.AddOption("--trust", options->trust_path, "Public root key, to list the tags")
-          .SetValueName("FILE");
       command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
       command.AddExample("zenith tag http://replica:8000 --trust root.pub");
       command.AddExample("zenith tag /sw");

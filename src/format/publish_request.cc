@@ -1,5 +1,8 @@
 #include "format/publish_request.h"
 
+#include <algorithm>
+
+#include "base/text.h"
 #include "format/wire_fields.h"
 
 namespace zenith {
@@ -8,9 +11,14 @@ namespace {
 // Also keeps a request's signature from being valid for any other format.
 constexpr std::string_view kMagic = "zenith-publish\n";
 constexpr uint64_t kProtocolVersion = 1;
+constexpr size_t kTypeOffset = kMagic.size() + 1 + kKeySize;
 
 UploadObject ReadUploadObject(ByteReader& reader) {
   return {ReadEnum(reader, UploadObject::Kind::kExtentPage), ReadObjectRef(reader), {}};
+}
+
+std::string MakeSignedResponseText(const Hash& request_hash, std::string_view checksum) {
+  return fmt::format("zenith-publish-response\n{}\n{}", request_hash.ToHex(), checksum);
 }
 
 }  // namespace
@@ -78,6 +86,33 @@ std::string ComputeResponseChecksum(std::string_view request_bytes, StatusCode c
   hasher.Update(prefix.bytes());
   hasher.Update(response_body);
   return hasher.Finish().ToHex();
+}
+
+Hash ComputeRequestHash(std::string_view request_bytes) {
+  const bool is_upload =
+      request_bytes.size() > kTypeOffset &&
+      request_bytes[kTypeOffset] == static_cast<char>(PublishRequest::Type::kUpload);
+  return ComputeHash(is_upload ? request_bytes.substr(0, kRequestIdentityBytes) : request_bytes);
+}
+
+std::string SignResponse(const Hash& request_hash, std::string_view checksum,
+                         std::span<const PrivateKey> keys) {
+  const std::string text = MakeSignedResponseText(request_hash, checksum);
+  std::string header;
+  for (const PrivateKey& key : keys.first(std::min(keys.size(), kMaxResponseSignatureCount))) {
+    header += (header.empty() ? "" : ",") + EncodeHex(key.Sign(text));
+  }
+  return header;
+}
+
+bool ResponseSignatures::IsSignedByAny(std::span<const PublicKey> keys) const {
+  const std::string text = MakeSignedResponseText(request_hash, checksum);
+  const std::vector<std::string_view> fields = SplitText(header, ',');
+  if (fields.size() > kMaxResponseSignatureCount) return false;
+  return std::ranges::any_of(fields, [&](std::string_view field) {
+    const std::string signature = DecodeHex(field).value_or("");
+    return std::ranges::any_of(keys, [&](const auto& key) { return key.Verify(text, signature); });
+  });
 }
 
 }  // namespace zenith

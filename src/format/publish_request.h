@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,9 @@ namespace zenith {
 inline constexpr std::string_view kPublishUrlPath = "/publish";
 // On every response of the origin to such a request: the result of ComputeResponseChecksum.
 inline constexpr std::string_view kResponseChecksumHeader = "Zenith-Checksum";
+// Likewise, the result of SignResponse. Origins up to 0.3.0 omit it.
+inline constexpr std::string_view kResponseSignatureHeader = "Zenith-Signature";
+inline constexpr size_t kMaxResponseSignatureCount = 8;
 
 // The origin answers with this code if it does not know the session, as after a restart. The client
 // then begins another one with the same publish id.
@@ -82,5 +86,21 @@ inline constexpr size_t kRequestIdentityBytes = 128;
 // gateway, is never taken for the origin's answer. It is no signature.
 std::string ComputeResponseChecksum(std::string_view request_bytes, StatusCode code,
                                     std::string_view response_body);
+
+// Hashes the whole request, so that the refusal of an altered copy does not pass for its refusal.
+// Of an upload, which changes no revision, it hashes only kRequestIdentityBytes.
+Hash ComputeRequestHash(std::string_view request_bytes);
+
+// Returns the signatures of the first kMaxResponseSignatureCount of `keys`.
+std::string SignResponse(const Hash& request_hash, std::string_view checksum,
+                         std::span<const PrivateKey> keys);
+
+struct ResponseSignatures {
+  bool IsSignedByAny(std::span<const PublicKey> keys) const;
+
+  Hash request_hash;
+  std::string checksum;
+  std::string header;  // The value of kResponseSignatureHeader, or empty.
+};
 
 }  // namespace zenith

@@ -45,7 +45,8 @@ class FaultTest : public OriginTest {
 
   HttpResponse ForwardRequest(const HttpRequest& request) {
     const HttpClientResponse upstream =
-        http_->Send({.method = "POST", .url = url_ + request.path, .body = request.body}).value();
+        http_->Send({.method = request.method, .url = url_ + request.path, .body = request.body})
+            .value();
     HttpResponse response{upstream.status, {}, HttpBody::FromString(upstream.body)};
     for (const auto& [name, value] : upstream.headers.fields()) {
       if (absl::AsciiStrToLower(name).starts_with("zenith")) response.headers.Add(name, value);
@@ -56,6 +57,7 @@ class FaultTest : public OriginTest {
   // The relay passes commits to `handle_commit`, and forwards other requests to the origin.
   std::unique_ptr<HttpServer> StartRelay(const BlockingHttpHandler& handle_commit) {
     const auto handle_request = [this, handle_commit](const HttpRequest& request) {
+      if (request.method == "GET") return ForwardRequest(request);
       const PublishRequest::Type type = DecodePublishRequest(request.body).value().request.type;
       return type == PublishRequest::Type::kCommit ? handle_commit(request)
                                                    : ForwardRequest(request);

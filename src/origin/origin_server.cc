@@ -1,5 +1,6 @@
 #include "origin/origin_server.h"
 
+#include <algorithm>
 #include <future>
 
 #include "base/logging.h"
@@ -31,6 +32,18 @@ Status CheckSigningKeys(SigningKeys& signing_keys, const KeyList& key_list,
   if (options.replica_urls.empty() && !options.allow_unlisted_key) return status;
   if (!status.ok()) LogWarning("{}", status);
   return OkStatus();
+}
+
+// Returns the listed keys, and then the others, the newest first. A session that began before a
+// rotation knows only the former key.
+std::vector<PrivateKey> ListResponseKeys(const SigningKeys& signing_keys,
+                                         const RepositoryHead* head) {
+  std::vector<PrivateKey> keys = signing_keys.GetKeys();
+  std::ranges::reverse(keys);
+  std::stable_partition(keys.begin(), keys.end(), [head](const PrivateKey& key) {
+    return head != nullptr && head->key_list.HasSigningKey(key.public_key());
+  });
+  return keys;
 }
 
 }  // namespace
@@ -158,8 +171,11 @@ HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
     }
     response = MakeErrorResponse({code, reply.status().message().substr(0, kMaxErrorMessageBytes)});
   }
-  response.headers.Add(kResponseChecksumHeader,
-                       ComputeResponseChecksum(request.body, code, response.body.bytes()));
+  const std::string checksum = ComputeResponseChecksum(request.body, code, response.body.bytes());
+  response.headers.Add(kResponseChecksumHeader, checksum);
+  response.headers.Add(kResponseSignatureHeader,
+                       SignResponse(ComputeRequestHash(request.body), checksum,
+                                    ListResponseKeys(signing_keys_, repository_->GetHead().get())));
   return response;
 }
 

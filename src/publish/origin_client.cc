@@ -49,7 +49,8 @@ class HttpOriginClient final : public OriginClient {
         publish_id_(options_.publish_id.empty() ? EncodeHex(GenerateRandomBytes(16))
                                                 : options_.publish_id),
         key_(std::move(key)),
-        http_(std::move(http)) {}
+        http_(std::move(http)),
+        authenticator_(options_.trust, options_.url, key_.public_key()) {}
 
   ~HttpOriginClient() override { EndSession(); }
 
@@ -241,19 +242,40 @@ class HttpOriginClient final : public OriginClient {
                             options_.url, response.status);
   }
 
-  // Posts a PublishRequest. Sets `*was_refused` if the response proves that it had no effect.
-  StatusOr<std::string> Send(HttpClientRequest request, bool* was_refused = nullptr) {
+  // Posts a PublishRequest and checks the checksum, but not the `signatures`, which it fills in.
+  StatusOr<HttpClientResponse> PostRequest(HttpClientRequest request,
+                                           ResponseSignatures& signatures,
+                                           bool* was_refused = nullptr) {
     const std::string identity = request.body.substr(0, kRequestIdentityBytes);
     const uint64_t request_bytes = request.body.size();
+    signatures.request_hash = ComputeRequestHash(request.body);
     ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
                             http_->Send(std::move(request), options_.stop_token));
-    const StatusCode code = response.ToStatus().code();
-    if (response.headers.Get(kResponseChecksumHeader) !=
-        ComputeResponseChecksum(identity, code, response.body)) {
-      const Status error = DescribeUnverifiedResponse(response, request_bytes);
-      if (was_refused != nullptr) *was_refused = !IsTransient(error) && !response.was_resent;
-      return error;
+    signatures.checksum =
+        ComputeResponseChecksum(identity, response.ToStatus().code(), response.body);
+    signatures.header = response.headers.Get(kResponseSignatureHeader).value_or("");
+    if (response.headers.Get(kResponseChecksumHeader) == signatures.checksum) return response;
+    const Status error = DescribeUnverifiedResponse(response, request_bytes);
+    if (was_refused != nullptr) *was_refused = !IsTransient(error) && !response.was_resent;
+    return error;
+  }
+
+  // Sends a request of a session. Sets `*was_refused` if the response proves that it had no effect.
+  StatusOr<std::string> Send(HttpClientRequest request, bool* was_refused = nullptr) {
+    const std::vector<PublicKey> keys = GetResponseKeys();
+    ResponseSignatures signatures;
+    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
+                            PostRequest(std::move(request), signatures, was_refused));
+    if (!keys.empty() && !signatures.IsSignedByAny(keys)) {
+      // The origin may have restarted with a newer key, which a new session learns.
+      return Status(kUnknownSessionCode,
+                    fmt::format("the response of {} lacks the origin's signature", options_.url));
     }
+    return ExtractReply(std::move(response), was_refused);
+  }
+
+  StatusOr<std::string> ExtractReply(HttpClientResponse response, bool* was_refused = nullptr) {
+    const StatusCode code = response.ToStatus().code();
     has_responded_ = true;
     if (code == StatusCode::kOk) return std::move(response.body);
     // If `response.was_resent`, an error proves nothing: the origin may have executed the first
@@ -268,19 +290,36 @@ class HttpOriginClient final : public OriginClient {
     const MutexLock lock(mutex_);
     if (!session_id_.empty()) return session_id_;
     const BeginMessage message{publish_id_, options_.dry_run, options_.paths};
+    ResponseSignatures signatures;
     ZENITH_ASSIGN_OR_RETURN(
-        const std::string bytes,
-        Send(MakeHttpRequest(RequestType::kBegin, GenerateRandomBytes(kSessionIdBytes),
-                             EncodeMessage(message), {})));
-    ZENITH_ASSIGN_OR_RETURN(BeginReply reply, DecodeBeginReply(bytes));
+        HttpClientResponse response,
+        PostRequest(MakeHttpRequest(RequestType::kBegin, GenerateRandomBytes(kSessionIdBytes),
+                                    EncodeMessage(message), {}),
+                    signatures));
+    // A refusal names no key list to verify it with, and says nothing about a commit.
+    if (!response.ToStatus().ok()) return ExtractReply(std::move(response)).status();
+    ZENITH_ASSIGN_OR_RETURN(BeginReply reply, DecodeBeginReply(response.body));
     ZENITH_ASSIGN_OR_RETURN(Manifest manifest, DecodeManifest(reply.manifest));
-    if (base_manifest_.repository_name.empty()) base_manifest_ = manifest;
-    if (manifest.repository_name != base_manifest_.repository_name) {
+    const bool is_first_session = base_manifest_.repository_name.empty();
+    if (!is_first_session && manifest.repository_name != base_manifest_.repository_name) {
       return FailedPreconditionError("{} now serves repository {} instead of {}", options_.url,
                                      manifest.repository_name, base_manifest_.repository_name);
     }
+    const auto load_key_list = [this](const ObjectRef& object) {
+      has_responded_ = true;
+      return GetObject(object);
+    };
+    ZENITH_ASSIGN_OR_RETURN(response_keys_, authenticator_.AuthenticateSession(
+                                                reply.manifest, signatures, load_key_list));
+    has_responded_ = true;
+    if (is_first_session) base_manifest_ = manifest;
     session_manifest_ = std::move(manifest);
     return session_id_ = std::move(reply.session_id);
+  }
+
+  std::vector<PublicKey> GetResponseKeys() {
+    const MutexLock lock(mutex_);
+    return response_keys_;
   }
 
   Manifest GetSessionManifest() {
@@ -405,6 +444,8 @@ class HttpOriginClient final : public OriginClient {
   Mutex mutex_;  // Guards session_id_, and is held while a session begins.
   std::string session_id_ ABSL_GUARDED_BY(mutex_);  // Empty if there is no session.
   Manifest session_manifest_ ABSL_GUARDED_BY(mutex_);
+  OriginAuthenticator authenticator_ ABSL_GUARDED_BY(mutex_);
+  std::vector<PublicKey> response_keys_ ABSL_GUARDED_BY(mutex_);  // Of the latest session.
 };
 
 }  // namespace

@@ -16,6 +16,7 @@
 #include "format/manifest.h"
 #include "format/publish_messages.h"
 #include "format/publish_request.h"
+#include "publish/origin_authenticator.h"
 
 namespace zenith {
 
@@ -37,6 +38,7 @@ struct OriginClientOptions {
   std::optional<uint64_t> purge_revision;
   // Makes every call return Cancelled soon.
   std::stop_token stop_token;
+  OriginTrustOptions trust;
 };
 
 // One publish. Every object that it uploads or learns of is protected from garbage collection until
@@ -44,7 +46,8 @@ struct OriginClientOptions {
 // the origin. Thread-safe.
 class OriginClient {
  public:
-  // Takes one round trip. Fails with Unauthenticated if `key` is not in the key list, and with
+  // Takes one round trip, and one for each key list that is not recorded. Fails with
+  // Unauthenticated if `key` is not in the key list or the root key is not trusted, and with
   // PermissionDenied if a path is outside its prefixes.
   static StatusOr<std::unique_ptr<OriginClient>> Begin(OriginClientOptions options,
                                                        const PrivateKey& key);
@@ -55,7 +58,7 @@ class OriginClient {
   virtual const std::string& publish_id() const = 0;
   virtual PublicKey GetSigner() const = 0;
 
-  // The origin's manifest at the time of Begin. A publisher has no root key to verify it with.
+  // The origin's manifest at the time of Begin.
   virtual const Manifest& base_manifest() const = 0;
 
   // Replaces the session by a new one, and returns the origin's manifest at that time.

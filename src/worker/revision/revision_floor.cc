@@ -7,11 +7,11 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdlib>
 #include <filesystem>
 
 #include "base/confined_file_system.h"
 #include "base/logging.h"
+#include "base/state_directory.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -27,21 +27,10 @@ std::string FormatRecord(uint64_t number, const Manifest& manifest) {
   return fmt::format("{} {}\n", text, ComputeHash(text));
 }
 
-// NOLINTBEGIN(concurrency-mt-unsafe): called before any thread starts.
-StatusOr<std::string> FindStateDirectory() {
-  if (const char* path = std::getenv("XDG_STATE_HOME"); path != nullptr && path[0] == '/')
-    return fmt::format("{}/zenith-mount", path);
-  if (geteuid() == 0) return "/var/lib/zenith-mount";
-  if (const char* path = std::getenv("HOME"); path != nullptr && path[0] == '/')
-    return fmt::format("{}/.local/state/zenith-mount", path);
-  return NotFoundError("neither XDG_STATE_HOME nor HOME is set");
-}
-// NOLINTEND(concurrency-mt-unsafe)
-
 }  // namespace
 
 StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory());
+  ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory("zenith-mount"));
   const auto cache_path = (std::filesystem::path(options.cache_directory) / "").lexically_normal();
   utsname host = {};  // Machines may share the directory.
   uname(&host);

@@ -1,0 +1,40 @@
+# Z15: a forged reply confirms a publish that the origin never received
+
+## Found
+
+A model, while testing the promise that any reply may be forged: `forged_confirmation`.
+
+## Symptom
+
+A relay answered the commit itself. `zenith publish` exited with 0, and the origin had nothing.
+
+## Cause
+
+Responses had only a checksum, and a publisher had no key to verify anything with.
+
+## Fix
+
+The origin signs the hash of each request and the checksum of its response. `OriginAuthenticator` verifies the session's manifest against
+`--trust`, or against the key list that it recorded for that URL and publisher key, and yields the keys that may sign. With either, an
+unsigned response is refused.
+
+## Failed attempts
+
+None was run. These designs were rejected:
+
+- Requiring signatures whenever `--key` is the root key. Key commands must work against a 0.3.0 origin, and the rolling upgrade test
+  uses them so. A publish instead writes the root key's record too.
+- One record for each URL. It would refuse every repository that is created again with new keys.
+- A worker's trust record. It refuses a restored origin until that has a higher revision, also the command that repeats a lost key change.
+
+## Cost
+
+One signature for each request, and a download of the key list when it has changed. A replaced repository that keeps a publisher key needs
+`--trust` once. An origin that is downgraded to 0.3.0 needs `--allow-unverified-origin`.
+
+A command with neither `--trust` nor a record still trusts whoever answers: it cannot tell a forger from an earlier origin. Status pages
+and a replica's `gc` report stay unsigned.
+
+## Tests
+
+`tests/test_origin_signatures.py`.

@@ -1,0 +1,15 @@
+// The location of a user's persistent state.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace zenith {
+
+// Returns the path of `name` in $XDG_STATE_HOME, or else in /var/lib for root and in
+// ~/.local/state for other users. The directory may not exist.
+StatusOr<std::string> FindStateDirectory(std::string_view name);
+
+}  // namespace zenith

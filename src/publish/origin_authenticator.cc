@@ -1,0 +1,138 @@
+#include "publish/origin_authenticator.h"
+
+#include <cstdio>
+#include <mutex>
+
+#include "base/file_system.h"
+#include "base/state_directory.h"
+#include "base/text.h"
+#include "format/trust.h"
+
+namespace zenith {
+namespace {
+
+// A command may begin several sessions.
+void WarnOnce(const std::string& message) {
+  static std::once_flag flag;
+  std::call_once(flag, [&] { (void)std::fputs(("warning: " + message + "\n").c_str(), stderr); });
+}
+
+StatusOr<std::string> FindRecordPath(const std::string& url, const PublicKey& publisher) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory("zenith-publisher"));
+  return directory + "/" + ComputeHash(publisher.ToHex() + url).ToHex();
+}
+
+// Concurrent commands may write the same record.
+Status WriteRecordFile(const std::string& url, const PublicKey& publisher,
+                       std::string_view content) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string path, FindRecordPath(url, publisher));
+  FileSystem& file_system = GetRealFileSystem();
+  const std::string staged_path = path + "." + EncodeHex(GenerateRandomBytes(8));
+  ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(GetParentPath(path)));
+  ZENITH_RETURN_IF_ERROR(WriteFileDurably(file_system, staged_path, content));
+  return file_system.RenameFile(staged_path, path);
+}
+
+// `recorded` is the newer list if `presented` is a replay, or the origin has lost a key change.
+std::vector<PublicKey> ListValidSigningKeys(const KeyList& presented,
+                                            const std::optional<KeyList>& recorded) {
+  std::vector<PublicKey> keys = presented.signing_keys;
+  if (!recorded) return keys;
+  if (recorded->root_key == presented.root_key) {
+    keys.insert(keys.end(), recorded->signing_keys.begin(), recorded->signing_keys.end());
+  }
+  for (const KeyList* list : {&presented, &*recorded}) {
+    for (const auto& revoked : list->revoked_signing_keys) std::erase(keys, revoked.key);
+  }
+  return keys;
+}
+
+}  // namespace
+
+OriginAuthenticator::OriginAuthenticator(OriginTrustOptions options, std::string url,
+                                         const PublicKey& publisher)
+    : options_(std::move(options)), url_(std::move(url)), publisher_(publisher) {
+  if (options_.persists_record) record_path_ = FindRecordPath(url_, publisher);
+}
+
+StatusOr<std::vector<PublicKey>> OriginAuthenticator::AuthenticateSession(
+    std::string_view manifest, const ResponseSignatures& signatures, const ObjectLoader& loader) {
+  if (options_.skips_verification) return std::vector<PublicKey>();
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<KeyList> recorded, LoadRecord());
+  std::optional<PublicKey> root = options_.trusted_root;
+  if (!root && recorded) root = recorded->root_key;
+  if (signatures.header.empty()) {
+    const std::string problem = fmt::format(
+        "the response of {} is not signed: the origin needs an upgrade from 0.3.0 or earlier, or "
+        "the response is forged",
+        url_);
+    if (root) return UnavailableError("{}; --allow-unverified-origin accepts it", problem);
+    WarnOnce(problem);
+    return std::vector<PublicKey>();
+  }
+
+  ZENITH_ASSIGN_OR_RETURN(const Manifest decoded, DecodeManifest(manifest));
+  ZENITH_ASSIGN_OR_RETURN(const std::string list_bytes, decoded.key_list == MakeObjectRef(record_)
+                                                            ? record_
+                                                            : loader(decoded.key_list));
+  ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(list_bytes));
+  // The root key may repeat its own rotation, if the origin has lost that.
+  if (!options_.trusted_root && list.root_key == publisher_) root = publisher_;
+  const auto load_list = [&](const ObjectRef& object) {
+    return object == decoded.key_list ? list_bytes : loader(object);
+  };
+  const Status status =
+      VerifyManifest(manifest, root.value_or(list.root_key), nullptr, load_list).status();
+  if (absl::IsUnauthenticated(status) && recorded && !options_.trusted_root) {
+    return UnauthenticatedError("{}{}", GetMessage(status), DescribeRecordRemedy());
+  }
+  ZENITH_RETURN_IF_ERROR(status);
+
+  std::vector<PublicKey> keys = ListValidSigningKeys(list, recorded);
+  if (options_.list_next_signing_keys && !signatures.IsSignedByAny(keys)) {
+    keys = options_.list_next_signing_keys(list);
+    std::erase_if(keys, std::bind_front(&KeyList::HasSigningKey, &list));
+  }
+  if (!signatures.IsSignedByAny(keys)) {
+    return UnavailableError(
+        "the response of {} is forged, or none of the origin's --key files holds a signing key "
+        "that is listed and not revoked{}",
+        url_, signatures.IsSignedByAny(list.signing_keys) ? DescribeRecordRemedy() : "");
+  }
+  if (list_bytes != record_) SaveRecord(list_bytes, list.root_key);
+  return keys;
+}
+
+StatusOr<std::optional<KeyList>> OriginAuthenticator::LoadRecord() {
+  if (!record_.empty()) return DecodeKeyList(record_);
+  FileSystem& file_system = GetRealFileSystem();
+  if (!record_path_.ok() || !file_system.GetFileInfo(*record_path_).ok()) return std::nullopt;
+  ZENITH_ASSIGN_OR_RETURN(std::string bytes,
+                          ReadFile(file_system, *record_path_, kMaxKeyListBytes));
+  StatusOr<KeyList> list = DecodeKeyList(bytes);
+  if (!list.ok()) {
+    return DataLossError("the recorded key list {} is corrupt; delete it", Quote(*record_path_));
+  }
+  record_ = std::move(bytes);
+  return *std::move(list);
+}
+
+void OriginAuthenticator::SaveRecord(const std::string& key_list, const PublicKey& root_key) {
+  record_ = key_list;
+  if (!options_.persists_record) return;
+  Status status = WriteRecordFile(url_, publisher_, record_);
+  // The root key is used so rarely that it would often have no record.
+  if (root_key != publisher_) status.Update(WriteRecordFile(url_, root_key, record_));
+  if (status.ok() || options_.trusted_root) return;
+  WarnOnce(fmt::format("cannot record the origin's keys: {}; give --trust to verify the origin",
+                       GetMessage(status)));
+}
+
+std::string OriginAuthenticator::DescribeRecordRemedy() const {
+  if (!record_path_.ok()) return "";
+  return fmt::format(
+      "; if the origin has lost a key change, repeat it; if the repository was replaced, delete {}",
+      Quote(*record_path_));
+}
+
+}  // namespace zenith

@@ -1,0 +1,50 @@
+// Decides which keys may sign an origin's responses. See docs/publish-protocol.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/key_list.h"
+#include "format/publish_request.h"
+
+namespace zenith {
+
+struct OriginTrustOptions {
+  // Unset: the root key of the recorded key list or, without a record, the one that the origin
+  // presents.
+  std::optional<PublicKey> trusted_root;
+  // For a key change: the signing keys after it. The origin may have lost every listed one.
+  std::function<std::vector<PublicKey>(const KeyList&)> list_next_signing_keys;
+  // Whether the record is kept in the user's state directory, or only in memory.
+  bool persists_record = false;
+  bool skips_verification = false;
+};
+
+// Keeps a record of the key list that `url` last presented to `publisher`. Not thread-safe.
+class OriginAuthenticator {
+ public:
+  OriginAuthenticator(OriginTrustOptions options, std::string url, const PublicKey& publisher);
+
+  // Verifies the response to a begin request, which holds `manifest`, and updates the record.
+  // Returns the keys of which one must sign each response of that session. They are empty with
+  // `skips_verification`, or if no root key is known and the origin does not sign.
+  StatusOr<std::vector<PublicKey>> AuthenticateSession(std::string_view manifest,
+                                                       const ResponseSignatures& signatures,
+                                                       const ObjectLoader& loader);
+
+ private:
+  StatusOr<std::optional<KeyList>> LoadRecord();
+  void SaveRecord(const std::string& key_list, const PublicKey& root_key);
+  std::string DescribeRecordRemedy() const;
+
+  const OriginTrustOptions options_;
+  const std::string url_;
+  const PublicKey publisher_;
+  StatusOr<std::string> record_path_;
+  std::string record_;  // An encoded key list, or empty.
+};
+
+}  // namespace zenith

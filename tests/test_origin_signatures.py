@@ -1,0 +1,156 @@
+"""A command that changes the repository accepts only responses that the origin has signed."""
+
+import hashlib
+import io
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import run_zenith
+from harness.cluster import Cluster, Server
+from harness.fault_relay import COMMIT_REQUEST_TYPE, REQUEST_TYPE_OFFSET, FaultRelay
+from harness.keys import change_keys, generate_key
+
+CONFIRMATION = bytes([4, 2, 1, 0])  # Confirmed, revision 2, tree changed, not already applied.
+SIGNATURE_HEADER = "Zenith-Signature"
+
+
+class Response(io.BytesIO):
+    def __init__(self, status, headers, body):
+        super().__init__(body)
+        self.status = status
+        self.getheaders = {**headers, "Content-Length": len(body)}.items
+
+
+def is_commit(request):
+    return request[REQUEST_TYPE_OFFSET:][:1] == bytes([COMMIT_REQUEST_TYPE])
+
+
+def strip_signature(_request, forward):
+    response = forward()
+    headers = {name: value for name, value in response.getheaders() if name != SIGNATURE_HEADER}
+    return Response(response.status, headers, response.read())
+
+
+def forge_confirmations(relay):
+    """Answers each commit with a valid checksum, and the signature of the preceding response."""
+    signature = ""
+
+    def intercept(request, forward):
+        nonlocal signature
+        if is_commit(request):
+            checksum = hashlib.sha256(b"\x80\x01" + request[:128] + b"\0" + CONFIRMATION)
+            headers = {"Zenith-Checksum": checksum.hexdigest(), SIGNATURE_HEADER: signature}
+            return Response(200, headers, CONFIRMATION)
+        response = forward()
+        signature = response.getheader(SIGNATURE_HEADER, signature)
+        return response
+
+    relay.intercept = intercept
+
+
+@pytest.fixture
+def relay(cluster):
+    with FaultRelay(cluster.start_origin().port) as started:
+        yield started
+
+
+@pytest.fixture
+def publish_link(cluster, relay):
+    """Returns a function that publishes through the relay, and returns standard error."""
+    def publish(*options, expected_exit_code=0):
+        retry_options = ["--retry-timeout", "0"] if expected_exit_code else []
+        return run_zenith("publish", relay.url, "--symlink", "link=/usr", *options, *retry_options,
+                          "--key", cluster.publisher_key,
+                          expected_exit_code=expected_exit_code).stderr
+
+    return publish
+
+
+def rotate_signing_key(cluster):
+    private_key, public_key = generate_key(cluster, "next")
+    private_key.replace(cluster.keys / "signing.key")
+    change_keys(cluster, "rotate", cluster.keys / "signing.pub", public_key)
+
+
+def test_forged_confirmation_is_refused(relay, publish_link):
+    forge_confirmations(relay)
+    message = publish_link(expected_exit_code=1)
+    assert "lacks the origin's signature" in message and "may or may not" in message
+
+
+def test_unsigned_origin_is_accepted_only_without_a_trusted_root(cluster, relay, publish_link):
+    forward_unchanged, relay.intercept = relay.intercept, strip_signature
+    assert "not signed" in publish_link("--trust", cluster.trust_key, expected_exit_code=1)
+    assert "not signed" in publish_link()
+    relay.intercept = forward_unchanged
+    assert "warning" not in publish_link()
+    relay.intercept = strip_signature
+    assert "--allow-unverified-origin" in publish_link(expected_exit_code=1)
+    result = run_zenith("key", "revoke", relay.url, "publisher", "--key", cluster.keys / "root.key",
+                        "--retry-timeout", "0", expected_exit_code=1)
+    assert "not signed" in result.stderr
+    publish_link("--allow-unverified-origin")
+
+
+def test_other_repository_at_the_url_needs_its_root_key(cluster, relay, publish_link, tmp_path):
+    publish_link()
+    other = Cluster(tmp_path / "other")
+    try:
+        relay.target_port = other.start_origin().port
+        run_zenith("tag", relay.url, "stable", "--key", other.publisher_key)
+        change_keys(other, "add", cluster.publisher_key, "--publisher", "alice", "--prefix", "/")
+        assert os.environ["XDG_STATE_HOME"] in publish_link(expected_exit_code=1)
+        assert "trusted root" in publish_link("--trust", cluster.trust_key, expected_exit_code=1)
+        publish_link("--trust", other.trust_key)
+        publish_link()
+    finally:
+        other.close()
+
+
+@pytest.mark.parametrize("role", ["signing", "root"])
+def test_record_follows_a_rotation(cluster, relay, publish_link, tmp_path, role):
+    publish_link()
+    cluster.origin.stop()
+    copy = shutil.copytree(cluster.directory, tmp_path / "copy")
+    cluster.origin.start()
+    if role == "signing":
+        rotate_signing_key(cluster)
+    else:
+        change_keys(cluster, "rotate", cluster.trust_key, generate_key(cluster, "next")[0])
+    publish_link()
+    publish_link("--trust", cluster.trust_key)
+
+    outdated = Server("origin", copy / "origin", ["--key", copy / "keys/signing.key"])
+    run_zenith(*outdated.arguments, "--next-revision", 100000)
+    try:
+        relay.target_port = outdated.start().port
+        assert "lost a key change" in publish_link(expected_exit_code=1)
+    finally:
+        outdated.stop()
+
+
+def test_publish_continues_across_a_restart_with_a_new_signing_key(cluster, relay, publish_link):
+    def rotate_and_restart(forward):
+        rotate_signing_key(cluster)
+        cluster.origin.restart()
+        return forward()
+
+    was_intercepted = relay.intercept_once(COMMIT_REQUEST_TYPE, rotate_and_restart)
+    publish_link()
+    assert was_intercepted()
+
+
+def test_unwritable_state_directory_does_not_prevent_a_publish(cluster, publish_link, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(cluster.trust_key / "below-a-file"))
+    assert "give --trust" in publish_link()
+    assert "warning" not in publish_link("--trust", cluster.trust_key)
+
+
+def test_corrupt_record_is_not_taken_for_first_use(publish_link):
+    publish_link()
+    for path in Path(os.environ["XDG_STATE_HOME"]).glob("zenith-publisher/*"):
+        path.write_bytes(b"")
+    assert "is corrupt; delete it" in publish_link(expected_exit_code=1)
