@@ -12,6 +12,8 @@ from harness import run_zenith
 from harness.cluster import Cluster, Server
 from harness.fault_relay import COMMIT_REQUEST_TYPE, REQUEST_TYPE_OFFSET, FaultRelay
 from harness.keys import change_keys, generate_key
+from harness.replication import assert_converges, publish, start_group
+from harness.repositories import destroy_disk, wait_until_ready
 
 CONFIRMATION = bytes([4, 2, 1, 0])  # Confirmed, revision 2, tree changed, not already applied.
 SIGNATURE_HEADER = "Zenith-Signature"
@@ -60,13 +62,13 @@ def relay(cluster):
 @pytest.fixture
 def publish_link(cluster, relay):
     """Returns a function that publishes through the relay, and returns standard error."""
-    def publish(*options, expected_exit_code=0):
+    def run_publish(*options, expected_exit_code=0):
         retry_options = ["--retry-timeout", "0"] if expected_exit_code else []
         return run_zenith("publish", relay.url, "--symlink", "link=/usr", *options, *retry_options,
                           "--key", cluster.publisher_key,
                           expected_exit_code=expected_exit_code).stderr
 
-    return publish
+    return run_publish
 
 
 def rotate_signing_key(cluster):
@@ -154,3 +156,28 @@ def test_corrupt_record_is_not_taken_for_first_use(publish_link):
     for path in Path(os.environ["XDG_STATE_HOME"]).glob("zenith-publisher/*"):
         path.write_bytes(b"")
     assert "is corrupt; delete it" in publish_link(expected_exit_code=1)
+
+
+def test_lost_rotation_is_repeated_despite_its_record(cluster):
+    replicas = start_group(cluster)
+    publish(cluster, "before")
+    assert_converges(cluster, ["before"])
+    key_path = cluster.keys / "signing.key"
+    old_key = key_path.read_bytes()
+    private_key, public_key = generate_key(cluster, "next")
+    rotation = ["rotate", cluster.keys / "signing.pub", public_key, "--publish-id", "rotation"]
+    for replica in replicas:
+        replica.stop()
+    shutil.copy(private_key, key_path)
+    for _ in range(2):  # The second run records the unconfirmed key list.
+        change_keys(cluster, *rotation, "--confirm-timeout", "0", expected_exit_code=3)
+    destroy_disk(cluster.origin)
+
+    key_path.write_bytes(old_key)
+    for server in (*replicas, cluster.origin):
+        server.start()
+    wait_until_ready(cluster.origin)
+    shutil.copy(private_key, key_path)
+    change_keys(cluster, *rotation)
+    publish(cluster, "after")
+    assert_converges(cluster, ["after", "before"])

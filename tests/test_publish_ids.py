@@ -178,6 +178,23 @@ def test_tag_of_the_current_revision_can_be_repeated(cluster):
     assert list_tags(cluster) == {"stable": 1}
 
 
+def test_tag_can_be_repeated_after_skipped_revision_numbers(cluster):
+    cluster.publish({"tool": "build"}, "app")
+    cluster.origin.stop()
+    run_zenith(*cluster.origin.arguments, "--next-revision", 100000)
+    cluster.origin.start()
+    for _ in range(2):
+        cluster.run_publisher_command("tag", "stable", *REUSED_ID)
+
+
+def test_expired_revision_is_not_taken_for_a_skipped_number(cluster):
+    for build in ("first", "second"):
+        cluster.publish({"tool": build}, "app")
+    cluster.run_publisher_command("tag", "stable", "1", *REUSED_ID)
+    cluster.run_publisher_command("gc", "--keep", "0")
+    cluster.run_publisher_command("tag", "stable", "--force", *REUSED_ID, expected_exit_code=1)
+
+
 def test_id_of_a_tag_on_an_older_revision_does_not_tag_the_current_one(cluster):
     for build in ("first", "second"):
         cluster.publish({"tool": build}, "app")

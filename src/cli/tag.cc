@@ -46,6 +46,18 @@ Status ValidateOptions(const TagOptions& options) {
   return OkStatus();
 }
 
+// Revision numbers have gaps, as after a crash. `record` is of a tag change, which keeps the tree,
+// so a retained predecessor with another tree means that the actual one has expired.
+StatusOr<uint64_t> FindPrecedingRevision(OriginClient& origin, const RevisionRecord& record) {
+  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader, origin.base_manifest().revision_index));
+  ZENITH_ASSIGN_OR_RETURN(auto records, index.ListRevisions(kRememberedPublishIdCount + 1));
+  std::erase_if(records, [&](const auto& other) { return other.revision >= record.revision; });
+  const bool is_retained = !records.empty() && records.back().root == record.root;
+  return is_retained ? records.back().revision : record.revision - 1;
+}
+
 // Returns the current revision or, if the command is repeated with its publish id, the one that
 // was current when it was applied.
 StatusOr<uint64_t> SelectDefaultRevision(const TagOptions& options, OriginClient& origin) {
@@ -53,8 +65,9 @@ StatusOr<uint64_t> SelectDefaultRevision(const TagOptions& options, OriginClient
   if (options.commit.client.publish_id.empty()) return current_revision;
   ZENITH_ASSIGN_OR_RETURN(const std::optional<RevisionRecord> record,
                           FindAppliedRecord(origin, origin.base_manifest()));
+  if (!record) return current_revision;
   // The origin refuses the id if that change has tagged any other revision.
-  return record ? record->revision - 1 : current_revision;
+  return FindPrecedingRevision(origin, *record);
 }
 
 StatusOr<int> RunTag(const TagOptions& options) {
