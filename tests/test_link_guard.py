@@ -141,4 +141,4 @@ def test_rollback_of_a_release_does_not_read_its_catalogs(cluster):
         old_count = cluster.origin.get_metric("zenith_http_responses_total")
         cluster.run_publisher_command("rollback", str(revision - 1), f"--path={path}")
         request_counts.append(cluster.origin.get_metric("zenith_http_responses_total") - old_count)
-    assert request_counts[1] <= request_counts[0] + 15, request_counts
+    assert request_counts[1] <= request_counts[0] + 5, request_counts
