@@ -181,6 +181,8 @@ def test_ordinary_user_changes_a_group_or_publishes_nothing(run_script, cluster,
         run_transaction 'cp -a shared/data copy' | grep 'another group'
         run_transaction 'mkdir -m 750 shared/new; chgrp 3000 shared/new' | grep 'another group'
         run_transaction 'chown --reference=solver shared/data' | grep 'another group'
+        run_transaction 'chown 2001:3000 solver; chmod 710 solver' | grep 'another group'
+        run_transaction 'chown 2001:3000 shared; umask 027; >shared/new' | grep 'another group'
         run_transaction 'cp -a shared/data shared/copy; chown --reference=solver shared'
         run_transaction 'chgrp -R 3000 solver; chmod -R o= solver'
         cd mount/app && stat -c '%n %g' shared shared/copy solver solver/program

@@ -238,6 +238,22 @@ def test_file_beside_a_release_does_not_hide_an_unrelated_hotfix(cluster, tmp_pa
     assert "--path" in get_refusal(cluster, "rollback", "1")
 
 
+@pytest.mark.parametrize("top, software", [("", "opt"), ("", "usr"), ("/sw", "opt")])
+def test_standard_names_do_not_hide_an_unrelated_hotfix(cluster, tmp_path, top, software):
+    names = [f"{software}/app/tool", f"{software}/gcc/tool", "etc/app"]
+    cluster.publish(dict.fromkeys(names, "1"), top or "/")
+    config = write_tree(tmp_path / "etc", {"app": "2"}) / "app"
+    cluster.publish({"tool": "2"}, f"{top}/{software}/app", f"--add={top}/etc/app={config}")
+    cluster.publish({"tool": "hotfix"}, f"{top}/{software}/gcc")
+    assert "--path" in get_refusal(cluster, "rollback", "1")
+
+
+def test_builds_of_an_installation_at_the_root_are_related(cluster):
+    for build in "123":
+        cluster.publish({"bin/tool": build, "lib/core": build}, "/")
+    cluster.run_publisher_command("rollback", "1")
+
+
 def test_builds_of_one_path_are_related_whatever_they_change(cluster, tmp_path):
     source = tmp_path / "build"
     for build, names in enumerate([("python", "data", "cmake"), ("python", "data"),

@@ -102,6 +102,17 @@ def test_work_in_a_reinstalled_release_is_a_conflict(cluster, release, subdirect
                     expected_exit_code=EXIT_CONFLICT)
 
 
+@pytest.mark.parametrize("name", ["LICENSE", ".version", ".metadata/version"])
+def test_unchanged_top_entry_does_not_hide_a_reinstallation(cluster, release, name):
+    run_transaction(cluster, release, f"mkdir .metadata; echo 1 >{name}")
+    option = keep_work(cluster, release, "mkdir plugins; echo 1 >plugins/plugin")
+    run_transaction(cluster, release, "echo 2 >lib/large; echo 2 >bin/tool")
+    run_transaction(cluster, release, "true", *option, "--dry-run")
+    run_transaction(cluster, release,
+                    'cp -a . "$TMPDIR/copy"; rm -r ./*; cp -a "$TMPDIR"/copy/* .')
+    run_transaction(cluster, release, "true", *option, expected_exit_code=EXIT_CONFLICT)
+
+
 def test_new_release_is_not_merged_into_a_published_one(cluster, release):
     option = keep_work(cluster, release.parent / "v2", "echo 1 >ours")
     cluster.publish({"theirs": "2"}, "sw/v2")

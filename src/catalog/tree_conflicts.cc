@@ -44,14 +44,23 @@ bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry
   return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid);
 }
 
+// True if `after`, which may be null, is the file or symlink `before` with the same mtime.
+bool IsKeptFile(const Entry& before, const Entry* after) {
+  return after != nullptr && !before.is_directory() && after->type == before.type &&
+         after->mtime == before.mtime && after->content_hash == before.content_hash;
+}
+
 // True if `base` is one installation, and all its content has been removed or written again, as by
 // `rm -r PREFIX/*` or `make uninstall` and a new build. An edit of its only file does not count.
+// Files and hidden directories at its top may stay: `*` misses a hidden name, and a file that was
+// written again with the same mtime, such as a licence, looks unchanged.
 StatusOr<bool> WasReinstalled(const TreeReader& reader, const DirectoryHistory& history,
                               const TreePath& top_path, const Entry& base, const Entry& head) {
   ZENITH_ASSIGN_OR_RETURN(const bool is_installation, IsInstallation(reader, base));
   if (!is_installation) return false;
   uint64_t lost_bytes = 0;
   uint64_t lost_entry_count = 0;
+  uint64_t ignored_bytes = 0;
   const auto visit = [&](const TreePath& path, const Entry* before,
                          const Entry* after) -> StatusOr<bool> {
     if (path.empty() || before == nullptr) return path.empty();
@@ -60,8 +69,7 @@ StatusOr<bool> WasReinstalled(const TreeReader& reader, const DirectoryHistory& 
           const bool is_replaced,
           history.WasReplaced(JoinTreePaths(top_path, path), /*exists_in_base=*/true));
       if (!is_replaced) return true;
-    } else if (after != nullptr && after->type == before->type && after->mtime == before->mtime &&
-               after->content_hash == before->content_hash) {
+    } else if (IsKeptFile(*before, after)) {
       return false;
     }
     lost_bytes += GetSubtreeCounts(*before).byte_count;
@@ -74,11 +82,16 @@ StatusOr<bool> WasReinstalled(const TreeReader& reader, const DirectoryHistory& 
     ZENITH_ASSIGN_OR_RETURN(const Entry* before, cursor.LoadEntry());
     if (before == nullptr) break;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr after, reader.LookUp(head, before->name));
-    if (AreEntriesEqual(before, after.get())) {
+    if (!AreEntriesEqual(before, after.get())) {
+      if (IsKeptFile(*before, after.get())) ignored_bytes += GetSubtreeCounts(*before).byte_count;
+    } else if (!before->is_directory() || before->name.starts_with('.')) {
+      ignored_bytes += GetSubtreeCounts(*before).byte_count;
+    } else {
       ZENITH_RETURN_IF_ERROR(visit({before->name}, before, before).status());
     }
   }
-  return lost_entry_count > 1 && lost_bytes > 0 && lost_bytes == GetSubtreeCounts(base).byte_count;
+  return lost_entry_count > 1 && lost_bytes > 0 &&
+         lost_bytes + ignored_bytes == GetSubtreeCounts(base).byte_count;
 }
 
 // True if the directory `head` at `path` is not the successor of `base`, which may be null.

@@ -224,7 +224,10 @@ bool WorkLog::ReplayRecord(ByteReader record) {
   return record.IsFullyConsumed() && (base_parent == nullptr || IsValidName(node.base_name));
 }
 
-bool IsPrivateToGroup(const WorkNode& node) { return (node.mode & (S_IRGRP | S_IROTH)) == S_IRGRP; }
+bool IsPrivateToGroup(const WorkNode& node) {
+  return (node.mode & (S_IRGRP | S_IROTH)) == S_IRGRP ||
+         (node.mode & (S_IXGRP | S_IXOTH)) == S_IXGRP;
+}
 
 TreePath GetBasePath(const WorkNode& node) {
   TreePath path;

@@ -117,7 +117,7 @@ class WorkLog {
 void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child,
                std::optional<Timestamp> time = std::nullopt);
 
-// True if members of the group of `node` can read it, and other users cannot.
+// True if members of the group of `node` can read or execute it, and other users cannot.
 bool IsPrivateToGroup(const WorkNode& node);
 
 // Returns the path of the base entry of `node`, which must have one.

@@ -123,6 +123,9 @@ StatusOr<WorkNode*> WorkTree::CreateNode(const ChildName& name, WorkNode initial
   node.size = node.symlink_target.size();
   node.is_writable = node.has_own_mode = node.has_own_uid = node.has_own_gid = true;
   node.may_have_lost_group = !hidden_groups_.empty() && !hidden_groups_.contains(node.gid);
+  // An inherited group is no more certain than that of the directory.
+  node.may_have_lost_group |=
+      (name.directory.mode & S_ISGID) != 0 && name.directory.may_have_lost_group;
   RecordModification(node);
   node.atime = node.mtime;
   node.open_count = node.writer_count;

@@ -30,11 +30,13 @@ StatusOr<std::optional<TreePath>> FindScope(const TreeChange& change) {
 
 // Returns the names of the children that `change` touches, or none if it concerns its top directory
 // as a whole: one installation, or a directory of files.
-StatusOr<std::vector<std::string>> ListSeparateParts(const TreeChange& change) {
+StatusOr<std::vector<std::string>> ListSeparateParts(const TreeChange& change,
+                                                     bool may_be_installation) {
   std::vector<std::string> names;
   if (!IsDirectory(change.before.get()) || !IsDirectory(change.after.get())) return names;
   ZENITH_ASSIGN_OR_RETURN(const auto parts, CountSubdirectories(change.reader, change.after));
-  if (parts.count == 0 || parts.IsOneInstallation()) return names;
+  if (parts.count == 0) return names;
+  if (may_be_installation && parts.IsOneInstallation() && parts.has_software_part) return names;
   const auto visit = [&](const TreePath& path, const Entry* /*before*/, const Entry* /*after*/) {
     if (!path.empty()) names.push_back(path.front());
     return path.empty();
@@ -64,7 +66,10 @@ StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change, const TreeP
     if (!suffix) continue;
     TreePath scope = JoinTreePaths(top, *suffix);
     ZENITH_ASSIGN_OR_RETURN(const TreeChange scoped, subtree.SelectSubtree(*suffix));
-    ZENITH_ASSIGN_OR_RETURN(const auto names, ListSeparateParts(scoped));
+    // Teams share the root of the repository, even if its directories have standard names.
+    const bool may_be_installation =
+        !change_path.empty() || !scope.empty() || DescribesReplacement(record, {});
+    ZENITH_ASSIGN_OR_RETURN(const auto names, ListSeparateParts(scoped, may_be_installation));
     if (names.size() < 2 || IsInReplacedDirectory(record, change_path, scope) ||
         scopes.size() + pending.size() + names.size() > kMaxScopeCount) {
       scopes.push_back(std::move(scope));
