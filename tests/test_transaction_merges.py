@@ -329,6 +329,20 @@ def test_rebase_keeps_the_replacement_of_a_purged_file(cluster, release, script)
     assert read_published(cluster, "etc/config", "new") == "clean\n1\n"
 
 
+def test_copy_of_a_file_purged_from_a_later_revision_is_a_conflict(cluster, release):
+    option = keep_work(cluster, release, "echo ExampleSecret >etc/token; echo 1 >etc/new")
+    unrelated_option = keep_work(cluster, release, "echo 1 >etc/other")
+    cluster.publish({"token": "ExampleSecret\n", "key": "AnotherSecret\n", "tool": "2"}, "arm")
+    for name in ("token", "key"):
+        cluster.run_publisher_command("purge", f"arm/{name}")
+    errors = run_transaction(cluster, release, "true", *option,
+                             expected_exit_code=EXIT_CONFLICT).stderr
+    assert '"/sw/v1/etc/token" was purged' in errors
+    run_transaction(cluster, release, "true", *unrelated_option)
+    run_transaction(cluster, release, "true", *option, "--rebase")
+    assert list_published(cluster, "sw/v1/etc") == ["config", "new", "other"]
+
+
 def test_replaced_file_can_be_opened_after_its_lookup(cluster, release):
     program = ("import os; found = os.open('file', os.O_PATH); os.rename('next', 'file'); "
                "print(open(f'/proc/self/fd/{found}').read(), end='')")

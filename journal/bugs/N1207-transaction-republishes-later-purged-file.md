@@ -11,11 +11,12 @@ again.
 
 ## Cause
 
-A transaction notices only a purge that has changed its base revision.
+A transaction noticed only a purge that had changed its base revision, and a rebase searched only that revision.
 
 ## Fix
 
-None. The bug is open.
+The catalogs that a purge retains include the revision index before it, which gives the purged content of every retained revision. Work with
+a copy is a conflict, and its rebase removes the copy.
 
 ## Failed attempts
 
@@ -23,8 +24,9 @@ None.
 
 ## Cost
 
-None.
+Only a transaction that overlaps a purge reads the replaced catalogs. Content is not recognised if all revisions that held it have expired
+since.
 
 ## Tests
 
-None.
+`test_copy_of_a_file_purged_from_a_later_revision_is_a_conflict` in `tests/test_transaction_merges.py`.

@@ -190,6 +190,24 @@ StatusOr<ObjectRef> RevisionIndex::GetReplacedObject(const Hash& hash) const {
   return FailedPreconditionError("the replaced object {} is not retained", hash);
 }
 
+StatusOr<std::set<ObjectRef>> RevisionIndex::ListReplacedObjects(uint64_t min_revision) const {
+  std::set<ObjectRef> objects;
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, FindEntry({kReplacedDirectory}));
+  if (replaced == nullptr) return objects;
+  const auto add_object = [&](const Entry& file) {
+    for (const Extent& extent : file.extents) {
+      if (extent.block) objects.insert(extent.block->pack);
+    }
+    return true;
+  };
+  const auto visit = [&](const Entry& purge) {
+    if (purge.name < GetRevisionName(min_revision)) return OkStatus();
+    return reader_->ListDirectory(purge, 0, add_object);
+  };
+  ZENITH_RETURN_IF_ERROR(VisitChildren(kReplacedDirectory, UINT64_MAX, visit));
+  return objects;
+}
+
 StatusOr<std::optional<std::set<std::string>>> RevisionIndex::FindReplacedPathHashes(
     uint64_t revision) const {
   ZENITH_ASSIGN_OR_RETURN(

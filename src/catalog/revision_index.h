@@ -51,6 +51,9 @@ class RevisionIndex {
   StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
   // Returns an object of RetainReplacedObjects, or kFailedPrecondition if it is not retained.
   StatusOr<ObjectRef> GetReplacedObject(const Hash& hash) const;
+  // Returns the objects of each RetainReplacedObjects whose `last_revision` is `min_revision` or
+  // later.
+  StatusOr<std::set<ObjectRef>> ListReplacedObjects(uint64_t min_revision) const;
   // Returns nullopt unless SetReplacedPathHashes was called for `revision`.
   StatusOr<std::optional<std::set<std::string>>> FindReplacedPathHashes(uint64_t revision) const;
 

@@ -71,7 +71,9 @@ StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore
     return commit.status();
   std::string& publish_id = options.commit.client.publish_id;
   if (const std::optional<RevisionRecord> record = commit.value_or(std::nullopt)) {
-    if (!HasEmptyCommand(options) || !LoadBaseRoot(store, work.base()).ok()) {
+    ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
+    if (!HasEmptyCommand(options) || !LoadBaseRoot(store, work.base()).ok() ||
+        IsConflict(CheckNoPurgedCopies(store, work.base(), *log))) {
       return FailedPreconditionError(
           "{0} is committed already, as revision {1}; make further changes in a new transaction, "
           "and wait for the confirmation with `-- true` or discard the work with rm -r {0}",

@@ -16,23 +16,66 @@ namespace {
 
 using HashesBySize = std::map<uint64_t, std::set<Hash>>;
 
+Status AddRemovedContent(const TreeReader& reader, const ObjectRef& old_catalog,
+                         const ObjectRef& catalog, HashesBySize& content) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, reader.LoadRoot(old_catalog));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(catalog));
+  const auto visit = [&](const TreePath& /*path*/, const Entry* before, const Entry* after) {
+    if (after == nullptr && before->is_file()) content[before->size].insert(before->content_hash);
+    return true;
+  };
+  return DiffTrees(reader, old_root.get(), root.get(), visit);
+}
+
 // The index keeps the catalogs that a purge has replaced as long as their revision.
-StatusOr<HashesBySize> ListPurgedContent(const DraftStore& store, const TransactionBase& base) {
+Status AddContentOfBase(const DraftStore& store, const TransactionBase& base,
+                        HashesBySize& content) {
   const TreeReader& reader = store.reader();
   ZENITH_ASSIGN_OR_RETURN(
       const auto index, RevisionIndex::Open(reader, store.origin().base_manifest().revision_index));
   ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(base.revision));
   ZENITH_ASSIGN_OR_RETURN(const Hash old_hash, Hash::FromHex(base.root_hash));
-  HashesBySize content;
-  if (record.root.hash == old_hash) return content;
+  if (record.root.hash == old_hash) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const ObjectRef old_catalog, index.GetReplacedObject(old_hash));
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, reader.LoadRoot(old_catalog));
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(record.root));
-  const auto visit = [&](const TreePath& /*path*/, const Entry* before, const Entry* after) {
-    if (after == nullptr && before->is_file()) content[before->size].insert(before->content_hash);
-    return true;
+  return AddRemovedContent(reader, old_catalog, record.root, content);
+}
+
+// Adds the files that the revisions of `old_index_root` have and those of `index` lack. Adds
+// nothing if that object is no revision index.
+Status AddContentOfOldIndex(const TreeReader& reader, const ObjectRef& old_index_root,
+                            const RevisionIndex& index, HashesBySize& content) {
+  const auto old_index = RevisionIndex::Open(reader, old_index_root);
+  const auto old_records = old_index.ok() ? old_index->ListRevisions() : old_index.status();
+  if (absl::IsDataLoss(old_records.status())) return OkStatus();
+  ZENITH_RETURN_IF_ERROR(old_records.status());
+  for (const RevisionRecord& old_record : *old_records) {
+    ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(old_record.revision));
+    if (!record || record->root == old_record.root) continue;
+    ZENITH_RETURN_IF_ERROR(AddRemovedContent(reader, old_record.root, record->root, content));
+  }
+  return OkStatus();
+}
+
+// Returns what the purges after `base` have taken out of the retained revisions. The catalogs that
+// a purge replaces include the revision index before it.
+StatusOr<HashesBySize> ListPurgedContent(const DraftStore& store, const TransactionBase& base) {
+  const Manifest& manifest = store.origin().base_manifest();
+  HashesBySize content;
+  if (manifest.purge_revision <= base.revision) return content;
+  const auto warn_if_expired = [](const Status& status) {
+    if (!absl::IsFailedPrecondition(status) && !absl::IsNotFound(status)) return status;
+    LogWarning("the work is older than a purge, and may hold a copy of the purged content: {}",
+               status);
+    return OkStatus();
   };
-  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, old_root.get(), root.get(), visit));
+  ZENITH_RETURN_IF_ERROR(warn_if_expired(AddContentOfBase(store, base, content)));
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          RevisionIndex::Open(store.reader(), manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto objects, index.ListReplacedObjects(base.revision));
+  for (const ObjectRef& object : objects) {
+    ZENITH_RETURN_IF_ERROR(
+        warn_if_expired(AddContentOfOldIndex(store.reader(), object, index, content)));
+  }
   return content;
 }
 
@@ -71,20 +114,12 @@ Status RemoveCopy(const TreeReader& reader, const EntryPtr& old_root, const Entr
   return OkStatus();
 }
 
-}  // namespace
-
-Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base,
-                          const EntryPtr& new_root, WorkLog& log) {
-  if (store.origin().base_manifest().purge_revision <= base.revision) return OkStatus();
-  const StatusOr<HashesBySize> content = ListPurgedContent(store, base);
-  if (absl::IsFailedPrecondition(content.status())) {
-    LogWarning("the work is older than a purge, and may hold a copy of the purged content: {}",
-               content.status());
-    return OkStatus();
-  }
-  ZENITH_RETURN_IF_ERROR(content.status());
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, FindRevisionRoot(store, base.revision));
-  PathSample removed_paths;
+// Calls `visit` for each name of a file in `log` with purged content, and returns their paths in
+// `paths`.
+Status VisitPurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log,
+                         PathSample& paths, absl::FunctionRef<Status(const ChildName&)> visit) {
+  ZENITH_ASSIGN_OR_RETURN(const HashesBySize content, ListPurgedContent(store, base));
+  if (content.empty()) return OkStatus();
   for (std::vector<std::pair<WorkNode*, std::string>> pending = {{&log.root(), ""}};
        !pending.empty();) {
     const auto [directory, directory_path] = std::move(pending.back());
@@ -97,12 +132,36 @@ Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base,
         continue;
       }
       ZENITH_ASSIGN_OR_RETURN(const bool is_copy,
-                              HasContentAmong(log.GetContentPath(*child), *content));
+                              HasContentAmong(log.GetContentPath(*child), content));
       if (!is_copy) continue;
-      removed_paths.AddPath(std::move(path));
-      ZENITH_RETURN_IF_ERROR(RemoveCopy(store.reader(), old_root, new_root, *directory, name));
+      paths.AddPath(std::move(path));
+      ZENITH_RETURN_IF_ERROR(visit({*directory, name}));
     }
   }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status CheckNoPurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log) {
+  PathSample paths;
+  ZENITH_RETURN_IF_ERROR(
+      VisitPurgedCopies(store, base, log, paths, [](const ChildName&) { return OkStatus(); }));
+  if (paths.GetCount() == 0) return OkStatus();
+  return AbortedError(
+      "conflict: the content of {} was purged after this transaction began; resume it with "
+      "--rebase",
+      paths.FormatPaths());
+}
+
+Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base,
+                          const EntryPtr& new_root, WorkLog& log) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, FindRevisionRoot(store, base.revision));
+  const auto remove_copy = [&](const ChildName& copy) {
+    return RemoveCopy(store.reader(), old_root, new_root, copy.directory, copy.name);
+  };
+  PathSample removed_paths;
+  ZENITH_RETURN_IF_ERROR(VisitPurgedCopies(store, base, log, removed_paths, remove_copy));
   if (removed_paths.GetCount() > 0) {
     LogWarning("the rebase removes {}, whose content was purged", removed_paths.FormatPaths());
   }

@@ -6,7 +6,10 @@
 
 namespace zenith {
 
-// Removes from `log`, in memory, each file with the content of one that a purge has taken out of
+// Returns a conflict if `log` has a file that RemovePurgedCopies would remove.
+Status CheckNoPurgedCopies(const DraftStore& store, const TransactionBase& base, WorkLog& log);
+
+// Removes from `log`, in memory, each file with the content of one that was purged after revision
 // `base`, as the purge would have if the work had been published. Logs what it removes, or that it
 // cannot tell. An entry that others have since published at such a path, in `new_root`, stays.
 Status RemovePurgedCopies(const DraftStore& store, const TransactionBase& base,

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "publish/path_sample.h"
+#include "transaction/purged_copies.h"
 #include "transaction/transaction_target.h"
 #include "transaction/work_source.h"
 
@@ -171,9 +172,10 @@ StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, W
   if (paths.empty()) paths = {base.writable_paths.front()};
   std::vector<PathChange> changes;
   for (const TreePath& path : paths) {
-    const auto open_source = [&,
-                              path](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
+    const auto open_source = [&, path, is_first = changes.empty()](
+                                 const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
       ZENITH_ASSIGN_OR_RETURN(EntryPtr base_root, LoadBaseRoot(store, base));
+      if (is_first) ZENITH_RETURN_IF_ERROR(CheckNoPurgedCopies(store, base, log));
       return OpenWorkSource(log, path, store.reader(), std::move(base_root));
     };
     changes.push_back({.type = PathChange::Type::kMerge,
