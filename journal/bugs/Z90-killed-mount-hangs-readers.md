@@ -18,7 +18,7 @@ None. The bug is open.
 
 ## Failed attempts
 
-None was built.
+No new one. journal/page-cache-stores.md has the earlier ones.
 
 ## Cost
 
