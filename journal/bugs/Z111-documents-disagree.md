@@ -20,7 +20,7 @@ docs/guarantees.md that described open bugs have moved there too.
 
 | | Stronger statement | Other statement | Result |
 |---|---|---|---|
-| 1 | The promises hold with forged replies. | A confirmation can be forged. `--force-recovery`, and a disk loss under two origins, suspend them. | Known issues: the forgery (Z15) and the two origins. The flag now drops only what absent nodes hold (Z2), which is its purpose. |
+| 1 | The promises hold with forged replies. | A confirmation can be forged. `--force-recovery`, and a disk loss under two origins, suspend them. | Z15 fixed it for publishers with a trusted root. Other forgeries and the two origins are known issues. The flag now drops only what absent nodes hold (Z2), which is its purpose. |
 | 2 | A replica adopts only complete manifests. | Not if every server lacks the object | Limit (Z119). Z112 fixed the other cases. |
 | 3 | A mount never goes back. | Cache loss, another tag, a voided revision | Z37 fixed the first, and the loss of both records is a limit. Another tag is the operator's request, and voiding needs a stolen key. |
 | 4 | Reads succeed after all replicas restart without the origin. | Not while one replica is down | Limit (Z120) |
