@@ -4,6 +4,12 @@ import pytest
 
 from harness import wait_until
 from harness.worker_node import publish_during_job
+from test_site_mounts import (
+    LINKED_SITE_TREE,
+    MOUNT_SITE_DIRECTORY,
+    READ_SITE_FILE,
+    publish_blocked_revision,
+)
 
 # HTCondor reads this file after the package's.
 LOCAL_CONFIGURATION = """
@@ -88,6 +94,20 @@ def test_jobs_keep_their_wrapper_and_are_pinned_unless_opted_out(node):
     node.run("mkdir -p /etc/zenith; touch /etc/zenith/no-job-pinning")
     submit_job()
     assert wait_for_output() == "wrapped two revision revisions batch physics /mnt/sw/app two"
+
+
+def test_job_gets_the_live_revision_if_the_newest_conflicts_with_the_site_s_mount(node):
+    node.run(MOUNT_SITE_DIRECTORY)
+    publish_blocked_revision(LINKED_SITE_TREE, node)
+    node.write_script("job", READ_SITE_FILE)
+    start_htcondor(node)
+    node.run("""
+        $AS_USER condor_submit executable=job output=job.out error=errors log=job.log \\
+            /dev/null -queue 1
+        condor_wait job.log
+    """)
+    assert node.run("cat job.out") == "wrapped local"
+    assert "warning: new jobs get revision 1" in node.run("cat errors")
 
 
 def run_parallel_job(node, commands, settings=PARALLEL_CONFIGURATION):

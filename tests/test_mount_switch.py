@@ -263,7 +263,7 @@ def test_switch_does_not_detach_a_file_that_covers_a_published_one(running_clust
 @needs_root
 @pytest.mark.parametrize("replacement", [{}, {"site.conf": Path("file")}, {"site.conf/file": ""}],
                          ids=["removed", "symlink", "directory"])
-def test_switch_detaches_a_covering_file_only_with_its_directory(cluster, tmp_path, replacement):
+def test_switch_keeps_a_covering_file_whose_path_is_removed(cluster, tmp_path, replacement):
     cluster.start_origin()
     cluster.publish({"site.conf": "default", "file": ""}, "/tree")
     mount = cluster.start_mount("--switch", "manual")
@@ -274,6 +274,9 @@ def test_switch_detaches_a_covering_file_only_with_its_directory(cluster, tmp_pa
     assert "would detach" in run_zenith("switch", mount.path, expected_exit_code=1).stderr
     assert path.read_text() == "local"
     cluster.run_publisher_command("rm", "tree", "--force")
+    assert "would detach" in run_zenith("switch", mount.path, expected_exit_code=1).stderr
+    assert path.read_text() == "local"
+    subprocess.run(["umount", path], check=True)
     run_zenith("switch", mount.path)
     assert not path.parent.exists()
 

@@ -12,6 +12,12 @@ from harness.fault_relay import FaultRelay
 from harness.processes import TIMEOUT_SECONDS
 from harness.worker_node import publish_during_job
 from test_mount_preload import DEVICE_HOLDER
+from test_site_mounts import (
+    LINKED_SITE_TREE,
+    MOUNT_SITE_DIRECTORY,
+    READ_SITE_FILE,
+    publish_blocked_revision,
+)
 
 CONFIGURATION = """
 ClusterName=test
@@ -301,9 +307,29 @@ def test_job_keeps_the_site_s_mount_in_a_release_that_a_publish_removes(nodes):
     first.run("mount -t tmpfs tmpfs /mnt/sw/app/site; echo local >/mnt/sw/app/site/file")
     step = "srun cat /mnt/sw/app/site/file"
     job = start_allocation(login, "-w first", f"{step}; wait_for_publish; {step}")
-    first.cluster.publish({"file": "without site"}, "/app")
-    wait_until(lambda: "/mnt/sw/app/site" not in first.run("cat /proc/self/mountinfo"))
+    publish_blocked_revision({"file": "without site"}, first)
+    first.run("umount /mnt/sw/app/site")
     assert publish_and_read_output(job, first) == ["local", "local"]
+
+
+def test_job_gets_the_live_revision_if_the_newest_conflicts_with_the_site_s_mount(nodes):
+    login, first, second = nodes
+    for worker in (first, second):
+        worker.run(MOUNT_SITE_DIRECTORY)
+    revision = publish_blocked_revision(LINKED_SITE_TREE, first, second)
+    login.write_script("job", f"srun -N2 {READ_SITE_FILE} >job.out 2>errors")
+    for prefix in ("", "salloc -N2", "sbatch --wait -N2"):
+        login.run(f"rm -f job.out errors; $AS_USER {prefix} ./job")
+        assert login.run("cat job.out") == "local local", prefix
+        assert "warning: new jobs get revision 1" in login.run("cat errors"), prefix
+
+    # The first node now selects the revision that conflicts with the mount of the second.
+    first.run("umount /mnt/sw/app/site")
+    first.wait_for_revision(revision)
+    step = f"srun -N1 -w second {READ_SITE_FILE} 2>errors"
+    assert login.run(f"$AS_USER salloc -N2 {step}", expected_exit_code=1) == ""
+    assert "unpinned): revision 2 conflicts with the mount" in login.run("cat errors")
+    assert login.run("sinfo --noheader --states drain --format %N") == ""
 
 
 def test_node_without_cap_sys_admin_runs_jobs_until_it_has_a_mount(nodes):

@@ -36,6 +36,7 @@ def test_running_job_keeps_a_bound_directory_that_a_switch_removes(start_worker_
     host_mounts = node.run("cut -d ' ' -f 1,5 /proc/self/mountinfo")
     with start_job(node, CALLERS[caller]) as job:
         assert node.run("cut -d ' ' -f 1,5 /proc/self/mountinfo") == host_mounts
+        node.run("umount /mnt/single/site")  # The switch waits for this.
         node.cluster.run_publisher_command("rm", "/nightly")
         node.wait_for_revision(revision + 1)
         assert job.run(f"{read} single/site/file") == "old old old local"

@@ -10,25 +10,38 @@ The site's mount was gone, and new jobs read the published default.
 
 ## Cause
 
-The check took an uncached catalog for an absent file. It also skips a file that becomes a symlink or is removed.
+The check took an uncached catalog for an absent file. It also skips a file that becomes a symlink or is removed. A job start took `ELOOP`
+on the path of the site's mount for an absent path, and so dropped the mount; the job then followed the link.
 
 ## Fix
 
-It fetches the catalog, and refuses the switch if that fails. It also refuses a removal or a change of type while the file's directory
-remains, so the site's mount stays and the mount is unhealthy.
-
-Still open: new jobs get the adopted revision, which has no file to mount over. And the removal of the directory detaches the mount,
-because refusing that would stop the live tree whenever an old release is retired.
+No switch invalidates a dentry at or above a mount point (see also N4051). `FindInnerMountConflict` decides whether a revision can hold the
+caller's mounts. `MountRevisions` refuses a revision that cannot, and `SelectCompatibleRevision` gives a job that names none the live tree's
+revision with a warning. `zenith run`, `zenith pins`, and so both schedulers, select through that one function. `zenith probe` only warns
+of this problem, because sites use it to drain workers.
 
 ## Failed attempts
 
-Refusing those jobs was rejected: one publish would drain every worker of the site.
+- The first fix kept the live tree, but let new jobs read the link's target.
+- Refusing every job on the conflicting revision was built as a prototype. One publish would then stop job starts at every such site.
+- Selecting in the mount daemon was not built. It does not see a pilot's own mounts, its answer would depend on whether the switch had been
+  attempted yet, and the command would wait for catalogs in a pool of two threads.
+- Holding jobs on the live revision whenever the switch is refused was not built. The retirement of one old release would hide all new
+  ones from the site. A revision that only lacks the path bypasses nothing.
 
 ## Cost
 
-The live tree stays until the site unmounts its file. If the live revision's catalog no longer exists, that holds even if the published
-file is unchanged.
+The live tree stays until the site unmounts, and with a link or another file type on the path so do new jobs. On a worker with such mounts,
+a job start waits for the new revision's catalogs on their paths, and gets the live revision if that fails. While the live tree is behind
+the jobs, Slurm tasks whose `--input` file is in the tree are refused, because slurmstepd opens it in the live tree.
+
+The first node of a job selects for all, and a batch script runs before any other node is asked. So a task is refused, without draining, on
+a node that has a conflicting mount which the first node lacks.
+
+Read in the code, not reproduced: if a job names a revision whose catalogs no source delivers, the daemon answers the check provisionally
+from the live tree. The kernel detaches the job's copy of the mount once it learns of the link.
 
 ## Tests
 
-`test_switch_detaches_a_covering_file_only_with_its_directory`. The script in tests/known_bugs shows what new jobs read.
+`tests/test_site_mounts.py`, `test_switch_keeps_a_covering_file_whose_path_is_removed`, and
+`test_job_gets_the_live_revision_if_the_newest_conflicts_with_the_site_s_mount` for Slurm and HTCondor.

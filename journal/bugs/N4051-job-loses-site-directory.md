@@ -16,21 +16,20 @@ namespace.
 
 ## Fix
 
-Partly fixed. A running job keeps a mount inside its revision unless the node has another at that path.
-
-A job that starts after the publish still reads the published directory. The host no longer has the mount, and nothing records it. Refusing
-the switch instead would freeze every such site at each retired release.
+`CheckCoveredFiles` no longer exempts removals, so the host keeps the mount, and a new job on an older revision gets a copy. That includes
+a mount on the root of a bound directory. A running job keeps a mount inside its revision unless the node has another at that path.
 
 ## Failed attempts
 
-None.
+The first fix covered only running jobs, to avoid stopping the live tree at each retired release. A job that started after the publish
+still read the published directory, because nothing recorded the detached mount.
 
 ## Cost
 
-A filesystem that the administrator unmounts inside the tree stays in running Slurm jobs, as it does in other jobs.
+The live tree stays, unhealthy, until the site unmounts. New jobs still get the newest revision; N1102 has the exception. A filesystem that
+the administrator unmounts inside the tree stays in running Slurm jobs, as it does in other jobs.
 
 ## Tests
 
-`test_job_keeps_the_site_s_mount_in_a_release_that_a_publish_removes` fails without the fix.
-
-Expected to fail in `tests/known_bugs/test_pinning_bugs.py`: `test_job_on_a_tag_has_the_site_s_mount_in_a_removed_directory`.
+`test_removal_of_a_mount_point_leaves_the_mount_to_jobs_on_older_revisions`,
+`test_switch_keeps_a_mount_on_the_root_of_a_bound_directory` and `test_job_keeps_the_site_s_mount_in_a_release_that_a_publish_removes`.

@@ -14,6 +14,7 @@
 #include <map>
 #include <set>
 
+#include "pin/inner_mount_check.h"
 #include "pin/mount_calls.h"
 #include "pin/mount_isolation.h"
 #include "pin/pin_verification.h"
@@ -256,6 +257,8 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
     const MountInfo* source = FindMountOfDescriptor(*table, tree.get());
     if (source == nullptr || source->device_number != named->device_number)
       return "another file system covers " + mount_point + "/" + tree_path;
+    if (auto error = FindInnerMountConflict(*table, named->device_number, tree, revision))
+      return error;
   }
 
   if (GetMountedRevision(*named) != revision) {

@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-from harness import wait_until
 from test_automount_maps import start_automounter
 from test_automount_pinning import assert_entry_survives_restart
 from test_htcondor import node, run_parallel_job  # noqa: F401
@@ -61,14 +60,6 @@ def test_user_s_job_is_refused_beside_a_fuse_overlay_of_a_relative_path(start_wo
         fuse-overlayfs -o lowerdir=/run/site:app /mnt/app >/dev/null 2>&1
         $AS_USER zenith run --all -- cat /mnt/app/file
     """, expected_exit_code=1)
-
-
-def test_job_on_a_tag_has_the_site_s_mount_in_a_removed_directory(start_worker_node):
-    worker = start_worker_node()
-    worker.run("mount -t tmpfs tmpfs /mnt/sw/app/site; touch /mnt/sw/app/site/local")
-    worker.cluster.publish({"file": "two"}, "/app")
-    wait_until(lambda: "app/site" not in worker.run("cat /proc/self/mountinfo"))
-    assert worker.run("zenith run /mnt/sw --tag stable -- ls /mnt/sw/app/site") == "local"
 
 
 @pytest.mark.parametrize("nodes", [THIRD_NODE], indirect=True, ids=["three_nodes"])

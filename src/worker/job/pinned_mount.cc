@@ -20,6 +20,7 @@
 #include "pin/child_signal.h"
 #include "pin/launcher_protocol.h"
 #include "pin/mount_calls.h"
+#include "worker/job/compatible_revision.h"
 #include "worker/job/control_client.h"
 #include "worker/job/mount_hold.h"
 #include "worker/job/shared_directories.h"
@@ -129,7 +130,9 @@ StatusOr<uint64_t> SelectRevision(const std::string& mount_point,
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json reply, SendControlRequest(mount_point, request));
   if (const std::string warning = reply.value("warning", ""); !warning.empty())
     fmt::print(stderr, "zenith run: warning: {}\n", warning);
-  return reply.value("revision", uint64_t{0});
+  const uint64_t revision = reply.value("revision", uint64_t{0});
+  if (selector.number || !selector.tag.empty()) return revision;
+  return SelectCompatibleRevision(mount_point, revision);
 }
 
 Status EnterMountNamespace(const std::string& mount_point) {

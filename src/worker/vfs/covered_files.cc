@@ -6,6 +6,35 @@
 #include "worker/fuse/thread_inspection.h"
 
 namespace zenith {
+namespace {
+
+constexpr std::string_view kProblemSuffix =
+    ", which the kernel would detach; unmount that, and mount it again after the switch";
+
+// Returns the path of the tree that is the mount point of `mount`, or nullopt if there is none.
+std::optional<std::string> GetCoveredPath(const MountTable& table, const MountInfo& mount,
+                                          dev_t device_number) {
+  const MountInfo* parent = FindMountById(table, mount.parent_id);
+  if (parent == nullptr || parent->device_number != device_number) return std::nullopt;
+  const std::optional<std::string> name = GetRelativePath(mount.mount_point, parent->mount_point);
+  if (!name) return std::nullopt;
+  if (*name != ".") return JoinPath(parent->root.substr(1), *name);
+  // A stack of bind mounts of the tree holds none of the site's files.
+  if (parent->root == "/" || mount.device_number == device_number) return std::nullopt;
+  return parent->root.substr(1);
+}
+
+// Fetches nothing, because the live revision's catalogs may have expired.
+bool IsLiveDirectory(const MountContext& context, const std::string& path) {
+  const Revision live = context.table().GetLiveRevision();
+  const StatusOr<EntryPtr> entry =
+      context.GetTreeView(context.client().GetLocalReader(), live, /*is_live=*/true)
+          .FindEntry(path);
+  if (entry.ok()) return IsDirectory(entry->get());
+  return context.table().FindNode(ComputeDirectoryKey(path, live, /*is_live=*/true)) != 0;
+}
+
+}  // namespace
 
 Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const Revision& next) {
   const TreeView tree =
@@ -14,35 +43,24 @@ Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const
       context.client().GetBlockingReader(), context.table().GetLiveRevision(), /*is_live=*/true);
   const MountTable table = ParseMountTable(ReadProcessFile(getpid(), "mountinfo"));
   for (const MountInfo& mount : table) {
-    const MountInfo* parent = FindMountById(table, mount.parent_id);
-    if (parent == nullptr || parent->device_number != device_number) continue;
-    const std::optional<std::string> name = GetRelativePath(mount.mount_point, parent->mount_point);
-    if (!name || *name == ".") continue;
-    const std::string path = JoinPath(parent->root.substr(1), *name);
-    if (IsReservedPath(path)) continue;
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, tree.FindEntry(path));
-    if (entry == nullptr || !entry->is_file()) {
-      if (context.table().FindNode(ComputeDirectoryKey(path, next, /*is_live=*/true)) != 0)
-        continue;
-      // The retirement of a release must not stop the live tree.
-      const size_t separator = path.rfind('/');
-      ZENITH_ASSIGN_OR_RETURN(
-          const EntryPtr directory,
-          tree.FindEntry(separator == path.npos ? "" : path.substr(0, separator)));
-      if (!IsDirectory(directory.get())) continue;
-    }
-    const StatusOr<EntryPtr> old_entry = live_tree.FindEntry(path);
-    if (old_entry.ok() && (*old_entry == nullptr || (*old_entry)->is_directory() ||
-                           (entry != nullptr && !entry->is_directory() &&
-                            ComputeFileKey(path, *entry) == ComputeFileKey(path, **old_entry)))) {
+    const std::optional<std::string> path = GetCoveredPath(table, mount, device_number);
+    if (!path || IsReservedPath(*path)) continue;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, tree.FindEntry(*path));
+    if (IsDirectory(entry.get()) && IsLiveDirectory(context, *path)) continue;
+    const StatusOr<EntryPtr> old_entry = live_tree.FindEntry(*path);
+    if (old_entry.ok() &&
+        (*old_entry == nullptr ||
+         (entry != nullptr && !entry->is_directory() && !(*old_entry)->is_directory() &&
+          ComputeFileKey(*path, *entry) == ComputeFileKey(*path, **old_entry)))) {
       continue;
     }
-    return FailedPreconditionError(
-        "it {} the file below the mount {}, which the kernel would detach; unmount that, and "
-        "mount it again after the switch",
-        old_entry.ok() ? "changes" : "may change", Quote(mount.mount_point));
+    return FailedPreconditionError("it {} the path of the mount {}{}",
+                                   old_entry.ok() ? "changes or removes" : "may change",
+                                   Quote(mount.mount_point), kProblemSuffix);
   }
   return OkStatus();
 }
+
+bool IsCoveredFileProblem(std::string_view problem) { return problem.ends_with(kProblemSuffix); }
 
 }  // namespace zenith

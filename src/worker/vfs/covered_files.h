@@ -1,4 +1,4 @@
-// Protects the files that a site has mounted over published ones.
+// Protects the files and directories that a site has mounted over published ones.
 #pragma once
 
 #include <sys/types.h>
@@ -7,9 +7,12 @@
 
 namespace zenith {
 
-// Fails if a switch to `next` would replace a file of the live tree that is a mount point in this
-// mount namespace. The kernel would detach that mount, and new jobs would read the published file.
-// `device_number` is the mount's. May block.
+// Fails if a switch to `next` would replace or remove an entry of the live tree at or above a mount
+// point of this mount namespace. The kernel would detach that mount, and new jobs would read the
+// published files. `device_number` is the mount's. May block.
 Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const Revision& next);
+
+// Returns true if `problem`, from a mount's status, is such a failure. It stops no job.
+bool IsCoveredFileProblem(std::string_view problem);
 
 }  // namespace zenith

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace zenith {
+
+// For a job that names no revision. Returns `job_revision`, which the mount at `mount_point` gives
+// to new jobs, unless that conflicts with a mount inside the tree. Then it prints a warning, and
+// returns the revision of the live tree or, if that conflicts too, the pinned caller's own.
+uint64_t SelectCompatibleRevision(const std::string& mount_point, uint64_t job_revision);
+
+}  // namespace zenith

@@ -1,0 +1,80 @@
+"""Publishes that remove or replace the path of a mount that the site has made inside the tree."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from test_pinned_jobs import CALLERS, start_job
+
+READ_SITE_FILE = "cat /mnt/sw/app/site/file"
+MOUNT_SITE_DIRECTORY = "mount -t tmpfs tmpfs /mnt/sw/app/site; echo local >/mnt/sw/app/site/file"
+LINKED_SITE_TREE = {"file": "two\n", "default/file": "default\n", "site": Path("default")}
+
+
+def publish_blocked_revision(tree, *nodes):
+    """Publishes `tree` at /app, and returns its revision once `nodes` have refused the switch."""
+    revision = nodes[0].cluster.publish(tree, "/app", "--force")["revision"]
+    for node in nodes:
+        wait_until(lambda node=node: f"to {revision}: it changes" in json.loads(
+            node.run("zenith status /mnt/sw --json"))["problem"])
+    return revision
+
+
+@pytest.mark.parametrize("covered_path, tree", [
+    ("site/file", {"site/default": "default", "site/file": Path("default")}),
+    ("site/file", LINKED_SITE_TREE),
+    ("site/file", {"site/file/inner": ""}),
+    ("site", LINKED_SITE_TREE),
+    ("site", {"site": ""}),
+], ids=["file_to_link", "parent_to_link", "file_to_directory", "directory_to_link",
+        "directory_to_file"])
+def test_conflicting_revision_is_skipped_unless_the_job_names_it(
+        start_worker_node, covered_path, tree):
+    node = start_worker_node()
+    node.wait_for_revision(node.cluster.publish({"site/file": "default"}, "/app")["revision"])
+    node.run(f"""
+        mkdir /run/site; echo local >/run/site/file
+        mount --bind /run/{covered_path} /mnt/sw/app/{covered_path}
+    """)
+    assert publish_blocked_revision(tree, node) == 3
+    assert node.run(READ_SITE_FILE) == "local"
+    conflict = f"revision 3 conflicts with the mount at /mnt/sw/app/{covered_path} "
+    for caller in CALLERS.values():
+        for arguments in ("/mnt/sw", "--all"):
+            job = f"{caller} zenith run {arguments} -- {READ_SITE_FILE} /mnt/sw/.zenith/revision"
+            assert node.run(f"{job} 2>errors") == "local 2"
+            assert f"warning: new jobs get revision 2, because {conflict}" in node.run("cat errors")
+        job = f"{caller} zenith run /mnt/sw --revision 3 -- true"
+        assert conflict in node.run(job, expected_exit_code=1)
+    node.run(f"umount /mnt/sw/app/{covered_path}")
+    assert node.run("zenith pins") == "/mnt/sw 3"
+    node.wait_for_revision(3)
+
+
+def test_removal_of_a_mount_point_leaves_the_mount_to_jobs_on_older_revisions(start_worker_node):
+    node = start_worker_node()
+    node.run(MOUNT_SITE_DIRECTORY)
+    publish_blocked_revision({"file": "two"}, node)
+    assert node.run(f"zenith run /mnt/sw --tag stable -- {READ_SITE_FILE} 2>errors") == "local"
+    assert node.run("zenith run /mnt/sw -- ls /mnt/sw/app") == "file"
+
+
+def test_switch_keeps_a_mount_on_the_root_of_a_bound_directory(start_worker_node):
+    node = start_worker_node()
+    node.run("""
+        mkdir /mnt/site; mount --bind --make-private /mnt/sw/app/site /mnt/site
+        mount -t tmpfs tmpfs /mnt/site; echo local >/mnt/site/file
+    """)
+    publish_blocked_revision({"file": "two"}, node)
+    assert node.run("zenith run /mnt/sw --revision 1 -- cat /mnt/site/file") == "local"
+
+
+def test_payload_keeps_the_revision_of_a_pilot_whose_own_mount_conflicts(start_worker_node):
+    node = start_worker_node()
+    with start_job(node, "") as pilot:
+        pilot.run(MOUNT_SITE_DIRECTORY)
+        node.wait_for_revision(node.cluster.publish(LINKED_SITE_TREE, "/app")["revision"])
+        assert pilot.run(f"zenith run /mnt/sw -- {READ_SITE_FILE} 2>errors") == "local"
+    assert "new jobs get revision 1" in node.run("cat errors")
