@@ -134,7 +134,7 @@ def test_stalled_fetch_blocks_no_cached_read(running_cluster):
 
 def test_io_error_is_logged_and_not_cached(running_cluster):
     running_cluster.publish({"file": "content"}, "/tree")
-    mount = running_cluster.start_mount("--timeout", "1s")
+    mount = running_cluster.start_mount()
     os.stat(mount.path / "tree/file")
     running_cluster.proxies[0].stop()
     with pytest.raises(OSError) as error:
@@ -142,7 +142,8 @@ def test_io_error_is_logged_and_not_cached(running_cluster):
     assert error.value.errno == errno.EIO
     (line, *_) = (line for line in mount.read_log().splitlines() if '"/tree/file"' in line)
     assert str(running_cluster.proxies[0].port) in line
-    probe = run_zenith("probe", mount.path, "--read", "tree/file", expected_exit_code=1)
+    probe = run_zenith("probe", mount.path, "--read", "tree/file", "--timeout=2m",
+                       expected_exit_code=1)
     assert "Input/output error" in probe.stderr
     running_cluster.proxies[0].start()
     assert (mount.path / "tree/file").read_text() == "content"

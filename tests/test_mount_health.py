@@ -153,7 +153,7 @@ def test_health_fails_while_a_revision_cannot_be_adopted(cluster):
 def test_status_shows_a_failed_path_only_to_its_reader_and_root(cluster):
     cluster.start_origin()
     cluster.publish({"private-name": random.randbytes(100_000)}, "app")
-    mount = cluster.start_mount("--timeout", "500ms", "--no-prefetch")
+    mount = cluster.start_mount("--no-prefetch")
     os.stat(mount.path / "app/private-name")
     cluster.origin.stop()
 
@@ -273,10 +273,10 @@ def test_own_lookups_in_an_expired_revision_are_no_io_errors(cluster):
 
     cluster.start_origin()
     mount = cluster.start_mount("--cache-size", "64M")
-    publish_and_run_job("old", os.urandom(1 << 20))
+    publish_and_run_job("old", random.randbytes(1 << 20))
     # These evict its catalog from the disk cache, and each reload empties the daemon's memory.
     for index in range(3):
-        publish_and_run_job(f"large{index}", os.urandom(80 << 20))
+        publish_and_run_job(f"large{index}", random.randbytes(80 << 20))
         run_zenith("reload", mount.path)
     cluster.run_publisher_command("gc", "--keep", "0", "--grace", "0")
     # The mount then drops the unused trees, and first opens their cached files.

@@ -182,7 +182,7 @@ def test_replay_continues_in_a_tree_that_was_mounted_before(cluster):
 def test_relocated_blocks_in_the_cache_serve_an_outage(cluster, scenario):
     cluster.start_origin()
     cluster.publish(RELEASE, "app", "--tag", "v1")
-    mount = cluster.start_mount("--tag", "v1", "--no-prefetch", "--timeout=1s")
+    mount = cluster.start_mount("--tag", "v1", "--no-prefetch")
     # No adopted revision names the relocated blocks.
     cluster.run_publisher_command("rm", "app", "--force")
 

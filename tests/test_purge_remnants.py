@@ -260,7 +260,7 @@ def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp
 def test_tag_mount_reads_cached_neighbours_of_a_purged_file_in_an_outage(cluster):
     origin = cluster.start_origin()
     cluster.publish(RELEASE, "app", "--tag", "production")
-    mount = cluster.start_mount("--tag", "production", "--no-prefetch", "--timeout=1s")
+    mount = cluster.start_mount("--tag", "production", "--no-prefetch")
     assert read_files(mount.path / "app") == RELEASE
     purge(cluster, "app/etc/licence")
     wait_until(lambda: mount.get_status()["adopted_revision"] == origin.get_revision())

@@ -53,7 +53,7 @@ def repack_release(cluster, mount):
 def test_cached_blocks_serve_an_outage_after_a_repack(cluster, scenario):
     cluster.start_origin()
     cluster.publish(CONTENTS, "app")
-    mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+    mount = cluster.start_mount("--no-prefetch")
     tree = mount.path / ("" if scenario == "live" else ".zenith/revisions/1")
     check_traced_files(tree)
     repack_release(cluster, mount)
@@ -71,11 +71,11 @@ def test_new_mount_reads_offline_what_the_page_cache_served_after_a_repack(clust
     cluster.start_origin()
     cluster.publish(CONTENTS, "app")
     if scenario != "pinned":
-        mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+        mount = cluster.start_mount("--no-prefetch")
         check_traced_files(mount.path)
     publish_repacked_release(cluster)
     if scenario == "pinned":
-        mount = cluster.start_mount("--timeout", "1s", "--no-prefetch")
+        mount = cluster.start_mount("--no-prefetch")
         check_traced_files(mount.path / ".zenith/revisions/1")
     if scenario == "key-rotation":
         run_zenith("key", "generate", cluster.keys / "next.key")
@@ -105,7 +105,7 @@ def test_lookups_of_old_revisions_do_not_hide_cached_blocks_from_a_new_mount(clu
         publish_repacked_release(cluster)
         cluster.run_publisher_command("tag", "production", 257)
     tag_options = ["--tag", "production"] if follows_tag else []
-    mount = cluster.start_mount("--timeout", "1s", "--no-prefetch", *tag_options)
+    mount = cluster.start_mount("--no-prefetch", *tag_options)
     check_traced_files(mount.path)
     if follows_tag:
         cluster.run_publisher_command("tag", "production", 259, "--force")
@@ -141,7 +141,7 @@ def test_proxy_serves_the_blocks_of_the_pinned_revision_after_a_repack(cluster):
     cluster.start_origin()
     cluster.publish(CONTENTS, "app")
     cluster.start_proxy("--push-budget", "0")
-    options = ["--timeout", "1s", "--no-prefetch"]
+    options = ["--no-prefetch"]
     check_traced_files(cluster.start_mount(*options).path)
     mount = cluster.start_mount(*options)
     path = mount.path / ".zenith/revisions/1/app" / TRACED_NAMES[0]
