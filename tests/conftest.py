@@ -1,6 +1,5 @@
 import os
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -9,17 +8,9 @@ from harness import Cluster
 from harness.processes import PROJECT_ROOT
 from harness.worker_node import start_worker_node  # noqa: F401 (a fixture)
 
+pytest_plugins = ["harness.determinism_plugin", "harness.scheduling_plugin"]
+
 HAS_FAILED = pytest.StashKey[bool]()
-
-
-def pytest_collection_modifyitems(config, items):
-    """Starts the longest tests first and in different processes, so that they overlap the rest."""
-    long_items = [item for item in items if item.name.startswith("test_promises_hold")]
-    # The number of consecutive tests that xdist first gives to each process.
-    chunk_size = len(items) // getattr(config, "workerinput", {}).get("workercount", 1) // 4
-    items[:] = [item for item in items if item not in long_items]
-    for index, item in enumerate(long_items):
-        items.insert(index * max(chunk_size, 2), item)
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -58,25 +49,27 @@ def running_cluster(cluster):
     return cluster
 
 
-# The scope makes these download before a test enters a network namespace.
-@pytest.fixture(scope="session")
+def get_downloaded_directory(name):
+    directory = PROJECT_ROOT / "build" / name
+    assert (directory / ".installed").exists(), f"run scripts/download-test-programs {name}"
+    return directory
+
+
+@pytest.fixture
 def htcondor_root():
     if os.geteuid() != 0:
         pytest.skip("needs root")
-    subprocess.check_call([PROJECT_ROOT / "scripts/unpack-htcondor"])
-    return PROJECT_ROOT / "build/htcondor"
+    return get_downloaded_directory("htcondor")
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture
 def apptainer():
     if not shutil.which("micromamba"):
         pytest.skip("installing Apptainer needs micromamba")
-    prefix = PROJECT_ROOT / "build/apptainer"
-    subprocess.check_call([PROJECT_ROOT / "scripts/install-conda-packages", prefix, "apptainer"])
-    return prefix
+    return get_downloaded_directory("apptainer")
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def old_binary(request):
     """The program of each earlier release."""
     path = PROJECT_ROOT / "build/old-versions" / request.param / "zenith"

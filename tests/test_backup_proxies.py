@@ -97,6 +97,7 @@ def drop_requests(proxies, links):
 
 @pytest.mark.parametrize("primary_count", [1, 3])
 @pytest.mark.parametrize("fault", [kill_proxies, pause_proxies, drop_requests])
+@pytest.mark.real_time
 def test_backup_serves_only_while_every_primary_fails(cluster, fault, primary_count):
     site = Site(cluster, primary_count)
     with contextlib.ExitStack() as stack:

@@ -51,7 +51,7 @@ def upstream_relay(cluster):
     with FaultRelay(cluster.origin.port) as relay:
         cluster.start_replica(upstreams=[relay.url], port=port)
         # Enough entries for catalogs of their own, which later commits do not rewrite.
-        cluster.publish({f"lib/{index}": os.urandom(100) for index in range(3000)}, "first")
+        cluster.publish({f"lib/{index}": random.randbytes(100) for index in range(3000)}, "first")
         yield relay
 
 
@@ -220,7 +220,7 @@ def test_resumed_sync_replaces_a_pack_that_was_corrupted_meanwhile(
 @DAMAGE_FUNCTIONS
 def test_replica_fetches_a_pack_of_an_expired_release_that_is_published_again(cluster, damage_file):
     (replica,) = start_group(cluster, 1)
-    files = {f"lib/{index}": os.urandom(100) for index in range(3000)}
+    files = {f"lib/{index}": random.randbytes(100) for index in range(3000)}
     source = write_tree(cluster.directory / "release", files)
     cluster.publish(source, "first")
     cluster.run_publisher_command("rm", "first")
@@ -255,7 +255,7 @@ def test_replica_confirms_nothing_until_its_check_at_start_has_finished(cluster,
 
 def test_repairs_avoid_a_source_that_has_timed_out(cluster):
     replica, *_ = start_group(cluster)
-    files = {f"file{index}": os.urandom(70_000) for index in range(40)}
+    files = {f"file{index}": random.randbytes(70_000) for index in range(40)}
     cluster.publish(files, "release", "--pack-size=64K", "--block-size=64K")
     replica.stop()
     packs = [path for path in list_objects(replica.directory) if path.stat().st_size > 60_000]

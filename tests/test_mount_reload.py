@@ -255,6 +255,8 @@ def test_reload_does_not_take_the_outcome_of_an_overlapping_one(mount, tmp_path)
     run_zenith("reload", mount.path, "--set=switch=manual")
 
 
+# Later releases wait instead.
+@pytest.mark.parametrize("old_binary", ["0.1.0", "0.2.0", "0.3.0"], indirect=True)
 def test_old_reload_command_reports_an_overlapping_reload(mount, tmp_path, old_binary):
     with hold_failing_reload(mount, tmp_path):
         result = subprocess.run([old_binary, "reload", mount.path], capture_output=True, text=True)

@@ -2,7 +2,6 @@
 
 import functools
 import json
-import os
 import random
 import shutil
 import stat
@@ -73,7 +72,7 @@ def test_origin_names_the_cause_of_a_wrong_start(cluster, tmp_path):
 def test_origin_refuses_unsigned_requests_and_serves_no_state(cluster):
     origin = cluster.start_origin()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    requests = (("publish", b""), ("publish", os.urandom(4096)), ("state/index/a/log", None))
+    requests = (("publish", b""), ("publish", random.randbytes(4096)), ("state/index/a/log", None))
     for path, body in requests:
         with pytest.raises(urllib.error.HTTPError) as error:
             opener.open(f"{origin.url}/{path}", data=body, timeout=60)

@@ -31,7 +31,7 @@ def make_release(name, is_nested):
     """With `is_nested`, each directory is large enough for a catalog of its own."""
     contents = {f"{name}/a/b/file": "live"}
     for directory in ("", "a/", "a/b/") if is_nested else ():
-        contents |= {f"{name}/{directory}{os.urandom(120).hex()}": "" for _ in range(300)}
+        contents |= {f"{name}/{directory}{random.randbytes(120).hex()}": "" for _ in range(300)}
     return contents
 
 

@@ -71,6 +71,7 @@ def test_an_idle_proxy_asks_a_static_server_for_a_new_mount(cluster, upstream):
 
 
 @pytest.mark.sanitizers
+@pytest.mark.real_time
 def test_each_object_crosses_the_wan_once_with_several_proxies(cluster, expected, upstream):
     upstream.object_delay_seconds = 0.05
     proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(3)]
@@ -130,6 +131,7 @@ def test_bad_options_name_their_cause(cluster, expected):
         assert result.returncode in (1, 2) and message in result.stderr
 
 
+@pytest.mark.real_time
 def test_hot_packs_spread_to_siblings_without_crossing_the_wan_again(cluster, expected, upstream):
     proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(3)]
     for proxy in proxies:

@@ -141,6 +141,7 @@ def test_squid_caches_what_a_zenith_parent_sends(cluster, tmp_path):
     assert 9_000_000 < sent_bytes[0] <= sent_bytes[1] < sent_bytes[0] + 1_000_000
 
 
+@pytest.mark.real_time
 def test_mounts_behind_squid_agree_on_the_nearest_replica(cluster, tmp_path):
     origin, port = cluster.start_origin(), find_free_port()
     cluster.publish(CONTENTS, "/release")

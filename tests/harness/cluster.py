@@ -144,17 +144,36 @@ class Cluster:
     def publish(self, source, path, *options, wait=True):
         """Publishes a directory, a tar file, or a dict for write_tree. Returns the JSON result.
 
-        With `wait`, returns once every running replica serves the revision.
+        With `wait`, returns once every running replica and proxy serves the revision.
         """
         if isinstance(source, dict):
             self._source_count += 1
             source = write_tree(self.directory / f"source{self._source_count}", source)
         output = self.run_publisher_command("publish", source, "--path", path, "--json", *options)
         result = json.loads(output.stdout)
-        for replica in self.replicas:
-            if wait and replica.is_running():
-                replica.wait_for_revision(result["revision"])
+        if wait:
+            self.wait_for_servers(result["revision"])
         return result
+
+    def wait_for_servers(self, revision):
+        """Waits until a new mount gets `revision` from any running server of this cluster.
+
+        It reads only a proxy's status, because a request for the manifest would start a fetch.
+        """
+        replicas = [replica for replica in self.replicas if replica.is_running()]
+        for replica in replicas:
+            replica.wait_for_revision(revision)
+        urls = {server.url for server in (self.origin, *replicas)}
+
+        def has_older_manifest(proxy):
+            return any(upstream["url"] in urls and "error" not in upstream
+                       and upstream.get("revision", revision) < revision
+                       for upstream in json.loads(proxy.fetch("status"))["upstreams"])
+
+        for proxy in self.proxies:
+            if proxy.is_running() and not proxy.is_paused:
+                wait_until(lambda: not has_older_manifest(proxy),
+                           f"revision {revision} at {proxy.url}")
 
     def close(self):
         nodes = list(filter(None, (self.origin, *self.replicas, *self.proxies, *self.mounts)))

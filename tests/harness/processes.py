@@ -89,12 +89,15 @@ def has_running_thread(pid):
 class Process:
     """A restartable foreground command in its own process group, with its output in log_path."""
 
+    stall_injector = None  # Set for servers by --inject-stalls.
+
     def __init__(self, arguments, log_path, ready_text):
         self.arguments = [str(argument) for argument in arguments]
         self.binary = ZENITH_BINARY
         self.log_path = log_path
         self.environment = {}
         self.process = None
+        self.is_paused = False
         self._ready_text = ready_text
 
     def start(self):
@@ -114,6 +117,9 @@ class Process:
             return self.read_log().count(self._ready_text) > ready_count
 
         wait_until(is_ready, f"start of {self.arguments}")
+        self.is_paused = False
+        if self.stall_injector:
+            self.stall_injector.add_process(self.process.pid)
         return self
 
     def is_running(self):
@@ -121,10 +127,18 @@ class Process:
 
     def send_signal(self, signal_number):
         """Signals the whole process group. For SIGSTOP, waits until the process has stopped."""
-        if self.is_running():
-            os.killpg(self.process.pid, signal_number)
-            if signal_number == signal.SIGSTOP:
-                wait_until(lambda: not has_running_thread(self.process.pid), "the process to stop")
+        if not self.is_running():
+            return
+        if signal_number == signal.SIGSTOP and self.stall_injector:
+            self.stall_injector.remove_process(self.process.pid)
+        os.killpg(self.process.pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            self.is_paused = True
+            wait_until(lambda: not has_running_thread(self.process.pid), "the process to stop")
+        elif signal_number == signal.SIGCONT and self.is_paused:
+            self.is_paused = False
+            if self.stall_injector:
+                self.stall_injector.add_process(self.process.pid)
 
     def kill(self):
         self.send_signal(signal.SIGKILL)

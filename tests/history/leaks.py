@@ -2,7 +2,7 @@
 
 import concurrent.futures
 import itertools
-import os
+import random
 import threading
 from dataclasses import dataclass
 from pathlib import Path
@@ -37,7 +37,7 @@ class LeakTracker:
 
     def create_file(self) -> Path:
         """Returns a file whose content is its random name."""
-        path = self._directory / os.urandom(32).hex()
+        path = self._directory / random.randbytes(32).hex()
         path.write_text(path.name)
         return path
 

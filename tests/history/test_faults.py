@@ -15,6 +15,7 @@ CASES = list_fault_cases({"origin", "replica", "proxy", "mount"})
 
 @pytest.mark.sanitizers
 @pytest.mark.skipif(os.geteuid() != 0, reason="the disks of the nodes are tmpfs mounts")
+@pytest.mark.real_time
 def test_promises_hold_under_every_fault_on_every_role(tmp_path):
     directory = tmp_path / "run"
     Driver(RunOptions(SEED, directory, fault_count=len(CASES), switch_count=50)).run()

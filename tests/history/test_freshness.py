@@ -88,6 +88,7 @@ def assert_freshness_bound(cluster, mounts, lifetime_s=LIFETIME_S):
             assert (mount.path / "release/a/b/c/7").read_text() == f"{index} 7"
 
 
+@pytest.mark.real_time
 def test_bound_holds_with_plain_polling(cluster, start_relay):
     cluster.start_origin()
     replica, _ = start_polling_replica(cluster, start_relay)
@@ -98,6 +99,7 @@ def test_bound_holds_with_plain_polling(cluster, start_relay):
                                      for proxies in ([], [proxy])])
 
 
+@pytest.mark.real_time
 def test_bound_holds_behind_a_caching_proxy(cluster, start_relay):
     cluster.start_origin()
     replica, _ = start_polling_replica(cluster, start_relay)
@@ -114,6 +116,7 @@ def test_bound_holds_behind_a_caching_proxy(cluster, start_relay):
 
 
 @pytest.mark.parametrize("freeze", ["cut off from the origin", "unresponsive", "objects stall"])
+@pytest.mark.real_time
 def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, freeze):
     cluster.start_origin()
     preferred, preferred_upstream = start_polling_replica(cluster, start_relay)
@@ -170,6 +173,7 @@ def test_polls_follow_a_lowered_lifetime(cluster, start_relay):
     mount.wait_for_revision(cluster.publish({"file": "new"}, "release", wait=False)["revision"])
 
 
+@pytest.mark.real_time
 def test_bound_holds_if_only_a_demoted_replica_delivers(cluster, start_relay):
     lifetime_s = 5
     cluster.start_origin("--lifetime", f"{lifetime_s}s")

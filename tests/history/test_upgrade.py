@@ -12,6 +12,7 @@ SEED = 2
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the disks of the nodes are tmpfs mounts")
+@pytest.mark.real_time
 def test_promises_hold_during_a_rolling_upgrade(tmp_path, old_binary):
     directory = tmp_path / "run"
     Driver(RunOptions(SEED, directory, fault_count=1, old_binary=old_binary)).run()
