@@ -1,5 +1,6 @@
 """Changes that would leave a symlink such as `latest` without a release behind it."""
 
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -148,6 +149,19 @@ def test_link_in_an_overlay_conflicts_with_the_removal_of_its_target(
     assert f'symlink "/sw/app/{name}"' in result.stderr
     other_links = write_tree(tmp_path / "other", {"intact": Path("v2"), "dangling": Path("v9")})
     cluster.run_publisher_command("publish", other_links, *arguments)
+
+
+def test_link_behind_many_new_entries_conflicts_with_the_removal_of_its_target(cluster, tmp_path):
+    cluster.run_publisher_command("rm", "sw/app/v1")
+    with tarfile.open(tmp_path / "view.tar", "w") as archive:
+        for index in range(110_000):
+            archive.addfile(tarfile.TarInfo(str(index)))
+        link = tarfile.TarInfo("links/tool")
+        link.type, link.linkname = tarfile.SYMTYPE, "../../sw/app/v1/bin/tool"
+        archive.addfile(link)
+    result = cluster.run_publisher_command("publish", archive.name, "--path=view",
+                                           "--base-revision=3", expected_exit_code=4)
+    assert 'symlink "/view/links/tool"' in result.stderr
 
 
 def test_rollback_of_a_release_does_not_read_its_catalogs(cluster):

@@ -109,9 +109,9 @@ inline constexpr uint64_t kMaxSearchedNameCount = 100'000;
 // The limit on the entries of all directories that SearchChild enters. Each link may load a
 // catalog.
 inline constexpr uint64_t kMaxViewEntryCount = 1'000;
-// The limit on the entries of the new directories that FindLinkWithLostTarget enters. The origin
-// holds its commit lock meanwhile.
-inline constexpr uint64_t kMaxNewLinkSearchEntryCount = 100'000;
+// The limit on the entries that FindLinkWithLostTarget reads for a copy or rollback, which may
+// write billions at no cost to its publisher. The origin holds its commit lock meanwhile.
+inline constexpr uint64_t kMaxCopiedLinkSearchEntryCount = 5'000'000;
 // For each level that SearchTopLevels reads. Each directory may be a catalog to download.
 inline constexpr size_t kMaxLevelDirectoryCount = 256;
 inline constexpr uint64_t kMaxLevelNameCount = 2'000;  // Of one directory.

@@ -309,20 +309,20 @@ StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
     absl::FunctionRef<EntryPtr()> load_intended_root) {
   std::optional<std::string> description;
   std::optional<EntryPtr> intended_root;
-  uint64_t remaining_entry_count = kMaxNewLinkSearchEntryCount;
+  uint64_t remaining_entry_count = kMaxCopiedLinkSearchEntryCount;
   for (const Operation& operation : operations) {
-    if (!operation.EditsTree()) continue;
-    const auto visit = [&](const TreePath& suffix, const Entry* before,
+    const bool is_copy = operation.type == Operation::Type::kCopy;
+    const bool is_guard = is_copy && !operation.revision && operation.source_path == operation.path;
+    if (!operation.EditsTree() || is_guard) continue;
+    const auto visit = [&](const TreePath& suffix, const Entry* /*before*/,
                            const Entry* after) -> StatusOr<bool> {
-      if (description || after == nullptr || after->is_file()) return false;
-      if (after->is_directory()) {
-        // A merge has visited the directories that both trees have anyway.
-        if (IsDirectory(before)) return operation.type != Operation::Type::kCopy;
-        const uint64_t name_count = after->listing->name_count();
-        if (name_count > remaining_entry_count) return false;
-        remaining_entry_count -= name_count;
-        return true;
+      if (!description && is_copy && remaining_entry_count-- == 0) {
+        description = fmt::format(
+            "{} changes in over {} entries, too many to search for symlinks without a target",
+            Quote(FormatTreePath(operation.path)), kMaxCopiedLinkSearchEntryCount);
       }
+      if (description || after == nullptr || after->is_file()) return false;
+      if (after->is_directory()) return true;
       const TreePath path = JoinTreePaths(operation.path, suffix);
       ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(change.reader, change.after, path));
       if (is_intact) return false;

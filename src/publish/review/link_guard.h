@@ -30,7 +30,8 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
 
 // Returns a sentence about a link anywhere in the written trees that leads to no file after
 // `change`, but to one in the tree that the publisher intended. Calls `load_intended_root` at most
-// once, and finds nothing if it returns null. The search is bounded.
+// once, and finds nothing if it returns null. A copy that is too large to search also gets a
+// sentence.
 StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
     const TreeChange& change, std::span<const Operation> operations,
     absl::FunctionRef<EntryPtr()> load_intended_root);
