@@ -15,16 +15,18 @@ The work log holds a mode only if the command has set one, so the file takes tha
 
 ## Fix
 
-None. The bug is open. The rebase could keep the old base's mode for a written file.
+A rebase gives a file that was written in place the intersection of its modes in both revisions. A private one also keeps its owner and group,
+unless the old revision has expired: an ordinary user's work log does not hold the real ones.
 
 ## Failed attempts
 
-None was built.
+A prototype recorded the mode at the first write. By its logic a rebase would undo a colleague's `chmod 600`, and work that 0.4.0 has kept
+would still be widened.
 
 ## Cost
 
-None.
+A rebase also drops a colleague's `chmod +x` of that file.
 
 ## Tests
 
-Expected to fail: `test_rebase_does_not_widen_the_mode_of_a_rewritten_file` in tests/known_bugs/test_transaction_bugs.py.
+The tests of rebases in `tests/test_transaction_privacy.py`.

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "catalog/tree_conflicts.h"
 #include "catalog/tree_diff.h"
+#include "publish/modes.h"
 #include "publish/path_sample.h"
 #include "worker/vfs/attributes.h"
 
@@ -33,8 +34,9 @@ class LogRebaser {
       if (entry != nullptr && GetFileType(*entry) == (node.mode & S_IFMT)) entries_[&node] = entry;
     }
     for (auto& [id, node] : log_.nodes()) {
-      if (node.link_count == 0 || node.has_own_content || !entries_.contains(&node)) continue;
-      ZENITH_RETURN_IF_ERROR(CompareBaseEntries(node, options.old_root));
+      if (node.link_count == 0 || !entries_.contains(&node)) continue;
+      ZENITH_RETURN_IF_ERROR(node.has_own_content ? RestrictPermissions(node, options.old_root)
+                                                  : CompareBaseEntries(node, options.old_root));
     }
     directories_ = {{&log_.root(), nullptr, ""}};
     for (size_t index = 0; index < directories_.size(); ++index) {
@@ -100,6 +102,23 @@ class LogRebaser {
                (node.has_own_gid && node.gid != entry.gid)) {
       unseen_paths_.AddPath(FormatTreePath(path));
     }
+    return OkStatus();
+  }
+
+  // For a file that was written in place: its content gets no permission that it lacks in either
+  // base, and a private one keeps its owner and group.
+  Status RestrictPermissions(WorkNode& node, const EntryPtr& old_root) {
+    const Entry& entry = *entries_.at(&node);
+    const TreePath path = GetBasePath(node);
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry, reader_.LookUpPath(old_root, path));
+    if (!node.has_own_mode) {
+      const uint32_t permissions = (old_entry ? old_entry->mode : node.mode) & entry.mode;
+      node.mode = S_IFREG | permissions;
+      node.has_own_mode = permissions != entry.mode;
+    }
+    if (old_entry == nullptr || IsWorldReadable(*old_entry)) return OkStatus();
+    if (!std::exchange(node.has_own_uid, true)) node.uid = old_entry->uid;
+    if (!std::exchange(node.has_own_gid, true)) node.gid = old_entry->gid;
     return OkStatus();
   }
 
