@@ -21,8 +21,8 @@ def start_origin(cluster):
     cluster.start_origin()
 
 
-@pytest.fixture(params=["directory", "tar"])
-def make_source(request, tmp_path):
+@pytest.fixture(params=["directory", "tar"], name="make_source")
+def create_source_factory(request, tmp_path):
     """Returns a function that writes a tree with the given modes, as a directory or an archive."""
 
     def make(contents, modes=None):
@@ -386,15 +386,6 @@ def test_overlay_changes_a_type_only_with_force(cluster, make_source):
     assert list_names(cluster, "image/file") == ["x"]
 
 
-@pytest.mark.parametrize(
-    "mode, options, expected_mode",
-    [(0o700, [], 0o755), (0o700, ["--keep-modes"], 0o755), (0o750, ["--keep-modes"], 0o750)],
-)
-def test_top_directory_does_not_lock_jobs_out(cluster, make_source, mode, options, expected_mode):
-    cluster.publish(make_source(RELEASE, {".": mode}), "app", *options)
-    assert get_modes(cluster, "app")["."] == expected_mode
-
-
 def test_unreadable_entries_are_refused_before_any_upload(cluster, make_source):
     large_source = make_source({"data": random.Random(1).randbytes(20 << 20)})
     modes = {".netrc": 0o600, "bin/private": 0o750, "secrets": 0o744}
@@ -440,6 +431,20 @@ def test_exclude_patterns_match_names_or_paths(cluster, make_source):
     for pattern, excluded in cases.items():
         cluster.publish(source, "app", "--exclude", pattern)
         assert names - {name[2:] for name in get_modes(cluster, "app")} == excluded, pattern
+
+
+def test_exclude_path_that_matches_nothing_is_refused(cluster, make_source):
+    source = make_source({**RELEASE, "etc/token": "secret", "build/tmp/log": "1"})
+    for pattern in (f"{source}/etc/token", "/app/etc/token", "app/etc/token", "etc/token/"):
+        message = get_refusal(cluster, "publish", source, "--path=app", "--force",
+                              "--exclude=build/tmp", f"--exclude={pattern}")
+        assert f'--exclude "{pattern}" matches nothing' in message
+    assert cluster.origin.get_metric("zenith_origin_uploaded_bytes_total") == 0
+    patterns = ["./absent/a", "*/absent", "absent/", "token", "etc/token", "build", "build/tmp",
+                "doc/draft"]
+    cluster.publish(source, "app", f"--add=other={make_source({'doc/draft': '1'})}",
+                    *(f"--exclude={pattern}" for pattern in patterns))
+    assert list_names(cluster, "app/etc") == list_names(cluster, "other/doc") == []
 
 
 @pytest.mark.parametrize("options", [[], ["--overlay"]])

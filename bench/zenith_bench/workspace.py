@@ -47,7 +47,9 @@ class Workspace:
         self.tool = self.copy_binary(arguments.tool)
 
     def make_directory(self, name: str) -> Path:
-        return Path(tempfile.mkdtemp(prefix=f"{name}-", dir=self.run_directory))
+        directory = Path(tempfile.mkdtemp(prefix=f"{name}-", dir=self.run_directory))
+        directory.chmod(0o755)  # It may become the source of a publish.
+        return directory
 
     def copy_binary(self, binary: Path) -> Path:
         """Returns a private copy, so that a rebuild does not change a run in progress."""
@@ -62,7 +64,6 @@ class Workspace:
             with lock_path(path):
                 if refresh or not path.exists():
                     staging_directory = self.make_directory("staging")
-                    staging_directory.chmod(0o755)
                     create(staging_directory)
                     shutil.rmtree(path, ignore_errors=True)
                     staging_directory.rename(path)

@@ -18,6 +18,8 @@ lengthened the test's token to match.
 A path with capitals needs a standard top directory, or punctuation that Base64 lacks. Generated text has its earlier limits again, 20
 characters and 40% changes of class, unless camel-case words make up 40% of it.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -29,4 +31,4 @@ tokens under plain names.
 
 ## Tests
 
-`test_credentials_in_the_environment_are_private` in `tests/test_publish_image.py`, which has its token of 24 characters again.
+`tests/test_image_settings.py`.

@@ -17,6 +17,8 @@ Known prefixes counted only at the start of a value, a value with a space or col
 
 `ContainsCredential` searches the whole text. Labels are filtered like variables, and a command with such a credential is omitted.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -27,4 +29,4 @@ A variable is omitted whole, with its other options. An image whose `Entrypoint`
 
 ## Tests
 
-`test_embedded_credentials_and_those_outside_the_environment_are_private` in `tests/test_publish_image.py`.
+`tests/test_image_settings.py`.

@@ -17,6 +17,8 @@ After a name like that of a secret, only a flag, a path or a value with a leadin
 So do a backquoted command, a token in angle or square brackets, a number after `MAX_TOKEN`, and the JDK's default trust store password.
 Other numbers stay private, since `--token=123456` can be a secret.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -27,4 +29,4 @@ A secret token in such brackets is published. Other public values, as in `--pad-
 
 ## Tests
 
-`test_options_with_public_values_are_no_credentials` in `tests/test_publish_image.py`.
+`tests/test_image_settings.py`.

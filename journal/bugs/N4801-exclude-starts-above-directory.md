@@ -7,7 +7,7 @@ A model noticed it, and another reproduced it.
 ## Symptom
 
 A transaction on the repository's `/sw/v1`, named as `v1` from its parent, exited with 0 and published `token` despite
-`--exclude /sw/v1/token` or `--exclude v1/token`.
+`--exclude /sw/v1/token` or `--exclude v1/token`. A plain `zenith publish` did the same.
 
 ## Cause
 
@@ -16,7 +16,8 @@ A pattern starts at the transaction's directory, whereas the paths of other opti
 
 ## Fix
 
-None. The bug is open. Both are valid patterns for a subdirectory of that name, so a refusal would need `./` for those.
+A pattern with a slash before its end must match in at least one source of the command, unless it starts with `./` or `*`. Otherwise the
+command is refused before any upload, and a transaction keeps its work. A pattern below a directory that is omitted anyway counts as matched.
 
 ## Failed attempts
 
@@ -24,8 +25,9 @@ None was built.
 
 ## Cost
 
-None.
+A pattern for a path that may be absent needs `./`.
 
 ## Tests
 
-Expected to fail: `test_exclude_pattern_that_starts_above_the_directory_leaks_nothing` in tests/known_bugs/test_transaction_bugs.py.
+`test_exclude_pattern_that_starts_above_the_directory_leaks_nothing` in `tests/test_transaction_privacy.py`, and
+`test_exclude_path_that_matches_nothing_is_refused` in `tests/test_publish_guards.py`.

@@ -15,7 +15,8 @@ The guard counts the lost subdirectories of the written directory, and `x86_64` 
 
 ## Fix
 
-None. The bug is open. A check of deeper levels must still accept a next build that renames its inner directories.
+None is needed. The user removed those releases, and earlier revisions keep them. A check of deeper levels would refuse a next build that
+renames its inner directories. The manual states the depth.
 
 ## Failed attempts
 

@@ -16,6 +16,8 @@ Such a value of `-Ddb.password` in an image's variable appeared in `oci-config.j
 
 A substitution needs balanced backticks.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -26,4 +28,4 @@ A password that looks like a whole substitution is still published.
 
 ## Tests
 
-`test_options_with_public_values_are_no_credentials` fails without the fix.
+`tests/test_image_settings.py`.

@@ -16,6 +16,8 @@ Camel-case names of 20 characters looked generated, and no value with a capital 
 
 Generated text needs 32 characters, of which every second changes the class. A path needs only a top directory without capitals.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -26,4 +28,4 @@ Shorter tokens under plain names pass, unless they have a known prefix.
 
 ## Tests
 
-Further settings in `test_credentials_in_the_environment_are_private` in `tests/test_publish_image.py`.
+`tests/test_image_settings.py`.

@@ -18,6 +18,8 @@ Only twelve endings of a name counted.
 keys, and text that looks generated. No rule can be complete: `DEPLOY=hunter2` has the same form as `USER=builder`, and omitting all of
 `Env` breaks every image that needs its `PATH`.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -28,5 +30,4 @@ A setting such as `SORT_KEY=name` is omitted too, with a warning.
 
 ## Tests
 
-`test_credentials_in_the_environment_are_private` in `tests/test_publish_image.py`, which also lists settings that must stay.
-`test_short_secret_under_a_plain_name_is_private` in `tests/known_bugs/test_publish_bugs.py` shows the open case.
+`tests/test_image_settings.py`.

@@ -16,6 +16,8 @@ Credentials were deliberately treated as private files, although the manual made
 
 They are always omitted.
 
+[Z126](Z126-image-settings-are-guessed.md) has replaced these rules: the publisher keeps or omits each setting by name.
+
 ## Failed attempts
 
 None.
@@ -26,4 +28,4 @@ No option publishes such a variable. A job must set it itself.
 
 ## Tests
 
-`test_credentials_in_the_environment_are_private` in `tests/test_publish_image.py`, which asserted the bug for both options.
+`tests/test_image_settings.py`.

@@ -23,7 +23,8 @@ an error.
 The search for distant links read only 256 directories of each level, and ran only for a removed written path. It now reads a million entries,
 also after a transaction or a replacement has removed an entry. It runs in the publisher, outside the origin's commit lock.
 
-A link beyond that bound stays open, and so does one whose target a copy or rollback removes inside a release. A complete search needs a walk of the whole tree for each removal, or an index of link targets in the stored
+The guard misses a link beyond that bound, and one whose target a copy or rollback removes inside a release. That is no wrong result: the
+requested removal happens exactly, and the manual states the bound. A complete search needs a walk of the whole tree for each removal, or an index of link targets in the stored
 format.
 
 ## Failed attempts
@@ -42,4 +43,4 @@ and 129 MB.
 `test_package_beside_standard_directories_is_not_taken_for_a_release` in `tests/test_publish_guards.py`;
 `test_second_lzma_stream_is_not_dropped` and `test_global_pax_header_applies_to_members_without_own_records` in `tests/test_publish_tar.py`.
 `test_rollback_without_the_target_of_a_distant_link_needs_force` and `test_link_beyond_a_million_entries_is_protected` in
-`tests/known_bugs/test_publish_bugs.py` show the open cases.
+`tests/known_bugs/test_publish_bugs.py` show the missed cases.

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "catalog/revision_index.h"
+#include "cli/mount_arguments.h"
 #include "cli/record_output.h"
 
 namespace zenith {
@@ -98,6 +99,7 @@ StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operat
 StatusOr<int> ReviewCommitAndPrint(OriginClient& client, std::vector<Operation> operations,
                                    const CommitOptions& options, const ReviewOptions& review) {
   const bool is_dry_run = options.client.dry_run;
+  ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(client, review.guard.absolute_paths));
   DraftStore draft(client);
   ChangeSummary summary;
   ZENITH_ASSIGN_OR_RETURN(

@@ -16,13 +16,8 @@ struct PublishCommandOptions : PublishRunOptions {
 std::optional<PathChange> GetMainChange(const PublishCommandOptions& options) {
   if (!options.path) return std::nullopt;
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
-  PathChange change{type, *options.path, options.source};
-  if (options.image.SelectsImage()) {
-    change.open_source = [&options](const DraftStore&) {
-      return OpenSource(options.source, options.image);
-    };
-  }
-  return change;
+  return PathChange{
+      .type = type, .path = *options.path, .source = options.source, .image = options.image};
 }
 
 void RecordPipedPath(const PathChange& change, LossGuardOptions& guard) {
@@ -42,7 +37,7 @@ StatusOr<int> RunPublishCommand(PublishCommandOptions& options) {
 }
 
 Status ValidateOptions(const PublishCommandOptions& options) {
-  ZENITH_RETURN_IF_ERROR(ValidateModeOptions(options));
+  ZENITH_RETURN_IF_ERROR(ValidateFilterOptions(options));
   if (!options.source.empty()) {
     return options.path ? OkStatus() : InvalidArgumentError("--path is required");
   }

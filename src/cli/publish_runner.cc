@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
+#include "cli/mount_arguments.h"
 
 namespace zenith {
 namespace {
@@ -165,6 +166,7 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   std::vector<TreePath> paths;
   for (const PathChange& change : publish.changes) paths.push_back(change.path);
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
+  ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, publish.review.guard.absolute_paths));
   OriginClientOptions& client = options.commit.client;
   client.publish_id = origin->publish_id();
   if (!client.purge_revision) client.purge_revision = origin->base_manifest().purge_revision;
@@ -182,6 +184,12 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   }
   ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, outcome);
 
+  if (stats.owner_only_tops.GetCount() > 0) {
+    fmt::print(stderr,
+               "warning: only the owner can read {}, because --keep-modes also applies to the "
+               "source's top directory; --readable-top opens it\n",
+               stats.owner_only_tops.FormatPaths());
+  }
   if (!options.commit.json) (is_repack ? PrintRepackStats : PrintStats)(stats, publish.dry_run);
   nlohmann::json details = DescribeStats(stats, GetMonotonicTime() - start);
   details["path"] = main_change ? nlohmann::json(FormatTreePath(main_change->path)) : nullptr;
@@ -226,6 +234,16 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
                   "Publish every entry as after chmod a+rX");
   command.AddFlag("--keep-modes", filter.keeps_modes,
                   "Publish entries that other users cannot read, with their modes");
+  command.AddFlag("--readable-top", filter.makes_top_readable,
+                  "Publish only the top directory of each source as after chmod a+rX");
+  command
+      .AddOption("--keep-setting", filter.image_settings.kept_names,
+                 "Publish this variable, label or command of an image, although it may be secret")
+      .SetValueName("NAME");
+  command
+      .AddOption("--omit-setting", filter.image_settings.omitted_names,
+                 "Omit this variable, label or command of an image")
+      .SetValueName("NAME");
   AddReviewOptions(
       command, options.publish.review,
       "Allow a change that empties a directory, removes most of it, or changes a type");
@@ -235,8 +253,12 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
   AddTuningOptions(command, options.publish);
 }
 
-Status ValidateModeOptions(const PublishRunOptions& options) {
+Status ValidateFilterOptions(const PublishRunOptions& options) {
   const FilterOptions& filter = options.publish.filter;
+  for (const std::string& name : filter.image_settings.kept_names) {
+    if (std::ranges::count(filter.image_settings.omitted_names, name) == 0) continue;
+    return InvalidArgumentError("--keep-setting and --omit-setting both name {}", Quote(name));
+  }
   if (!filter.makes_world_readable || !filter.keeps_modes) return OkStatus();
   return InvalidArgumentError("--world-readable and --keep-modes exclude each other");
 }
@@ -249,6 +271,9 @@ StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathCha
   options.publish.dry_run = options.commit.client.dry_run || options.omits_uploads;
   options.publish.changes = ListChanges(options, main_change);
   ZENITH_RETURN_IF_ERROR(CheckNoChangeIsDiscarded(options.publish.changes));
+  for (const PathChange& change : options.publish.changes) {
+    if (change.HasSource()) ZENITH_RETURN_IF_ERROR(CheckSourceHasRawSymlinks(change.source));
+  }
   StatusOr<int> result = AttemptPublish(options, main_change, start);
   if (!CanStartOver(options.publish, result.status())) return result;
   fmt::print(stderr, "starting over: {}\n", result.status());

@@ -22,7 +22,7 @@ void AddTuningOptions(Command& command, PublishOptions& options);
 // Adds the options of `zenith publish` other than SOURCE, --path, --overlay, --base-revision and
 // those of AddCommitOptions.
 void AddPublishOptions(Command& command, PublishRunOptions& options);
-Status ValidateModeOptions(const PublishRunOptions& options);
+Status ValidateFilterOptions(const PublishRunOptions& options);
 
 // Publishes `main_change` and options.further_changes, prints the summary, and returns the exit
 // code.

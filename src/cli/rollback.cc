@@ -1,6 +1,8 @@
 #include <memory>
 
+#include "catalog/revision_index.h"
 #include "cli/commit_output.h"
+#include "publish/modes.h"
 
 namespace zenith {
 namespace {
@@ -12,6 +14,23 @@ struct RollbackOptions {
   std::string path = "/";
 };
 
+// Fails if `path` lacks a parent that was private in `revision`.
+Status CheckMissingParents(OriginClient& origin, const TreePath& path, uint64_t revision) {
+  const DraftStore store(origin);
+  for (TreePath parent; parent.size() + 1 < path.size();) {
+    parent.push_back(path[parent.size()]);
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, store.LookUpBase(parent));
+    if (entry != nullptr) continue;
+    ZENITH_ASSIGN_OR_RETURN(
+        const RevisionIndex index,
+        RevisionIndex::Open(store.reader(), origin.base_manifest().revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(revision));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, store.reader().LoadRoot(record.root));
+    return CheckCreatedParents(store.reader(), old_root, path, parent.size());
+  }
+  return OkStatus();
+}
+
 StatusOr<int> RunRollback(RollbackOptions& options) {
   if (options.path.empty()) return InvalidArgumentError("--path is empty; the whole tree is /");
   LossGuardOptions& guard = options.review.guard;
@@ -19,6 +38,7 @@ StatusOr<int> RunRollback(RollbackOptions& options) {
   guard.rolls_back_to_tag = !ParseUint64(options.revision);
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, ResolveRevisionName(*origin, options.revision));
+  ZENITH_RETURN_IF_ERROR(CheckMissingParents(*origin, path, revision));
   return ReviewCommitAndPrint(*origin,
                               {Operation::MakeCopy(path, path, revision, /*overwrite=*/true)},
                               options.commit, options.review);

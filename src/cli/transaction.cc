@@ -221,6 +221,10 @@ StatusOr<int> RunTransaction(TransactionOptions& options) {
     change.path = RemoveMountPoint(target, change.path);
   for (TreePath& path : options.publish.review.guard.incomplete_paths)
     path = RemoveMountPoint(target, path);
+  std::erase_if(options.publish.review.guard.absolute_paths, [&](const TreePath& path) {
+    return RemoveMountPoint(target, path) != path ||
+           (!path.empty() && !target.path.empty() && path.front() == target.path.front());
+  });
   ZENITH_ASSIGN_OR_RETURN(WorkDirectory work, PrepareWork(options, target));
   Status status = IsRebasePreview(options) ? OkStatus() : RunCommand(options, target, work);
   // The command may have made a source a symlink into the mount.
@@ -278,7 +282,7 @@ void DefineTransactionCommand(Command& command) {
       return InvalidArgumentError(
           "--rebase with --dry-run leaves the work as it is, and so needs the command `-- true`");
     }
-    return ValidateModeOptions(*options);
+    return ValidateFilterOptions(*options);
   });
   command.SetActionWithExitCode([options] { return RunTransaction(*options); });
 }

@@ -16,6 +16,7 @@
 
 #include "base/text.h"
 #include "format/path.h"
+#include "publish/symlink_reader.h"
 #include "publish/tuning.h"
 #include "publish/unwritten_range.h"
 
@@ -314,8 +315,13 @@ class DirectorySource : public Source {
     const ssize_t size = readlinkat(parent_descriptor, name.c_str(), target.data(), target.size());
     if (size < 0) return parent->MakeChildError("read the symlink", name);
     SourceItem item = MakeItem(name, EntryType::kSymlink, attributes);
-    item.entry.symlink_target.assign(target.data(), size);
-    item.entry.size = size;
+    const StatusOr<std::string> raw_target =
+        ReadRawSymlinkTarget(parent->descriptor, name, std::string(target.data(), size));
+    if (!raw_target.ok()) {
+      item.refusal = AddContext(raw_target.status(), Quote(parent->GetChildPath(name)));
+    }
+    item.entry.symlink_target = raw_target.value_or("");
+    item.entry.size = item.entry.symlink_target.size();
     return item;
   }
 

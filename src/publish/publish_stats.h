@@ -21,6 +21,7 @@ struct PublishStats : ChangeSummary {
 
   // What the sources hold, but a repository cannot.
   PathSample skipped_special_files;
+  PathSample owner_only_tops;          // Top directories of sources that only their owner can read.
   PathSample dropped_attributes;       // Entries that had extended attributes or ACLs.
   PathSample omitted_private_entries;  // Of an image.
 

@@ -10,6 +10,7 @@
 #include "format/catalog_codec.h"
 #include "publish/batch_stream.h"
 #include "publish/deduplicator.h"
+#include "publish/modes.h"
 #include "publish/object_uploader.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/start_pack_builder.h"
@@ -54,6 +55,7 @@ class ChangePreparer {
         base_reader_(draft.reader()),
         batch_reader_(draft.origin(), base_reader_, key_detector, options.layout.block_bytes,
                       stats),
+        exclude_patterns_(options.filter.exclude_patterns),
         start_packs_(draft, options, batch_reader_, GetPackConsumer(), stats) {}
 
   // Uploads nothing until every source has passed its check. Removes from guard.piped_paths the
@@ -69,6 +71,8 @@ class ChangePreparer {
         guard.piped_paths.erase(piped_path);
       }
     }
+    ZENITH_RETURN_IF_ERROR(CheckOmissionsMatched(sources));
+    ZENITH_RETURN_IF_ERROR(CheckRemovedParents());
     for (const PathChange& change : options_.changes) {
       ZENITH_ASSIGN_OR_RETURN(operations.emplace_back(), MakeOperation(change));
     }
@@ -114,26 +118,68 @@ class ChangePreparer {
     return result;
   }
 
-  SourceFilter MakeFilter(const PathChange& change, const EntryPtr& base) const {
+  // A mistyped --exclude or --omit-setting would publish what it was meant to omit.
+  Status CheckOmissionsMatched(const std::vector<std::unique_ptr<Source>>& sources) const {
+    if (std::ranges::none_of(options_.changes, &PathChange::HasSource)) return OkStatus();
+    for (const std::string& name : options_.filter.image_settings.omitted_names) {
+      const auto has_omitted = [&](const auto& source) {
+        return source != nullptr && source->HasOmittedSetting(name);
+      };
+      if (std::ranges::any_of(sources, has_omitted)) continue;
+      return FailedPreconditionError(
+          "--omit-setting {} names no variable, label or command of an image; nothing was changed; "
+          "correct or remove that option",
+          Quote(name));
+    }
+    return exclude_patterns_.CheckPathsMatched();
+  }
+
+  // Fails if a removed private directory would be created again as a missing parent.
+  Status CheckRemovedParents() const {
+    if (options_.filter.makes_world_readable) return OkStatus();
+    std::vector<const PathChange*> earlier_changes;
+    for (const PathChange& change : options_.changes) {
+      size_t min_depth = change.path.size();
+      for (const PathChange* earlier : earlier_changes) {
+        if (!HasPathPrefix(change.path, earlier->path)) continue;
+        const size_t depth = earlier->path.size();
+        min_depth = earlier->type == PathChange::Type::kRemove ? std::min(min_depth, depth)
+                                                               : change.path.size();
+      }
+      earlier_changes.push_back(&change);
+      if (change.type == PathChange::Type::kRemove || min_depth == change.path.size()) continue;
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, draft_.LookUpBase({}));
+      ZENITH_RETURN_IF_ERROR(CheckCreatedParents(base_reader_, root, change.path, min_depth));
+    }
+    return OkStatus();
+  }
+
+  SourceFilter MakeFilter(const PathChange& change, EntryPtr base) {
     SourceFilter filter{.options = options_.filter,
                         .reader = base_reader_,
                         .key_detector = key_detector_,
+                        .exclude_patterns = exclude_patterns_,
                         .path = change.path,
-                        .allows_type_changes = options_.review.guard.force,
+                        .force = options_.review.guard.force,
                         .transaction_path = change.transaction_path};
-    if (change.type != PathChange::Type::kOverlay) return filter;
-    filter.overlay_base = base;
+    const bool is_overlay = change.type == PathChange::Type::kOverlay;
+    if (!is_overlay && change.type != PathChange::Type::kPut) return filter;
     for (const PathChange& removal : options_.changes) {
       if (removal.type != PathChange::Type::kRemove) continue;
-      if (HasPathPrefix(change.path, removal.path)) filter.overlay_base = nullptr;
-      filter.removed_paths.insert(FormatTreePath(removal.path));
+      if (HasPathPrefix(change.path, removal.path)) base = nullptr;
+      if (is_overlay) filter.removed_paths.insert(FormatTreePath(removal.path));
     }
+    (is_overlay ? filter.overlay_base : filter.replaced_entry) = std::move(base);
     return filter;
   }
 
   StatusOr<std::unique_ptr<Source>> OpenChangeSource(const PathChange& change) const {
     if (change.open_source) return change.open_source(draft_);
-    if (change.type != PathChange::Type::kRepack) return OpenSource(change.source);
+    if (change.type != PathChange::Type::kRepack) {
+      ImageOptions image = change.image;
+      image.settings = options_.filter.image_settings;
+      return OpenSource(change.source, image);
+    }
     ZENITH_ASSIGN_OR_RETURN(EntryPtr base, draft_.LookUpBase(change.path));
     if (IsDirectory(base.get())) return OpenPublishedSource(base_reader_, std::move(base));
     const std::string path = Quote(FormatTreePath(change.path));
@@ -240,6 +286,7 @@ class ChangePreparer {
   PublishStats& stats_;
   const TreeReader& base_reader_;
   const BatchReader batch_reader_;
+  ExcludePatterns exclude_patterns_;
   SourceSurvey survey_;
   StartPackBuilder start_packs_;
 };

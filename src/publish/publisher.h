@@ -48,6 +48,7 @@ struct PathChange {
   // If set, returns the directories that a merge replaces. Any change in one of them since the base
   // revision is a conflict.
   std::function<StatusOr<std::set<TreePath>>(const DraftStore&)> list_replaced_paths;
+  ImageOptions image;  // Its settings come from FilterOptions.
 };
 
 struct PublishOptions {

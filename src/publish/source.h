@@ -67,6 +67,7 @@ struct SourceItem {
   bool is_published = false;
   bool is_excludable = true;                   // Whether --exclude applies to it.
   bool holds_moved_entries = false;            // Excluding it would remove published content.
+  Status refusal;                              // The error of a publish that does not omit it.
   Entry entry;                                 // Without content hash, extents or children.
   std::shared_ptr<const FileContent> content;  // Regular files only.
   // Set if `content` was read and hashed already. `entry` then has its content hash.
@@ -90,6 +91,8 @@ class Source {
   virtual void Rewind() = 0;
   // Whether this is the root filesystem of a container image.
   virtual bool IsImage() const { return false; }
+  // Whether it is an image from whose configuration ImageOptions has omitted `name`.
+  virtual bool HasOmittedSetting(const std::string& /*name*/) const { return false; }
   // Whether digests prove that no entry is missing, as they do for the layers of an image. Such a
   // source may remove entries without --force although it comes from a pipe.
   virtual bool IsProvenComplete() const { return IsImage(); }
@@ -98,12 +101,19 @@ class Source {
   virtual Status CheckCompleteness(bool /*is_overlay*/) const { return OkStatus(); }
 };
 
+// Names of an image's variables, labels and commands.
+struct SettingChoices {
+  std::vector<std::string> kept_names;
+  std::vector<std::string> omitted_names;
+};
+
 struct ImageOptions {
   bool SelectsImage() const { return !name.empty() || !platform.empty(); }
 
   // These choose among the images of a source. An empty one matches any.
   std::string name;
   std::string platform;  // OS/ARCHITECTURE[/VARIANT].
+  SettingChoices settings;
 };
 
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.

@@ -1,6 +1,5 @@
 #include "publish/source_filter.h"
 
-#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -8,37 +7,22 @@
 
 #include "base/first_error.h"
 #include "base/thread_pool.h"
+#include "publish/modes.h"
 #include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-constexpr uint32_t kReadBits = S_IRUSR | S_IRGRP | S_IROTH;
-constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr uint64_t kMaxKeyFileBytes = 4 * kKiB;
 
-bool MatchesPattern(std::string pattern, const std::string& relative_path, const Entry& entry) {
-  if (pattern.ends_with('/')) {
-    if (!entry.is_directory()) return false;
-    pattern.pop_back();
-  }
-  if (pattern.find('/') == std::string::npos) {
-    return fnmatch(pattern.c_str(), entry.name.c_str(), 0) == 0;
-  }
-  if (pattern.starts_with("./")) pattern.erase(0, 1);
-  if (!pattern.starts_with('/') && !pattern.starts_with('*')) pattern.insert(0, "/");
-  return fnmatch(pattern.c_str(), relative_path.c_str(), 0) == 0;
-}
+// As a directory from mktemp -d is.
+bool IsOwnerOnly(const Entry& entry) { return (entry.mode & (S_IRWXG | S_IRWXO)) == 0; }
 
-bool IsWorldReadable(const Entry& entry) {
-  const uint32_t required_bits = entry.is_directory() ? S_IROTH | S_IXOTH : S_IROTH;
-  return (entry.mode & required_bits) == required_bits;
-}
-
-// As chmod a+rX does.
-void MakeWorldReadable(Entry& entry) {
-  if (entry.is_directory() || (entry.mode & kExecuteBits) != 0) entry.mode |= kExecuteBits;
-  entry.mode |= kReadBits;
+void CopyPermissions(const Entry& published, SourceItem& item) {
+  item.entry.mode = published.mode;
+  item.entry.uid = published.uid;
+  item.entry.gid = published.gid;
+  item.has_published_mode = true;
 }
 
 // The entries that a filter refuses. Thread-safe.
@@ -50,15 +34,28 @@ struct Refusals {
           "published layout, or use --force to replace these entries",
           first_type_change.GetStatus(), type_changes.FormatPaths());
     }
+    if (exposed_paths.GetCount() > 0) {
+      return FailedPreconditionError(
+          "other users cannot read {} in the source, but an overlay keeps the wider mode of a "
+          "published directory; nothing was changed; give both the same mode, omit the content "
+          "with --exclude PATTERN, or open it with --world-readable; --keep-modes applies to these "
+          "directories only without --overlay",
+          exposed_paths.FormatPaths());
+    }
     if (unreadable_paths.GetCount() == 0) return OkStatus();
     return FailedPreconditionError(
         "other users cannot read {}: jobs would be locked out, yet anybody could fetch the content "
         "from a replica; omit these entries with --exclude PATTERN, open them with "
-        "--world-readable, or publish them as they are with --keep-modes",
-        unreadable_paths.FormatPaths());
+        "--world-readable, or publish them as they are with --keep-modes{}",
+        unreadable_paths.FormatPaths(),
+        has_unreadable_top
+            ? "; --readable-top opens only the source's top directory, as one from mktemp -d needs"
+            : "");
   }
 
   PathSample unreadable_paths;
+  std::atomic<bool> has_unreadable_top = false;
+  PathSample exposed_paths;
   PathSample type_changes;
   FirstError first_type_change;
 };
@@ -120,7 +117,7 @@ class FilteredSource : public Source {
               "there; nothing was published; move or remove it, or change the pattern",
               Quote(GetPath()));
         }
-        if (item->OpensDirectory()) source_.SkipDirectory();
+        if (item->OpensDirectory()) OmitDirectory();
       } else if (item->special_kind == SpecialKind::kWhiteout) {
         return InvalidArgumentError(
             "{} is an overlayfs whiteout, which would delete nothing; use `zenith transaction`",
@@ -134,7 +131,7 @@ class FilteredSource : public Source {
             Quote(GetPath()));
       } else if (IsPrivateImageEntry(item->entry)) {
         stats_.omitted_private_entries.AddPath(GetPath());
-        if (item->OpensDirectory()) source_.SkipDirectory();
+        if (item->OpensDirectory()) OmitDirectory();
       } else {
         ZENITH_RETURN_IF_ERROR(AcceptItem(*item));
         if (item->OpensDirectory()) levels_.back().is_matched = is_matched;
@@ -178,43 +175,55 @@ class FilteredSource : public Source {
     return FormatTreePath(filter_.path) + relative_path_;
   }
 
-  bool MatchesExclusion(const SourceItem& item) const {
-    const std::vector<std::string>& patterns = filter_.options.exclude_patterns;
-    if (patterns.empty() || levels_.empty()) return false;
-    if (levels_.back().is_matched) return true;
-    const auto is_matched = [&](const std::string& relative_path) {
-      return std::ranges::any_of(patterns, [&](const std::string& pattern) {
-        return MatchesPattern(pattern, relative_path, item.entry);
-      });
-    };
+  // Returns the current item's path from each directory at which patterns start.
+  std::vector<std::string> ListPatternPaths() const {
+    std::vector<std::string> paths;
     const TreePath& top = filter_.transaction_path ? *filter_.transaction_path : filter_.path;
-    if (top.size() <= filter_.path.size() && is_matched(relative_path_)) return true;
-    if (top == filter_.path) return false;
+    if (top.size() <= filter_.path.size()) paths.push_back(relative_path_);
+    if (top == filter_.path) return paths;
     // The source is a prefix of the key below the transaction's directory, or a new ancestor of it.
     const std::string path = GetPath();
     const std::string top_prefix = top.empty() ? "/" : FormatTreePath(top) + '/';
-    return path.starts_with(top_prefix) && is_matched(path.substr(top_prefix.size() - 1));
+    if (path.starts_with(top_prefix)) paths.push_back(path.substr(top_prefix.size() - 1));
+    return paths;
+  }
+
+  bool MatchesExclusion(const SourceItem& item) const {
+    if (filter_.exclude_patterns.empty() || levels_.empty()) return false;
+    bool is_matched = levels_.back().is_matched;
+    for (const std::string& path : ListPatternPaths()) {
+      is_matched |= filter_.exclude_patterns.MatchEntry(path, item.entry);
+    }
+    return is_matched;
+  }
+
+  void OmitDirectory() {
+    source_.SkipDirectory();
+    for (const std::string& path : ListPatternPaths()) {
+      filter_.exclude_patterns.RecordOmittedDirectory(path);
+    }
   }
 
   bool IsLayerWhiteout(const Entry& entry) const {
     return !levels_.empty() && levels_.back().overlay_base != nullptr && entry.is_file() &&
-           entry.size == 0 && entry.name.starts_with(".wh.") && !filter_.allows_type_changes;
+           entry.size == 0 && entry.name.starts_with(".wh.") && !filter_.force;
   }
 
   // Nearly every image has private entries, which an unprivileged job could not read anyway.
   bool OmitsPrivateEntries() const {
-    return source_.IsImage() && !filter_.options.PublishesPrivateEntries();
+    return !levels_.empty() && source_.IsImage() && !filter_.options.PublishesPrivateEntries();
   }
 
   // A private directory itself stays, because it may be a mount point. A program that other users
   // may execute is not omitted, since a job may need it.
   bool IsPrivateImageEntry(const Entry& entry) const {
-    return !levels_.empty() && OmitsPrivateEntries() &&
+    return OmitsPrivateEntries() &&
            (levels_.back().is_private ||
             (!entry.is_directory() && (entry.mode & (S_IROTH | S_IXOTH)) == 0));
   }
 
   Status AcceptItem(SourceItem& item) {
+    ZENITH_RETURN_IF_ERROR(item.refusal);
     const bool is_private = !levels_.empty() && (item.entry.mode & S_IXOTH) == 0;
     EntryPtr base = filter_.overlay_base;
     if (!levels_.empty()) {
@@ -223,6 +232,7 @@ class FilteredSource : public Source {
     }
     if (base != nullptr && filter_.removed_paths.contains(GetPath())) base = nullptr;
     if (base != nullptr) ZENITH_RETURN_IF_ERROR(MatchOverlayBase(item, *base));
+    if (item.is_implied) ZENITH_RETURN_IF_ERROR(InheritPrivateMode(item));
     if (!item.has_published_mode) ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
     if (item.has_extended_attributes) stats_.dropped_attributes.AddPath(GetPath());
     if (item.OpensDirectory())
@@ -230,22 +240,43 @@ class FilteredSource : public Source {
     return OkStatus();
   }
 
+  bool IsTopOfSource(const Entry& entry) const {
+    return levels_.empty() && entry.is_directory() && !filter_.transaction_path;
+  }
+
+  bool ShouldMakeReadable(const Entry& entry) const {
+    return filter_.options.makes_world_readable ||
+           (filter_.options.makes_top_readable && IsTopOfSource(entry));
+  }
+
+  // An archive states no mode for an implied directory, so one that is private stays private.
+  Status InheritPrivateMode(SourceItem& item) const {
+    if (filter_.replaced_entry == nullptr || ShouldMakeReadable(item.entry)) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(relative_path_));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced,
+                            filter_.reader.LookUpPath(filter_.replaced_entry, path));
+    if (IsDirectory(replaced.get()) && !IsWorldReadable(*replaced))
+      CopyPermissions(*replaced, item);
+    return OkStatus();
+  }
+
   Status MatchOverlayBase(SourceItem& item, const Entry& base) {
     Entry& entry = item.entry;
     if (entry.is_directory() && base.is_directory()) {
-      // The published mode would open what the source's directory hides.
-      if (!levels_.empty() && (~entry.mode & base.mode & S_IXOTH) != 0) {
-        ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
+      // The published mode must not open what the source's directory hides. An owner-only top
+      // directory only holds the files that the publisher adds to the published one.
+      const bool is_exposed =
+          (entry.mode & S_IXOTH) == 0 && (~entry.mode & base.mode & (S_IXGRP | S_IXOTH)) != 0;
+      if (is_exposed && !ShouldMakeReadable(entry) && !OmitsPrivateEntries() &&
+          !(IsTopOfSource(entry) && IsOwnerOnly(entry))) {
+        refusals_->exposed_paths.AddPath(GetPath());
       }
-      entry.mode = base.mode;
-      entry.uid = base.uid;
-      entry.gid = base.gid;
+      CopyPermissions(base, item);
       entry.mtime = base.mtime;
-      item.has_published_mode = true;
     } else if (item.is_implied) {
       return FailedPreconditionError("the overlay would write through {}, which is a {}",
                                      Quote(GetPath()), GetTypeName(base));
-    } else if (entry.type != base.type && !filter_.allows_type_changes) {
+    } else if (entry.type != base.type && !filter_.force) {
       refusals_->first_type_change.Update(
           FailedPreconditionError("{} is a {}, but a {} in the source", Quote(GetPath()),
                                   GetTypeName(base), GetTypeName(entry)));
@@ -254,18 +285,31 @@ class FilteredSource : public Source {
     return OkStatus();
   }
 
+  // --keep-modes may be meant only for the entries below a directory from mktemp -d.
+  Status AcceptOwnerOnlyTop(const Entry& entry) {
+    stats_.owner_only_tops.AddPath(GetPath());
+    const Entry* replaced = filter_.replaced_entry.get();
+    if (filter_.force || !IsDirectory(replaced) || IsOwnerOnly(*replaced)) return OkStatus();
+    return FailedPreconditionError(
+        "{} has mode {:04o}, and would get mode {:04o} from the source's top directory, which "
+        "locks "
+        "out all other users; nothing was changed; open that directory with --readable-top, or "
+        "keep its mode with --force",
+        Quote(GetPath()), replaced->mode, entry.mode);
+  }
+
   Status ApplyModePolicy(SourceItem& item) {
     Entry& entry = item.entry;
     const FilterOptions& options = filter_.options;
-    // The top directory's mode usually comes from mktemp -d. Only group access shows an intention.
-    const bool is_staging_directory = !filter_.transaction_path && levels_.empty() &&
-                                      entry.is_directory() &&
-                                      !(options.keeps_modes && (entry.mode & S_IRWXG) != 0);
-    if (options.makes_world_readable || is_staging_directory) MakeWorldReadable(entry);
+    if (ShouldMakeReadable(entry)) MakeWorldReadable(entry);
+    if (options.keeps_modes && IsTopOfSource(entry) && IsOwnerOnly(entry)) {
+      return AcceptOwnerOnlyTop(entry);
+    }
     if (options.keeps_modes || IsWorldReadable(entry) ||
         (OmitsPrivateEntries() && entry.is_directory()))
       return OkStatus();
     refusals_->unreadable_paths.AddPath(GetPath());
+    if (IsTopOfSource(entry)) refusals_->has_unreadable_top = true;
     // Check whether the unreadable file is a private key, whose error must not suggest an option to
     // publish it.
     if (item.content == nullptr || entry.size > kMaxKeyFileBytes ||

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/tree_reader.h"
+#include "publish/exclude_patterns.h"
 #include "publish/private_key_detector.h"
 #include "publish/publish_stats.h"
 #include "publish/source.h"
@@ -18,12 +19,12 @@ namespace zenith {
 struct FilterOptions {
   bool PublishesPrivateEntries() const { return makes_world_readable || keeps_modes; }
 
-  // Shell patterns. One with a '/' before its end matches a path from the top of the source, and
-  // any other a name at any depth. One that ends in '/' matches only directories.
-  std::vector<std::string> exclude_patterns;
+  std::vector<std::string> exclude_patterns;  // See ExcludePatterns.
   // With neither of these, an entry that other users cannot read is an error.
   bool makes_world_readable = false;
   bool keeps_modes = false;
+  bool makes_top_readable = false;  // Like makes_world_readable, for a source's top directory.
+  SettingChoices image_settings;
 };
 
 // The references must outlive a source that is made from the filter.
@@ -31,11 +32,13 @@ struct SourceFilter {
   const FilterOptions& options;
   const TreeReader& reader;
   const PrivateKeyDetector& key_detector;
+  ExcludePatterns& exclude_patterns;
   TreePath path;  // Where the source is published.
   // For an overlay, the published entry at `path`, if any. Its directories keep their attributes.
   EntryPtr overlay_base;
   std::set<std::string> removed_paths;  // What the same revision removes from `overlay_base` first.
-  bool allows_type_changes = false;     // In an overlay.
+  EntryPtr replaced_entry;              // Otherwise, the published entry that the source replaces.
+  bool force = false;
   // For a transaction, its directory, at or above or below `path`. Patterns start there.
   std::optional<TreePath> transaction_path;
 };

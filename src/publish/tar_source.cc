@@ -104,13 +104,15 @@ Status TarSource::LoadLayer(std::unique_ptr<ArchiveInput> input) {
   return LoadArchive(std::move(input));
 }
 
-Status TarSource::AddGeneratedLayer(const std::vector<GeneratedFile>& files) {
+Status TarSource::AddGeneratedLayer(GeneratedLayer layer) {
   tree_.BeginLayer();
   const auto spool = std::make_shared<Spool>();
   const auto spool_index = static_cast<uint16_t>(storages_.size());
   storages_.push_back(spool);
+  generated_layer_ = std::move(layer);
+  generated_storage_index_ = spool_index;
   uint64_t spool_size = 0;
-  for (const auto& [path, mode, content] : files) {
+  for (const auto& [path, mode, content] : generated_layer_.files) {
     MemberRecord record{.location = spool_size, .storage_index = spool_index};
     record.entry.mode = mode;
     record.entry.size = content.size();
@@ -162,6 +164,7 @@ SourceItem TarSource::MakeItem(const MemberRecord& record) {
   if (record.entry.is_file()) {
     item.content = std::make_shared<MemberContent>(storages_[record.storage_index], record,
                                                    levels_.back().path);
+    if (record.storage_index == generated_storage_index_) item.refusal = generated_layer_.refusal;
   } else if (record.entry.is_directory()) {
     std::string path = levels_.empty() ? "" : *levels_.back().path + record.entry.name + '/';
     levels_.push_back({record.location, std::make_shared<std::string>(std::move(path))});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,13 @@ struct GeneratedFile {
   std::string content;
 };
 
+// The files that hold an image's configuration.
+struct GeneratedLayer {
+  std::vector<GeneratedFile> files;
+  Status refusal;  // SourceItem::refusal of each file.
+  std::set<std::string> omitted_settings;
+};
+
 // The tree of a tar archive, or of the layers of an image. Members may come in any order, so the
 // content of an input that cannot be read in place waits in a Spool. Memory is bounded.
 class TarSource : public Source {
@@ -27,7 +35,7 @@ class TarSource : public Source {
   // The same, with the rules of ArchiveTree::BeginLayer.
   Status LoadLayer(std::unique_ptr<ArchiveInput> input);
   // Existing parent directories keep their modes, so their private content stays omitted.
-  Status AddGeneratedLayer(const std::vector<GeneratedFile>& files);
+  Status AddGeneratedLayer(GeneratedLayer layer);
 
   // Returns the regular file at `path`, following symlinks within the archive, or kNotFound.
   StatusOr<SourceFile> FindFile(const std::string& path);
@@ -36,6 +44,9 @@ class TarSource : public Source {
   void SkipDirectory() override { levels_.pop_back(); }
   void Rewind() override;
   bool IsImage() const override { return tree_.has_layers(); }
+  bool HasOmittedSetting(const std::string& name) const override {
+    return generated_layer_.omitted_settings.contains(name);
+  }
   Status CheckCompleteness(bool is_overlay) const override;
 
  private:
@@ -53,6 +64,8 @@ class TarSource : public Source {
 
   ArchiveTree tree_;
   std::vector<std::shared_ptr<const FileContent>> storages_;  // By MemberRecord::storage_index.
+  GeneratedLayer generated_layer_;
+  std::optional<uint16_t> generated_storage_index_;
   bool has_started_ = false;
   bool omits_files_ = false;  // See ArchiveMember.
   bool renames_directories_ = false;

@@ -1,14 +1,11 @@
 """Open bugs of the publisher's commands. Each docstring starts with the id in journal/bugs/."""
 
 import random
-import tarfile
 from pathlib import Path
 
 import pytest
 
-from harness.browsing import run_reader_command
 from test_publish_conflicts import check_restarted_publish
-from test_publish_image import write_index, write_manifest
 
 pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
 
@@ -20,17 +17,6 @@ def test_rollback_without_the_target_of_a_distant_link_needs_force(cluster):
         cluster.publish({name: "1", "lib/core": "1"}, "sw/app/v1")
     cluster.publish({"setup.sh": "1", "tool": Path("../../sw/app/v1/bin/tool")}, "views/default")
     cluster.run_publisher_command("rollback", "1", "--path=sw/app/v1", expected_exit_code=1)
-
-
-def test_short_secret_under_a_plain_name_is_private(cluster, tmp_path):
-    """Z117"""
-    cluster.start_origin()
-    layout = tmp_path / "layout"
-    config = {"Env": ["DEPLOY=hunter2"]}
-    write_index(layout, {"v1": write_manifest(layout, [{"file": "1"}], config=config)})
-    cluster.publish(layout, "image")
-    result = run_reader_command(cluster, "cat", "image/.singularity.d/oci-config.json")
-    assert "hunter2" not in result.stdout
 
 
 def test_cost_of_a_rollback_does_not_grow_with_the_subtree(cluster):
@@ -48,21 +34,6 @@ def test_cost_of_a_rollback_does_not_grow_with_the_subtree(cluster):
         return origin.get_metric("zenith_http_responses_total") - initial_count
 
     assert count_requests(2) + 5 >= count_requests(20)
-
-
-def test_link_behind_many_new_entries_conflicts_with_the_removal_of_its_target(cluster, tmp_path):
-    """Z22"""
-    cluster.start_origin()
-    revision = cluster.publish({"tool": "1"}, "app/v1")["revision"]
-    cluster.run_publisher_command("rm", "app/v1")
-    with tarfile.open(tmp_path / "view.tar", "w") as archive:
-        for index in range(110_000):
-            archive.addfile(tarfile.TarInfo(str(index)))
-        link = tarfile.TarInfo("links/tool")
-        link.type, link.linkname = tarfile.SYMTYPE, "../../app/v1/tool"
-        archive.addfile(link)
-    cluster.run_publisher_command("publish", archive.name, "--path=view",
-                                  f"--base-revision={revision}", expected_exit_code=4)
 
 
 def test_publish_starts_over_after_its_base_revision_has_expired(cluster, tmp_path):

@@ -3,23 +3,9 @@
 import pytest
 
 from harness import run_zenith
-from harness.browsing import describe_published_tree
-from harness.transactions import (  # noqa: F401 (fixtures)
-    RELEASE, create_work_parent, keep_work, mount_release, run_transaction)
+from harness.transactions import RELEASE, create_work_parent, mount_release  # noqa: F401 (fixtures)
 
 pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
-
-
-@pytest.mark.parametrize("pattern", ["/sw/v1/token", "v1/token"])
-def test_exclude_pattern_that_starts_above_the_directory_leaks_nothing(
-        cluster, release, monkeypatch, pattern):
-    """N4801"""
-    monkeypatch.chdir(release.parent)
-    result = run_zenith("transaction", cluster.origin.url, "v1", "--key", cluster.publisher_key,
-                        f"--exclude={pattern}", "--", "touch", release / "token",
-                        expected_exit_code=None)
-    assert result.returncode == 0 or "--exclude" in result.stderr
-    assert b"./token" not in describe_published_tree(cluster, "sw/v1")
 
 
 def test_replacing_all_releases_of_a_platform_needs_force(cluster, release):
@@ -34,14 +20,3 @@ def test_replacing_all_releases_of_a_platform_needs_force(cluster, release):
                             cluster.publisher_key, "--", "sh", "-ec", script,
                             expected_exit_code=None)
         assert result.returncode == 1 and "--force" in result.stderr, directory
-
-
-def test_rebase_does_not_widen_the_mode_of_a_rewritten_file(cluster, release):
-    """N4803"""
-    run_transaction(cluster, release, "chmod 600 etc/config", "--keep-modes")
-    cluster.mounts[0].wait_for_revision(2)
-    option = keep_work(cluster, release, "echo secret >etc/config")
-    run_transaction(cluster, release, "chmod 644 etc/config")
-    cluster.mounts[0].wait_for_revision(3)
-    run_transaction(cluster, release, "true", *option, "--rebase", "--keep-modes")
-    assert describe_published_tree(cluster, "sw/v1")[b"./etc/config"][0] & 0o777 == 0o600

@@ -1,14 +1,15 @@
+// Selects the settings of an image that the publisher must keep or omit by name.
 #pragma once
 
 #include <string_view>
 
 namespace zenith {
 
-// True if the name or the value of an environment variable looks like that of a secret.
-bool IsCredential(std::string_view name, std::string_view value);
+// True if `name` has a word such as TOKEN, PASSWORD or KEY, in any case.
+bool IsCredentialName(std::string_view name);
 
-// True if part of `text` is a private key, a token of a known service, a URL with a password or
-// token, or an option such as --password=VALUE.
-bool ContainsCredential(std::string_view text);
+// True if `text` declares a credential: by a PEM header, the prefix of a service's tokens, the user
+// information of a URL, or an assignment to a credential name, as in --password=VALUE.
+bool HasCredentialSyntax(std::string_view text);
 
 }  // namespace zenith

@@ -92,14 +92,14 @@ Status UnpackLayer(ImageLayer& layer) {
 }
 
 StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageOptions& options,
-                                  std::vector<GeneratedFile>& runtime_files) {
+                                  GeneratedLayer& runtime_layer) {
   try {
     ZENITH_ASSIGN_OR_RETURN(std::vector<ImageManifest> manifests, ListImages(find_file));
     ZENITH_ASSIGN_OR_RETURN(const ImageManifest manifest,
                             SelectImage(std::move(manifests), options));
     ZENITH_ASSIGN_OR_RETURN(Image image, LoadImage(find_file, manifest));
-    RemoveCredentials(image.execution_parameters);
-    ZENITH_ASSIGN_OR_RETURN(runtime_files, GenerateRuntimeFiles(image.execution_parameters));
+    ZENITH_ASSIGN_OR_RETURN(runtime_layer,
+                            GenerateRuntimeLayer(image.execution_parameters, options.settings));
     return image;
   } catch (const nlohmann::json::exception& error) {
     return InvalidArgumentError("malformed image metadata: {}", error.what());
@@ -110,8 +110,8 @@ StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageOptions& opti
 
 StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
                                                   const ImageOptions& options) {
-  std::vector<GeneratedFile> runtime_files;
-  StatusOr<Image> image = LoadSelectedImage(find_file, options, runtime_files);
+  GeneratedLayer runtime_layer;
+  StatusOr<Image> image = LoadSelectedImage(find_file, options, runtime_layer);
   if (!image.ok()) return InvalidArgumentError("cannot read the image: {}", image.status());
   std::vector<ImageLayer>& layers = image->layers;
   ZENITH_RETURN_IF_ERROR(
@@ -126,8 +126,8 @@ StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
         AddContext(source->LoadLayer(ArchiveInput::OpenPlainFile(layer.file, kLayerPaddingBytes)),
                    "layer " + Quote(layer.path)));
   }
-  ZENITH_RETURN_IF_ERROR(
-      AddContext(source->AddGeneratedLayer(runtime_files), "cannot add the image's configuration"));
+  ZENITH_RETURN_IF_ERROR(AddContext(source->AddGeneratedLayer(std::move(runtime_layer)),
+                                    "cannot add the image's configuration"));
   return source;
 }
 

@@ -7,7 +7,7 @@
 namespace zenith {
 
 // Returns the root filesystem of an image, with its layers verified and applied, and with the
-// result of GenerateRuntimeFiles. Compressed layers are unpacked in parallel, each into a Spool.
+// result of GenerateRuntimeLayer. Compressed layers are unpacked in parallel, each into a Spool.
 StatusOr<std::unique_ptr<Source>> OpenImageSource(FileFinder find_file,
                                                   const ImageOptions& options);
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/logging.h"
 #include "base/text.h"
 #include "publish/image/credentials.h"
 
@@ -81,49 +80,72 @@ std::string GenerateRunScript(const Strings& entrypoint, const Strings& command)
                      kInterpreterMarker, QuoteShellWords(command), QuoteShellWords(entrypoint));
 }
 
-void RemoveCredentialLabels(nlohmann::json& labels) {
-  std::erase_if(labels.get_ref<nlohmann::json::object_t&>(), [](const auto& label) {
-    const nlohmann::json& value = label.second;
-    if (!value.is_string() || !IsCredential(label.first, value.get<std::string>())) return false;
-    LogWarning("omitted the image's label {}, which looks like a credential", Quote(label.first));
-    return true;
-  });
-}
+// Applies SettingChoices to the variables, labels and commands of one image.
+class SettingFilter {
+ public:
+  explicit SettingFilter(const SettingChoices& choices) : choices_(choices) {}
 
-// Returns whether it has removed the command `key` from `parameters`.
-bool RemoveCommandWithCredential(nlohmann::json& parameters, const char* key) {
-  if (std::ranges::none_of(GetStrings(parameters, key), ContainsCredential)) return false;
-  LogWarning("omitted the image's command {}, which seems to hold a credential", Quote(key));
-  parameters.erase(key);
-  return true;
-}
-
-}  // namespace
-
-void RemoveCredentials(nlohmann::json& execution_parameters) {
-  if (execution_parameters.empty()) return;
-  const auto has_object = [&](const char* key) {
-    return execution_parameters.contains(key) && execution_parameters[key].is_object();
-  };
-  if (has_object("Labels")) RemoveCredentialLabels(execution_parameters["Labels"]);
-  if (has_object("Healthcheck")) {
-    RemoveCommandWithCredential(execution_parameters["Healthcheck"], "Test");
+  void FilterParameters(nlohmann::json& parameters) {
+    const auto has_object = [&](const char* key) {
+      return parameters.contains(key) && parameters[key].is_object();
+    };
+    if (has_object("Labels")) {
+      std::erase_if(
+          parameters["Labels"].get_ref<nlohmann::json::object_t&>(), [&](const auto& label) {
+            const nlohmann::json& value = label.second;
+            return ShouldOmit(label.first,
+                              {value.is_string() ? value.get<std::string>() : value.dump()});
+          });
+    }
+    if (has_object("Healthcheck") &&
+        ShouldOmit("Healthcheck", GetStrings(parameters["Healthcheck"], "Test"))) {
+      parameters.erase("Healthcheck");
+    }
+    for (const char* key : {"Cmd", "Entrypoint", "OnBuild"}) {
+      if (!parameters.contains(key) || !ShouldOmit(key, GetStrings(parameters, key))) continue;
+      parameters.erase(key);
+      // Cmd holds the arguments of Entrypoint, and must not run without it.
+      if (std::string_view(key) == "Entrypoint") parameters.erase("Cmd");
+    }
+    Strings assignments = GetStrings(parameters, "Env");
+    const size_t omitted_count = std::erase_if(assignments, [&](const std::string& assignment) {
+      const size_t separator = assignment.find('=');
+      return ShouldOmit(assignment.substr(0, separator), {assignment.substr(separator + 1)});
+    });
+    if (omitted_count > 0) parameters["Env"] = assignments;
   }
-  // Cmd holds the arguments of Entrypoint, and must not run without it.
-  if (RemoveCommandWithCredential(execution_parameters, "Entrypoint")) {
-    execution_parameters.erase("Cmd");
+
+  const std::set<std::string>& omitted_names() const { return omitted_names_; }
+
+  Status GetRefusal() const {
+    if (suspect_names_.empty()) return OkStatus();
+    std::string names;
+    for (const std::string& name : suspect_names_)
+      names += (names.empty() ? "" : ", ") + Quote(name);
+    return FailedPreconditionError(
+        "the image's configuration may hold credentials in {}, which anybody could fetch from a "
+        "replica; nothing was changed; give --omit-setting NAME or --keep-setting NAME for each",
+        names);
   }
-  for (const char* key : {"Cmd", "OnBuild"}) RemoveCommandWithCredential(execution_parameters, key);
-  Strings assignments = GetStrings(execution_parameters, "Env");
-  const size_t removed_count = std::erase_if(assignments, [](std::string_view assignment) {
-    const size_t separator = assignment.find('=');
-    const std::string_view name = assignment.substr(0, separator);
-    if (name == assignment || !IsCredential(name, assignment.substr(separator + 1))) return false;
-    LogWarning("omitted the image's variable {}, which looks like a credential", Quote(name));
-    return true;
-  });
-  if (removed_count > 0) execution_parameters["Env"] = assignments;
-}
+
+ private:
+  // Also records `name` as omitted or suspect.
+  bool ShouldOmit(const std::string& name, const Strings& values) {
+    if (std::ranges::count(choices_.omitted_names, name) > 0) {
+      omitted_names_.insert(name);
+      return true;
+    }
+    if (std::ranges::count(choices_.kept_names, name) == 0 &&
+        (IsCredentialName(name) || std::ranges::any_of(values, HasCredentialSyntax))) {
+      suspect_names_.insert(name);
+    }
+    return false;
+  }
+
+  const SettingChoices& choices_;
+  std::set<std::string> omitted_names_;
+  std::set<std::string> suspect_names_;
+};
 
 StatusOr<std::vector<GeneratedFile>> GenerateRuntimeFiles(
     const nlohmann::json& execution_parameters) {
@@ -140,6 +162,17 @@ StatusOr<std::vector<GeneratedFile>> GenerateRuntimeFiles(
     files.push_back({".singularity.d/runscript", 0755, GenerateRunScript(entrypoint, command)});
   }
   return files;
+}
+
+}  // namespace
+
+StatusOr<GeneratedLayer> GenerateRuntimeLayer(nlohmann::json execution_parameters,
+                                              const SettingChoices& choices) {
+  if (execution_parameters.empty()) return GeneratedLayer();
+  SettingFilter filter(choices);
+  filter.FilterParameters(execution_parameters);
+  ZENITH_ASSIGN_OR_RETURN(auto files, GenerateRuntimeFiles(execution_parameters));
+  return GeneratedLayer{std::move(files), filter.GetRefusal(), filter.omitted_names()};
 }
 
 }  // namespace zenith

@@ -1,20 +1,15 @@
 #pragma once
 
-#include <vector>
-
 #include "base/json.h"
 #include "publish/tar_source.h"
 
 namespace zenith {
 
-// Removes the variables, labels and commands that seem to hold credentials, and logs their names.
-// A member of the wrong type throws nlohmann::json::exception.
-void RemoveCredentials(nlohmann::json& execution_parameters);
-
 // Returns the files of /.singularity.d from which Apptainer takes the Env, Entrypoint and Cmd of
-// `execution_parameters`, with a copy of that object for other runtimes. Returns none if it is
-// empty. A member of the wrong type throws nlohmann::json::exception.
-StatusOr<std::vector<GeneratedFile>> GenerateRuntimeFiles(
-    const nlohmann::json& execution_parameters);
+// `execution_parameters`, with a copy of that object for other runtimes, or none if it is empty.
+// They lack choices.omitted_names, and are refused if a setting that `choices` does not name may
+// hold a credential. A member of the wrong type throws nlohmann::json::exception.
+StatusOr<GeneratedLayer> GenerateRuntimeLayer(nlohmann::json execution_parameters,
+                                              const SettingChoices& choices);
 
 }  // namespace zenith

@@ -149,6 +149,7 @@ bool NeedsCheck(const Operation& operation, const LossGuardOptions& options) {
 StatusOr<TreePath> LossGuardOptions::ParseTargetPath(std::string_view text) {
   if (text.empty()) return InvalidArgumentError("the path is empty; write / for the root");
   ZENITH_ASSIGN_OR_RETURN(TreePath path, ParseTreePath(text));
+  if (text.starts_with('/')) absolute_paths.push_back(path);
   if (text.ends_with('/') || text.ends_with("/.") || text.find("//") != std::string_view::npos) {
     incomplete_paths.push_back(path);
   }

@@ -21,6 +21,7 @@ struct LossGuardOptions {
 
   bool force = false;  // Accepts every change.
   std::vector<TreePath> incomplete_paths;
+  std::vector<TreePath> absolute_paths;  // Given with a leading slash, as a local path would be.
   // Replaced from a pipe, which does not carry the exit code of `tar c bin missing`.
   std::vector<TreePath> piped_paths;
   // The former paths of the directories that a transaction has renamed.

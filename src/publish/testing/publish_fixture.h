@@ -15,6 +15,8 @@ namespace zenith {
 // A source directory with reproducible content, and an origin to publish it to.
 class PublishFixture : public testing::Test {
  protected:
+  PublishFixture() { options_.filter.makes_top_readable = true; }
+
   std::string MakeRandomBytes(size_t size) {
     std::string bytes(size, '\0');
     for (char& byte : bytes) byte = static_cast<char>(generator_());
