@@ -122,9 +122,11 @@ def test_tag_from_a_mirror_has_a_warning_while_the_current_source_is_silent(clus
         assert result.stdout == "old" and "may have moved" in result.stderr
 
 
-def test_tag_has_no_warning_while_a_quorum_of_replicas_answers(cluster):
+def test_tag_has_a_warning_only_while_a_replica_does_not_answer(cluster):
     cluster.start_origin(replica_count=3)
     cluster.publish({"file": "tagged"}, "app", "--tag", "stable")
     mount = cluster.start_mount()
     cluster.replicas[0].kill()
+    assert f"arrived from {cluster.replicas[0].url}" in run_tagged_job(mount).stderr
+    cluster.replicas[0].start()
     wait_until(lambda: run_tagged_job(mount).stderr == "")

@@ -12,8 +12,8 @@ namespace zenith {
 namespace {
 
 // Only an unresponsive replica makes a search take this long. See journal/freshness.md.
-constexpr std::chrono::milliseconds kWaitForQuorum{3000};
-constexpr std::chrono::milliseconds kWaitAfterQuorum{250};
+constexpr std::chrono::milliseconds kWaitForHealthyReplica{3000};
+constexpr std::chrono::milliseconds kWaitForFailedReplica{250};
 // One HTTP cache of a site may hold an older manifest than another has already delivered.
 constexpr std::chrono::seconds kMaxAgeAmongProxies{1};
 // Age has whole seconds, and each cache on the route may round it up.
@@ -51,7 +51,7 @@ class ManifestSearch {
   void SendRequest(const ManifestRequest& request, int retry_count);
   std::optional<Reply> WaitForReply(MonotonicTime deadline);
   void HandleReply(Reply reply);
-  bool HasQuorum() const;
+  bool IsHealthyReplicaPending() const;
   Status CheckCompleteness() const;
   Status VerifyReply(int replica, const std::string& text);
 
@@ -67,8 +67,6 @@ class ManifestSearch {
   std::set<int> verified_replicas_;
   std::set<int> current_replicas_;  // Omits those for which a cache has ignored the bypass.
   std::set<int> failed_replicas_;
-  std::map<std::string, std::string> list_ids_by_voter_;
-  bool has_announced_quorum_ = false;  // The answers include every confirmed publish.
   std::optional<VerifiedManifest> newest_;
   Status error_;
 };
@@ -141,25 +139,19 @@ void ManifestSearch::HandleReply(Reply reply) {
   if (status.ok() && !reply.request.bypass_cache && !reply.request.allow_stale &&
       reply.manifest->age >= std::chrono::seconds(newest_->manifest.lifetime_seconds)) {
     // A cache may keep a manifest for days if a static server sent no max-age (RFC 9111, 4.2.2).
-    deadline_ = std::min(deadline_, arrival_time + kWaitForQuorum);
+    deadline_ = std::min(deadline_, arrival_time + kWaitForHealthyReplica);
     return SendRequest({.replica = replica, .bypass_cache = true}, reply.retry_count);
   }
   if (status.ok()) {
     verified_replicas_.insert(replica);
     failed_replicas_.erase(replica);
-    const ManifestEvidence& evidence = reply.manifest->evidence;
-    if (options_.on_timestamp) options_.on_timestamp(evidence.timestamp);
+    if (options_.on_timestamp) options_.on_timestamp(reply.manifest->evidence.timestamp);
     if (!options_.bypass_cache || reply.manifest->age <= kMaxAgeAfterBypass) {
       current_replicas_.insert(replica);
-      if (evidence.quorum_size > 0) list_ids_by_voter_[evidence.instance] = evidence.list_id;
     }
-    // A replica that was removed while it was unreachable still votes under the previous list.
-    const size_t vote_count = std::ranges::count_if(list_ids_by_voter_, [&](const auto& voter) {
-      return voter.second == evidence.list_id || voter.second.empty() || evidence.list_id.empty();
-    });
-    has_announced_quorum_ |= evidence.quorum_size > 0 && vote_count >= evidence.quorum_size;
     deadline_ =
-        std::min(deadline_, arrival_time + (HasQuorum() ? kWaitAfterQuorum : kWaitForQuorum));
+        std::min(deadline_, arrival_time + (IsHealthyReplicaPending() ? kWaitForHealthyReplica
+                                                                      : kWaitForFailedReplica));
     return;
   }
   // A refusal to trust explains more than the outage of another replica.
@@ -175,17 +167,15 @@ void ManifestSearch::HandleReply(Reply reply) {
   retries_.emplace(GetMonotonicTime() + delay, std::move(reply));
 }
 
-// Also true if no quorum can be expected, because every other replica has failed before.
-bool ManifestSearch::HasQuorum() const {
-  if (has_announced_quorum_) return true;
-  return std::ranges::none_of(replicas_, [&](int replica) {
+// No number of votes ends the wait, because a replica may not know that it has been removed.
+bool ManifestSearch::IsHealthyReplicaPending() const {
+  return std::ranges::any_of(replicas_, [&](int replica) {
     const SourceStatus& status = initial_statuses_[replica];
     return status.is_healthy && !status.is_removed && !verified_replicas_.contains(replica);
   });
 }
 
 Status ManifestSearch::CheckCompleteness() const {
-  if (has_announced_quorum_) return OkStatus();
   for (const int replica : replicas_) {
     if (initial_statuses_[replica].is_removed || current_replicas_.contains(replica)) continue;
     return UnavailableError("no current manifest arrived from {}",

@@ -19,15 +19,14 @@ struct LatestManifestOptions {
   std::function<void(const Manifest&)> on_unverified_manifest;
   // Called with the unverified timestamp of each trusted manifest. It may be empty.
   std::function<void(const std::string&)> on_timestamp;
-  // Called with the cause if the search succeeds although a replica has not answered, and the
-  // answers need not include every confirmed publish.
+  // Called with the cause if the search succeeds although a replica has not answered.
   std::function<void(const Status&)> on_incomplete;
 };
 
 // Asks every replica at once, using every proxy, and returns the newest manifest that verifies. Any
 // replica may lag, so it waits for all: for a few seconds after the first answer, but only briefly
-// once the answers include every confirmed publish (see ManifestEvidence) or the remaining replicas
-// are known to fail. Fails only if no replica gave a trusted manifest. Blocks.
+// if the remaining replicas are known to fail. Fails only if no replica gave a trusted manifest.
+// Blocks.
 StatusOr<VerifiedManifest> FetchLatestManifest(Fetcher& fetcher, const PublicKey& trusted_root,
                                                const LatestManifestOptions& options = {});
 
