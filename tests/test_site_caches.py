@@ -6,6 +6,7 @@ import http.client
 import os
 import random
 import shutil
+import ssl
 import subprocess
 import sys
 import time
@@ -23,7 +24,7 @@ from harness import (
     write_tree,
 )
 from harness.counting_server import CountingServer
-from harness.repositories import find_largest_object
+from harness.repositories import find_largest_object, save_disk
 from harness.third_party import load_example, run_nginx, run_nginx_cache, run_server, run_squid
 from harness.traces import list_reads, post_report
 from history.relay import Relay
@@ -193,6 +194,17 @@ def test_a_proxy_follows_a_static_https_replica(cluster, https_replica):
     mount.wait_for_revision(cluster.publish({"file": b"second"}, "/release")["revision"])
     assert (mount.path / "release/file").read_bytes() == b"second"
     assert proxy.get_metric("zenith_proxy_upstream_fetches_total") > 0
+
+
+def test_nginx_serves_no_manifest_of_a_replica_that_has_not_caught_up(cluster, https_replica):
+    cluster.origin.stop()
+    save_disk(cluster.replicas[0])()
+    cluster.replicas[0].start()
+    context = ssl.create_default_context(cafile=https_replica.certificate)
+    connection = http.client.HTTPSConnection(https_replica.url.split("/")[2], context=context)
+    with contextlib.closing(connection):
+        connection.request("GET", "/manifest")
+        assert connection.getresponse().status == 503
 
 
 def test_https_needs_a_trusted_certificate(cluster, https_replica, monkeypatch):

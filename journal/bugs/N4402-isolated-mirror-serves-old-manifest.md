@@ -14,20 +14,25 @@ An intact mirror does not wait, since a firewall may keep it from those replicas
 
 ## Fix
 
-None. The bug is open.
+A mirror stores `state/reached-quorum` once enough confirming replicas have answered it, at its start or in its periodic discovery. From then on
+it serves after a start only with such a quorum or a current upstream. Its status names that file, which an operator may delete to serve anyway.
+nginx-replica.conf passes `/manifest` to the replica, since the stored file bypassed every such rule.
+
+Open: a mirror that has never reached a quorum, as behind a firewall or of an origin without replicas, still serves its stored manifest.
 
 ## Failed attempts
 
 Making it wait kept mirrors behind a firewall, and mirrors of 0.1.0 servers, from serving.
 
-A second build waited only if the mirror had once reached enough confirming replicas, and had no current upstream. It passed the test below. But a
+A second build waited only if the mirror had once reached enough confirming replicas, and had no current upstream. It was first rejected, and is now the fix, because correctness precedes availability. A
 mirror that had missed nothing, and restarted while all other servers were unreachable, then served no manifest, which it does in 0.3.0.
 Both mirrors have the same directory and receive no reply, so every rule treats them alike: a fix costs a site its mirror after a reboot in a WAN outage.
 
 ## Cost
 
-None.
+A mirror that reboots in a WAN outage serves objects but no manifest, so mounts with an empty cache cannot start from it.
 
 ## Tests
 
-Expected to fail: `test_restarted_mirror_serves_no_old_manifest` in tests/known_bugs/test_server_bugs.py.
+`test_mirror_that_restarts_in_isolation_serves_no_old_manifest` in tests/test_catch_up.py, and
+`test_nginx_serves_no_manifest_of_a_replica_that_has_not_caught_up` in tests/test_site_caches.py.

@@ -73,10 +73,18 @@ void CatchUp::DiscoverReplicas(const NodeStatus& status) {
     replica_urls_limit_ = is_unverified ? 0 : limit;
     if (is_unverified || std::exchange(discovered_urls_, replica_urls_) == replica_urls_) return;
     lock.unlock();
+    if (replica_urls_.empty()) RemoveMarker(repository_, kReachedQuorumMarker).IgnoreError();
     const Status write = WriteFileDurably(repository_.file_system(), GetListPath(),
                                           fmt::format("{}\n", fmt::join(replica_urls_, "\n")));
     if (!write.ok()) LogWarning("cannot record the confirming replicas: {}", write);
   }
+}
+
+void CatchUp::RecordQuorum(std::span<const NodeResponse> responses) {
+  if (discovered_urls_.empty() || !HoldEveryConfirmation(discovered_urls_.size(), responses))
+    return;
+  // After a failure, UpdateDiscoveredUrls repeats this.
+  StoreMarker(repository_, kReachedQuorumMarker).IgnoreError();
 }
 
 bool CatchUp::RecordResponses(const std::vector<std::string>& urls,
@@ -88,6 +96,7 @@ bool CatchUp::RecordResponses(const std::vector<std::string>& urls,
       other_url_count += 1 + response.other_urls.size();
   }
   if (GetReplicaUrls() != urls) return false;
+  RecordQuorum(responses);
   if (replica_urls_limit_ > 0 && other_url_count == urls.size()) {
     // After a failure, the next start checks again.
     membership_.RecordMirrorRole(self.epoch).IgnoreError();
@@ -112,6 +121,9 @@ void CatchUp::UpdateDiscoveredUrls(const FollowerProgress& progress) {
   const auto is_sufficient = [](std::span<const NodeResponse>) { return false; };
   const StatusQueryResult query = synchronizer_.QueryOwnNodes(http_, urls, {}, is_sufficient);
   for (const NodeResponse& response : query.responses) DiscoverReplicas(response.status);
+  if (!discovered_urls_.empty() && !HasMarker(repository_, kReachedQuorumMarker)) {
+    RecordQuorum(synchronizer_.QueryOwnNodes(http_, discovered_urls_, {}, is_sufficient).responses);
+  }
   // An outdated list leads to the current one, but an empty one does not. A web server has no
   // status.
   if (!discovered_urls_.empty() || query.responses.empty()) {
@@ -130,10 +142,19 @@ Status CatchUp::CatchUpAsMirror(const FollowerProgress& progress, const NodeStat
       !(replica_urls_.empty() && progress.has_reached_origin)) {
     return UnavailableError("the epoch record is corrupt; waiting for the origin or its replicas");
   }
+  if (std::ranges::any_of(upstreams, [&](const NodeResponse& upstream) {
+        return HoldsManifestOf(upstream, self);
+      })) {
+    return OkStatus();
+  }
+  if (HasMarker(repository_, kReachedQuorumMarker)) {
+    return UnavailableError(
+        "waiting for an upstream that serves a current manifest, or for a quorum of the confirming "
+        "replicas; to serve a manifest that may be old, delete {}",
+        Quote(fmt::format("{}/{}", repository_.state_directory(), kReachedQuorumMarker)));
+  }
   const bool has_reached_upstream =
-      (replica_urls_.empty() && (progress.has_reached_origin || progress.has_reached_copy)) ||
-      std::ranges::any_of(
-          upstreams, [&](const NodeResponse& upstream) { return HoldsManifestOf(upstream, self); });
+      replica_urls_.empty() && (progress.has_reached_origin || progress.has_reached_copy);
   // A node with an epoch and `replica_urls_` is not taken for a mirror: it may be a confirming
   // replica that cannot reach its own URL.
   const bool is_intact_mirror = self.revision && !repository_.IsRestoredCopy() &&

@@ -23,7 +23,8 @@ namespace zenith {
 //     majority are not stale: the stale ones may have formed a quorum with only the origin's copy
 //     left. Statuses are always served, so siblings never wait for each other.
 // A mirror, which confirms nothing and may be unable to reach those replicas, can also rely on an
-// upstream that shows no sign of being stale, or on an intact directory.
+// upstream that shows no sign of being stale, or, if it has never reached them, on an intact
+// directory.
 class CatchUp {
  public:
   CatchUp(Repository* repository, Synchronizer* synchronizer, const EpochStore* epochs,
@@ -59,6 +60,8 @@ class CatchUp {
   }
   // Takes over the list of confirming replicas from `status` if it is of a later epoch.
   void DiscoverReplicas(const NodeStatus& status);
+  // Stores kReachedQuorumMarker if the `responses` of the confirming replicas suffice to catch up.
+  void RecordQuorum(std::span<const NodeResponse> responses);
   // Learns from the `responses` of the replicas at `urls`. Returns whether that list is current.
   bool RecordResponses(const std::vector<std::string>& urls,
                        std::span<const NodeResponse> responses, const NodeStatus& self);

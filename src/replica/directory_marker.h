@@ -18,6 +18,10 @@ inline constexpr std::string_view kFirstSyncMarker = "first-sync";
 inline constexpr std::string_view kUnverifiedEpochMarker = "unverified-epoch";
 // Every URL in the list of confirming replicas leads to another process than this replica.
 inline constexpr std::string_view kMirrorMarker = "mirror";
+// A quorum of the confirming replicas has answered this node, so no firewall separates them.
+inline constexpr std::string_view kReachedQuorumMarker = "reached-quorum";
+// The origin ignores the statuses that no replica key has signed.
+inline constexpr std::string_view kSignedStatusMarker = "signed-statuses";
 // A full replica has deleted the expired revisions of its manifest.
 inline constexpr std::string_view kReducedHeadMarker = "reduced-head";
 
