@@ -5,13 +5,14 @@ import threading
 
 import pytest
 
-from harness import Server, find_free_port, wait_until
+from harness import Server, find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
 from harness.replication import (
     assert_converges,
     create_origin,
     pause,
     publish,
+    publish_unconfirmed,
     replace_origin_unnoticed,
     start_group,
 )
@@ -210,8 +211,8 @@ def test_replaced_origin_confirms_nothing_through_an_emptied_replica(cluster, da
 def test_emptied_replica_confirms_once_no_successor_can_exist(cluster, is_forced):
     _, emptied, absent = start_group(cluster)
     publish(cluster, "first")
-    for replica in (emptied, absent):
-        destroy_disk(replica)
+    destroy_disk(emptied)
+    absent.kill()
     emptied.start()
     wait_until(lambda: "--force-recovery" in str(get_status(cluster.origin)["replicas"]))
     if is_forced:
@@ -221,6 +222,59 @@ def test_emptied_replica_confirms_once_no_successor_can_exist(cluster, is_forced
         absent.start()
     publish(cluster, "second")
     wait_for_voters([emptied])
+
+
+def wait_for_restart_request(origin):
+    wait_until(lambda: "restart it" in get_status(origin).get("warning", ""), "the warning")
+
+
+def test_replaced_origin_confirms_nothing_after_most_replicas_have_lost_their_disks(cluster):
+    with replace_origin_unnoticed(cluster, lost_disk_count=2):
+        wait_for_restart_request(cluster.origin)
+        publish_unconfirmed(cluster, "lost")
+        assert not any(get_status(replica)["voter"] for replica in cluster.replicas[1:])
+    publish(cluster, "third")
+    assert_converges(cluster, ["first", "second", "third"])
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_emptied_majority_serves_but_confirms_only_after_a_restart_of_the_origin(
+        cluster, replica_count):
+    majority = start_group(cluster, replica_count)[:replica_count // 2 + 1]
+    publish(cluster, "first")
+    for replica in majority:
+        destroy_disk(replica)
+    for replica in majority:
+        replica.start()
+    wait_for_restart_request(cluster.origin)
+    assert "restart it" in run_zenith("status", cluster.origin.url).stdout.splitlines()[0]
+    assert "restart it" in cluster.origin.read_log()
+    for _ in range(2):  # The repetition finds the revision on every replica.
+        publish_unconfirmed(cluster, "second")
+        assert_converges(cluster, ["first", "second"])
+    cluster.origin.restart()
+    publish(cluster, "third")
+    assert "warning" not in get_status(cluster.origin)
+
+
+@pytest.mark.parametrize("remedy", ["replica", "marker"])
+def test_mirror_that_restarts_in_isolation_serves_no_old_manifest(cluster, remedy):
+    (replica,) = start_group(cluster, 1)
+    old_revision = publish(cluster, "first")
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(old_revision)
+    mirror.stop()
+    revision = publish(cluster, "second")
+    for server in (cluster.origin, replica):
+        server.stop()
+    wait_for_problem(mirror.start(), "state/reached-quorum")
+    wait_until(lambda: "state/reached-quorum" in mirror.read_log())
+    assert mirror.get_revision() is None
+    if remedy == "replica":
+        replica.start()
+    else:
+        (mirror.directory / "state/reached-quorum").unlink()
+    assert wait_until(mirror.get_revision) == (revision if remedy == "replica" else old_revision)
 
 
 def test_restarted_mirror_asks_the_recorded_replicas(cluster):

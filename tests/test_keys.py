@@ -149,6 +149,7 @@ def test_servers_restart_after_a_long_history_of_key_lists(cluster, root, old_bi
     # A replica of an earlier release loads no key list of an offer from its own disk.
     if root == "root":
         old_replica.binary = old_binary
+        cluster.origin.arguments.append("--allow-unverified-replicas")
     for server in (*cluster.replicas, cluster.origin):
         server.restart()
     cluster.publish({"file": "confirmed"}, "/app")
@@ -189,6 +190,7 @@ def test_new_trusted_key_does_not_revert_a_replica_to_a_lost_rotation(cluster):
     cluster.origin.stop()
     shutil.copy(new_public_key, cluster.trust_key)
     replica.stop()
+    (mirror.directory / "state/reached-quorum").unlink(missing_ok=True)
     mirror.start().wait_for_revision(2)
     replica.arguments += ["--upstream", mirror.url]
     replica.start()

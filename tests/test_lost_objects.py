@@ -198,6 +198,10 @@ def test_read_error_is_no_loss(cluster, replica_disk):
         replica.stop()
     replica.arguments[-1] = cluster.origin.url
     replica.start()
+    if replica_disk == "old":
+        # No origin has admitted the restored replica yet.
+        replica.wait_for_revision(cluster.origin.get_revision())
+        cluster.origin.restart()
     publish(cluster, "third")
     assert_converges(cluster, ["first", "second", "third"])
 

@@ -93,10 +93,10 @@ def test_unsigned_refusal_leaves_the_outcome_unknown(cluster, relay, publish_lin
     assert "HTTP 413" in message and "may or may not" in message
 
 
-def test_unsigned_origin_is_accepted_only_without_a_trusted_root(cluster, relay, publish_link):
+def test_unsigned_origin_is_accepted_only_with_the_option(cluster, relay, publish_link):
     forward_unchanged, relay.intercept = relay.intercept, strip_signature
     assert "not signed" in publish_link("--trust", cluster.trust_key, expected_exit_code=1)
-    assert "not signed" in publish_link()
+    assert "not signed" in publish_link(expected_exit_code=1)
     relay.intercept = forward_unchanged
     assert "warning" not in publish_link()
     relay.intercept = strip_signature
@@ -105,6 +105,38 @@ def test_unsigned_origin_is_accepted_only_without_a_trusted_root(cluster, relay,
                         "--retry-timeout", "0", expected_exit_code=1)
     assert "not signed" in result.stderr
     publish_link("--allow-unverified-origin")
+
+
+def move_trust_key(cluster):
+    cluster.trust_key = cluster.trust_key.rename(cluster.directory / "root.pub")
+
+
+@pytest.mark.parametrize("has_default_root", [False, True])
+def test_first_publish_is_not_confirmed_by_another_repository(
+        cluster, relay, publish_link, tmp_path, has_default_root):
+    if not has_default_root:
+        move_trust_key(cluster)
+    other = Cluster(tmp_path / "other")
+    try:
+        relay.target_port = other.start_origin().port
+        change_keys(other, "add", cluster.publisher_key, "--publisher=alice", "--prefix=/")
+        assert "root.pub as --trust" in publish_link(expected_exit_code=1)
+    finally:
+        other.close()
+
+
+def test_first_publish_needs_a_root_key_or_the_option(cluster, publish_link):
+    move_trust_key(cluster)
+    publish_link("--allow-unverified-origin")
+    assert "root.pub as --trust" in publish_link(expected_exit_code=1)
+    publish_link("--trust", cluster.trust_key)
+    publish_link()
+
+
+def test_root_key_verifies_the_origin_by_itself(cluster):
+    move_trust_key(cluster)
+    cluster.start_origin()
+    change_keys(cluster, "revoke", "publisher")
 
 
 def test_other_repository_at_the_url_needs_its_root_key(cluster, relay, publish_link, tmp_path):
@@ -170,7 +202,7 @@ def test_publish_continues_across_a_restart_with_a_new_signing_key(cluster, rela
 
 def test_unwritable_state_directory_does_not_prevent_a_publish(cluster, publish_link, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(cluster.trust_key / "below-a-file"))
-    assert "give --trust" in publish_link()
+    assert "warning" not in publish_link()
     assert "warning" not in publish_link("--trust", cluster.trust_key)
 
 

@@ -15,7 +15,8 @@ from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
 from harness.cluster import sum_metric
 from harness.replication import EXIT_UNCONFIRMED, start_group
 from harness.repositories import (
-    check_directory, destroy_disk, get_status, list_objects, save_disk, wait_until_ready,
+    check_directory, destroy_disk, get_status, list_objects, save_disk, wait_for_voters,
+    wait_until_ready,
 )
 from harness.static_server import serve_directory
 from harness.stored_copies import list_copies
@@ -548,6 +549,7 @@ def test_maintenance_and_restores_do_not_bring_the_content_back(cluster, tmp_pat
     for restore_disk, server in zip(restore_functions, (cluster.origin, replicas[0])):
         restore_disk()
         wait_until_ready(server.start())
+    wait_for_voters(replicas)
     destroy_disk(replicas[1])
     replicas[1].start()
     cluster.run_publisher_command("rollback", revision, "--path", "app", "--force")
@@ -574,7 +576,7 @@ def test_wrong_arguments_change_nothing(cluster, tmp_path):
                                (["--content", tmp_path / "absent"], "absent")]:
         result = cluster.run_publisher_command("purge", *arguments, expected_exit_code=1)
         assert message in result.stderr
-    key = tmp_path / "alice.key"
+    key = cluster.keys / "alice.key"
     run_zenith("key", "generate", key)
     run_zenith("key", "add", cluster.origin.url, key.with_suffix(".pub"), "--publisher", "alice",
                "--prefix", "/app", "--key", cluster.keys / "root.key")
@@ -587,6 +589,8 @@ def test_wrong_arguments_change_nothing(cluster, tmp_path):
 @pytest.mark.parametrize("old_binary", ["0.1.0", "0.2.0"], indirect=True)
 def test_released_nodes_keep_working_and_are_reported(cluster, old_binary):
     replicas = start_group(cluster)
+    cluster.origin.arguments.append("--allow-unverified-replicas")
+    cluster.origin.restart()
     old_replica = replicas[0]
     cluster.publish(RELEASE, "app")
     old_proxy = cluster.start_proxy()

@@ -10,7 +10,7 @@ from harness.keys import change_keys, generate_key
 from harness.replication import EXIT_UNCONFIRMED, create_origin, pause, publish, start_group
 from harness.repositories import (
     destroy_disk, find_largest_object, generate_release, mount_small_disk, save_disk,
-    wait_until_ready,
+    wait_for_voters, wait_until_ready,
 )
 
 LOST_KEY_OPTIONS = ["--allow-unlisted-key", "--force-recovery"]
@@ -127,6 +127,7 @@ def test_disks_are_replaced_and_the_origin_moves(cluster):
     try:
         cluster.origin = create_origin(cluster, [replica.url], "new-origin")
         wait_until_ready(cluster.origin.start())
+        wait_for_voters([replica])
     finally:
         origin.stop()
     replica.arguments[-1] = cluster.origin.url
@@ -240,6 +241,7 @@ def test_tagged_release_whose_pack_is_lost_everywhere_is_published_again(cluster
         destroy_disk(replica)
         find_largest_object(origin).unlink()
     replica.start()
+    wait_until_ready(origin.restart())  # Its only replica has lost its disk.
     for command in (["rm", "app/v2", "--force"], ["tag", "production", "--force"]):
         cluster.run_publisher_command(*command, "--confirm-timeout=100ms",
                                       expected_exit_code=EXIT_UNCONFIRMED)

@@ -15,6 +15,7 @@ from harness.replication import (
     pause,
     publish,
     start_group,
+    start_relayed_group,
 )
 from harness.repositories import (
     copy_live_directory,
@@ -197,6 +198,33 @@ def test_replica_that_missed_its_removal_forms_no_quorum_with_the_new_list(clust
             mount = cluster.start_mount(sources=[removed, lagging, current])
             job = run_zenith("run", mount.path, "--tag=stable", "--", "true")
             assert "may have moved" in job.stderr
+
+
+def test_replica_that_was_removed_by_force_forms_no_quorum(cluster):
+    with start_relayed_group(cluster) as relay, FaultRelay(cluster.origin.port) as upstream:
+        removed, successor = cluster.replicas[0], cluster.start_replica()
+        cluster.publish({"file": "old"}, "app", "--tag=stable")
+        removed.arguments[removed.arguments.index("--upstream") + 1] = upstream.url
+        wait_for_voters([removed.restart()])
+        relay.is_cut = upstream.is_cut = True
+        set_replicas(cluster.origin, [successor], REMOVAL_OPTION, "--force-recovery")
+        wait_until_ready(cluster.origin.restart())
+        cluster.run_publisher_command("tag", "stable", publish(cluster, "new"), "--force")
+        successor.stop()
+        mount = cluster.start_mount(sources=[removed, successor])
+        job = run_zenith("run", mount.path, "--tag=stable", "--", "true")
+        assert f"may have moved: no current manifest arrived from {successor.url}" in job.stderr
+
+
+def test_new_replica_confirms_although_it_missed_the_first_query_of_the_recovery(cluster):
+    start_group(cluster, 1)
+    new = cluster.start_replica()
+    new.wait_for_revision(publish(cluster, "first"))
+    with FaultRelay(new.port) as relay:
+        relay.rewrite = lambda _, status, body: (503 if len(relay.paths) == 1 else status, body)
+        set_replicas(cluster.origin, [relay.url], REMOVAL_OPTION)
+        cluster.origin.restart()
+        publish(cluster, "second")
 
 
 def test_interrupted_change_of_the_list_keeps_the_previous_voters(cluster):

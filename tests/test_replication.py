@@ -295,6 +295,7 @@ def test_forced_recovery_without_quorum_skips_unknown_revision_numbers(cluster):
     assert publish_unconfirmed(cluster, "second") > 100_000
     second.start()
     third.start()
+    cluster.origin.restart()  # A majority of the replicas have lost their disks.
     publish(cluster, "second")
     assert_converges(cluster, ["first", "second"])
 

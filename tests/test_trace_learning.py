@@ -226,10 +226,10 @@ def test_deletion_needs_the_key_of_the_path_and_a_selection(cluster, traced_orig
     def get_error(*arguments, key=None, exit_code=1):
         return delete_traces(cluster, *arguments, key=key, expected_exit_code=exit_code).stderr
 
-    team_key = tmp_path / "team.key"
+    team_key = cluster.keys / "team.key"
     run_zenith("key", "generate", team_key)
     assert "is not a publisher key" in get_error("/sw", "--all", key=team_key)
-    run_zenith("key", "add", traced_origin.url, tmp_path / "team.pub", "--publisher", "team",
+    run_zenith("key", "add", traced_origin.url, cluster.keys / "team.pub", "--publisher", "team",
                "--prefix", "/sw/other", "--key", cluster.keys / "root.key")
     assert "may not write" in get_error("/sw", "--all", key=team_key)
     assert "may only change keys" in get_error("/sw", "--all", key=cluster.keys / "root.key")

@@ -339,14 +339,14 @@ def test_new_ancestors_inherit_the_group(cluster, release, tmp_path):
 
 
 def test_team_writes_its_prefixes_in_one_revision(cluster, release, tmp_path):
-    run_zenith("key", "generate", tmp_path / "team.key")
+    run_zenith("key", "generate", cluster.keys / "team.key")
     prefixes = [f"--prefix=/{path}" for path in ("sw/v1/bin", "modules/team", "unused/team")]
-    run_zenith("key", "add", cluster.origin.url, tmp_path / "team.pub", "--publisher=team",
+    run_zenith("key", "add", cluster.origin.url, cluster.keys / "team.pub", "--publisher=team",
                *prefixes, "--key", cluster.publisher_key.with_name("root.key"))
     root = cluster.mounts[0].path
     script = """echo 1 >sw/v1/bin/new; ln sw/v1/bin/new modules/team/new
         for path in top modules/other sw/v1/etc/config; do touch $path && exit 1; done; true"""
-    run_zenith("transaction", cluster.origin.url, root, "--key", tmp_path / "team.key", "--",
+    run_zenith("transaction", cluster.origin.url, root, "--key", cluster.keys / "team.key", "--",
                *make_command(root, script))
     assert cluster.origin.get_revision() == 3
     assert read_published(cluster, "bin/new", "../../modules/team/new") == "1\n1\n"

@@ -30,13 +30,13 @@ def list_published(cluster, path):
 
 def run_team_transaction(cluster, tmp_path, script, *options):
     """Runs `script` in the root, with a key for /sw/v1/share and /modules/team."""
-    run_zenith("key", "generate", tmp_path / "team.key")
-    run_zenith("key", "add", cluster.origin.url, tmp_path / "team.pub", "--publisher=team",
+    run_zenith("key", "generate", cluster.keys / "team.key")
+    run_zenith("key", "add", cluster.origin.url, cluster.keys / "team.pub", "--publisher=team",
                "--prefix=/sw/v1/share", "--prefix=/modules/team", "--key",
                cluster.publisher_key.with_name("root.key"))
     root = cluster.mounts[0].path
-    run_zenith("transaction", cluster.origin.url, root, "--key", tmp_path / "team.key", *options,
-               "--", *make_command(root, script))
+    run_zenith("transaction", cluster.origin.url, root, "--key", cluster.keys / "team.key",
+               *options, "--", *make_command(root, script))
 
 
 def replace_release(cluster, release, next_build, method):

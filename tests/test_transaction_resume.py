@@ -83,10 +83,10 @@ def test_committed_work_does_not_undo_its_rollback(cluster, tmp_path, event):
         cluster.run_publisher_command("gc", "--keep=0")
         cluster.origin.restart()
     else:
-        run_zenith("key", "generate", tmp_path / "other.key")
-        run_zenith("key", "add", cluster.origin.url, tmp_path / "other.pub", "--publisher=other",
-                   "--prefix=/", "--key", cluster.keys / "root.key")
-        cluster.publisher_key = tmp_path / "other.key"
+        run_zenith("key", "generate", cluster.keys / "other.key")
+        run_zenith("key", "add", cluster.origin.url, cluster.keys / "other.pub",
+                   "--publisher=other", "--prefix=/", "--key", cluster.keys / "root.key")
+        cluster.publisher_key = cluster.keys / "other.key"
     resume = make_transaction(cluster, release, *get_resume_option(errors))
     for options in ([], ["--rebase"], ["--force"], ["--publish-id=new"]):
         errors = run_command([*resume, *options, "--", "true"], expected_exit_code=1).stderr

@@ -25,7 +25,7 @@ def add_shared_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_publish_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("origin_url")
-    parser.add_argument("--key", type=Path, required=True, help="a publisher key")
+    parser.add_argument("--key", type=Path, required=True, help="a publisher key, beside root.pub")
     add_shared_arguments(parser)
 
 

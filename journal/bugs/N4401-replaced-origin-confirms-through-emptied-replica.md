@@ -18,18 +18,26 @@ A replica's epoch record is all that fences an origin. An empty replica accepts 
 The origin counts a stale replica only if that process answered during its recovery, or once all replicas have answered without a later epoch.
 A replica that catches up applies the same rule, since it would otherwise stop being stale.
 
-Open: if every replica that stored the successor's epoch loses its disk, or one is rolled back unnoticed, the old origin sees exactly what it would
-see without a successor. Only an operator's confirmation after each such restart could exclude that.
+If every replica that stored the successor's epoch loses its disk, the old origin sees exactly what it would see without a successor. So while a
+majority are unverified, none of them counts. The operator's restart of the origin declares that it has no successor. Such replicas still serve,
+so jobs keep starting.
+
+Open: a replica that is rolled back to a snapshot does not know that it is unverified.
 
 ## Failed attempts
 
-None was built. Applying the rule to every restart would cover a rollback, but would stop all confirmations whenever a replica restarts while
+The first version counted replicas that had answered during the recovery towards that majority, although they cannot have forgotten a successor.
+Recovery also recorded only the processes that answered its first queries. A new replica is unverified, so one that answered late in a change of
+the list would have needed a second restart. Recovery now records every answer.
+
+Applying the rule to every restart would cover a rollback, but would stop all confirmations whenever a replica restarts while
 another is down.
 
 ## Cost
 
 With one of three replicas down and another emptied, no publish is confirmed until the first returns, or the origin is restarted with
-`--force-recovery`. The model checker does not cover the rule.
+`--force-recovery`. After a majority, or the only replica, have lost their disks, the origin needs a restart. So does a new repository whose
+replicas restart between the origin's recovery and their first admission. The model checker does not cover the rule.
 
 ## Tests
 
@@ -37,4 +45,6 @@ With one of three replicas down and another emptied, no publish is confirmed unt
 tests/test_catch_up.py. Two tests had required such a confirmation while the third replica was absent:
 `test_replica_of_another_repository_counts_as_absent` now forces it, and `test_published_list_does_not_affect_confirmation` stops that replica later.
 
-Expected to fail: `test_replaced_origin_confirms_nothing_after_most_replicas_have_lost_their_disks` in tests/known_bugs/test_server_bugs.py.
+`test_replaced_origin_confirms_nothing_after_most_replicas_have_lost_their_disks` and
+`test_emptied_majority_serves_but_confirms_only_after_a_restart_of_the_origin` cover the majority. The fault runs restart the origin when it
+asks for that after two replicas have lost their disks.

@@ -13,7 +13,8 @@ void AddOriginTrustOptions(Command& command, OriginTrustOptions& options) {
   options.persists_record = true;
   command.AddParsedOption(
       "--trust", "FILE", options.trusted_root, PublicKey::Load,
-      "The repository's public root key (default for a change: the one recorded on first use)");
+      "The repository's public root key (default for a change: the recorded one, or else "
+      "root.pub beside --key)");
   command.AddFlag("--allow-unverified-origin", options.skips_verification,
                   "Accept responses without the origin's signature, which anybody can forge");
 }
@@ -56,6 +57,7 @@ StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& option
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
   if (!options.client.dry_run) IgnoreOutputErrors();
   OriginClientOptions client_options = options.client;
+  client_options.trust.default_root_path = GetDefaultRootPath(options.key_path);
   client_options.paths = std::move(paths);
   return OriginClient::Begin(std::move(client_options), key);
 }

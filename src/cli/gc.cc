@@ -62,7 +62,9 @@ StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
     return RunLocalGc(target, options.gc);
   }
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
-  return RunRemoteGc(options.gc, key);
+  GcOptions gc_options = options.gc;
+  gc_options.client.trust.default_root_path = GetDefaultRootPath(options.key_path);
+  return RunRemoteGc(gc_options, key);
 }
 
 StatusOr<int> RunGc(const GcCommandOptions& options) {

@@ -14,6 +14,8 @@ Status RunInit(const InitializeOptions& options) {
       "  root.key       signs key lists; move it offline\n"
       "  root.pub       --trust of replicas and workers\n"
       "  signing.key    --key of the origin\n"
+      "  replica.pub    put it beside the origin's --key\n"
+      "  replica.key    put it beside the --trust of each confirming replica\n"
       "  publisher.key  --key of publish, for the whole tree\n",
       options.repository_name, options.directory, options.key_directory);
   return OkStatus();

@@ -45,6 +45,12 @@ void DefineOriginCommand(Command& command) {
       .SetRequired();
   AddUrlListOption(command, "--replica", server.replica_urls,
                    "Replica that confirms publishes; half of them must");
+  command
+      .AddOption("--replica-key", server.replica_key_paths,
+                 "Public key that verifies confirmations (default: replica.pub beside --key)")
+      .SetValueName("FILE");
+  command.AddFlag("--allow-unverified-replicas", server.allow_unverified_replicas,
+                  "Accept confirmations without a replica's signature, which anybody can forge");
   AddTrustOption(command, options->trusted_root).description =
       "Public root key, to verify what an empty directory recovers from the replicas";
   AddLifetimeOption(command, server.lifetime_seconds, "that of the current manifest");

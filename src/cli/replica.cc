@@ -1,14 +1,39 @@
 #include <memory>
 
+#include "base/logging.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
 #include "cli/server_options.h"
+#include "origin/signing_keys.h"
 #include "replica/replica_server.h"
+#include "replica/status_signature.h"
 
 namespace zenith {
 namespace {
 
-Status RunReplica(const ReplicaOptions& options) {
+struct KeyPaths {
+  std::string trust;
+  std::string replica_key;
+};
+
+StatusOr<std::optional<PrivateKey>> LoadReplicaKey(const KeyPaths& paths,
+                                                   const std::string& served_directory) {
+  const bool is_default = paths.replica_key.empty();
+  const std::string path =
+      is_default ? GetParentPath(paths.trust) + "/" + kReplicaKeyFileName : paths.replica_key;
+  StatusOr<PrivateKey> key = PrivateKey::Load(path);
+  if (!key.ok() && is_default) {
+    // Serving needs no key, and the origin reports a confirming replica that lacks it.
+    if (!absl::IsNotFound(key.status())) LogWarning("not signing statuses: {}", key.status());
+    return std::nullopt;
+  }
+  ZENITH_RETURN_IF_ERROR(key.status());
+  ZENITH_RETURN_IF_ERROR(CheckKeyIsNotServed(path, served_directory));
+  return *std::move(key);
+}
+
+Status RunReplica(ReplicaOptions options, const KeyPaths& paths) {
+  ZENITH_ASSIGN_OR_RETURN(options.replica_key, LoadReplicaKey(paths, options.directory));
   BlockTerminationSignals();
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicaServer> server,
                           ReplicaServer::Start(options));
@@ -21,7 +46,17 @@ void DefineReplicaCommand(Command& command) {
   command.AddOption("REPLICA_DIR", options->directory, "Directory of the copy; created if absent")
       .SetRequired();
   AddListenOption(command, options->listen_address);
-  AddTrustOption(command, options->trusted_root).SetRequired();
+  auto paths = std::make_shared<KeyPaths>();
+  Option& trust = AddTrustOption(command, options->trusted_root).SetRequired();
+  trust.store = [paths, store = trust.store](const std::string& path) {
+    paths->trust = path;
+    return store(path);
+  };
+  command
+      .AddOption("--replica-key", paths->replica_key,
+                 "Private key that signs confirmations (default: replica.key beside --trust)")
+      .SetValueName("FILE")
+      .RejectEmptyValue();
   AddUrlListOption(command, "--upstream", options->upstream_urls,
                    "Origin, replica or static copy to follow")
       .SetRequired();
@@ -40,7 +75,7 @@ void DefineReplicaCommand(Command& command) {
   command.EnableConfigFile();
   command.AddExample(
       "zenith replica /srv/zenith --listen :8000 --trust root.pub --upstream http://origin:8000");
-  command.SetAction([options] { return RunReplica(*options); });
+  command.SetAction([options, paths] { return RunReplica(*options, *paths); });
 }
 
 const CommandRegistration kRegistration("replica", "Keep and serve a full copy of a repository",

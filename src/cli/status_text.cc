@@ -76,6 +76,8 @@ std::string FormatVerdict(const nlohmann::json& status) {
       get_text("revision").empty()
           ? name + " is running"
           : fmt::format("{} serves revision {}", name, get_text("revision"));
+  if (!get_text("warning").empty())
+    return fmt::format("WARNING: {}, but {}", summary, get_text("warning"));
   if (get_text("online") == "false")
     return fmt::format("WARNING: {}, but no replica has confirmed it recently", summary);
   if (get_text("fresh") == "false")

@@ -10,6 +10,7 @@
 #include "origin/signing_keys.h"
 #include "replica/directory_marker.h"
 #include "replica/repository.h"
+#include "replica/status_signature.h"
 
 namespace zenith {
 namespace {
@@ -68,7 +69,7 @@ Status InitializeRepository(FileSystem& file_system, const InitializeOptions& op
     }
   };
   std::vector<PrivateKey> keys;
-  for (const char* name : {"root.key", "signing.key", "publisher.key"}) {
+  for (const char* name : {"root.key", "signing.key", "publisher.key", kReplicaKeyFileName}) {
     const std::string path = options.key_directory + "/" + name;
     ZENITH_ASSIGN_OR_RETURN(PrivateKey key, GenerateKeyFiles(path));
     keys.push_back(std::move(key));
@@ -78,6 +79,7 @@ Status InitializeRepository(FileSystem& file_system, const InitializeOptions& op
                           Repository::Open(&file_system, options.directory));
   ZENITH_RETURN_IF_ERROR(CheckAbsent(file_system, manifest_path));  // Now under the lock.
   ZENITH_RETURN_IF_ERROR(RemoveMarker(*repository, kFollowerMarker));
+  ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kSignedStatusMarker));
   return CommitFirstRevision(*repository, options, keys[0], keys[1], keys[2]);
 }
 

@@ -17,8 +17,8 @@ struct InitializeOptions {
   uint64_t lifetime_seconds = Manifest().lifetime_seconds;
 };
 
-// Creates revision 0, an empty tree, and NAME.key and NAME.pub for the names root, signing and
-// publisher. It overwrites nothing: an existing manifest or key file is kAlreadyExists.
+// Creates revision 0, an empty tree, and NAME.key and NAME.pub for the names root, signing,
+// publisher and replica. It overwrites nothing: an existing manifest or key file is kAlreadyExists.
 Status InitializeRepository(FileSystem& file_system, const InitializeOptions& options);
 
 // Returns `private_key_path` with ".pub" in place of, or else after, ".key".

@@ -10,6 +10,7 @@
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
 #include "replica/repository.h"
+#include "replica/status_signature.h"
 
 namespace zenith {
 namespace {
@@ -43,6 +44,19 @@ std::vector<PrivateKey> ListResponseKeys(const SigningKeys& signing_keys,
   std::stable_partition(keys.begin(), keys.end(), [head](const PrivateKey& key) {
     return head != nullptr && head->key_list.HasSigningKey(key.public_key());
   });
+  return keys;
+}
+
+StatusOr<std::vector<PublicKey>> LoadReplicaKeys(const OriginOptions& options) {
+  const bool is_default = options.replica_key_paths.empty();
+  std::vector<PublicKey> keys;
+  for (const std::string& path :
+       is_default ? options.signing_key_paths : options.replica_key_paths) {
+    StatusOr<PublicKey> key =
+        PublicKey::Load(is_default ? GetParentPath(path) + "/" + kReplicaPublicKeyFileName : path);
+    if (is_default && absl::IsNotFound(key.status())) continue;
+    ZENITH_ASSIGN_OR_RETURN(keys.emplace_back(), std::move(key));
+  }
   return keys;
 }
 
@@ -106,6 +120,8 @@ Status OriginServer::OpenRepository(FileSystem& file_system, const OriginOptions
 Status OriginServer::StartReplication(const OriginOptions& options) {
   ReplicationOptions replication_options;
   replication_options.replica_urls = options.replica_urls;
+  ZENITH_ASSIGN_OR_RETURN(replication_options.replica_keys, LoadReplicaKeys(options));
+  replication_options.allow_unverified_replicas = options.allow_unverified_replicas;
   replication_options.get_signing_keys = [this] {
     signing_keys_.LoadFiles().IgnoreError();
     return signing_keys_.GetKeys();

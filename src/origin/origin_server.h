@@ -19,7 +19,10 @@ struct OriginOptions {
   HostPort listen_address{"127.0.0.1", 0};
   std::vector<std::string> signing_key_paths;
   std::vector<std::string> replica_urls;  // Normalized.
+  // Empty: each kReplicaPublicKeyFileName that exists beside one of `signing_key_paths`.
+  std::vector<std::string> replica_key_paths;
   // See ReplicationOptions.
+  bool allow_unverified_replicas = false;
   std::optional<PublicKey> trusted_root;
   bool force_recovery = false;
   bool allow_replica_removal = false;

@@ -32,8 +32,9 @@ std::optional<uint64_t> Recovery::GetHeadRevision() const {
   return head ? std::optional(head->manifest.revision) : std::nullopt;
 }
 
-StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists,
-                                       const StatusRequest& request, const QuorumRule& rule) const {
+StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists, StatusRequest request,
+                                       const QuorumRule& rule) {
+  request.signature_policy = options_.signature_policy;
   const auto is_sufficient = [&](std::span<const NodeResponse> responses) {
     return HasQuorumInEach(lists, responses, rule);
   };
@@ -47,6 +48,9 @@ StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists,
     query.errors.push_back(fmt::format("{}: the node is no replica", response.url));
     return true;
   });
+  for (const NodeResponse& response : query.responses) {
+    answered_instances_.insert(response.status.instance);
+  }
   return query;
 }
 
@@ -179,10 +183,7 @@ Status Recovery::RunSync(bool ignores_lost_objects, const std::function<Status()
 }
 
 Status Recovery::AdoptResponses(StatusQueryResult& query, const QuorumRule& overlap_rule) {
-  for (const NodeResponse& response : query.responses) {
-    answered_urls_.insert(response.url);
-    answered_instances_.insert(response.status.instance);
-  }
+  for (const NodeResponse& response : query.responses) answered_urls_.insert(response.url);
   // An origin without replicas confirmed its revisions alone.
   if (lists_.WereNumbersReserved()) RejectUnconfirmedRevisions(query, overlap_rule);
   for (const NodeResponse& response : query.responses) {

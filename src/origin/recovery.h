@@ -43,6 +43,7 @@ class Recovery {
     bool is_forced = false;  // Whichever replicas answer count as enough.
     bool allows_replica_removal = false;
     uint64_t failed_revision = 0;  // The number of a failed commit. The new epoch starts above it.
+    StatusSignaturePolicy signature_policy;
   };
 
   Recovery(Dependencies dependencies, Options options);
@@ -80,8 +81,8 @@ class Recovery {
   Status CheckReplicasHoldHead(const ReplicaUrls& urls);
   // Returns the established epoch, which follows `epoch`, of the configured list.
   StatusOr<Epoch> ChangeReplicaList(Epoch epoch);
-  StatusQueryResult QueryLists(std::span<const ReplicaUrls> lists, const StatusRequest& request,
-                               const QuorumRule& rule) const;
+  StatusQueryResult QueryLists(std::span<const ReplicaUrls> lists, StatusRequest request,
+                               const QuorumRule& rule);
   std::optional<uint64_t> GetHeadRevision() const;
 
   const Dependencies dependencies_;

@@ -11,9 +11,18 @@ namespace zenith {
 
 using namespace origin_tuning;
 
-ReplicaMonitor::ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls,
-                               OfferFactory make_offer, std::stop_token stop_token)
-    : http_(*http), make_offer_(std::move(make_offer)), stop_token_(std::move(stop_token)) {
+constexpr char kUnverifiedMajorityWarning[] =
+    "no publish is confirmed, because a majority of the replicas have an empty or restored "
+    "directory and may have lost the epoch of another origin; unless another origin has replaced "
+    "this one, restart it";
+
+ReplicaMonitor::ReplicaMonitor(HttpClient* http, ReplicaAuthenticator* authenticator,
+                               const std::vector<std::string>& urls, OfferFactory make_offer,
+                               std::stop_token stop_token)
+    : http_(*http),
+      authenticator_(*authenticator),
+      make_offer_(std::move(make_offer)),
+      stop_token_(std::move(stop_token)) {
   for (const std::string& url : urls) replicas_.push_back({.url = url});
 }
 
@@ -64,6 +73,11 @@ std::vector<PeerStatus> ReplicaMonitor::GetPeers() const {
     }
   }
   return peers;
+}
+
+std::string ReplicaMonitor::GetWarning() const {
+  const MutexLock lock(mutex_);
+  return takeover_error_.ok() && HasUnverifiedMajority() ? kUnverifiedMajorityWarning : "";
 }
 
 Status ReplicaMonitor::CheckEpochIsCurrent() const {
@@ -206,12 +220,21 @@ void ReplicaMonitor::ProposeExtension(const Epoch& extension) {
   changed_.notify_all();
 }
 
+bool ReplicaMonitor::IsUnverified(const Replica& replica) const {
+  return replica.status && replica.status->is_epoch_unverified &&
+         !recovery_instances_.contains(replica.instance);
+}
+
+bool ReplicaMonitor::HasUnverifiedMajority() const {
+  size_t unverified_count = 0;
+  for (const Replica& replica : replicas_) unverified_count += IsUnverified(replica) ? 1 : 0;
+  return unverified_count >= GetMajority(replicas_.size());
+}
+
 bool ReplicaMonitor::MayHaveLostLaterEpoch(const Replica& replica) const {
-  if (!replica.status || !replica.status->is_epoch_unverified ||
-      recovery_instances_.contains(replica.instance)) {
-    return false;
-  }
-  // A majority has stored such an epoch, so another replica would report it.
+  if (!IsUnverified(replica)) return false;
+  // A majority has stored such an epoch, so another replica reports it unless all have lost it.
+  if (HasUnverifiedMajority()) return true;
   return !takeover_error_.ok() || std::ranges::any_of(replicas_, [&](const Replica& other) {
     return !other.status || other.request_time < replica.first_response_time;
   });
@@ -269,7 +292,10 @@ void ReplicaMonitor::RecordStatus(Replica& replica, StatusOr<NodeStatus> status)
   GetGauge("zenith_origin_replica_up", "1 if the replica answers.", {{"replica", replica.url}})
       .Set(status.ok() ? 1 : 0);
   if (!status.ok()) {
-    if (previous_error.empty()) LogWarning("replica {}: {}", replica.url, replica.error);
+    if (previous_error.empty() ||
+        (absl::IsUnauthenticated(status.status()) && previous_error != replica.error)) {
+      LogWarning("replica {}: {}", replica.url, replica.error);
+    }
     replica.status.reset();
     return;
   }
@@ -288,7 +314,10 @@ void ReplicaMonitor::RecordStatus(Replica& replica, StatusOr<NodeStatus> status)
   GetGauge("zenith_origin_replica_revision", "The revision that the replica has stored.",
            {{"replica", replica.url}})
       .Set(static_cast<double>(status->revision.value_or(0)));
+  const bool had_unverified_majority = HasUnverifiedMajority();
   replica.status = *std::move(status);
+  if (!had_unverified_majority && HasUnverifiedMajority())
+    LogError("{}", kUnverifiedMajorityWarning);
   UpdateQuorums();
 }
 
@@ -314,7 +343,7 @@ bool ReplicaMonitor::IsLagging(const Replica& replica) const {
 StatusOr<NodeStatus> ReplicaMonitor::ExchangeStatus(const Replica& replica,
                                                     const std::stop_token& stop_token) {
   MutexLock lock(mutex_);
-  StatusRequest request{.repository = identity_};
+  StatusRequest request{.repository = identity_, .signature_policy = authenticator_.GetPolicy()};
   if (NeedsOffer(replica)) {
     const Epoch epoch = epoch_;
     const std::string admitted_instance = CanAdmit(replica) ? replica.instance : "";
@@ -326,7 +355,10 @@ StatusOr<NodeStatus> ReplicaMonitor::ExchangeStatus(const Replica& replica,
     }
     lock.unlock();
   }
-  return FetchNodeStatus(http_, replica.url, request, stop_token);
+  ZENITH_ASSIGN_OR_RETURN(NodeStatus status,
+                          FetchNodeStatus(http_, replica.url, request, stop_token));
+  ZENITH_RETURN_IF_ERROR(authenticator_.RecordStatus(replica.url, status.is_signed));
+  return status;
 }
 
 void ReplicaMonitor::WatchReplica(Replica& replica, const std::stop_token& stop_token) {

@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "http/client.h"
+#include "origin/replica_authenticator.h"
 #include "replica/epoch.h"
 #include "replica/repository.h"
 #include "replica/status_query.h"
@@ -37,7 +38,8 @@ class ReplicaMonitor {
     std::vector<Hash> missing_objects;  // To examine: they block replicas.
   };
 
-  ReplicaMonitor(HttpClient* http, const std::vector<std::string>& urls, OfferFactory make_offer,
+  ReplicaMonitor(HttpClient* http, ReplicaAuthenticator* authenticator,
+                 const std::vector<std::string>& urls, OfferFactory make_offer,
                  std::stop_token stop_token);
 
   ~ReplicaMonitor() { Stop(); }
@@ -50,6 +52,8 @@ class ReplicaMonitor {
   void Stop();
 
   std::vector<PeerStatus> GetPeers() const;
+  // Returns why nothing is confirmed until the origin restarts, or an empty string.
+  std::string GetWarning() const;
   // An error if another origin has established a later epoch.
   Status CheckEpochIsCurrent() const;
 
@@ -88,6 +92,9 @@ class ReplicaMonitor {
   };
 
   uint64_t ComputeNextRevision() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether `replica` may have lost its epoch record since this origin's recovery.
+  bool IsUnverified(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasUnverifiedMajority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whether the disk that `replica` has lost may have held the epoch of a successor of this origin.
   bool MayHaveLostLaterEpoch(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   size_t CountReplicas(const std::function<bool(const NodeStatus&)>& predicate,
@@ -109,6 +116,7 @@ class ReplicaMonitor {
   StatusOr<NodeStatus> ExchangeStatus(const Replica& replica, const std::stop_token& stop_token);
 
   HttpClient& http_;
+  ReplicaAuthenticator& authenticator_;
   const OfferFactory make_offer_;
   const std::stop_token stop_token_;
 

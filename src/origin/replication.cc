@@ -248,6 +248,8 @@ class ReplicationImpl final : public Replication {
     status.replica_urls = options_.replica_urls;
     status.error = GetMessage(CheckReady());
     status.peers = monitor_.GetPeers();
+    status.warning = monitor_.GetWarning();
+    if (status.warning.empty()) status.warning = authenticator_.GetWarning();
     // An unconfirmed purge may be lost, and its content then returns.
     if (HasReplicas() && !monitor_.IsConfirmed(status.purge_revision)) status.purge_revision = 0;
   }
@@ -258,7 +260,7 @@ class ReplicationImpl final : public Replication {
         {repository_, synchronizer_, epochs_, *http_,
          std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_, confirmed_revision_},
         {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
-         options_.allow_replica_removal, failed_revision_});
+         options_.allow_replica_removal, failed_revision_, authenticator_.GetPolicy()});
     LogThrottle log_throttle;
     do {
       const MonotonicTime start_time = GetMonotonicTime();
@@ -377,7 +379,9 @@ class ReplicationImpl final : public Replication {
   EpochStore epochs_{&repository_};
   const std::optional<Epoch> initial_epoch_ = epochs_.GetEpoch();
   ConfirmedRevision confirmed_revision_{repository_};
-  ReplicaMonitor monitor_{http_.get(), options_.replica_urls, make_offer_, stop_token_};
+  ReplicaAuthenticator authenticator_{&repository_, &options_};
+  ReplicaMonitor monitor_{http_.get(), &authenticator_, options_.replica_urls, make_offer_,
+                          stop_token_};
   ObjectRepairer repairer_{&repository_.objects(), http_.get(),
                            [this] { return options_.replica_urls; }, /*is_origin=*/true,
                            stop_token_};

@@ -21,6 +21,12 @@ struct ReplicationOptions {
   // Normalized base URLs. With none, the origin needs no recovery and numbers are consecutive.
   std::vector<std::string> replica_urls;
 
+  // --replica-key: the keys of which one signs each replica's status.
+  std::vector<PublicKey> replica_keys;
+
+  // --allow-unverified-replicas: a status counts without such a signature.
+  bool allow_unverified_replicas = false;
+
   // Every signing key that the operator gave. The one that the current key list names is used.
   std::function<std::vector<PrivateKey>()> get_signing_keys;
 

@@ -72,6 +72,10 @@ std::vector<PublicKey> ListValidSigningKeys(const KeyList& presented,
 
 }  // namespace
 
+std::string GetDefaultRootPath(const std::string& key_path) {
+  return GetParentPath(key_path) + "/root.pub";
+}
+
 OriginAuthenticator::OriginAuthenticator(OriginTrustOptions options, std::string url,
                                          const PublicKey& publisher)
     : options_(std::move(options)), url_(std::move(url)), publisher_(publisher) {
@@ -84,14 +88,14 @@ StatusOr<std::vector<PublicKey>> OriginAuthenticator::AuthenticateSession(
   ZENITH_ASSIGN_OR_RETURN(const std::optional<KeyList> recorded, LoadRecord(record_path_, record_));
   std::optional<PublicKey> root = options_.trusted_root;
   if (!root && recorded) root = recorded->root_key;
+  if (!root && GetRealFileSystem().GetFileInfo(options_.default_root_path).ok()) {
+    ZENITH_ASSIGN_OR_RETURN(root, PublicKey::Load(options_.default_root_path));
+  }
   if (signatures.header.empty()) {
-    const std::string problem = fmt::format(
+    return UnavailableError(
         "the response of {} is not signed: the origin needs an upgrade from 0.3.0 or earlier, or "
-        "the response is forged",
+        "the response is forged; --allow-unverified-origin accepts it",
         url_);
-    if (root) return UnavailableError("{}; --allow-unverified-origin accepts it", problem);
-    WarnOnce(problem);
-    return std::vector<PublicKey>();
   }
 
   ZENITH_ASSIGN_OR_RETURN(const Manifest decoded, DecodeManifest(manifest));
@@ -105,9 +109,14 @@ StatusOr<std::vector<PublicKey>> OriginAuthenticator::AuthenticateSession(
     return object == decoded.key_list ? list_bytes : loader(object);
   };
   const Status status =
-      VerifyManifest(manifest, root.value_or(list.root_key), nullptr, load_list).status();
-  if (absl::IsUnauthenticated(status) && recorded && !options_.trusted_root) {
-    return UnauthenticatedError("{}{}", GetMessage(status), DescribeRecordRemedy(record_path_));
+      VerifyManifest(manifest, root.value_or(publisher_), nullptr, load_list).status();
+  if (absl::IsUnauthenticated(status) && !options_.trusted_root) {
+    if (recorded)
+      return UnauthenticatedError("{}{}", GetMessage(status), DescribeRecordRemedy(record_path_));
+    return UnauthenticatedError(
+        "cannot verify the origin {} with {}: {}; give the repository's root.pub as --trust, or "
+        "else pass --allow-unverified-origin",
+        url_, Quote(options_.default_root_path), root ? GetMessage(status) : "no such file");
   }
   ZENITH_RETURN_IF_ERROR(status);
   if (list.root_key != publisher_) ZENITH_RETURN_IF_ERROR(EnforceRootRotation(manifest, load_list));
@@ -151,7 +160,8 @@ void OriginAuthenticator::SaveRecord(const std::string& key_list) {
   if (!options_.persists_record) return;
   Status status;
   for (const PublicKey& key : keys) status.Update(WriteRecordFile(url_, key, record_));
-  if (status.ok() || options_.trusted_root) return;
+  if (status.ok() || options_.trusted_root || PublicKey::Load(options_.default_root_path).ok())
+    return;
   WarnOnce(fmt::format("cannot record the origin's keys: {}; give --trust to verify the origin",
                        GetMessage(status)));
 }

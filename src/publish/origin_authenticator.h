@@ -13,15 +13,19 @@
 namespace zenith {
 
 struct OriginTrustOptions {
-  // Unset: the root key of the recorded key list or, without a record, the one that the origin
-  // presents.
+  // Unset: the root key of the recorded key list, or else the key in `default_root_path`, or else
+  // the publisher's own key, which must then be a root key.
   std::optional<PublicKey> trusted_root;
+  std::string default_root_path;  // The file need not exist.
   // For a key change: the signing keys after it. The origin may have lost every listed one.
   std::function<std::vector<PublicKey>(const KeyList&)> list_next_signing_keys;
   // Whether the record is kept in the user's state directory, or only in memory.
   bool persists_record = false;
   bool skips_verification = false;
 };
+
+// Returns OriginTrustOptions::default_root_path for the private key at `key_path`.
+std::string GetDefaultRootPath(const std::string& key_path);
 
 // Keeps a record of the key list that `url` last presented to `publisher`. Not thread-safe.
 class OriginAuthenticator {
@@ -30,7 +34,7 @@ class OriginAuthenticator {
 
   // Verifies the response to a begin request, which holds `manifest`, and updates the record.
   // Returns the keys of which one must sign each response of that session. They are empty with
-  // `skips_verification`, or if no root key is known and the origin does not sign.
+  // `skips_verification`.
   StatusOr<std::vector<PublicKey>> AuthenticateSession(std::string_view manifest,
                                                        const ResponseSignatures& signatures,
                                                        const ObjectLoader& loader);

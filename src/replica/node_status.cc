@@ -73,6 +73,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   }
   if (status.epoch_key_list) value["epoch_key_list"] = status.epoch_key_list->ToHex();
   AddRepositoryIdentity(status.repository, value);
+  if (!status.warning.empty()) value["warning"] = status.warning;
   if (status.is_stale) value["stale"] = true;
   if (status.is_epoch_unverified) value["unverified_epoch"] = true;
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();

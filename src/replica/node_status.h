@@ -47,9 +47,12 @@ struct NodeStatus {
   bool is_epoch_unverified = false;
   // Not encoded. A voter has stored another list of replicas than that of its admission.
   bool is_list_changing = false;
+  // Not encoded. A key of the request's StatusSignaturePolicy has signed this status.
+  bool is_signed = false;
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.
+  std::string warning;     // Why an origin's confirmations need the operator.
   uint64_t corrupt_object_count = 0;
   uint64_t purge_revision = 0;  // See PurgeSweeper::GetCompletedRevision.
 };

@@ -344,7 +344,8 @@ class ReplicaServerImpl final : public ReplicaServer {
       &repository_->objects(), http_.get(), [this] { return catch_up_.ListSourceUrls(); },
       /*is_origin=*/false,     stop_token_, [this] { return ListFallbackUrls(); }};
   RepositoryService service_{repository_.get(), &repairer_, kReplicaRole,
-                             [this](NodeStatus& status) { AddStatus(status); }};
+                             [this](NodeStatus& status) { AddStatus(status); },
+                             options_.replica_key};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
   UpstreamFollower follower_{&synchronizer_,
                              &service_.timestamps(),

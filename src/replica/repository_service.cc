@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "http/manifest_evidence.h"
+#include "replica/status_signature.h"
 #include "replica/tuning.h"
 
 namespace zenith {
@@ -63,12 +64,14 @@ std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
 
 RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* repairer,
                                      std::string_view role,
-                                     std::function<void(NodeStatus&)> add_status)
+                                     std::function<void(NodeStatus&)> add_status,
+                                     std::optional<PrivateKey> status_key)
     : repository_(*repository),
       repairer_(*repairer),
       role_(role),
       instance_(GenerateNonce()),
       add_status_(std::move(add_status)),
+      status_key_(std::move(status_key)),
       object_pool_("serve", replica_tuning::kObjectThreadCount) {
   NotifyHeadChanged();
 }
@@ -183,7 +186,12 @@ HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) co
 }
 
 HttpResponse RepositoryService::BuildStatusResponse(std::string_view nonce) const {
-  return MakeJsonResponse(200, EncodeNodeStatus(GetStatus(), nonce));
+  HttpResponse response = MakeJsonResponse(200, EncodeNodeStatus(GetStatus(), nonce));
+  if (status_key_ && !nonce.empty()) {
+    response.headers.Add(kStatusSignatureHeader,
+                         SignStatus(*status_key_, nonce, response.body.bytes()));
+  }
+  return response;
 }
 
 void RepositoryService::RespondToWaiter(const Waiter& waiter) const {

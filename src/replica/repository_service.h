@@ -37,9 +37,10 @@ std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
 class RepositoryService {
  public:
   // `add_status` fills in what only the role knows. It runs after the head has been read, which the
-  // replication protocol relies on, and must not block.
+  // replication protocol relies on, and must not block. `status_key` signs the status.
   RepositoryService(Repository* repository, ObjectRepairer* repairer, std::string_view role,
-                    std::function<void(NodeStatus&)> add_status);
+                    std::function<void(NodeStatus&)> add_status,
+                    std::optional<PrivateKey> status_key = std::nullopt);
 
   // Answers any request, with an error if it is not part of the read protocol. Never blocks.
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
@@ -80,6 +81,7 @@ class RepositoryService {
   const std::string role_;
   const std::string instance_;
   const std::function<void(NodeStatus&)> add_status_;
+  const std::optional<PrivateKey> status_key_;
   std::atomic<bool> is_serving_ = false;
   TimestampStore timestamps_{&repository_};
   PurgeSweeper purge_sweeper_{&repository_};

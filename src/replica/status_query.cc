@@ -29,11 +29,15 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
 
 StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response,
                                     std::string_view nonce,
-                                    const std::optional<RepositoryIdentity>& repository) {
+                                    const std::optional<RepositoryIdentity>& repository,
+                                    const StatusSignaturePolicy& policy) {
   ZENITH_RETURN_IF_ERROR(response.status());
   ZENITH_RETURN_IF_ERROR(response->ToStatus());
   ZENITH_ASSIGN_OR_RETURN(NodeStatus status, DecodeNodeStatus(response->body, nonce));
   ZENITH_RETURN_IF_ERROR(CheckRepositoryIdentity(status, repository));
+  status.is_signed = policy.VerifySignature(
+      response->headers.Get(kStatusSignatureHeader).value_or(""), nonce, response->body);
+  ZENITH_RETURN_IF_ERROR(policy.CheckStatus(status.is_signed));
   return status;
 }
 
@@ -75,7 +79,7 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const std::stop_token& stop_token) {
   const std::string nonce = GenerateNonce();
   return DecodeResponse(http.Send(MakeHttpRequest(url, request, nonce), stop_token), nonce,
-                        request.repository);
+                        request.repository, request.signature_policy);
 }
 
 StatusQueryResult QueryNodes(
@@ -83,14 +87,15 @@ StatusQueryResult QueryNodes(
     const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
     const std::stop_token& stop_token) {
   const auto progress = std::make_shared<QueryProgress>();
-  const std::string nonce = GenerateNonce();
   std::vector<std::shared_ptr<HttpCall>> calls;
   for (const std::string& url : urls) {
-    calls.push_back(http.Start(MakeHttpRequest(url, request, nonce),
-                               [progress, url, nonce, repository = request.repository](
-                                   const StatusOr<HttpClientResponse>& response) {
-                                 progress->Record(url, DecodeResponse(response, nonce, repository));
-                               }));
+    const std::string nonce = GenerateNonce();
+    calls.push_back(http.Start(
+        MakeHttpRequest(url, request, nonce),
+        [progress, url, nonce, repository = request.repository,
+         policy = request.signature_policy](const StatusOr<HttpClientResponse>& response) {
+          progress->Record(url, DecodeResponse(response, nonce, repository, policy));
+        }));
   }
   MutexLock lock(progress->mutex);
   const auto is_finished = [&] {

@@ -11,6 +11,7 @@
 #include "http/client.h"
 #include "http/protocol.h"
 #include "replica/node_status.h"
+#include "replica/status_signature.h"
 
 namespace zenith {
 
@@ -20,6 +21,7 @@ struct StatusRequest {
   std::optional<LongPoll> long_poll;
   std::chrono::milliseconds timeout{5'000};
   std::optional<RepositoryIdentity> repository;  // If set, the status of another one is an error.
+  StatusSignaturePolicy signature_policy;
 };
 
 // Fails if `status` is that of a node of another repository than `expected`.

@@ -6,6 +6,7 @@ import subprocess
 import urllib.request
 
 from harness.processes import SANITIZER_REPORT, Process, find_free_port, run_zenith, wait_until
+from harness.repositories import wait_for_voters
 from harness.trees import write_tree
 
 
@@ -106,6 +107,8 @@ class Cluster:
         for port, url in zip(ports, urls):
             siblings = [sibling for sibling in urls if sibling != url]
             self.start_replica(upstreams=[self.origin, *siblings], port=port)
+        # A new replica that restarts before its admission counts as one that has lost its disk.
+        wait_for_voters([replica for replica in self.replicas if replica.url in urls])
         return self.origin
 
     def start_replica(self, *options, upstreams=None, port=None):

@@ -35,7 +35,7 @@ def start_relayed_group(cluster):
     port = find_free_port()
     with FaultRelay(port) as relay:
         cluster.origin = create_origin(cluster, [relay.url]).start()
-        cluster.start_replica(port=port)
+        wait_for_voters([cluster.start_replica(port=port)])
         yield relay
 
 

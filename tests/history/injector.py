@@ -10,7 +10,7 @@ import time
 from harness import wait_until
 
 from .commands import HANG_TIMEOUT_S, require_success, try_zenith
-from .deployment import AREA_COUNT, Deployment
+from .deployment import AREA_COUNT, REPLICA_COUNT, Deployment
 from .events import Fault, ProcessFailure, Restart, get_time
 from .network_faults import LINK_FAULTS
 from .nodes import Node
@@ -191,11 +191,25 @@ class FaultInjector:
         origin.arguments = arguments
         self.start_node(origin, "old")
 
+    def _restart_origin_on_request(self) -> None:
+        """Takes the operator's step after a majority of the replicas have lost their disks."""
+        origin = self._deployment.nodes["origin"]
+        lost_disk_count = sum(self._fault_kinds.get(replica.name) in ("old_disk", "empty_disk")
+                              for replica in self._deployment.list_nodes("replica"))
+        if lost_disk_count <= REPLICA_COUNT // 2:
+            return
+        if b"a majority of the replicas have an empty" in _fetch_path(origin, "/status"):
+            start = get_time()
+            self.stop_node(origin, graceful=True)
+            self.start_node(origin)
+            self._log.append(Fault(origin.name, "terminate", start, get_time()))
+
     def _wait_for_recovery(self, node: Node, event: Fault) -> None:
         """Waits until a server is complete and no longer stale, and extends `event` to then."""
         auditor = self._deployment.auditors[node.name]
 
         def is_recovered() -> bool:
+            self._restart_origin_on_request()
             for object_hash in event.damaged_objects:
                 _fetch_path(node, f"/objects/{object_hash[:2]}/{object_hash[2:]}")
             auditor.request_full_audit()

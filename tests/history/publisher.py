@@ -1,5 +1,6 @@
 """Publishes successive versions of one area and records each outcome."""
 
+import filecmp
 import json
 import os
 import shutil
@@ -56,9 +57,15 @@ def _parse_revision(output: str) -> Optional[int]:
     return revision
 
 
+# Set while the origin runs a release that does not sign its responses.
+UNSIGNED_ORIGIN = threading.Event()
+
+
 def record_update(log: EventLog, operation: str, arguments: list[object],
                   binary: str = ZENITH_BINARY, **fields: Any) -> Update:
     """Runs `zenith ARGUMENTS --json` and records it. Only exit code 0 is a confirmation."""
+    if UNSIGNED_ORIGIN.is_set() and filecmp.cmp(binary, ZENITH_BINARY):
+        arguments = [*arguments, "--allow-unverified-origin"]
     start = get_time()
     result = commands.try_zenith(*arguments, "--json", binary=binary)
     confirmed = result.returncode == 0

@@ -7,7 +7,7 @@ import pytest
 from .checker import check_history
 from .driver import Driver, RunOptions
 from .events import Fault, load_history
-from .schedule import generate_rounds, list_fault_cases
+from .schedule import PlannedFault, generate_rounds, list_fault_cases
 
 SEED = 1
 CASES = list_fault_cases({"origin", "replica", "proxy", "mount"})
@@ -27,6 +27,20 @@ def test_promises_hold_under_every_fault_on_every_role(tmp_path):
     for name in ("jobs", "live_probes", "manifest_audits", "manual_switches", "phases",
                  "reported_age_checks", "purged_files"):
         assert report.counts[name] > 0, str(report)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the disks of the nodes are tmpfs mounts")
+@pytest.mark.real_time
+def test_promises_hold_when_most_replicas_lose_their_disks(tmp_path, monkeypatch):
+    faults = [PlannedFault(f"replica-{index}", "empty_disk", 0, 4, SEED) for index in range(2)]
+    monkeypatch.setattr("history.driver.generate_rounds", lambda *_: iter([faults]))
+    directory = tmp_path / "run"
+    Driver(RunOptions(SEED, directory, fault_count=len(faults))).run()
+    history = load_history(directory.glob("*.jsonl"))
+    report = check_history(history)
+    assert not report.violations, str(report)
+    injected = {(fault.node, fault.kind) for fault in history.get_events(Fault)}
+    assert ("origin", "terminate") in injected
 
 
 def test_schedule_depends_only_on_the_seed():

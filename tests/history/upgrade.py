@@ -8,10 +8,12 @@ from pathlib import Path
 
 from harness import ZENITH_BINARY
 
+from .commands import try_zenith
 from .deployment import Deployment
 from .events import Upgrade, get_time
 from .injector import FaultInjector
 from .nodes import Node
+from .publisher import UNSIGNED_ORIGIN
 from .schedule import PlannedFault
 
 # How long each mix of versions runs without a fault. It exceeds the freshness bound.
@@ -45,6 +47,12 @@ class Programs:
         """Makes `node` start with the earlier release."""
         node.binary = self.install_old_version(node.name)
         self.new_arguments[node.name] = list(node.arguments)
+        if node.role == "origin":
+            # The earlier release's `zenith init` does not write this marker.
+            (node.data_directory / "state/signed-statuses").unlink()
+            publish_help = try_zenith("publish", "--help", binary=node.binary).stdout
+            if "--allow-unverified-origin" not in publish_help:
+                UNSIGNED_ORIGIN.set()
         for option in set(NEW_OPTIONS).intersection(node.arguments):
             index = node.arguments.index(option)
             del node.arguments[index:index + 2]
@@ -55,6 +63,7 @@ class Programs:
         staged_path.rename(staged_path.with_name("zenith"))
 
     def close(self) -> None:
+        UNSIGNED_ORIGIN.clear()
         shutil.rmtree(self._directory)
 
 
@@ -72,6 +81,8 @@ def upgrade_all_programs(programs: Programs, deployment: Deployment, injector: F
             inject_fault(name, "reload" if node.role == "mount" else "terminate")
             assert os.path.samefile(f"/proc/{node.process.pid}/exe", node.binary), (
                 f"{name} still runs the earlier release")
+            if node.role == "origin":
+                UNSIGNED_ORIGIN.clear()
         deployment.log.append(Upgrade(name, get_time()))
         time.sleep(MIXED_PERIOD_S)
         inject_fault(generator.choice(list(deployment.nodes)),

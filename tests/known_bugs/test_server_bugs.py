@@ -1,6 +1,5 @@
 """The open bugs of the origin, the replicas and purges. Each test states the correct behaviour."""
 
-import hashlib
 import json
 import os
 import struct
@@ -10,18 +9,11 @@ import time
 
 import pytest
 
-from harness import ZENITH_BINARY, Cluster, run_zenith
-from harness.fault_relay import FaultRelay
-from harness.keys import change_keys
-from harness.replication import (
-    EXIT_UNCONFIRMED, publish, replace_origin_unnoticed, start_group, start_relayed_group,
-)
-from harness.repositories import (
-    check_directory, destroy_disk, find_largest_object, wait_for_voters, wait_until_ready,
-)
+from harness import ZENITH_BINARY, run_zenith
+from harness.replication import EXIT_UNCONFIRMED, publish, start_group
+from harness.repositories import check_directory, destroy_disk, find_largest_object
 from history.nodes import build_clock_library, make_clock_environment
 from test_damaged_content import decay_pack
-from test_replica_list import REMOVAL_OPTION, get_quorum_header, set_replicas
 from test_replication import lose_unconfirmed_rotation
 
 pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
@@ -31,71 +23,6 @@ def is_publish_confirmed(cluster, url):
     return 0 == run_zenith("publish", url, "--symlink=link=/usr", "--confirm-timeout=5s",
                            "--retry-timeout=5s", "--key", cluster.publisher_key,
                            expected_exit_code=None).returncode
-
-
-def test_first_publish_is_not_confirmed_by_another_repository(cluster, tmp_path):
-    """Z15"""
-    other = Cluster(tmp_path / "other")
-    try:
-        other.start_origin()
-        change_keys(other, "add", cluster.keys / "publisher.pub", "--publisher=alice", "--prefix=/")
-        assert not is_publish_confirmed(cluster, other.origin.url)
-    finally:
-        other.close()
-
-
-def test_forged_status_of_a_replica_confirms_nothing(cluster):
-    """Z15"""
-    def claim_current_manifest(path, status_code, body):
-        status = {**json.loads(body), "manifest": cluster.origin.fetch("manifest").decode()}
-        del status["checksum"]
-        nonce = path.partition("nonce=")[2].partition("&")[0]
-        text = json.dumps(status, sort_keys=True, separators=(",", ":"))
-        status["checksum"] = hashlib.sha256(f"{nonce}\n{text}".encode()).hexdigest()
-        return status_code, json.dumps(status).encode().ljust(len(body))
-
-    with start_relayed_group(cluster) as relay:
-        (replica,) = cluster.replicas
-        with FaultRelay(cluster.origin.port) as upstream:
-            replica.arguments[replica.arguments.index("--upstream") + 1] = upstream.url
-            wait_for_voters([replica.restart()])
-            upstream.is_cut = True
-            relay.rewrite = claim_current_manifest
-            assert not is_publish_confirmed(cluster, cluster.origin.url)
-
-
-def test_replaced_origin_confirms_nothing_after_most_replicas_have_lost_their_disks(cluster):
-    """N4401"""
-    with replace_origin_unnoticed(cluster, lost_disk_count=2):
-        assert not is_publish_confirmed(cluster, cluster.origin.url)
-
-
-def test_restarted_mirror_serves_no_old_manifest(cluster):
-    """N4402"""
-    (replica,) = start_group(cluster, 1)
-    mirror = cluster.start_replica()
-    mirror.wait_for_revision(publish(cluster, "first"))
-    mirror.stop()
-    publish(cluster, "second")
-    for server in (cluster.origin, replica):
-        server.stop()
-    mirror.start()
-    deadline = time.monotonic() + 10
-    while time.monotonic() < deadline:
-        assert mirror.get_revision() is None
-        time.sleep(0.1)
-
-
-def test_replica_that_was_removed_by_force_claims_no_quorum(cluster):
-    """Z8"""
-    with start_relayed_group(cluster) as relay:
-        successor = cluster.start_replica()
-        successor.wait_for_revision(publish(cluster, "first"))
-        relay.is_cut = True
-        set_replicas(cluster.origin, [successor], REMOVAL_OPTION, "--force-recovery")
-        wait_until_ready(cluster.origin.restart())
-        publish(cluster, "second")
-        assert get_quorum_header(cluster.replicas[0]) is None
 
 
 def test_origin_recovers_on_its_original_directory_with_a_lost_rotation(cluster):

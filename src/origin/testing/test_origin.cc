@@ -89,6 +89,7 @@ Status OriginTest::RestartOrigin() {
 StatusOr<std::unique_ptr<OriginClient>> OriginTest::TryBegin(OriginClientOptions options,
                                                              const PrivateKey* key) {
   if (options.url.empty()) options.url = url_;
+  options.trust.default_root_path = directory_.GetPath("keys/root.pub");
   return OriginClient::Begin(std::move(options), key != nullptr ? *key : LoadKey("publisher"));
 }
 
