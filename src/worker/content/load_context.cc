@@ -38,8 +38,8 @@ void LoadContext::EndLoad(const BlockRef& block, const Outcome& outcome) {
   {
     const Status& status = outcome.status();
     const MutexLock lock(mutex_);
-    has_transient_failure_ |= !status.ok() && !absl::IsNotFound(status) &&
-                              !absl::IsDataLoss(status) && !absl::IsCancelled(status);
+    has_transient_failure_ |=
+        !status.ok() && !absl::IsNotFound(status) && !absl::IsCancelled(status);
     const bool is_ambiguous = absl::IsNotFound(status) || IsPending(status);
     load_outcomes_.insert_or_assign(block, is_ambiguous ? UnavailableError("{}", status) : outcome);
   }

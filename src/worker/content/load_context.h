@@ -70,7 +70,8 @@ class LoadContext : public std::enable_shared_from_this<LoadContext> {
   void Interrupt();
   bool WasInterrupted() const;
 
-  // True if a load failed for a reason that may pass: no source answered.
+  // True if a load failed for a reason that may pass: no source answered, or the replies were
+  // corrupt. Only an object that every source denies is known to be lost.
   bool HasTransientFailure() const;
 
  private:
