@@ -1,13 +1,16 @@
 """What the peers and proxies of a site serve and cache after a purge."""
 
 import hashlib
+import os
+import types
 import urllib.request
 
 import pytest
 
-from harness import find_free_port, wait_until
+from harness import find_free_port, run_zenith, wait_until
+from harness.counting_server import CountingServer
 from harness.keys import change_keys, generate_key
-from harness.repositories import get_status
+from harness.repositories import find_largest_object, get_status, list_objects
 from harness.stored_copies import list_copies
 from test_purge import KEPT_FILES, purge
 
@@ -38,6 +41,77 @@ def test_peers_cannot_read_a_purged_block(running_cluster):
     mount.restart()
     share_file("restarted", later_content[1:])
     assert fetch_block(address, CONTENT) == b""
+
+
+@pytest.fixture
+def lagging_site(cluster):
+    """A mount with peer exchange, one of whose sources will never apply a purge."""
+    origin, address = cluster.start_origin(), f"127.0.0.1:{find_free_port()}"
+    replica = cluster.start_replica()
+    replica.wait_for_revision(cluster.publish({"file": CONTENT}, "app")["revision"])
+    replica.stop()
+    pack = find_largest_object(replica)
+    with CountingServer(replica.directory) as lagging_replica:
+        cluster.start_proxy(allowed=[origin, lagging_replica])
+        mount = cluster.start_mount("--peer-listen", address, sources=[origin, lagging_replica])
+
+        def purge_file():
+            purge(cluster, "app/file")
+            mount.wait_for_revision(origin.get_revision())
+
+        def fetch_purged_block():
+            # A worker without downloads answers every request with 503.
+            content = CONTENT[::-1]
+            mount.wait_for_revision(cluster.publish({"file": content}, "later")["revision"])
+            assert (mount.path / "later/file").read_bytes() == content
+            wait_until(lambda: fetch_block(address, content) == content, "the block's upload")
+            return fetch_block(address, CONTENT)
+
+        def count_pack_requests():
+            return lagging_replica.request_counts[f"/{pack.relative_to(replica.directory)}"]
+
+        with open(mount.path / "app/file", "rb", buffering=0) as file:
+            yield types.SimpleNamespace(
+                mount=mount, file=file, purge_file=purge_file,
+                fetch_purged_block=fetch_purged_block, count_pack_requests=count_pack_requests)
+
+
+def test_purged_pack_is_not_fetched_from_a_lagging_replica(lagging_site):
+    lagging_site.purge_file()
+    with pytest.raises(OSError, match="Input/output error"):
+        lagging_site.file.read()
+    assert "its content was purged" in run_zenith("status", lagging_site.mount.path).stdout
+    assert lagging_site.fetch_purged_block() == b""
+    assert lagging_site.count_pack_requests() == 0
+
+
+def test_peers_cannot_read_a_purged_block_that_replaces_a_corrupt_cache_entry(lagging_site):
+    file, mount = lagging_site.file, lagging_site.mount
+    assert file.read() == CONTENT
+    wait_until(lambda: list_copies(mount.cache_directory, CONTENT[-64:]), "the cache's copy")
+    lagging_site.purge_file()
+    run_zenith("reload", mount.path)  # Drops the block from the daemon's memory.
+    for path, _ in list_copies(mount.cache_directory, CONTENT[-64:]):
+        with open(path, "r+b") as cache_file:
+            os.pwrite(cache_file.fileno(), bytes(64), cache_file.read().index(CONTENT[-64:]))
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    assert os.pread(file.fileno(), len(CONTENT), 0) == CONTENT
+    assert lagging_site.fetch_purged_block() == b""
+
+
+def test_unavailable_purge_list_fails_no_read_of_the_current_revision(cluster):
+    origin = cluster.start_origin()
+    cluster.publish({"file": CONTENT[::-1]}, "secret")
+    cluster.publish({"file": CONTENT}, "app")
+    purge(cluster, "secret/file")
+    origin.stop()
+    with CountingServer(origin.directory) as source:
+        path = cluster.start_mount("--no-prefetch", sources=[source]).path / "app/file"
+        path.stat()
+        pack = find_largest_object(origin)
+        for other_object in set(list_objects(origin.directory)) - {pack}:
+            other_object.unlink()
+        assert path.read_bytes() == CONTENT
 
 
 @pytest.mark.parametrize("has_key_change", [False, True])

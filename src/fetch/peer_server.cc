@@ -20,8 +20,10 @@ HttpResponse MakeLimitResponse() {
 
 StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& options,
                                                         DiskCache* cache,
-                                                        PurgeRevisionGetter get_purge_revision) {
-  auto server = std::make_unique<PeerServer>(options, cache, std::move(get_purge_revision));
+                                                        PurgeRevisionGetter get_purge_revision,
+                                                        PurgePredicate may_be_purged) {
+  auto server = std::make_unique<PeerServer>(options, cache, std::move(get_purge_revision),
+                                             std::move(may_be_purged));
   ZENITH_ASSIGN_OR_RETURN(
       server->server_,
       HttpServer::Start({.listen_address = options.listen_address.value_or(HostPort()),
@@ -38,9 +40,10 @@ StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& optio
 }
 
 PeerServer::PeerServer(const PeerOptions& options, DiskCache* cache,
-                       PurgeRevisionGetter get_purge_revision)
+                       PurgeRevisionGetter get_purge_revision, PurgePredicate may_be_purged)
     : cache_(*cache),
       get_purge_revision_(std::move(get_purge_revision)),
+      may_be_purged_(std::move(may_be_purged)),
       max_buffered_bytes_(options.buffer_bytes),
       upload_bytes_per_second_(static_cast<double>(options.upload_bytes_per_second)) {}
 
@@ -59,15 +62,19 @@ void PeerServer::RecordDownload(const Hash& object, std::span<const BlockRange> 
   is_budget_exhausted_ = false;
   download_time_ = GetMonotonicTime();
   for (const BlockRange& block : blocks)
-    offers_.InsertOrAssign(block.hash.GetPrefix(), {purge_revision, download_time_});
+    offers_.InsertOrAssign(block.hash.GetPrefix(), {object, purge_revision, download_time_});
 }
 
 bool PeerServer::IsOffered(const Hash& block) {
   const uint64_t purge_revision = GetPurgeRevision();
-  const MutexLock lock(mutex_);
-  const Offer* offer = offers_.Find(block.GetPrefix());
-  return offer != nullptr && offer->purge_revision == purge_revision &&
-         GetMonotonicTime() - offer->download_time <= InventoryLog::kEntryLifetime;
+  MutexLock lock(mutex_);
+  const Offer* found = offers_.Find(block.GetPrefix());
+  if (found == nullptr) return false;
+  const Offer offer = *found;
+  lock.unlock();
+  return offer.purge_revision == purge_revision &&
+         GetMonotonicTime() - offer.download_time <= InventoryLog::kEntryLifetime &&
+         !(may_be_purged_ && may_be_purged_(offer.object));
 }
 
 void PeerServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {

@@ -16,15 +16,18 @@ namespace zenith {
 // times the downloaded bytes. Past these a request is refused at once.
 //
 // The cache may hold purged content, and a purge list does not name its blocks. So only recent
-// downloads are served, and none that began before the last adopted purge. Thread-safe.
+// downloads are served, and none that began before the last adopted purge. Nor is any from a purged
+// pack, as when a block was fetched again because the cache disk failed to return it. Thread-safe.
 class PeerServer {
  public:
   static constexpr uint64_t kMaxUploadRatio = 3;
 
   static StatusOr<std::unique_ptr<PeerServer>> Start(const PeerOptions& options, DiskCache* cache,
-                                                     PurgeRevisionGetter get_purge_revision);
+                                                     PurgeRevisionGetter get_purge_revision,
+                                                     PurgePredicate may_be_purged = nullptr);
 
-  PeerServer(const PeerOptions& options, DiskCache* cache, PurgeRevisionGetter get_purge_revision);
+  PeerServer(const PeerOptions& options, DiskCache* cache, PurgeRevisionGetter get_purge_revision,
+             PurgePredicate may_be_purged);
   ~PeerServer();
 
   // Ends all uploads. Idempotent.
@@ -41,6 +44,7 @@ class PeerServer {
 
  private:
   struct Offer {
+    Hash object;
     uint64_t purge_revision = 0;
     MonotonicTime download_time;
   };
@@ -57,6 +61,7 @@ class PeerServer {
 
   DiskCache& cache_;
   const PurgeRevisionGetter get_purge_revision_;
+  const PurgePredicate may_be_purged_;
   const uint64_t max_buffered_bytes_;
   const double upload_bytes_per_second_;
   InventoryLog inventory_{cache_};

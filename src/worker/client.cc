@@ -49,7 +49,11 @@ class ClientImpl final : public Client {
     return OkStatus();
   }
 
-  const RevisionTracker& tracker() const { return tracker_; }
+  uint64_t GetPurgeRevision() const {
+    const auto adopted = tracker_.GetManifest();
+    return adopted != nullptr ? adopted->manifest.purge_revision : 0;
+  }
+  bool MayBePurged(const Hash& object) const { return catalogs_.MayBePurged(object); }
 
   Revision GetAdoptedRevision() const override { return tracker_.GetRevision(); }
   void SetAdoptionCallback(std::function<void(const Revision&)> callback) override {
@@ -213,13 +217,16 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
                                           options.allows_direct_cache_writes,
                                           /*may_be_read_only=*/options.start_from_record));
   options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);
-  // Null until the client exists. The client stops `fetcher` before it destroys its tracker.
-  const auto tracker = std::make_shared<std::atomic<const RevisionTracker*>>();
-  const auto get_purge_revision = [tracker]() -> uint64_t {
-    const auto adopted = *tracker != nullptr ? tracker->load()->GetManifest() : nullptr;
-    return adopted != nullptr ? adopted->manifest.purge_revision : 0;
+  // Null until the client exists. The client stops `fetcher` before it destroys its members.
+  const auto opened_client = std::make_shared<std::atomic<const ClientImpl*>>();
+  const auto get_purge_revision = [opened_client]() -> uint64_t {
+    return *opened_client != nullptr ? opened_client->load()->GetPurgeRevision() : 0;
   };
-  if (const Status status = AddPeerExchange(fetcher, options.peers, disk.get(), get_purge_revision);
+  const auto may_be_purged = [opened_client](const Hash& object) {
+    return *opened_client == nullptr || opened_client->load()->MayBePurged(object);
+  };
+  if (const Status status =
+          AddPeerExchange(fetcher, options.peers, disk.get(), get_purge_revision, may_be_purged);
       !status.ok()) {
     // The address may be absent, as while its link is down, and running jobs need the mount.
     if (!options.start_from_record) return status;
@@ -228,7 +235,7 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   auto client =
       std::make_unique<ClientImpl>(std::move(options), std::move(errors), std::move(read_health),
                                    std::move(fetcher), std::move(disk));
-  *tracker = &client->tracker();
+  *opened_client = client.get();
   ZENITH_RETURN_IF_ERROR(client->Start());
   return client;
 }

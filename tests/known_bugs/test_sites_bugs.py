@@ -15,8 +15,7 @@ from harness.repositories import find_largest_object
 from harness.third_party import run_nginx, run_nginx_cache
 from history.conftest import start_relay  # noqa: F401
 from history.test_freshness import ManifestCache
-from test_purge import purge
-from test_purge_at_sites import CONTENT, fetch_block
+from test_purge_at_sites import CONTENT
 from test_replay_counts import (
     BLOCK_BYTES, INITIAL_WASTE_BYTES, LAN_BYTES, UNUSED_BLOCK_COUNT, check_files, format_reads,
     generate_content, publish_with_profile,
@@ -86,23 +85,6 @@ def test_reads_behind_nginx_fail_over_from_a_replica_that_closes_late(cluster, t
         healthy = min(replicas, key=lambda replica: replica.request_counts[pack])
         healthy.object_delay_seconds, healthy.closes_object_requests = 0, False
         assert all(result == CONTENT for result in results)
-
-
-def test_peers_cannot_read_a_purged_block_from_a_lagging_replica(cluster):
-    origin, address = cluster.start_origin(), f"127.0.0.1:{find_free_port()}"
-    replica = cluster.start_replica()
-    replica.wait_for_revision(cluster.publish({"file": CONTENT}, "app")["revision"])
-    replica.stop()
-    with CountingServer(replica.directory) as lagging_replica:
-        cluster.start_proxy(allowed=[origin, lagging_replica])
-        mount = cluster.start_mount("--peer-listen", address, sources=[origin, lagging_replica])
-        with open(mount.path / "app/file", "rb", buffering=0) as file:
-            purge(cluster, "app/file")
-            mount.wait_for_revision(origin.get_revision())
-            with contextlib.suppress(OSError):
-                file.read()
-        time.sleep(2)
-        assert fetch_block(address, CONTENT) == b""
 
 
 def test_frozen_cache_of_a_static_server_without_timestamps_is_bypassed(

@@ -74,12 +74,17 @@ bool CatalogStore::HasCachedContent(const Entry& entry) const {
          });
 }
 
+bool CatalogStore::MayBePurged(const Hash& pack) const {
+  return relocator_ != nullptr && relocator_->MayBePurged(prefetching_reader_, pack);
+}
+
 TreeReader CatalogStore::MakeReader(LoadContext& loads) {
   return TreeReader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
       cache_,
       [this, &loads](const TreeReader& reader, std::span<FileExtent> extents) {
-        return relocator_ ? relocator_->RelocateExtents(reader, extents, loads) : OkStatus();
+        return relocator_ ? relocator_->RelocateExtents(reader, prefetching_reader_, extents, loads)
+                          : OkStatus();
       });
 }
 

@@ -29,6 +29,8 @@ class CatalogStore {
   void StartLoad(const ObjectRef& object, FetchPriority priority);
   // True if a block or an extent page of `entry` is cached.
   bool HasCachedContent(const Entry& entry) const;
+  // True if `pack` is purged, and until its part of the purge list is loaded. Never waits.
+  bool MayBePurged(const Hash& pack) const;
 
   // Returns a reader that returns pending errors and relocated extents. It must not outlive
   // `loads`.

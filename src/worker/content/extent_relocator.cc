@@ -5,15 +5,30 @@
 #include "catalog/purge_list.h"
 
 namespace zenith {
+namespace {
 
-Status ExtentRelocator::RelocateExtents(const TreeReader& reader, std::span<FileExtent> extents,
-                                        LoadContext& loads) {
-  const auto has_failed = [&](const FileExtent& item) {
-    const auto outcome = item.extent.block ? loads.FindOutcome(*item.extent.block) : std::nullopt;
-    return outcome && !outcome->ok();
-  };
+bool HasFailedLoad(const FileExtent& item, const LoadContext& loads) {
+  const auto outcome = item.extent.block ? loads.FindOutcome(*item.extent.block) : std::nullopt;
+  return outcome && !outcome->ok();
+}
+
+// Returns an extent with the bytes of `extent` outside every purged pack, or nullopt if they are
+// purged.
+StatusOr<std::optional<Extent>> FindRetainedExtent(const TreeReader& reader,
+                                                   const Manifest& manifest, const Extent& extent) {
+  ZENITH_ASSIGN_OR_RETURN(const Extent relocated, RelocateExtent(reader, manifest, extent));
+  const Hash pack = relocated.block.value_or(BlockRef()).pack.hash;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, pack));
+  return is_purged ? std::nullopt : std::optional(relocated);
+}
+
+}  // namespace
+
+Status ExtentRelocator::RelocateExtents(const TreeReader& reader,
+                                        const TreeReader& prefetching_reader,
+                                        std::span<FileExtent> extents, LoadContext& loads) {
+  const auto has_failed = [&](const FileExtent& item) { return HasFailedLoad(item, loads); };
   if (std::ranges::any_of(extents, has_failed)) {
-    has_failed_load_ = true;
     // The servers may have deleted the pack before this worker has adopted the purge.
     const auto refresh = [this]() -> StatusOr<bool> { return source_.refresh().ok(); };
     const auto try_submit = std::bind_front(&ThreadPool::TrySubmit, &refresh_pool_);
@@ -24,28 +39,40 @@ Status ExtentRelocator::RelocateExtents(const TreeReader& reader, std::span<File
   }
   const std::shared_ptr<const VerifiedManifest> verified = source_.get_manifest();
   const Manifest& manifest = verified->manifest;
-  uint64_t first_revision = kUnknownRevision;
-  const bool is_first_read =
-      first_purge_revision_.compare_exchange_strong(first_revision, manifest.purge_revision);
-  const bool has_adopted_purge = !is_first_read && first_revision != manifest.purge_revision;
   if (manifest.purge_revision == 0) return OkStatus();
-  const bool needs_purge_list = has_adopted_purge || has_failed_load_;
   const bool is_outage = loads.HasTransientFailure() || !source_.is_online();
-  if (!needs_purge_list && !is_outage) return OkStatus();
-
+  const uint64_t list_id = manifest.purge_list.hash.GetPrefix();
   for (FileExtent& item : extents) {
     const std::optional<BlockRef>& block = item.extent.block;
-    if (!block || (blocks_.Locate(*block) == BlockStore::Location::kLocal && !has_failed(item))) {
+    if (!block || (blocks_.Locate(*block) == BlockStore::Location::kLocal && !has_failed(item)))
       continue;
+    if (is_outage) {
+      StatusOr<Extent> cached = FindCachedRelocation(item.extent, loads);
+      if (!absl::IsNotFound(cached.status())) {
+        ZENITH_ASSIGN_OR_RETURN(item.extent, std::move(cached));
+        continue;
+      }
     }
-    StatusOr<Extent> relocated =
-        is_outage ? FindCachedRelocation(item.extent, loads) : Status(StatusCode::kNotFound, {});
-    if (needs_purge_list && absl::IsNotFound(relocated.status()))
-      relocated = RelocateExtent(reader, manifest, item.extent);
-    if (IsPending(relocated.status())) return relocated.status();
-    if (relocated.ok()) item.extent = *relocated;
+    const bool waits_for_list = unavailable_list_id_ != list_id || has_failed(item);
+    const StatusOr<std::optional<Extent>> retained =
+        FindRetainedExtent(waits_for_list ? reader : prefetching_reader, manifest, item.extent);
+    if (waits_for_list && IsPending(retained.status())) return retained.status();
+    if (!retained.ok()) {
+      unavailable_list_id_ = list_id;
+    } else if (retained->has_value()) {
+      item.extent = retained->value_or(item.extent);
+    } else {
+      return DataLossError(
+          "its content was purged; restart the job, or a mount that follows a tag, to get a tree "
+          "without this file");
+    }
   }
   return OkStatus();
+}
+
+bool ExtentRelocator::MayBePurged(const TreeReader& reader, const Hash& pack) const {
+  const std::shared_ptr<const VerifiedManifest> verified = source_.get_manifest();
+  return verified != nullptr && IsPackPurged(reader, verified->manifest, pack).value_or(true);
 }
 
 StatusOr<Extent> ExtentRelocator::FindCachedRelocation(const Extent& extent,

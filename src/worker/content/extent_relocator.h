@@ -1,4 +1,4 @@
-// Lets a tree that was mounted before a purge read the files that shared a pack with purged ones.
+// Applies the adopted purge list to the extents that a worker reads.
 #pragma once
 
 #include <atomic>
@@ -12,9 +12,9 @@
 
 namespace zenith {
 
-// A relocated extent has the same bytes, so relocation is correct in any tree, and optional. Trees
-// that are mounted after a purge do not need it. The purge list is therefore loaded only once a
-// purge has been adopted while running, or a load has failed. Thread-safe.
+// A tree that was mounted before a purge still names the purged packs, which a lagging replica or a
+// cache may still serve. The files that only shared such a pack are read from their new blocks,
+// and the purged ones are refused. Cached blocks are read without the purge list. Thread-safe.
 class ExtentRelocator {
  public:
   struct ManifestSource {
@@ -30,24 +30,27 @@ class ExtentRelocator {
   ExtentRelocator(BlockStore& blocks, ManifestSource source)
       : blocks_(blocks), source_(std::move(source)) {}
 
-  // Changes those of `extents` whose block is neither cached nor available any more. The only error
-  // is a pending one. `reader` loads through `loads`.
-  Status RelocateExtents(const TreeReader& reader, std::span<FileExtent> extents,
-                         LoadContext& loads);
+  // Relocates those of `extents` whose block is not cached and lies in a purged pack. Fails if such
+  // an extent is purged itself. `reader` loads through `loads`.
+  //
+  // A site's cache may hold a block but not the purge list, so extents stay unchanged if that list
+  // cannot be loaded. Later calls then use `prefetching_reader`, unless the load of a block fails.
+  Status RelocateExtents(const TreeReader& reader, const TreeReader& prefetching_reader,
+                         std::span<FileExtent> extents, LoadContext& loads);
+
+  // False only if `reader` shows that the adopted purge list lacks `pack`.
+  bool MayBePurged(const TreeReader& reader, const Hash& pack) const;
 
   void Stop() { refresh_pool_.WaitUntilIdle(); }
 
  private:
-  static constexpr uint64_t kUnknownRevision = UINT64_MAX;
-
   // An earlier read may have cached the bytes of `extent` in the block that an earlier purge list
   // names. Returns that extent, or kNotFound. Fetches nothing.
   StatusOr<Extent> FindCachedRelocation(const Extent& extent, LoadContext& loads) const;
 
   BlockStore& blocks_;
   const ManifestSource source_;
-  std::atomic<uint64_t> first_purge_revision_ = kUnknownRevision;  // At the first read.
-  std::atomic<bool> has_failed_load_ = false;
+  std::atomic<uint64_t> unavailable_list_id_ = 0;  // The hash prefix of a list that failed to load.
   ThreadPool refresh_pool_{"purge-refresh", /*max_threads=*/4, /*max_queued_tasks=*/1024};
 };
 

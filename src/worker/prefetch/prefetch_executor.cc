@@ -66,6 +66,8 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
     const BlockStore::Location location = blocks_.Locate(block);
     if ((location == BlockStore::Location::kLocal && !stream->should_decode) || IsCharged(block))
       continue;
+    if (location == BlockStore::Location::kAbsent && catalogs_.MayBePurged(block.pack.hash))
+      continue;
     if (location != BlockStore::Location::kInFlight) {
       if (GetFetchCostBytes(block) > stream->GetAvailableBytes() ||
           stream->budget->GetLookaheadBytes() > GetMaxLookaheadBytes(1)) {
@@ -93,7 +95,7 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
     const BlockRef pack = MakeWholeObjectBlock(block.pack);
     if (blocks_.Locate(block) != BlockStore::Location::kAbsent) continue;
     if (guess_stream != nullptr) {
-      if (site_.WasRead(pack.hash)) continue;
+      if (site_.WasRead(pack.hash) || catalogs_.MayBePurged(pack.hash)) continue;
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
     }
     if (!site_.RecordRequest(pack.hash)) continue;
