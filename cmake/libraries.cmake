@@ -6,6 +6,10 @@
 # header from outside LAYERS and their own dependencies, or if a file in one of PARTS includes a
 # header from a later one. A part is a subdirectory, or a file path without its extension.
 
+if(ZENITH_BUILD_TESTS)
+  include(${CMAKE_CURRENT_LIST_DIR}/test_main.cmake)
+endif()
+
 function(zenith_add_static_library target)
   if(ARGN)
     add_library(${target} STATIC ${ARGN})
@@ -58,7 +62,7 @@ function(zenith_add_library name)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_compile_options(${name}_test PRIVATE -O1)
-    target_link_libraries(${name}_test PRIVATE zenith_${name}_testing GTest::gmock_main ${ARG_PRIVATE})
+    target_link_libraries(${name}_test PRIVATE zenith_${name}_testing zenith_test_main ${ARG_PRIVATE})
     string(MD5 name_hash ${name}_test)
     string(SUBSTRING ${name_hash} 0 8 name_hash)
     math(EXPR rapidcheck_seed 0x${name_hash})

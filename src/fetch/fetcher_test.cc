@@ -6,6 +6,7 @@
 #include "base/testing/status_matchers.h"
 #include "fetch/testing/fake_server.h"
 #include "fetch/testing/get_blocks.h"
+#include "test_main/test_clock.h"
 
 namespace zenith {
 namespace {
@@ -248,12 +249,20 @@ TEST_F(FetcherTest, NeitherHedgesNorTimesOutWhileAProxyReportsProgress) {
   CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
   const auto [owner, fallback] = RankProxies();
   owner->SetFault(FakeServer::MakeStallingFault());
+  std::optional<ManualClock> clock(std::in_place);
   auto result = StartFetch(object_);
-  for (const MonotonicTime end = GetMonotonicTime() + 3s; GetMonotonicTime() < end;) {
+  while (owner->CountRequests(object_.hash) == 0) std::this_thread::yield();
+  for (Duration elapsed_time = 0s; elapsed_time < 3s; elapsed_time += 20ms) {
     owner->ReportProgress(kGiB);
-    ASSERT_EQ(result.wait_for(20ms), std::future_status::timeout);
+    // No time passes until the fetcher's thread has run.
+    const auto has_run = std::make_shared<std::promise<void>>();
+    fetcher_->Schedule({}, [has_run] { has_run->set_value(); });
+    has_run->get_future().wait();
+    clock->Advance(20ms);
+    ASSERT_EQ(result.wait_for(0s), std::future_status::timeout);
   }
   EXPECT_EQ(fallback->CountRequests(object_.hash), 0);
+  clock.reset();
   EXPECT_OK(result.get());
 }
 
